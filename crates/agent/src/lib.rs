@@ -1,0 +1,1 @@
+//! Per-machine supervisor of servers, simulated disks and load processes.

@@ -1,0 +1,1 @@
+//! Independent checker of recorded histories.

@@ -1,0 +1,1 @@
+//! A Raft-replicated store with a flush-based durable frontier.

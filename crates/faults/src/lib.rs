@@ -1,0 +1,26 @@
+//! The names that connect the service to its tests: promises, crash points and mutants.
+
+mod crash_point;
+mod mutant;
+
+pub use crash_point::CrashPoint;
+pub use mutant::{Mutant, MutantsUnavailable};
+use serde::{Deserialize, Serialize};
+
+/// A guarantee that the checker verifies. `docs/semantics.md` states each one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[derive(strum::Display, strum::EnumIter, strum::EnumString)]
+#[strum(serialize_all = "snake_case")]
+pub enum Promise {
+    Durability,
+    Dependency,
+    Atomicity,
+    Reachability,
+    Barrier,
+    Linearizability,
+    ExactlyOnce,
+    UniqueIds,
+    Namespace,
+    Liveness,
+}

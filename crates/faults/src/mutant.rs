@@ -1,0 +1,137 @@
+use std::cell::Cell;
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Promise;
+
+/// A seeded bug. Without the `mutants` feature [`Mutant::is_active`] is constant false, so the
+/// compiler removes the faulty branches.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumIter,
+    strum::EnumString,
+)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum Mutant {
+    /// A sync reply is released at execution.
+    EarlySyncReply,
+    /// Another client's unsaved change does not hold back a provisional reply.
+    EarlyLockRelease,
+    /// An id range is granted before its reservation is saved.
+    EarlyIdGrant,
+    /// A change notice is released at execution.
+    EarlyNotice,
+    /// The first participant votes before its prepare is saved.
+    EarlyVote,
+    /// A decision is sent before it is saved.
+    EarlyDecision,
+    /// A middle participant compares its prepare with the executed LSN instead of the frontier.
+    HopChecksExecutedLsn,
+    /// The flushed LSN is captured when the flush completes, not when it is submitted.
+    FrontierAtFlushCompletion,
+    /// A follower acknowledges entries before its flush.
+    AcknowledgeBeforeFlush,
+    /// A replica sends its election vote before flushing it.
+    UnflushedVote,
+    /// Recovery trusts what it read without flushing.
+    NoFlushAfterRecovery,
+    /// A manifest is written without first flushing its tables.
+    ManifestBeforeData,
+    /// Recovery accepts a log frame that an earlier incarnation left behind.
+    StaleLogTail,
+    /// A failed flush advances the flushed LSN.
+    FailedFlushCounts,
+    /// A new leader ignores prepares that are no longer in the log.
+    PrepareLostAtTruncation,
+    /// A prepared participant aborts when the decision is late.
+    AbortOnTimeout,
+    /// Reply records stay in the leader's memory.
+    ReplyNotPersisted,
+    /// A directory move does not check the ancestors of its destination.
+    NoCycleCheck,
+    /// A read is answered without confirming leadership.
+    StaleRead,
+    /// A frozen replica answers fsync from its in-memory state.
+    SuccessWhileFrozen,
+    /// A cancelled lock waiter stays in its queues.
+    WaiterLeaksLock,
+    /// A restarted replica votes without asking its peers for their positions.
+    OldDiskVotes,
+    /// A crash state holds a version that a durable write had replaced.
+    ReorderedOverwrite,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("this build has no mutants; build with `--features mutants`")]
+pub struct MutantsUnavailable;
+
+static PROCESS_MUTANT: OnceLock<Mutant> = OnceLock::new();
+
+thread_local! {
+    static THREAD_MUTANT: Cell<Option<Mutant>> = const { Cell::new(None) };
+}
+
+impl Mutant {
+    #[inline(always)]
+    pub fn is_active(self) -> bool {
+        cfg!(feature = "mutants")
+            && THREAD_MUTANT.get().or(PROCESS_MUTANT.get().copied()) == Some(self)
+    }
+
+    pub fn check_available() -> Result<(), MutantsUnavailable> {
+        if cfg!(feature = "mutants") { Ok(()) } else { Err(MutantsUnavailable) }
+    }
+
+    /// Activates the mutant on every thread, for the lifetime of the process.
+    pub fn activate_in_process(self) -> Result<(), MutantsUnavailable> {
+        Self::check_available()?;
+        assert_eq!(*PROCESS_MUTANT.get_or_init(|| self), self, "another mutant is active");
+        Ok(())
+    }
+
+    /// Runs `function` with the mutant active on the calling thread only.
+    pub fn activate_during<T>(self, function: impl FnOnce() -> T) -> Result<T, MutantsUnavailable> {
+        Self::check_available()?;
+        let previous = THREAD_MUTANT.replace(Some(self));
+        let result = function();
+        THREAD_MUTANT.set(previous);
+        Ok(result)
+    }
+
+    /// The promise that the checker must report as violated.
+    pub fn violated_promise(self) -> Promise {
+        match self {
+            Self::EarlySyncReply
+            | Self::FrontierAtFlushCompletion
+            | Self::AcknowledgeBeforeFlush
+            | Self::UnflushedVote
+            | Self::NoFlushAfterRecovery
+            | Self::ManifestBeforeData
+            | Self::StaleLogTail
+            | Self::FailedFlushCounts
+            | Self::OldDiskVotes => Promise::Durability,
+            Self::EarlyLockRelease
+            | Self::EarlyNotice
+            | Self::EarlyVote
+            | Self::EarlyDecision
+            | Self::HopChecksExecutedLsn => Promise::Dependency,
+            Self::EarlyIdGrant => Promise::UniqueIds,
+            Self::PrepareLostAtTruncation | Self::AbortOnTimeout => Promise::Atomicity,
+            Self::ReplyNotPersisted => Promise::ExactlyOnce,
+            Self::NoCycleCheck => Promise::Namespace,
+            Self::StaleRead => Promise::Linearizability,
+            Self::SuccessWhileFrozen => Promise::Barrier,
+            Self::WaiterLeaksLock => Promise::Liveness,
+            Self::ReorderedOverwrite => Promise::Reachability,
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! Controller of campaigns on real processes.

@@ -1,0 +1,1 @@
+//! Stored form and POSIX semantics of the namespace.

@@ -1,0 +1,126 @@
+//! Messages between a client and a replica.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Call, Child, ClientId, Errno, InodeId, LogPosition, Name, ReplicaIndex, RequestId, Sequence,
+    Success, Term,
+};
+
+/// The most mutations of one client whose reply records a shard keeps unacknowledged.
+pub const MAX_UNACKNOWLEDGED_MUTATIONS: usize = 4096;
+
+/// A client that holds open handles on a shard and sends it nothing for this long is evicted.
+pub const SESSION_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClientMessage {
+    Request(Request),
+    /// Answered with [`ServerMessage::Leader`].
+    FindLeader,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub id: RequestId,
+    /// The client will never again send this shard, or name in `after`, a mutation with a smaller
+    /// sequence number. The shard releases their reply records and rejects late copies.
+    pub acknowledged_below: Sequence,
+    /// The client's latest provisional mutation on this shard that it does not know to be saved.
+    /// The request executes only after that one, and a mutation is lost if that one is.
+    pub after: Option<Sequence>,
+    pub mode: ReplyMode,
+    pub call: Call,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplyMode {
+    /// Reply once the result is saved.
+    Sync,
+    /// Also reply at execution, if that is safe. Only the leader of `term` accepts the request, so
+    /// a delayed copy cannot execute in a later term without the validation of a replay.
+    Provisional { term: Term },
+    /// Repeats a mutation that got a provisional reply. It is lost unless it gives `expected`.
+    Replay { expected: Box<Success> },
+}
+
+/// When a mutation returns to the application.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Durability {
+    /// Once it is saved.
+    #[default]
+    Sync,
+    /// Possibly before it is saved; `fsync` confirms it or reports it lost.
+    Async,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ServerMessage {
+    Reply(Reply),
+    Refusal { id: RequestId, reason: Refusal },
+    Notice(Notice),
+    Leader(LeaderHint),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    pub id: RequestId,
+    /// For a mutation, the entry of the origin shard that holds its reply record. A read returns
+    /// the state after this entry. For fsync, the entry of the request that it waited for.
+    pub position: LogPosition,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// Executed but not saved. A second reply follows on the same connection once it is saved.
+    Provisional(Success),
+    Succeeded(Success),
+    Failed(Errno),
+    /// A replay conflicted, or the request named by `after` was lost. The mutation has no effect,
+    /// now or later.
+    Lost,
+}
+
+/// Why an attempt got no result. It says nothing about other attempts with the same id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Not executed: this replica is not serving, or not in the term that the request names.
+    NotLeader(LeaderHint),
+    /// Not executed: a queue is full. Retry after a delay.
+    Overloaded,
+    /// Not executed: the shard has no record of the request named by `after`. Replay that first.
+    PredecessorMissing,
+    /// Not executed: the client has already acknowledged this sequence number.
+    Acknowledged,
+    /// Not executed: the client id is rejected permanently.
+    Evicted,
+    /// Not executed: the request belongs to another shard, or names one that does not exist.
+    WrongShard,
+    /// The outcome is unknown, because leadership or the time to wait ended. Retry the same id.
+    Interrupted,
+}
+
+/// What a replica knows of its shard's leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderHint {
+    pub term: Term,
+    pub leader: Option<ReplicaIndex>,
+}
+
+/// Reports a saved change of one entry to a subscriber of its directory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notice {
+    pub client: ClientId,
+    /// Counts the notices of this subscription from 1, so that the client can detect a gap.
+    pub number: u64,
+    /// The entry that applied the change on the shard of `directory`.
+    pub position: LogPosition,
+    pub directory: InodeId,
+    pub name: Name,
+    /// What `name` now refers to; `None` if it was removed.
+    pub child: Option<Child>,
+}

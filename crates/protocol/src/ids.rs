@@ -1,0 +1,113 @@
+//! Identifiers and log positions.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_id {
+    ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $integer);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+define_id! {
+    /// A Raft group, numbered from 0.
+    ShardId(u16)
+}
+define_id! {
+    /// A replica's slot within its shard, numbered from 0.
+    ReplicaIndex(u8)
+}
+define_id! {
+    /// A Raft term.
+    Term(u64)
+}
+define_id! {
+    /// The index of a log entry. The first entry has LSN 1.
+    Lsn(u64)
+}
+define_id! {
+    /// A client session. The client chooses it and never reuses it.
+    ClientId(u64)
+}
+define_id! {
+    /// Numbers the requests of one client from 1, across all shards.
+    Sequence(u64)
+}
+define_id! {
+    /// An accepted connection. A driver never reuses one within the lifetime of a replica.
+    ConnectionId(u64)
+}
+define_id! {
+    /// The top 12 bits name the inode's home shard; the rest is its number there, from 1.
+    InodeId(u64)
+}
+
+/// The number of shards that an [`InodeId`] can name.
+pub const MAX_SHARD_COUNT: u16 = 1 << (64 - InodeId::NUMBER_BITS);
+
+impl InodeId {
+    pub const NUMBER_BITS: u32 = 52;
+    pub const ROOT: Self = Self(1);
+
+    pub const fn new(shard: ShardId, number: u64) -> Self {
+        assert!(shard.0 < MAX_SHARD_COUNT && number >> Self::NUMBER_BITS == 0);
+        Self((shard.0 as u64) << Self::NUMBER_BITS | number)
+    }
+
+    pub const fn shard(self) -> ShardId {
+        ShardId((self.0 >> Self::NUMBER_BITS) as u16)
+    }
+
+    pub const fn number(self) -> u64 {
+        self.0 & ((1 << Self::NUMBER_BITS) - 1)
+    }
+}
+
+macro_rules! define_pair {
+    (
+        $(#[$attribute:meta])*
+        $name:ident { $first:ident: $first_type:ty, $second:ident: $second_type:ty }, $format:literal
+    ) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name {
+            pub $first: $first_type,
+            pub $second: $second_type,
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(formatter, $format, self.$first, self.$second)
+            }
+        }
+    };
+}
+
+define_pair! {
+    /// One server process and its disk.
+    ReplicaId { shard: ShardId, index: ReplicaIndex }, "s{}r{}"
+}
+define_pair! {
+    /// A log entry. The order is Raft's "at least as up to date"; across terms it does not imply
+    /// that the later log contains the earlier entry.
+    LogPosition { term: Term, lsn: Lsn }, "{}:{}"
+}
+define_pair! {
+    /// An operation. Every retry and replay carries the same id.
+    RequestId { client: ClientId, sequence: Sequence }, "c{}#{}"
+}
+define_pair! {
+    /// A cross-shard transaction, named by the saved prepare of its first participant.
+    TransactionId { shard: ShardId, lsn: Lsn }, "t{}.{}"
+}

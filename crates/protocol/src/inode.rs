@@ -1,0 +1,116 @@
+//! The objects of the namespace.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{FileTime, InodeId, Name};
+
+/// The most hard links to a file. Subdirectories are not limited by it.
+pub const MAX_LINK_COUNT: u32 = 65_000;
+pub const MAX_FILE_BYTES: u64 = i64::MAX as u64;
+pub const MAX_SYMLINK_BYTES: usize = 4095;
+pub const MAX_XATTR_NAME_BYTES: usize = 255;
+/// The limit on the names and values of all extended attributes of one inode together.
+pub const MAX_XATTR_BYTES: usize = 16 * 1024;
+/// The most ancestors of its destination that a directory move examines.
+pub const MAX_DIRECTORY_DEPTH: usize = 2048;
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, strum::Display, strum::FromRepr,
+)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+#[repr(u8)]
+pub enum FileKind {
+    File,
+    Directory,
+    Symlink,
+    Fifo,
+    Socket,
+    CharacterDevice,
+    BlockDevice,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attributes {
+    pub id: InodeId,
+    pub kind: FileKind,
+    /// Permission, setuid, setgid and sticky bits.
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+    /// For a directory, 2 plus the number of its subdirectories.
+    pub link_count: u32,
+    /// For a directory, the number of entries; for a symlink, the length of its target.
+    pub size: u64,
+    /// The device number of a device file; otherwise 0.
+    pub device: u32,
+    pub atime: FileTime,
+    pub mtime: FileTime,
+    pub ctime: FileTime,
+}
+
+/// Everything that is stored under an inode id.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Inode {
+    pub attributes: Attributes,
+    /// Open handles. The inode exists until this and its link count are both 0.
+    pub open_count: u32,
+    pub symlink_target: Bytes,
+    pub xattrs: BTreeMap<Bytes, Bytes>,
+}
+
+impl From<Attributes> for Inode {
+    fn from(attributes: Attributes) -> Self {
+        Self { attributes, open_count: 0, symlink_target: Bytes::new(), xattrs: BTreeMap::new() }
+    }
+}
+
+/// The inode that a directory entry refers to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Child {
+    pub id: InodeId,
+    pub kind: FileKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DirectoryEntry {
+    pub name: Name,
+    pub child: Child,
+}
+
+/// The key of a [`NamespaceRecord`]. A shard stores and scans its records in this order.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum RecordKey {
+    Entry(InodeId, Name),
+    Inode(InodeId),
+    Parent(InodeId),
+}
+
+/// A stored record, as the bulk loader writes it and a scan returns it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum NamespaceRecord {
+    /// Stored on the shard of `parent`.
+    Entry {
+        parent: InodeId,
+        entry: DirectoryEntry,
+    },
+    Inode(Inode),
+    /// Stored on the shard of `directory`. The root is its own parent.
+    Parent {
+        directory: InodeId,
+        parent: InodeId,
+    },
+}
+
+impl NamespaceRecord {
+    pub fn to_key(&self) -> RecordKey {
+        match self {
+            Self::Entry { parent, entry } => RecordKey::Entry(*parent, entry.name.clone()),
+            Self::Inode(inode) => RecordKey::Inode(inode.attributes.id),
+            Self::Parent { directory, .. } => RecordKey::Parent(*directory),
+        }
+    }
+}

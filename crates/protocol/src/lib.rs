@@ -1,0 +1,26 @@
+//! Ids, log positions, messages and their versioned encoding.
+//!
+//! `docs/protocol.md` explains how the messages fit together.
+
+mod admin;
+mod client;
+pub mod codec;
+mod consensus;
+mod errno;
+mod ids;
+mod inode;
+mod name;
+mod operation;
+mod peer;
+mod time;
+
+pub use admin::*;
+pub use client::*;
+pub use consensus::*;
+pub use errno::*;
+pub use ids::*;
+pub use inode::*;
+pub use name::*;
+pub use operation::*;
+pub use peer::*;
+pub use time::*;

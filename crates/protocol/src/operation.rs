@@ -1,0 +1,268 @@
+//! Operations and their results. `docs/semantics.md` specifies each one.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Attributes, Child, DirectoryEntry, Errno, FileKind, FileTime, InodeId, Name, Sequence, ShardId,
+};
+
+pub const MAX_PAGE_ENTRIES: u32 = 1024;
+pub const MAX_GRANT_IDS: u32 = 1 << 16;
+pub const MAX_GROUP_COUNT: usize = 1024;
+
+/// The identity that a client states for an operation. The default is root.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Credentials {
+    pub uid: u32,
+    pub gid: u32,
+    /// Supplementary groups, at most [`MAX_GROUP_COUNT`].
+    pub groups: Vec<u32>,
+}
+
+/// An operation with every input that determines its result, other than the namespace itself.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Call {
+    pub caller: Credentials,
+    /// The client's wall clock at invocation. Reads ignore it.
+    pub time: FileTime,
+    pub operation: Operation,
+}
+
+/// `id` fields are new inode ids from a granted range.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, strum::EnumDiscriminants)]
+#[strum_discriminants(name(OperationKind), derive(Hash, PartialOrd, Ord, Serialize, Deserialize))]
+#[strum_discriminants(derive(strum::Display, strum::EnumIter, strum::EnumString))]
+#[strum_discriminants(strum(serialize_all = "snake_case"), serde(rename_all = "snake_case"))]
+pub enum Operation {
+    Lookup {
+        parent: InodeId,
+        name: Name,
+    },
+    LookupParent {
+        directory: InodeId,
+    },
+    Getattr {
+        inode: InodeId,
+    },
+    /// Lists up to `limit` names greater than `after`, in byte order.
+    Readdir {
+        directory: InodeId,
+        after: Option<Name>,
+        limit: u32,
+    },
+    Readlink {
+        inode: InodeId,
+    },
+    Getxattr {
+        inode: InodeId,
+        name: Bytes,
+    },
+    Listxattr {
+        inode: InodeId,
+    },
+    /// Like any request, it also keeps the client's open handles on `shard` alive.
+    Statfs {
+        shard: ShardId,
+    },
+    /// Subscribes this client, on this connection, until the leader changes. Idempotent.
+    Watch {
+        directory: InodeId,
+    },
+    Unwatch {
+        directory: InodeId,
+    },
+    /// Returns once the request named by [`Request::after`](crate::Request::after) is saved.
+    Fsync {
+        shard: ShardId,
+    },
+
+    Setattr {
+        inode: InodeId,
+        changes: AttributeChanges,
+    },
+    /// Creates a regular or special file.
+    Create {
+        parent: InodeId,
+        name: Name,
+        id: InodeId,
+        kind: FileKind,
+        mode: u16,
+        device: u32,
+    },
+    /// The shard of `id` places the directory.
+    Mkdir {
+        parent: InodeId,
+        name: Name,
+        id: InodeId,
+        mode: u16,
+    },
+    Symlink {
+        parent: InodeId,
+        name: Name,
+        id: InodeId,
+        target: Bytes,
+    },
+    Link {
+        parent: InodeId,
+        name: Name,
+        inode: InodeId,
+    },
+    Unlink {
+        parent: InodeId,
+        name: Name,
+    },
+    Rmdir {
+        parent: InodeId,
+        name: Name,
+    },
+    Rename {
+        parent: InodeId,
+        name: Name,
+        new_parent: InodeId,
+        new_name: Name,
+        no_replace: bool,
+    },
+    Setxattr {
+        inode: InodeId,
+        name: Bytes,
+        value: Bytes,
+        mode: XattrMode,
+    },
+    Removexattr {
+        inode: InodeId,
+        name: Bytes,
+    },
+    /// `access` is a mask of 4 (read), 2 (write) and 1 (execute). The sequence number of this
+    /// request names the handle.
+    Open {
+        inode: InodeId,
+        access: u8,
+    },
+    Close {
+        inode: InodeId,
+        handle: Sequence,
+    },
+    GrantIds {
+        shard: ShardId,
+        count: u32,
+    },
+}
+
+impl Operation {
+    pub fn kind(&self) -> OperationKind {
+        self.into()
+    }
+
+    /// Whether the operation takes a log entry and a reply record, which it does even if it fails.
+    pub fn is_mutation(&self) -> bool {
+        use OperationKind::*;
+        match self.kind() {
+            Lookup | LookupParent | Getattr | Readdir | Readlink | Getxattr | Listxattr
+            | Statfs | Watch | Unwatch | Fsync => false,
+            Setattr | Create | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Setxattr
+            | Removexattr | Open | Close | GrantIds => true,
+        }
+    }
+
+    /// The shard that receives the request, keeps its reply record and replies.
+    pub fn origin_shard(&self) -> ShardId {
+        match self {
+            Self::Statfs { shard } | Self::Fsync { shard } | Self::GrantIds { shard, .. } => *shard,
+            Self::Lookup { parent, .. }
+            | Self::Create { parent, .. }
+            | Self::Mkdir { parent, .. }
+            | Self::Symlink { parent, .. }
+            | Self::Link { parent, .. }
+            | Self::Unlink { parent, .. }
+            | Self::Rmdir { parent, .. }
+            | Self::Rename { parent, .. } => parent.shard(),
+            Self::LookupParent { directory }
+            | Self::Readdir { directory, .. }
+            | Self::Watch { directory }
+            | Self::Unwatch { directory } => directory.shard(),
+            Self::Getattr { inode }
+            | Self::Readlink { inode }
+            | Self::Getxattr { inode, .. }
+            | Self::Listxattr { inode }
+            | Self::Setattr { inode, .. }
+            | Self::Setxattr { inode, .. }
+            | Self::Removexattr { inode, .. }
+            | Self::Open { inode, .. }
+            | Self::Close { inode, .. } => inode.shard(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AttributeChanges {
+    pub mode: Option<u16>,
+    pub uid: Option<u32>,
+    pub gid: Option<u32>,
+    pub size: Option<u64>,
+    pub atime: Option<TimeChange>,
+    pub mtime: Option<TimeChange>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TimeChange {
+    /// [`Call::time`]. Needs only write permission.
+    Now,
+    To(FileTime),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum XattrMode {
+    CreateOrReplace,
+    Create,
+    Replace,
+}
+
+pub type OperationResult = Result<Success, Errno>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Success {
+    /// Unwatch, fsync and close.
+    Done,
+    /// Lookup and lookup_parent. `attributes` is present exactly if the child is not a directory
+    /// and is on the shard of its parent.
+    Found {
+        child: Child,
+        attributes: Option<Attributes>,
+    },
+    /// Getattr, setattr, create, mkdir, symlink, link, setxattr and removexattr: the attributes
+    /// after the operation.
+    Attributes(Attributes),
+    /// `is_last` is true exactly if no name follows the page.
+    Page {
+        entries: Vec<DirectoryEntry>,
+        is_last: bool,
+    },
+    /// Readlink and getxattr.
+    Bytes(Bytes),
+    XattrNames(Vec<Bytes>),
+    Usage {
+        inode_count: u64,
+        capacity_bytes: u64,
+        used_bytes: u64,
+    },
+    /// The number of notices generated so far for this subscription, which is named by `since`,
+    /// the executed position at which it began.
+    Watching {
+        since: crate::LogPosition,
+        notice_count: u64,
+    },
+    /// Unlink and rmdir.
+    Removed(InodeId),
+    Renamed {
+        moved: InodeId,
+        replaced: Option<InodeId>,
+    },
+    Opened {
+        handle: Sequence,
+    },
+    Granted {
+        first: InodeId,
+        count: u32,
+    },
+}

@@ -1,0 +1,167 @@
+//! Messages between replicas, and the parts of a cross-shard transaction.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Child, ClientId, ConsensusMessage, FileTime, Inode, InodeId, LeaderHint, LogPosition, Lsn,
+    Name, Outcome, Request, RequestId, Sequence, ShardId, TransactionId,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Within a shard.
+    Consensus(ConsensusMessage),
+    /// Between the leaders of different shards. Any of these may be lost, repeated or reordered.
+    Transaction(Box<TransactionMessage>),
+    FindLeader,
+    /// Answers `FindLeader`, or a transaction message that reached a replica that is not serving.
+    Leader(LeaderHint),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "kebab-case")]
+pub enum TransactionMessage {
+    /// Asks for unlocked, saved values from which the origin shard predicts the lock set.
+    Fetch {
+        request: RequestId,
+        objects: Vec<Object>,
+    },
+    Fetched {
+        request: RequestId,
+        facts: Vec<Fact>,
+    },
+    /// From the origin shard to the first participant.
+    Begin(Proposal),
+    /// From a participant to the next one: its prepare, the last of `prepares`, is saved.
+    Vote(Proposal),
+    /// From the last participant to the others.
+    Decision(Decision),
+    /// The transaction was decided and every participant saved the outcome, so a prepare that
+    /// still names it came from a repeated vote.
+    Retired(TransactionId),
+    QueryResolved,
+    /// Every prepare of the sender below `lsn` is resolved, as of its saved entry `position`.
+    ResolvedBelow {
+        lsn: Lsn,
+        position: LogPosition,
+    },
+}
+
+/// A unit of locking and of dependency tracking.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Object {
+    Entry(InodeId, Name),
+    /// An inode; for a directory, without the parts that belong to `Contents`.
+    Inode(InodeId),
+    /// The set of names in a directory, with its size, link count, mtime and ctime.
+    Contents(InodeId),
+    Parent(InodeId),
+    Handle {
+        inode: InodeId,
+        client: ClientId,
+        handle: Sequence,
+    },
+    /// The next inode number that a shard will grant.
+    NextNumber(ShardId),
+    /// The reply record of a request on its origin shard.
+    Reply(ShardId, RequestId),
+}
+
+impl Object {
+    pub fn shard(&self) -> ShardId {
+        match self {
+            Self::Entry(inode, _)
+            | Self::Inode(inode)
+            | Self::Contents(inode)
+            | Self::Parent(inode)
+            | Self::Handle { inode, .. } => inode.shard(),
+            Self::NextNumber(shard) | Self::Reply(shard, _) => *shard,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LockMode {
+    Shared,
+    /// A commutative update: compatible with other updates, but not with readers.
+    Update,
+    Exclusive,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lock {
+    pub object: Object,
+    pub mode: LockMode,
+}
+
+/// The stored value of an object; `None` if it does not exist.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fact {
+    pub object: Object,
+    pub value: Option<Bytes>,
+}
+
+/// The log entry in which a participant prepared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prepare {
+    pub shard: ShardId,
+    pub position: LogPosition,
+}
+
+/// A transaction on its way through the shards of `locks`, in ascending order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub request: Request,
+    pub locks: Vec<Lock>,
+    /// The values of the objects that the participants in `prepares` have locked.
+    pub facts: Vec<Fact>,
+    pub prepares: Vec<Prepare>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decision {
+    pub transaction: TransactionId,
+    pub request: RequestId,
+    /// The last participant's entry that holds the decision.
+    pub position: LogPosition,
+    /// The prepares that the decision applies to. Any other prepare with this id aborts.
+    pub prepares: Vec<Prepare>,
+    /// `None` aborts the attempt without a result, for example because its lock set was outdated.
+    pub outcome: Option<Outcome>,
+    pub effects: Vec<Effect>,
+}
+
+/// One change to the state of one shard. A value of `None` deletes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effect {
+    SetEntry {
+        parent: InodeId,
+        name: Name,
+        child: Option<Child>,
+    },
+    CreateInode(Inode),
+    UpdateInode(Inode),
+    DeleteInode(InodeId),
+    /// Commutes with every other `UpdateContents`.
+    UpdateContents {
+        directory: InodeId,
+        time: FileTime,
+        size_change: i8,
+        link_change: i8,
+    },
+    SetParent {
+        directory: InodeId,
+        parent: Option<InodeId>,
+    },
+    SetHandle {
+        inode: InodeId,
+        client: ClientId,
+        handle: Sequence,
+        is_open: bool,
+    },
+    SetNextNumber {
+        shard: ShardId,
+        number: u64,
+    },
+}

@@ -1,0 +1,1 @@
+//! Process driver for a replica.

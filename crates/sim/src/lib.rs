@@ -1,0 +1,1 @@
+//! Deterministic driver for a whole cluster.

@@ -1,0 +1,1 @@
+//! A write-ahead log and an LSM tree on a block device.

@@ -1,0 +1,1 @@
+//! Framing, authentication and TLS.
