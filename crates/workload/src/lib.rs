@@ -1,1 +1,5 @@
 //! Open-loop load as a state machine.
+
+mod config;
+
+pub use config::*;

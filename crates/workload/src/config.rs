@@ -1,0 +1,299 @@
+//! The `[load]` and `[[phases]]` sections of a campaign. `docs/workload.md` is their reference.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flushline_dataset::{ConfigError, check_percent_sum, check_range};
+use serde::{Deserialize, Serialize};
+
+pub const MAX_CLIENT_COUNT: u32 = 1_000_000;
+const MAX_OPS_PER_S: f64 = 100_000_000.0;
+const MAX_DURATION_S: f64 = 1_000_000.0;
+const MAX_HOT_DIRECTORY_COUNT: u32 = 100_000;
+const MAX_CHAIN_DEPTH: u32 = 256;
+
+/// The default is a light load with the nightly mix.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LoadConfig {
+    pub clients: u32,
+    pub connections: ConnectionMode,
+    /// The mean rate of Poisson arrivals, over all clients.
+    pub ops_per_s: f64,
+    /// The skew over directories; 0 is uniform.
+    pub zipf_exponent: f64,
+    /// Of single-shard mutations; the rest ask for provisional replies.
+    pub sync_percent: f64,
+    /// Of rename, link, mkdir and rmdir.
+    pub cross_shard_percent: f64,
+    /// Of rename.
+    pub directory_rename_percent: f64,
+    /// Of lookup: the name is one that does not exist, or is being created or removed.
+    pub negative_lookup_percent: f64,
+    /// Of operations on a name: the name is one of a few per directory that all clients use.
+    pub conflict_percent: f64,
+    pub watching_clients: u32,
+    pub operation_deadline_s: f64,
+    pub mix_percent: BTreeMap<MixOperation, f64>,
+    /// Of rename; the rest are independent renames.
+    pub rename_pattern_percent: BTreeMap<RenamePattern, f64>,
+    /// The wait-for edges that a `chain` pattern can form; it has one rename more.
+    pub chain_depth: u32,
+    pub hot_directories: Option<HotDirectories>,
+    pub fsync_burst: Option<FsyncBurst>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ConnectionMode {
+    PerClient,
+    /// The clients of one process share connections.
+    Shared,
+}
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumIter,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum MixOperation {
+    Lookup,
+    LookupParent,
+    Getattr,
+    Readdir,
+    Readlink,
+    Getxattr,
+    Listxattr,
+    Statfs,
+    Fsync,
+    Setattr,
+    Create,
+    Mkdir,
+    Symlink,
+    Link,
+    Unlink,
+    Rmdir,
+    Rename,
+    Setxattr,
+    Removexattr,
+    Open,
+    Close,
+}
+
+/// Operations that different clients issue at the same instant, so that their locks collide.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumIter,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum RenamePattern {
+    /// Renames over consecutive shards, each of whose target is the source of the next.
+    Chain,
+    /// `a` to `b` and `b` to `a`, on two shards.
+    OppositeOrder,
+    /// Two directories, each moved into the other.
+    MutualAncestor,
+    /// The removal of a directory, a create in it and a rename into it.
+    RmdirRace,
+}
+
+/// A set of directories that takes a share of the load, uniformly.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HotDirectories {
+    pub count: u32,
+    pub percent: f64,
+    /// The directories are placed round-robin on these shards; if empty, on all.
+    #[serde(default)]
+    pub shards: Vec<u16>,
+}
+
+/// Every `interval_s`, `clients` clients each make a provisional mutation, and call fsync
+/// `delay_s` later.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FsyncBurst {
+    pub clients: u32,
+    pub interval_s: f64,
+    #[serde(default)]
+    pub delay_s: f64,
+    /// The shard of the mutations.
+    #[serde(default)]
+    pub shard: u16,
+}
+
+/// A period in which the given keys replace those of `[load]`. Phases run in order from the start
+/// of the load; after the last one, `[load]` applies.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PhaseConfig {
+    #[serde(default)]
+    pub name: String,
+    pub duration_s: f64,
+    pub ops_per_s: Option<f64>,
+    pub zipf_exponent: Option<f64>,
+    pub sync_percent: Option<f64>,
+    pub cross_shard_percent: Option<f64>,
+    pub directory_rename_percent: Option<f64>,
+    pub negative_lookup_percent: Option<f64>,
+    pub conflict_percent: Option<f64>,
+    pub mix_percent: Option<BTreeMap<MixOperation, f64>>,
+    pub rename_pattern_percent: Option<BTreeMap<RenamePattern, f64>>,
+    pub chain_depth: Option<u32>,
+    pub hot_directories: Option<HotDirectories>,
+    pub fsync_burst: Option<FsyncBurst>,
+}
+
+impl Default for LoadConfig {
+    fn default() -> Self {
+        use MixOperation::*;
+        Self {
+            clients: 32,
+            connections: ConnectionMode::PerClient,
+            ops_per_s: 1000.0,
+            zipf_exponent: 0.99,
+            sync_percent: 20.0,
+            cross_shard_percent: 50.0,
+            directory_rename_percent: 1.0,
+            negative_lookup_percent: 5.0,
+            conflict_percent: 3.0,
+            watching_clients: 0,
+            operation_deadline_s: 20.0,
+            mix_percent: BTreeMap::from([
+                (Lookup, 30.0),
+                (Getattr, 36.0),
+                (Readdir, 3.0),
+                (Create, 11.0),
+                (Setattr, 7.0),
+                (Unlink, 6.0),
+                (Rename, 3.0),
+                (Mkdir, 1.0),
+                (Rmdir, 0.5),
+                (Link, 0.5),
+                (Fsync, 2.0),
+            ]),
+            rename_pattern_percent: BTreeMap::new(),
+            chain_depth: 8,
+            hot_directories: None,
+            fsync_burst: None,
+        }
+    }
+}
+
+impl LoadConfig {
+    /// Checks this section, and the load of each of `phases`, for a cluster of `shard_count` shards.
+    pub fn validate(&self, phases: &[PhaseConfig], shard_count: u16) -> Result<(), ConfigError> {
+        check_range("load.clients", self.clients, 1..=MAX_CLIENT_COUNT)?;
+        check_range("load.watching_clients", self.watching_clients, 0..=self.clients)?;
+        check_range(
+            "load.operation_deadline_s",
+            self.operation_deadline_s,
+            0.001..=MAX_DURATION_S,
+        )?;
+        self.validate_traffic("load", shard_count)?;
+        for (index, phase) in phases.iter().enumerate() {
+            let section = format!("phases.{index}");
+            check_range(format!("{section}.duration_s"), phase.duration_s, 0.001..=MAX_DURATION_S)?;
+            self.apply_phase(phase).validate_traffic(&section, shard_count)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the load during `phase`.
+    pub fn apply_phase(&self, phase: &PhaseConfig) -> Self {
+        let (load, phase) = (self.clone(), phase.clone());
+        Self {
+            ops_per_s: phase.ops_per_s.unwrap_or(load.ops_per_s),
+            zipf_exponent: phase.zipf_exponent.unwrap_or(load.zipf_exponent),
+            sync_percent: phase.sync_percent.unwrap_or(load.sync_percent),
+            cross_shard_percent: phase.cross_shard_percent.unwrap_or(load.cross_shard_percent),
+            directory_rename_percent: phase
+                .directory_rename_percent
+                .unwrap_or(load.directory_rename_percent),
+            negative_lookup_percent: phase
+                .negative_lookup_percent
+                .unwrap_or(load.negative_lookup_percent),
+            conflict_percent: phase.conflict_percent.unwrap_or(load.conflict_percent),
+            mix_percent: phase.mix_percent.unwrap_or(load.mix_percent),
+            rename_pattern_percent: phase
+                .rename_pattern_percent
+                .unwrap_or(load.rename_pattern_percent),
+            chain_depth: phase.chain_depth.unwrap_or(load.chain_depth),
+            hot_directories: phase.hot_directories.or(load.hot_directories),
+            fsync_burst: phase.fsync_burst.or(load.fsync_burst),
+            ..load
+        }
+    }
+
+    /// Checks the keys that a phase can replace, naming them under `section`.
+    fn validate_traffic(&self, section: &str, shard_count: u16) -> Result<(), ConfigError> {
+        let qualify_key = |key: &str| format!("{section}.{key}");
+        let check_percent = |key: &str, value| check_range(qualify_key(key), value, 0.0..=100.0);
+        let shards = 0..=shard_count.saturating_sub(1);
+
+        check_range(qualify_key("ops_per_s"), self.ops_per_s, 0.0..=MAX_OPS_PER_S)?;
+        check_range(qualify_key("zipf_exponent"), self.zipf_exponent, 0.0..=10.0)?;
+        check_range(qualify_key("chain_depth"), self.chain_depth, 1..=MAX_CHAIN_DEPTH)?;
+        check_percent("sync_percent", self.sync_percent)?;
+        check_percent("cross_shard_percent", self.cross_shard_percent)?;
+        check_percent("directory_rename_percent", self.directory_rename_percent)?;
+        check_percent("negative_lookup_percent", self.negative_lookup_percent)?;
+        check_percent("conflict_percent", self.conflict_percent)?;
+        for (operation, &percent) in &self.mix_percent {
+            check_percent(&format!("mix_percent.{operation}"), percent)?;
+        }
+        check_percent_sum(qualify_key("mix_percent"), self.mix_percent.values().copied())?;
+        for (pattern, &percent) in &self.rename_pattern_percent {
+            check_percent(&format!("rename_pattern_percent.{pattern}"), percent)?;
+        }
+        check_percent("rename_pattern_percent", self.rename_pattern_percent.values().sum())?;
+
+        if let Some(hot) = &self.hot_directories {
+            check_range(
+                qualify_key("hot_directories.count"),
+                hot.count,
+                1..=MAX_HOT_DIRECTORY_COUNT,
+            )?;
+            check_percent("hot_directories.percent", hot.percent)?;
+            for &shard in &hot.shards {
+                check_range(qualify_key("hot_directories.shards"), shard, shards.clone())?;
+            }
+        }
+        if let Some(burst) = &self.fsync_burst {
+            check_range(qualify_key("fsync_burst.clients"), burst.clients, 0..=self.clients)?;
+            check_range(
+                qualify_key("fsync_burst.interval_s"),
+                burst.interval_s,
+                0.001..=MAX_DURATION_S,
+            )?;
+            check_range(qualify_key("fsync_burst.delay_s"), burst.delay_s, 0.0..=burst.interval_s)?;
+            check_range(qualify_key("fsync_burst.shard"), burst.shard, shards)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns how long the load must run to cover all `phases`.
+pub fn sum_phase_durations(phases: &[PhaseConfig]) -> Duration {
+    phases.iter().map(|phase| Duration::from_secs_f64(phase.duration_s)).sum()
+}
