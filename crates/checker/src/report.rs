@@ -1,0 +1,138 @@
+//! What a check returns.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flushline_faults::Promise;
+use flushline_protocol::{ClientId, OperationKind, ReplicaId, ShardId, Term, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// The history passes only if `violations` and `gaps` are both empty.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CheckReport {
+    /// One per broken rule, earliest first.
+    pub violations: Vec<Violation>,
+    /// Why the history is incomplete, if it is.
+    pub gaps: Vec<String>,
+    pub measurements: Measurements,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub checked_count: u64,
+    pub violation_count: u64,
+}
+
+/// The first occurrence of a broken rule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Violation {
+    pub promise: Promise,
+    /// A stable name, such as `early-reply`.
+    pub rule: String,
+    pub message: String,
+    pub time: Timestamp,
+    pub shard: Option<ShardId>,
+    /// How often the rule was broken in the whole history.
+    pub occurrence_count: u64,
+    /// In causal order.
+    pub evidence: Vec<Step>,
+    /// The latest earlier crash on `shard`.
+    pub crash: Option<CrashSummary>,
+}
+
+/// One event of an explanation. With a `peer`, it is a message from `actor` to that peer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    pub time: Timestamp,
+    pub actor: Actor,
+    pub peer: Option<Actor>,
+    pub text: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Actor {
+    Client(ClientId),
+    /// A shard's committed log, or whichever replica leads it.
+    Shard(ShardId),
+    Server(ReplicaId),
+    Disk(ReplicaId),
+    Harness,
+}
+
+impl std::fmt::Display for Actor {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(&match self {
+            Self::Client(client) => format!("c{client}"),
+            Self::Shard(shard) => format!("s{shard}"),
+            Self::Server(replica) => replica.to_string(),
+            Self::Disk(replica) => format!("{replica} disk"),
+            Self::Harness => "harness".to_owned(),
+        })
+    }
+}
+
+/// One power loss of one disk, as the checker derived it from the disk's trace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CrashSummary {
+    pub crash_id: u64,
+    pub replica: ReplicaId,
+    pub time: Timestamp,
+    /// Writes that were submitted, and neither durable nor replaced by a durable write.
+    pub pending_write_count: u64,
+    /// Pending writes that share a sector with an earlier pending write.
+    pub overwrite_count: u64,
+    /// Pending writes with a sector that fell back to an earlier version.
+    pub lost_write_count: u64,
+    pub is_reachable: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Measurements {
+    pub record_count: u64,
+    pub operations: OperationCounts,
+    pub stalls: Vec<Stall>,
+    /// Every leader after the first of its shard.
+    pub leader_changes: Vec<LeaderChange>,
+    /// The longest path of simultaneous wait-for edges on distinct shards.
+    pub lock_chain_depth: u32,
+    pub crashes: Vec<CrashSummary>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperationCounts {
+    pub invoked: u64,
+    pub completed: u64,
+    /// Operations whose definite outcome was compared with the model.
+    pub checked: u64,
+    pub lost: u64,
+    /// Those of `lost` that had a provisional reply.
+    pub provisional_lost: u64,
+    pub timed_out: u64,
+    pub cross_shard: u64,
+    /// Divides `checked`.
+    pub by_kind: BTreeMap<OperationKind, u64>,
+}
+
+/// From the action that stopped a shard's leader until a client received the sync reply of a
+/// mutation that was executed in a later term.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stall {
+    pub fault_id: u32,
+    pub shard: ShardId,
+    /// The name of the action, such as `power-off` or `kill`.
+    pub action: String,
+    pub start: Timestamp,
+    pub duration: Duration,
+    /// Whether a majority of the replicas kept running throughout.
+    pub is_quorum_intact: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderChange {
+    pub time: Timestamp,
+    pub leader: ReplicaId,
+    pub term: Term,
+    /// The fault that explains it. Without one, the election is spurious.
+    pub fault_id: Option<u32>,
+}
