@@ -1,0 +1,53 @@
+//! Sizes that trade memory, write amplification and recovery time.
+
+/// The largest payload of a log entry.
+pub const MAX_ENTRY_BYTES: usize = 256 << 10;
+
+/// Only `log_bytes` is fixed when a disk is formatted; the other sizes may change at any restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoreConfig {
+    pub capacity_bytes: u64,
+    /// The device's atomic write unit: 512 or 4096.
+    pub sector_bytes: u32,
+    /// The size of the log's ring buffer.
+    pub log_bytes: u64,
+    /// How much log stays available to followers even though a checkpoint covers it.
+    pub retained_log_bytes: u64,
+    /// The log distance between checkpoints. Bounds a memtable and the replay after a restart.
+    pub checkpoint_bytes: u64,
+    pub block_bytes: usize,
+    pub table_bytes: usize,
+    /// The capacity of the cache of data, index and filter blocks.
+    pub cache_bytes: usize,
+}
+
+impl StoreConfig {
+    /// The production geometry. `capacity_bytes` must be at least 128 MiB.
+    pub fn new(capacity_bytes: u64, sector_bytes: u32) -> Self {
+        Self {
+            capacity_bytes,
+            sector_bytes,
+            log_bytes: 64 << 20,
+            retained_log_bytes: 16 << 20,
+            checkpoint_bytes: 8 << 20,
+            block_bytes: 8 << 10,
+            table_bytes: 4 << 20,
+            cache_bytes: 384 << 20,
+        }
+    }
+
+    /// A geometry for simulation, in which a few hundred entries cause checkpoints, compactions,
+    /// log truncation and cache misses. `capacity_bytes` must be at least 4 MiB.
+    pub fn tiny(capacity_bytes: u64, sector_bytes: u32) -> Self {
+        Self {
+            capacity_bytes,
+            sector_bytes,
+            log_bytes: 2 << 20,
+            retained_log_bytes: 8 << 10,
+            checkpoint_bytes: 4 << 10,
+            block_bytes: 512,
+            table_bytes: 4 << 10,
+            cache_bytes: 8 << 10,
+        }
+    }
+}

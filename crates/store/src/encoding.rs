@@ -1,0 +1,48 @@
+//! Variable-length integers and checksums, shared by the stored formats.
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub const CHECKSUM_BYTES: usize = 4;
+
+/// Appends `value` as LEB128.
+#[inline]
+pub fn write_varint(output: &mut Vec<u8>, mut value: usize) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}
+
+/// Consumes a LEB128 value of at most 35 bits.
+#[inline]
+pub fn read_varint(input: &mut &[u8]) -> Option<usize> {
+    let mut value = 0;
+    for shift in [0, 7, 14, 21, 28] {
+        let byte = *input.split_off_first()?;
+        value |= usize::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+/// Appends the length of `value` plus 1, or 0 for a deletion.
+#[inline]
+pub fn write_value_tag(output: &mut Vec<u8>, value: Option<&[u8]>) {
+    write_varint(output, value.map_or(0, |value| value.len() + 1));
+}
+
+/// Appends the checksum of `output[start..]`. `seed` identifies the expected content, so that
+/// intact but stale or misdirected data fails verification too.
+pub fn append_checksum(output: &mut Vec<u8>, start: usize, seed: u64) {
+    let checksum = xxh3_64_with_seed(&output[start..], seed) as u32;
+    output.extend_from_slice(&checksum.to_le_bytes());
+}
+
+/// Returns `data` without its trailing checksum, if that matches.
+pub fn verify_checksum(data: &[u8], seed: u64) -> Option<&[u8]> {
+    let (content, checksum) = data.split_last_chunk::<CHECKSUM_BYTES>()?;
+    (xxh3_64_with_seed(content, seed) as u32 == u32::from_le_bytes(*checksum)).then_some(content)
+}
