@@ -1,1 +1,18 @@
 //! Stored form and POSIX semantics of the namespace.
+//!
+//! [`execute_call`] is a pure function from a call and a [`View`] to a result and its effects. It
+//! names a lock for everything that it observes or changes, so one implementation serves a
+//! single-shard operation, the prediction of a transaction's lock set, and its decision.
+
+mod attributes;
+mod context;
+mod entries;
+mod execute;
+pub mod key;
+mod permissions;
+mod rename;
+pub mod value;
+mod xattrs;
+
+pub use context::View;
+pub use execute::{Execution, execute_call, list_named_objects};

@@ -1,0 +1,85 @@
+//! Setattr.
+
+use flushline_protocol::{
+    AttributeChanges, Attributes, Errno, FileKind, FileTime, InodeId, LockMode, MAX_FILE_BYTES,
+    Success, TimeChange,
+};
+
+use crate::context::{Context, Step, View};
+use crate::permissions::{Caller, GROUP_EXECUTE, MODE_MASK, SETGID, SETUID, WRITE, require};
+
+impl<V: View> Context<'_, V> {
+    pub fn execute_setattr(&mut self, id: InodeId, changes: &AttributeChanges) -> Step<Success, V> {
+        let mut inode = self.read_whole_inode(id, LockMode::Exclusive)?;
+        check_changes(self.caller, &inode.attributes, changes)?;
+        apply_changes(self.caller, &mut inode.attributes, changes, self.time);
+        Ok(Success::Attributes(self.touch_inode(inode)))
+    }
+}
+
+fn check_changes(
+    caller: Caller,
+    attributes: &Attributes,
+    changes: &AttributeChanges,
+) -> Result<(), Errno> {
+    let is_owner = caller.is_owner_or_root(attributes);
+    if let Some(size) = changes.size {
+        require(attributes.kind != FileKind::Directory, Errno::EISDIR)?;
+        require(attributes.kind == FileKind::File, Errno::EINVAL)?;
+        require(size <= MAX_FILE_BYTES, Errno::EFBIG)?;
+        caller.check_access(attributes, WRITE)?;
+    }
+    if let Some(uid) = changes.uid {
+        require(caller.is_root() || (is_owner && uid == attributes.uid), Errno::EPERM)?;
+    }
+    if let Some(gid) = changes.gid {
+        require(
+            is_owner && (gid == attributes.gid || caller.is_member_or_root(gid)),
+            Errno::EPERM,
+        )?;
+    }
+    if changes.mode.is_some() {
+        require(is_owner, Errno::EPERM)?;
+        require(attributes.kind != FileKind::Symlink, Errno::EOPNOTSUPP)?;
+    }
+    match (changes.atime, changes.mtime) {
+        _ if is_owner => Ok(()),
+        (None, None) => Ok(()),
+        (Some(TimeChange::To(_)), _) | (_, Some(TimeChange::To(_))) => Err(Errno::EPERM),
+        _ => caller.check_access(attributes, WRITE),
+    }
+}
+
+fn apply_changes(
+    caller: Caller,
+    attributes: &mut Attributes,
+    changes: &AttributeChanges,
+    now: FileTime,
+) {
+    let is_chown =
+        (changes.uid.is_some() || changes.gid.is_some()) && attributes.kind != FileKind::Directory;
+    if is_chown || (changes.size.is_some() && !caller.is_root()) {
+        attributes.mode &= !SETUID;
+        if attributes.mode & GROUP_EXECUTE != 0 {
+            attributes.mode &= !SETGID;
+        }
+    }
+    attributes.uid = changes.uid.unwrap_or(attributes.uid);
+    attributes.gid = changes.gid.unwrap_or(attributes.gid);
+    if let Some(size) = changes.size {
+        attributes.size = size;
+        attributes.mtime = now;
+    }
+    if let Some(mode) = changes.mode {
+        attributes.mode = mode & MODE_MASK;
+        if !caller.is_member_or_root(attributes.gid) {
+            attributes.mode &= !SETGID;
+        }
+    }
+    let resolve_time = |change| match change {
+        TimeChange::Now => now,
+        TimeChange::To(time) => time,
+    };
+    attributes.atime = changes.atime.map_or(attributes.atime, resolve_time);
+    attributes.mtime = changes.mtime.map_or(attributes.mtime, resolve_time);
+}

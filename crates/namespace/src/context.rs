@@ -1,0 +1,161 @@
+//! Typed access to a [`View`] during one execution.
+
+use bytes::Bytes;
+use flushline_protocol::{
+    Attributes, Child, DirectoryEntry, Effect, Errno, FileKind, FileTime, Inode, InodeId, LockMode,
+    Name, Object, codec,
+};
+
+use crate::permissions::{Caller, EXECUTE, require};
+use crate::value::{self, MalformedRecord};
+
+/// The state on which a call executes.
+pub trait View {
+    /// Why a value cannot be had now. The caller runs the call again later, from the start.
+    type Interrupt: From<MalformedRecord>;
+
+    /// Records that the call needs `object` locked in `mode`.
+    fn lock_object(&mut self, object: Object, mode: LockMode);
+
+    /// Like [`Self::lock_object`], and returns the object's stored value.
+    fn read_object(
+        &mut self,
+        object: Object,
+        mode: LockMode,
+    ) -> Result<Option<Bytes>, Self::Interrupt>;
+
+    /// Returns up to `limit` entries with names greater than `after`.
+    fn list_entries(
+        &mut self,
+        directory: InodeId,
+        after: Option<&Name>,
+        limit: usize,
+    ) -> Result<Vec<DirectoryEntry>, Self::Interrupt>;
+}
+
+/// Why an execution ended early.
+pub enum Stop<I> {
+    Failed(Errno),
+    Interrupted(I),
+}
+
+impl<I> From<Errno> for Stop<I> {
+    fn from(errno: Errno) -> Self {
+        Self::Failed(errno)
+    }
+}
+
+impl<I: From<MalformedRecord>> From<MalformedRecord> for Stop<I> {
+    fn from(error: MalformedRecord) -> Self {
+        Self::Interrupted(error.into())
+    }
+}
+
+pub type Step<T, V> = Result<T, Stop<<V as View>::Interrupt>>;
+
+pub struct Context<'a, V> {
+    pub view: &'a mut V,
+    pub caller: Caller<'a>,
+    pub time: FileTime,
+    pub effects: Vec<Effect>,
+}
+
+impl<V: View> Context<'_, V> {
+    pub fn read_object(&mut self, object: Object, mode: LockMode) -> Step<Option<Bytes>, V> {
+        self.view.read_object(object, mode).map_err(Stop::Interrupted)
+    }
+
+    /// Reads an inode. Of a directory, the parts in [`Object::Contents`] must not be used.
+    pub fn read_inode(&mut self, id: InodeId, mode: LockMode) -> Step<Inode, V> {
+        let value = self.read_object(Object::Inode(id), mode)?.ok_or(Errno::ENOENT)?;
+        Ok(value::decode_inode(id, &value)?)
+    }
+
+    /// Reads an inode with all its attributes.
+    pub fn read_whole_inode(&mut self, id: InodeId, mode: LockMode) -> Step<Inode, V> {
+        let inode = self.read_inode(id, mode)?;
+        if inode.attributes.kind == FileKind::Directory {
+            self.view.lock_object(Object::Contents(id), LockMode::Shared);
+        }
+        Ok(inode)
+    }
+
+    /// Share-locks a live directory on which the caller has the permission `bits`.
+    pub fn read_directory(&mut self, id: InodeId, bits: u16) -> Step<Attributes, V> {
+        let attributes = self.read_inode(id, LockMode::Shared)?.attributes;
+        require(attributes.kind == FileKind::Directory, Errno::ENOTDIR)?;
+        require(attributes.link_count > 0, Errno::ENOENT)?;
+        self.caller.check_access(&attributes, bits)?;
+        Ok(attributes)
+    }
+
+    pub fn read_entry(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        mode: LockMode,
+    ) -> Step<Option<Child>, V> {
+        let value = self.read_object(Object::Entry(parent, name.clone()), mode)?;
+        Ok(value.map(|value| value::decode_child(parent, &value)).transpose()?)
+    }
+
+    /// Returns the searchable directory `parent` and its entry `name`.
+    pub fn search_directory(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        mode: LockMode,
+    ) -> Step<(Attributes, Option<Child>), V> {
+        Ok((self.read_directory(parent, EXECUTE)?, self.read_entry(parent, name, mode)?))
+    }
+
+    /// Share-locks and returns the parent pointer of `directory`.
+    pub fn read_parent(&mut self, directory: InodeId) -> Step<InodeId, V> {
+        let value = self.read_object(Object::Parent(directory), LockMode::Shared)?;
+        Ok(codec::decode(&value.ok_or(Errno::ENOENT)?).map_err(MalformedRecord::from)?)
+    }
+
+    /// Writes back an exclusively locked inode, or deletes it if nothing refers to it.
+    pub fn write_inode(&mut self, inode: Inode) -> Attributes {
+        let attributes = inode.attributes;
+        let is_referenced = attributes.link_count > 0 || inode.open_count > 0;
+        self.effects.push(if is_referenced {
+            Effect::UpdateInode(inode)
+        } else {
+            Effect::DeleteInode(attributes.id)
+        });
+        attributes
+    }
+
+    /// Like [`Self::write_inode`], after advancing the inode's ctime.
+    pub fn touch_inode(&mut self, mut inode: Inode) -> Attributes {
+        inode.attributes.ctime = inode.attributes.ctime.max(self.time);
+        self.write_inode(inode)
+    }
+
+    /// Changes an exclusively locked entry from `old` to `new`, and updates its directory.
+    pub fn write_entry(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        old: Option<Child>,
+        new: Option<Child>,
+    ) {
+        let count_links = |child: Option<Child>| {
+            i8::from(child.is_some_and(|child| child.kind == FileKind::Directory))
+        };
+        self.view.lock_object(Object::Contents(parent), LockMode::Update);
+        self.effects.push(Effect::SetEntry { parent, name: name.clone(), child: new });
+        self.effects.push(Effect::UpdateContents {
+            directory: parent,
+            time: self.time,
+            size_change: i8::from(new.is_some()) - i8::from(old.is_some()),
+            link_change: count_links(new) - count_links(old),
+        });
+    }
+
+    pub fn write_parent(&mut self, directory: InodeId, parent: Option<InodeId>) {
+        self.view.lock_object(Object::Parent(directory), LockMode::Exclusive);
+        self.effects.push(Effect::SetParent { directory, parent });
+    }
+}

@@ -1,0 +1,194 @@
+//! Operations that read, add or remove one name.
+
+use bytes::Bytes;
+use flushline_protocol::LockMode::{Exclusive, Shared, Update};
+use flushline_protocol::{
+    Attributes, Child, Effect, Errno, FileKind, Inode, InodeId, MAX_LINK_COUNT, MAX_PAGE_ENTRIES,
+    MAX_SYMLINK_BYTES, Name, Object, Success,
+};
+
+use crate::context::{Context, Step, Stop, View};
+use crate::permissions::{EXECUTE, MODE_MASK, READ, SETGID, STICKY, WRITE, require};
+use crate::value;
+
+impl<V: View> Context<'_, V> {
+    pub fn execute_lookup(&mut self, parent: InodeId, name: &Name) -> Step<Success, V> {
+        let child = self.search_directory(parent, name, Shared)?.1.ok_or(Errno::ENOENT)?;
+        let is_local_file = child.kind != FileKind::Directory && child.id.shard() == parent.shard();
+        let inode = is_local_file.then(|| self.read_inode(child.id, Shared)).transpose()?;
+        Ok(Success::Found { child, attributes: inode.map(|inode| inode.attributes) })
+    }
+
+    pub fn execute_lookup_parent(&mut self, directory: InodeId) -> Step<Success, V> {
+        self.read_directory(directory, EXECUTE)?;
+        let child = Child { id: self.read_parent(directory)?, kind: FileKind::Directory };
+        Ok(Success::Found { child, attributes: None })
+    }
+
+    pub fn execute_readdir(
+        &mut self,
+        directory: InodeId,
+        after: Option<&Name>,
+        limit: u32,
+    ) -> Step<Success, V> {
+        require((1..=MAX_PAGE_ENTRIES).contains(&limit), Errno::EINVAL)?;
+        self.read_directory(directory, READ)?;
+        self.view.lock_object(Object::Contents(directory), Shared);
+        let limit = limit as usize;
+        let mut entries =
+            self.view.list_entries(directory, after, limit + 1).map_err(Stop::Interrupted)?;
+        let is_last = entries.len() <= limit;
+        entries.truncate(limit);
+        Ok(Success::Page { entries, is_last })
+    }
+
+    /// Returns a new inode as the caller would own it, before its directory has any influence.
+    pub fn build_inode(&self, id: InodeId, kind: FileKind, mode: u16) -> Inode {
+        Inode::from(Attributes {
+            id,
+            kind,
+            mode: mode & MODE_MASK,
+            uid: self.caller.0.uid,
+            gid: self.caller.0.gid,
+            link_count: if kind == FileKind::Directory { 2 } else { 1 },
+            size: 0,
+            device: 0,
+            atime: self.time,
+            mtime: self.time,
+            ctime: self.time,
+        })
+    }
+
+    pub fn execute_create(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        mut inode: Inode,
+        device: u32,
+    ) -> Step<Success, V> {
+        match inode.attributes.kind {
+            FileKind::Directory | FileKind::Symlink => return Err(Errno::EINVAL.into()),
+            FileKind::CharacterDevice | FileKind::BlockDevice => inode.attributes.device = device,
+            FileKind::File | FileKind::Fifo | FileKind::Socket => {}
+        }
+        self.insert_inode(parent, name, inode)
+    }
+
+    pub fn execute_symlink(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        id: InodeId,
+        target: &Bytes,
+    ) -> Step<Success, V> {
+        require(!target.is_empty(), Errno::ENOENT)?;
+        require(target.len() <= MAX_SYMLINK_BYTES, Errno::ENAMETOOLONG)?;
+        require(!target.contains(&0), Errno::EINVAL)?;
+        let mut inode = self.build_inode(id, FileKind::Symlink, 0o777);
+        inode.attributes.size = target.len() as u64;
+        inode.symlink_target = target.clone();
+        self.insert_inode(parent, name, inode)
+    }
+
+    pub fn insert_inode(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        mut inode: Inode,
+    ) -> Step<Success, V> {
+        let attributes = &mut inode.attributes;
+        let child = Child { id: attributes.id, kind: attributes.kind };
+        let is_directory = child.kind == FileKind::Directory;
+        require(is_directory || child.id.shard() == parent.shard(), Errno::EINVAL)?;
+        let directory = self.check_absent(parent, name)?;
+        self.check_fresh(child.id)?;
+
+        if directory.mode & SETGID != 0 {
+            attributes.gid = directory.gid;
+        }
+        if is_directory {
+            attributes.mode |= directory.mode & SETGID;
+            self.write_parent(child.id, Some(parent));
+        } else if !self.caller.is_member_or_root(attributes.gid) {
+            attributes.mode &= !SETGID;
+        }
+        let success = Success::Attributes(*attributes);
+        self.effects.push(Effect::CreateInode(inode));
+        self.write_entry(parent, name, None, Some(child));
+        Ok(success)
+    }
+
+    pub fn execute_link(&mut self, parent: InodeId, name: &Name, id: InodeId) -> Step<Success, V> {
+        self.check_absent(parent, name)?;
+        let mut inode = self.read_inode(id, Exclusive)?;
+        let Attributes { kind, link_count, .. } = inode.attributes;
+        require(kind != FileKind::Directory, Errno::EPERM)?;
+        require(link_count > 0, Errno::ENOENT)?;
+        require(link_count < MAX_LINK_COUNT, Errno::EMLINK)?;
+        inode.attributes.link_count += 1;
+        self.write_entry(parent, name, None, Some(Child { id, kind }));
+        Ok(Success::Attributes(self.touch_inode(inode)))
+    }
+
+    /// Executes rmdir if `expects_directory`, and otherwise unlink.
+    pub fn execute_remove(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        expects_directory: bool,
+    ) -> Step<Success, V> {
+        let (directory, child) = self.search_directory(parent, name, Exclusive)?;
+        let child = child.ok_or(Errno::ENOENT)?;
+        self.check_removable(&directory, child)?;
+        check_kind(child, expects_directory)?;
+        self.release_link(child)?;
+        self.write_entry(parent, name, Some(child), None);
+        Ok(Success::Removed(child.id))
+    }
+
+    fn check_absent(&mut self, parent: InodeId, name: &Name) -> Step<Attributes, V> {
+        let (directory, child) = self.search_directory(parent, name, Exclusive)?;
+        require(child.is_none(), Errno::EEXIST)?;
+        self.caller.check_access(&directory, WRITE)?;
+        Ok(directory)
+    }
+
+    fn check_fresh(&mut self, id: InodeId) -> Step<(), V> {
+        // The counter only grows, so this check commutes with later grants.
+        let next_number = self.read_object(Object::NextNumber(id.shard()), Update)?;
+        let granted_numbers = 1..value::decode_counter(next_number.as_deref())?;
+        require(granted_numbers.contains(&id.number()), Errno::EINVAL)?;
+        let existing = self.read_object(Object::Inode(id), Exclusive)?;
+        Ok(require(existing.is_none(), Errno::EINVAL)?)
+    }
+
+    pub fn check_removable(&mut self, directory: &Attributes, child: Child) -> Step<(), V> {
+        self.caller.check_access(directory, WRITE)?;
+        if directory.mode & STICKY != 0 && !self.caller.is_owner_or_root(directory) {
+            let attributes = self.read_inode(child.id, Shared)?.attributes;
+            require(self.caller.is_owner_or_root(&attributes), Errno::EPERM)?;
+        }
+        Ok(())
+    }
+
+    /// Accounts for the removal of an entry that refers to `child`.
+    pub fn release_link(&mut self, child: Child) -> Step<(), V> {
+        let mut inode = self.read_whole_inode(child.id, Exclusive)?;
+        let attributes = &mut inode.attributes;
+        if child.kind == FileKind::Directory {
+            require(attributes.size == 0, Errno::ENOTEMPTY)?;
+            attributes.link_count = 0;
+            self.write_parent(child.id, None);
+        } else {
+            // A prediction can pair an entry with a later value of its inode.
+            attributes.link_count = attributes.link_count.saturating_sub(1);
+        }
+        self.touch_inode(inode);
+        Ok(())
+    }
+}
+
+pub fn check_kind(child: Child, expects_directory: bool) -> Result<(), Errno> {
+    let errno = if expects_directory { Errno::ENOTDIR } else { Errno::EISDIR };
+    require((child.kind == FileKind::Directory) == expects_directory, errno)
+}

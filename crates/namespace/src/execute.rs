@@ -1,0 +1,140 @@
+//! Dispatch of a call to its operation.
+
+use flushline_protocol::LockMode::{Exclusive, Shared, Update};
+use flushline_protocol::{
+    Call, ClientId, Effect, Errno, FileKind, InodeId, MAX_GRANT_IDS, MAX_GROUP_COUNT, Object,
+    Operation, OperationResult, RequestId, Sequence, ShardId, Success,
+};
+
+use crate::context::{Context, Step, Stop, View};
+use crate::permissions::{Caller, READ, require};
+use crate::value;
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Execution {
+    /// [`Success::Done`] for the operations whose result is not part of the namespace: statfs,
+    /// watch, unwatch and fsync.
+    pub result: OperationResult,
+    /// To be applied in order. Empty if the call failed.
+    pub effects: Vec<Effect>,
+}
+
+/// Executes `call`, the request `id`, as `docs/semantics.md` specifies. It changes nothing.
+pub fn execute_call<V: View>(
+    view: &mut V,
+    id: RequestId,
+    call: &Call,
+) -> Result<Execution, V::Interrupt> {
+    let mut context =
+        Context { view, caller: Caller(&call.caller), time: call.time, effects: Vec::new() };
+    match context.execute_operation(id, &call.operation) {
+        Ok(success) => Ok(Execution { result: Ok(success), effects: context.effects }),
+        Err(Stop::Failed(errno)) => Ok(Execution { result: Err(errno), effects: Vec::new() }),
+        Err(Stop::Interrupted(interrupt)) => Err(interrupt),
+    }
+}
+
+/// Returns the objects outside the origin shard that `operation` may read and that follow from its
+/// arguments alone, so that one round trip can fetch them together.
+pub fn list_named_objects(operation: &Operation) -> Vec<Object> {
+    match operation {
+        Operation::Mkdir { id, .. } => vec![Object::NextNumber(id.shard()), Object::Inode(*id)],
+        Operation::Rename { new_parent, new_name, .. } => {
+            vec![Object::Inode(*new_parent), Object::Entry(*new_parent, new_name.clone())]
+        }
+        _ => Vec::new(),
+    }
+}
+
+impl<V: View> Context<'_, V> {
+    fn execute_operation(&mut self, request: RequestId, operation: &Operation) -> Step<Success, V> {
+        require(self.caller.0.groups.len() <= MAX_GROUP_COUNT, Errno::EINVAL)?;
+        match operation {
+            Operation::Lookup { parent, name } => self.execute_lookup(*parent, name),
+            Operation::LookupParent { directory } => self.execute_lookup_parent(*directory),
+            Operation::Getattr { inode } => {
+                Ok(Success::Attributes(self.read_whole_inode(*inode, Shared)?.attributes))
+            }
+            Operation::Readdir { directory, after, limit } => {
+                self.execute_readdir(*directory, after.as_ref(), *limit)
+            }
+            Operation::Readlink { inode } => {
+                let inode = self.read_inode(*inode, Shared)?;
+                require(inode.attributes.kind == FileKind::Symlink, Errno::EINVAL)?;
+                Ok(Success::Bytes(inode.symlink_target))
+            }
+            Operation::Getxattr { inode, name } => self.execute_getxattr(*inode, name),
+            Operation::Listxattr { inode } => {
+                let xattrs = self.read_inode(*inode, Shared)?.xattrs;
+                Ok(Success::XattrNames(xattrs.into_keys().collect()))
+            }
+            Operation::Watch { directory } => {
+                self.read_directory(*directory, READ).map(|_| Success::Done)
+            }
+            Operation::Statfs { .. } | Operation::Unwatch { .. } | Operation::Fsync { .. } => {
+                Ok(Success::Done)
+            }
+            Operation::Setattr { inode, changes } => self.execute_setattr(*inode, changes),
+            Operation::Create { parent, name, id, kind, mode, device } => {
+                self.execute_create(*parent, name, self.build_inode(*id, *kind, *mode), *device)
+            }
+            Operation::Mkdir { parent, name, id, mode } => {
+                self.insert_inode(*parent, name, self.build_inode(*id, FileKind::Directory, *mode))
+            }
+            Operation::Symlink { parent, name, id, target } => {
+                self.execute_symlink(*parent, name, *id, target)
+            }
+            Operation::Link { parent, name, inode } => self.execute_link(*parent, name, *inode),
+            Operation::Unlink { parent, name } => self.execute_remove(*parent, name, false),
+            Operation::Rmdir { parent, name } => self.execute_remove(*parent, name, true),
+            Operation::Rename { parent, name, new_parent, new_name, no_replace } => {
+                self.execute_rename((*parent, name), (*new_parent, new_name), *no_replace)
+            }
+            Operation::Setxattr { inode, name, value, mode } => {
+                self.execute_setxattr(*inode, name, value, *mode)
+            }
+            Operation::Removexattr { inode, name } => self.execute_removexattr(*inode, name),
+            Operation::Open { inode, access } => self.execute_open(*inode, request, *access),
+            Operation::Close { inode, handle } => {
+                self.execute_close(*inode, request.client, *handle)
+            }
+            Operation::GrantIds { shard, count } => self.execute_grant(*shard, *count),
+        }
+    }
+
+    fn execute_open(&mut self, id: InodeId, request: RequestId, access: u8) -> Step<Success, V> {
+        let RequestId { client, sequence: handle } = request;
+        let mut inode = self.read_inode(id, Exclusive)?;
+        self.caller.check_access(&inode.attributes, u16::from(access & 7))?;
+        inode.open_count += 1;
+        self.write_inode(inode);
+        self.view.lock_object(Object::Handle { inode: id, client, handle }, Exclusive);
+        self.effects.push(Effect::SetHandle { inode: id, client, handle, is_open: true });
+        Ok(Success::Opened { handle })
+    }
+
+    fn execute_close(
+        &mut self,
+        id: InodeId,
+        client: ClientId,
+        handle: Sequence,
+    ) -> Step<Success, V> {
+        self.read_object(Object::Handle { inode: id, client, handle }, Exclusive)?
+            .ok_or(Errno::EBADF)?;
+        let mut inode = self.read_inode(id, Exclusive)?;
+        inode.open_count = inode.open_count.checked_sub(1).ok_or(value::MalformedRecord)?;
+        self.write_inode(inode);
+        self.effects.push(Effect::SetHandle { inode: id, client, handle, is_open: false });
+        Ok(Success::Done)
+    }
+
+    fn execute_grant(&mut self, shard: ShardId, count: u32) -> Step<Success, V> {
+        require((1..=MAX_GRANT_IDS).contains(&count), Errno::EINVAL)?;
+        let first =
+            value::decode_counter(self.read_object(Object::NextNumber(shard), Update)?.as_deref())?;
+        let number = first + u64::from(count);
+        require(number >> InodeId::NUMBER_BITS == 0, Errno::ENOSPC)?;
+        self.effects.push(Effect::SetNextNumber { shard, number });
+        Ok(Success::Granted { first: InodeId::new(shard, first), count })
+    }
+}

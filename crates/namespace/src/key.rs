@@ -1,0 +1,112 @@
+//! Store keys. Integers are big-endian, so byte order equals [`RecordKey`] order.
+
+use std::ops::Deref;
+
+use flushline_protocol::{ClientId, InodeId, Name, Object, RecordKey, Sequence};
+use smallvec::SmallVec;
+
+use crate::value::MalformedRecord;
+
+/// The first byte of every key. The numbers are part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Table {
+    Entry = 1,
+    Inode = 2,
+    Parent = 3,
+    NextNumber = 4,
+    InodeCount = 5,
+    Handle = 6,
+    Session = 7,
+    Prepare = 8,
+    Decision = 9,
+    ResolvedBelow = 10,
+}
+
+/// A key or a key prefix. All but those with very long names stay on the stack.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Key(SmallVec<[u8; 128]>);
+
+impl Key {
+    pub fn new(table: Table) -> Self {
+        Self(SmallVec::from_slice(&[table as u8]))
+    }
+
+    pub fn with_integer(self, integer: u64) -> Self {
+        self.with_bytes(&integer.to_be_bytes())
+    }
+
+    pub fn with_bytes(mut self, bytes: &[u8]) -> Self {
+        self.0.extend_from_slice(bytes);
+        self
+    }
+
+    /// Returns the smallest key that is greater than this one.
+    pub fn into_successor(self) -> Self {
+        self.with_bytes(&[0])
+    }
+
+    /// The prefix of the entries of `directory`.
+    pub fn for_directory(directory: InodeId) -> Self {
+        Self::new(Table::Entry).with_integer(directory.0)
+    }
+
+    pub fn for_entry(parent: InodeId, name: &Name) -> Self {
+        Self::for_directory(parent).with_bytes(name.as_bytes())
+    }
+
+    pub fn for_inode(id: InodeId) -> Self {
+        Self::new(Table::Inode).with_integer(id.0)
+    }
+
+    pub fn for_parent(directory: InodeId) -> Self {
+        Self::new(Table::Parent).with_integer(directory.0)
+    }
+
+    pub fn for_record(key: &RecordKey) -> Self {
+        match key {
+            RecordKey::Entry(parent, name) => Self::for_entry(*parent, name),
+            RecordKey::Inode(id) => Self::for_inode(*id),
+            RecordKey::Parent(directory) => Self::for_parent(*directory),
+        }
+    }
+
+    /// Returns `None` for the objects that have no key of their own.
+    pub fn for_object(object: &Object) -> Option<Self> {
+        Some(match object {
+            Object::Entry(parent, name) => Self::for_entry(*parent, name),
+            Object::Inode(id) => Self::for_inode(*id),
+            Object::Parent(directory) => Self::for_parent(*directory),
+            Object::NextNumber(_) => Self::new(Table::NextNumber),
+            Object::Handle { inode, client, handle } => [client.0, inode.0, handle.0]
+                .into_iter()
+                .fold(Self::new(Table::Handle), Self::with_integer),
+            Object::Contents(_) | Object::Reply(..) => return None,
+        })
+    }
+}
+
+impl Deref for Key {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// Returns the `index`th integer after the table byte of `key`.
+pub fn decode_integer(key: &[u8], index: usize) -> Result<u64, MalformedRecord> {
+    let bytes = key.get(1 + 8 * index..).and_then(<[u8]>::first_chunk).ok_or(MalformedRecord)?;
+    Ok(u64::from_be_bytes(*bytes))
+}
+
+/// Returns the name in a key of [`Table::Entry`].
+pub fn decode_name(key: &[u8]) -> Result<Name, MalformedRecord> {
+    key.get(9..).and_then(|name| Name::new(name).ok()).ok_or(MalformedRecord)
+}
+
+/// Returns the parts of a key of [`Table::Handle`].
+pub fn decode_handle(key: &[u8]) -> Result<(ClientId, InodeId, Sequence), MalformedRecord> {
+    let decode = |index| decode_integer(key, index);
+    Ok((ClientId(decode(0)?), InodeId(decode(1)?), Sequence(decode(2)?)))
+}

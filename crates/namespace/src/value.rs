@@ -1,0 +1,153 @@
+//! Store values. A shard holds hundreds of millions of them, so they omit whatever the key implies.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use flushline_protocol::codec::{self, DecodeError};
+use flushline_protocol::{
+    Attributes, Child, DirectoryEntry, FileKind, FileTime, Inode, InodeId, MAX_SHARD_COUNT,
+    NamespaceRecord, ShardId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::key::{self, Key, Table};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed namespace record")]
+pub struct MalformedRecord;
+
+impl From<DecodeError> for MalformedRecord {
+    fn from(_: DecodeError) -> Self {
+        Self
+    }
+}
+
+/// The fields that every inode stores. [`InodeTail`] follows unless all its fields are empty.
+#[derive(Serialize, Deserialize)]
+struct InodeHead {
+    kind_and_mode: u16,
+    uid: u32,
+    gid: u32,
+    link_count: u32,
+    size: u64,
+    #[serde(with = "postcard::fixint::le")]
+    mtime: i64,
+    ctime_after_mtime: i64,
+    atime_after_mtime: i64,
+}
+
+/// Device number, open count, symlink target and extended attributes.
+type InodeTail = (u32, u32, Bytes, BTreeMap<Bytes, Bytes>);
+
+const MODE_BITS: u32 = 12;
+
+pub fn encode_inode(inode: &Inode, buffer: &mut Vec<u8>) {
+    let attributes = &inode.attributes;
+    let head = InodeHead {
+        kind_and_mode: (attributes.kind as u16) << MODE_BITS | attributes.mode,
+        uid: attributes.uid,
+        gid: attributes.gid,
+        link_count: attributes.link_count,
+        size: attributes.size,
+        mtime: attributes.mtime.0,
+        ctime_after_mtime: attributes.ctime.0.wrapping_sub(attributes.mtime.0),
+        atime_after_mtime: attributes.atime.0.wrapping_sub(attributes.mtime.0),
+    };
+    codec::encode_into(&head, buffer);
+    let tail = (attributes.device, inode.open_count, &inode.symlink_target, &inode.xattrs);
+    if tail != (0, 0, &Bytes::new(), &BTreeMap::new()) {
+        codec::encode_into(&tail, buffer);
+    }
+}
+
+pub fn decode_inode(id: InodeId, value: &[u8]) -> Result<Inode, MalformedRecord> {
+    let (head, tail): (InodeHead, _) = postcard::take_from_bytes(value).or(Err(MalformedRecord))?;
+    let (device, open_count, symlink_target, xattrs) =
+        if tail.is_empty() { InodeTail::default() } else { codec::decode(tail)? };
+    let attributes = Attributes {
+        id,
+        kind: FileKind::from_repr((head.kind_and_mode >> MODE_BITS) as u8)
+            .ok_or(MalformedRecord)?,
+        mode: head.kind_and_mode & ((1 << MODE_BITS) - 1),
+        uid: head.uid,
+        gid: head.gid,
+        link_count: head.link_count,
+        size: head.size,
+        device,
+        atime: FileTime(head.mtime.wrapping_add(head.atime_after_mtime)),
+        mtime: FileTime(head.mtime),
+        ctime: FileTime(head.mtime.wrapping_add(head.ctime_after_mtime)),
+    };
+    Ok(Inode { attributes, open_count, symlink_target, xattrs })
+}
+
+const KIND_BITS: u32 = 3;
+
+/// Writes the child's number and kind as one integer, then its shard if that is not the parent's.
+pub fn encode_child(parent: InodeId, child: Child, buffer: &mut Vec<u8>) {
+    codec::encode_into(&(child.id.number() << KIND_BITS | child.kind as u64), buffer);
+    if child.id.shard() != parent.shard() {
+        codec::encode_into(&child.id.shard(), buffer);
+    }
+}
+
+pub fn decode_child(parent: InodeId, value: &[u8]) -> Result<Child, MalformedRecord> {
+    let (packed, tail): (u64, _) = postcard::take_from_bytes(value).or(Err(MalformedRecord))?;
+    let shard: ShardId = if tail.is_empty() { parent.shard() } else { codec::decode(tail)? };
+    let number = packed >> KIND_BITS;
+    if shard.0 >= MAX_SHARD_COUNT || number >> InodeId::NUMBER_BITS != 0 {
+        return Err(MalformedRecord);
+    }
+    let kind = FileKind::from_repr(packed as u8 & ((1 << KIND_BITS) - 1)).ok_or(MalformedRecord)?;
+    Ok(Child { id: InodeId::new(shard, number), kind })
+}
+
+/// Decodes a record of [`Table::Entry`].
+pub fn decode_entry(key: &[u8], value: &[u8]) -> Result<DirectoryEntry, MalformedRecord> {
+    let parent = InodeId(key::decode_integer(key, 0)?);
+    Ok(DirectoryEntry { name: key::decode_name(key)?, child: decode_child(parent, value)? })
+}
+
+/// Returns the key of `record` and appends its value to `buffer`.
+pub fn encode_record(record: &NamespaceRecord, buffer: &mut Vec<u8>) -> Key {
+    match record {
+        NamespaceRecord::Entry { parent, entry } => {
+            encode_child(*parent, entry.child, buffer);
+            Key::for_entry(*parent, &entry.name)
+        }
+        NamespaceRecord::Inode(inode) => {
+            encode_inode(inode, buffer);
+            Key::for_inode(inode.attributes.id)
+        }
+        NamespaceRecord::Parent { directory, parent } => {
+            codec::encode_into(parent, buffer);
+            Key::for_parent(*directory)
+        }
+    }
+}
+
+/// Returns `None` for the keys of other tables, which sort after every namespace record.
+pub fn decode_record(key: &[u8], value: &[u8]) -> Result<Option<NamespaceRecord>, MalformedRecord> {
+    let is_in_table = |table: Table| key.first() == Some(&(table as u8));
+    let id = key::decode_integer(key, 0).map(InodeId);
+    Ok(if is_in_table(Table::Entry) {
+        Some(NamespaceRecord::Entry { parent: id?, entry: decode_entry(key, value)? })
+    } else if is_in_table(Table::Inode) {
+        Some(NamespaceRecord::Inode(decode_inode(id?, value)?))
+    } else if is_in_table(Table::Parent) {
+        Some(NamespaceRecord::Parent { directory: id?, parent: codec::decode(value)? })
+    } else {
+        None
+    })
+}
+
+/// Returns, in key order, the records that a bulk load writes after the namespace records.
+pub fn encode_counters(next_number: u64, inode_count: u64) -> [(Key, Vec<u8>); 2] {
+    [(Table::NextNumber, next_number), (Table::InodeCount, inode_count)]
+        .map(|(table, counter)| (Key::new(table), codec::encode(&counter)))
+}
+
+/// Decodes a counter, which the bulk load has created.
+pub fn decode_counter(value: Option<&[u8]>) -> Result<u64, MalformedRecord> {
+    Ok(codec::decode(value.ok_or(MalformedRecord)?)?)
+}

@@ -1,0 +1,73 @@
+//! Extended attributes.
+
+use bytes::Bytes;
+use flushline_protocol::{
+    Errno, FileKind, Inode, InodeId, LockMode, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Success,
+    XattrMode,
+};
+
+use crate::context::{Context, Step, View};
+use crate::permissions::{READ, WRITE, require};
+
+const USER_PREFIX: &[u8] = b"user.";
+const TRUSTED_PREFIX: &[u8] = b"trusted.";
+const SECURITY_PREFIX: &[u8] = b"security.";
+
+fn check_name(name: &[u8]) -> Result<(), Errno> {
+    require((1..=MAX_XATTR_NAME_BYTES).contains(&name.len()), Errno::ERANGE)?;
+    let prefixes = [USER_PREFIX, TRUSTED_PREFIX, SECURITY_PREFIX];
+    require(prefixes.iter().any(|prefix| name.starts_with(prefix)), Errno::EOPNOTSUPP)?;
+    require(!name.contains(&0), Errno::EINVAL)
+}
+
+impl<V: View> Context<'_, V> {
+    pub fn execute_getxattr(&mut self, id: InodeId, name: &Bytes) -> Step<Success, V> {
+        check_name(name)?;
+        let mut inode = self.read_inode(id, LockMode::Shared)?;
+        if name.starts_with(USER_PREFIX) {
+            self.caller.check_access(&inode.attributes, READ)?;
+        }
+        require(self.caller.is_root() || !name.starts_with(TRUSTED_PREFIX), Errno::ENODATA)?;
+        Ok(Success::Bytes(inode.xattrs.remove(name).ok_or(Errno::ENODATA)?))
+    }
+
+    pub fn execute_setxattr(
+        &mut self,
+        id: InodeId,
+        name: &Bytes,
+        value: &Bytes,
+        mode: XattrMode,
+    ) -> Step<Success, V> {
+        let mut inode = self.read_inode_to_change_xattr(id, name)?;
+        require(value.len() <= MAX_XATTR_BYTES, Errno::E2BIG)?;
+        match inode.xattrs.insert(name.clone(), value.clone()) {
+            Some(_) => require(mode != XattrMode::Create, Errno::EEXIST)?,
+            None => require(mode != XattrMode::Replace, Errno::ENODATA)?,
+        }
+        let total_bytes: usize =
+            inode.xattrs.iter().map(|(name, value)| name.len() + value.len()).sum();
+        require(total_bytes <= MAX_XATTR_BYTES, Errno::ENOSPC)?;
+        Ok(Success::Attributes(self.touch_inode(inode)))
+    }
+
+    pub fn execute_removexattr(&mut self, id: InodeId, name: &Bytes) -> Step<Success, V> {
+        let mut inode = self.read_inode_to_change_xattr(id, name)?;
+        inode.xattrs.remove(name).ok_or(Errno::ENODATA)?;
+        Ok(Success::Attributes(self.touch_inode(inode)))
+    }
+
+    fn read_inode_to_change_xattr(&mut self, id: InodeId, name: &[u8]) -> Step<Inode, V> {
+        check_name(name)?;
+        let inode = self.read_whole_inode(id, LockMode::Exclusive)?;
+        if name.starts_with(USER_PREFIX) {
+            require(
+                matches!(inode.attributes.kind, FileKind::File | FileKind::Directory),
+                Errno::EPERM,
+            )?;
+            self.caller.check_access(&inode.attributes, WRITE)?;
+        } else {
+            require(self.caller.is_root(), Errno::EPERM)?;
+        }
+        Ok(inode)
+    }
+}
