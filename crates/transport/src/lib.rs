@@ -1,1 +1,26 @@
-//! Framing, authentication and TLS.
+//! Framing, authentication and TLS over TCP, and the files through which processes find a cluster.
+//!
+//! [`Endpoint`] serves any number of connections on one thread. [`BlockingConnection`] wraps one
+//! for request/reply calls. `docs/formats.md` specifies the bytes on the wire.
+
+mod blocking;
+mod clock;
+mod cluster_directory;
+mod connection;
+mod endpoint;
+mod frame;
+mod handshake;
+mod secrets;
+mod socket;
+mod tls;
+
+pub use blocking::{BlockingConnection, CallError};
+pub use clock::read_clock;
+pub use cluster_directory::{ClusterDirectory, FileError, Topology, read_toml, write_toml};
+pub use connection::{CloseReason, MAX_CLIENT_OUTPUT_BYTES, MAX_OUTPUT_BYTES};
+pub use endpoint::{Endpoint, Event, Waker};
+pub use frame::{MAX_CLIENT_FRAME_BYTES, MAX_FRAME_BYTES};
+pub use handshake::{Acceptor, Connector, HANDSHAKE_TIMEOUT, Identity};
+pub use secrets::{Secrets, TlsIdentity, Token};
+pub use socket::{PortReservation, raise_descriptor_limit};
+pub use tls::TlsError;

@@ -1,0 +1,8 @@
+use flushline_protocol::Timestamp;
+use rustix::time::{ClockId, clock_gettime};
+
+/// Reads `CLOCK_MONOTONIC`, which all processes of a machine share.
+pub fn read_clock() -> Timestamp {
+    let time = clock_gettime(ClockId::Monotonic);
+    Timestamp(time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64)
+}

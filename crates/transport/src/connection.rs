@@ -1,0 +1,139 @@
+//! One socket and its unsent and unparsed bytes. Both buffers are freed whenever they are empty.
+
+use std::io::{self, ErrorKind, Write};
+
+use mio::net::TcpStream;
+use rustix::buffer::spare_capacity;
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
+
+use crate::handshake::MAX_HELLO_BYTES;
+use crate::tls::TlsSession;
+use crate::{Identity, MAX_CLIENT_FRAME_BYTES, MAX_FRAME_BYTES};
+
+/// A client with more unsent output than this is disconnected by the next message.
+pub const MAX_CLIENT_OUTPUT_BYTES: usize = 32 << 20;
+/// The same limit for any other connection.
+pub const MAX_OUTPUT_BYTES: usize = 64 << 20;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CloseReason {
+    #[error("the remote side closed the connection")]
+    EndOfStream,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The listener refused the token or the wire version. A retry gives the same result.
+    #[error("the connection was rejected: {0}")]
+    Rejected(String),
+    #[error("TLS failed: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("a frame of {length} bytes exceeds the limit of {limit} bytes")]
+    FrameTooLarge { length: usize, limit: usize },
+    #[error("the remote side does not read its messages")]
+    OutputOverflow,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Outgoing,
+    Unauthenticated,
+    Accepted(Identity),
+}
+
+impl Origin {
+    pub fn is_client(self) -> bool {
+        self == Self::Accepted(Identity::Client)
+    }
+
+    pub fn get_frame_limit(self) -> usize {
+        match self {
+            Self::Unauthenticated => MAX_HELLO_BYTES,
+            Self::Accepted(Identity::Client) => MAX_CLIENT_FRAME_BYTES,
+            Self::Accepted(_) | Self::Outgoing => MAX_FRAME_BYTES,
+        }
+    }
+
+    pub fn to_identity(self) -> Option<Identity> {
+        match self {
+            Self::Accepted(identity) => Some(identity),
+            Self::Outgoing | Self::Unauthenticated => None,
+        }
+    }
+}
+
+pub(crate) struct Connection {
+    pub stream: TcpStream,
+    pub tls: Option<Box<TlsSession>>,
+    pub origin: Origin,
+    pub partial_frame: Vec<u8>,
+    pub output: Vec<u8>,
+    pub is_read_queued: bool,
+    pub is_write_queued: bool,
+    /// The kernel's buffer was full, and no write is attempted until it reports space.
+    pub is_write_blocked: bool,
+    /// The kernel reported the end of the stream, which it does only once.
+    pub is_closing: bool,
+    /// This connection's share of the endpoint's count of blocked client output.
+    pub backlog_bytes: usize,
+}
+
+impl Connection {
+    pub fn new(stream: TcpStream, tls: Option<Box<TlsSession>>, origin: Origin) -> Self {
+        Self {
+            stream,
+            tls,
+            origin,
+            partial_frame: Vec::new(),
+            output: Vec::new(),
+            is_read_queued: false,
+            is_write_queued: false,
+            is_write_blocked: false,
+            is_closing: false,
+            backlog_bytes: 0,
+        }
+    }
+
+    pub fn count_unsent_bytes(&self) -> usize {
+        self.output.len() + self.tls.as_ref().map_or(0, |tls| tls.ciphertext.len())
+    }
+
+    /// Reads once into the empty `buffer`, and returns whether another read is needed. A short read
+    /// has drained the socket, so no second call has to confirm that with `EAGAIN`.
+    pub fn read_input(&mut self, buffer: &mut Vec<u8>) -> Result<bool, CloseReason> {
+        match recv(&self.stream, spare_capacity(buffer), RecvFlags::empty()) {
+            Ok((0, _)) => Err(CloseReason::EndOfStream),
+            Ok(_) => Ok(self.is_closing || buffer.len() == buffer.capacity()),
+            Err(Errno::AGAIN) => Ok(false),
+            Err(Errno::INTR) => Ok(true),
+            Err(errno) => Err(CloseReason::Io(errno.into())),
+        }
+    }
+
+    /// Writes once.
+    pub fn write_output(&mut self) -> Result<(), CloseReason> {
+        let bytes = match &mut self.tls {
+            Some(tls) => {
+                tls.encrypt_output(&mut self.output)?;
+                &mut tls.ciphertext
+            }
+            None => &mut self.output,
+        };
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        match self.stream.write(bytes) {
+            Ok(length) if length == bytes.len() => *bytes = Vec::new(),
+            Ok(length) => drop(bytes.drain(..length)),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            // Input that preceded the reset, such as a rejection, is still readable.
+            Err(error)
+                if matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::BrokenPipe) =>
+            {
+                *bytes = Vec::new();
+            }
+            Err(error) => return Err(error.into()),
+        }
+        self.is_write_blocked = !bytes.is_empty();
+        Ok(())
+    }
+}

@@ -1,0 +1,176 @@
+//! Reads ready connections and splits their bytes into frames.
+//!
+//! Clients are read after all other connections, round-robin, within a budget per iteration. So
+//! however much they send, a heartbeat waits for at most one budget of their requests.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use flushline_protocol::ConnectionId;
+
+use super::{Endpoint, Event, queue_write};
+use crate::connection::{Connection, Origin};
+use crate::frame::{self, HEADER_BYTES};
+use crate::{CloseReason, Identity};
+
+const READ_BUFFER_BYTES: usize = 64 << 10;
+const CLIENT_BUDGET_BYTES: usize = 64 << 10;
+/// The part of the budget that a read uses in addition to its bytes.
+const READ_COST_BYTES: usize = 128;
+
+#[derive(Default)]
+struct ReadQueue {
+    ids: VecDeque<ConnectionId>,
+    /// How many of `ids` were queued before this iteration. The others wait for the next one.
+    due_count: usize,
+}
+
+impl ReadQueue {
+    fn pop_due(&mut self) -> Option<ConnectionId> {
+        self.due_count = self.due_count.checked_sub(1)?;
+        self.ids.pop_front()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct InputState {
+    priority_queue: ReadQueue,
+    client_queue: ReadQueue,
+    client_budget_bytes: usize,
+    /// The connection whose bytes are being parsed.
+    current: Option<ConnectionId>,
+    /// Shared by all connections. Frames are parsed in it unless `assembly_buffer` is in use.
+    read_buffer: Vec<u8>,
+    /// Decrypted bytes, or bytes joined to a partial frame from an earlier read.
+    assembly_buffer: Option<Vec<u8>>,
+    parse_offset: usize,
+}
+
+impl InputState {
+    pub fn new() -> Self {
+        Self { read_buffer: Vec::with_capacity(READ_BUFFER_BYTES), ..Self::default() }
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.current.is_some()
+            || !self.priority_queue.ids.is_empty()
+            || !self.client_queue.ids.is_empty()
+    }
+
+    pub fn queue_read(&mut self, id: ConnectionId, connection: &mut Connection) {
+        if !std::mem::replace(&mut connection.is_read_queued, true) {
+            let is_client = connection.origin.is_client();
+            let queue = if is_client { &mut self.client_queue } else { &mut self.priority_queue };
+            queue.ids.push_back(id);
+        }
+    }
+
+    pub fn start_iteration(&mut self) {
+        self.priority_queue.due_count = self.priority_queue.ids.len();
+        self.client_queue.due_count = self.client_queue.ids.len();
+        self.client_budget_bytes = CLIENT_BUDGET_BYTES;
+    }
+
+    fn pop_due(&mut self) -> Option<ConnectionId> {
+        let has_budget = self.client_budget_bytes > 0;
+        self.priority_queue.pop_due().or_else(|| has_budget.then(|| self.client_queue.pop_due())?)
+    }
+
+    fn get_bytes(&self) -> &[u8] {
+        self.assembly_buffer.as_ref().unwrap_or(&self.read_buffer)
+    }
+
+    fn take_partial_frame(&mut self) -> Vec<u8> {
+        match self.assembly_buffer.take() {
+            // A large frame accumulates in one buffer instead of being copied after each read.
+            Some(buffer) if self.parse_offset == 0 => buffer,
+            buffer => buffer.as_ref().unwrap_or(&self.read_buffer)[self.parse_offset..].to_vec(),
+        }
+    }
+}
+
+enum Parsed {
+    Hello(Identity),
+    Frame(Option<Identity>, Range<usize>),
+    Nothing,
+}
+
+impl Endpoint {
+    /// Returns the next event of this iteration. The caller may send and close between events.
+    pub fn next_event(&mut self) -> Option<Event<'_>> {
+        loop {
+            if let Some(event) = self.close_events.pop_front() {
+                return Some(event);
+            }
+            let Some(connection) = self.input.current else {
+                let id = self.input.pop_due()?;
+                if let Err(reason) = self.read_connection(id) {
+                    self.fail_connection(id, reason);
+                }
+                continue;
+            };
+            match self.parse_input(connection) {
+                Ok(Parsed::Hello(identity)) => {
+                    return Some(Event::Accepted { connection, identity });
+                }
+                Ok(Parsed::Frame(identity, range)) => {
+                    let payload = &self.input.get_bytes()[range];
+                    return Some(Event::Frame { connection, identity, payload });
+                }
+                Ok(Parsed::Nothing) => {}
+                Err(reason) => self.fail_connection(connection, reason),
+            }
+            self.input.current = None;
+            self.input.assembly_buffer = None;
+        }
+    }
+
+    fn read_connection(&mut self, id: ConnectionId) -> Result<(), CloseReason> {
+        let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
+        let input = &mut self.input;
+        connection.is_read_queued = false;
+        input.read_buffer.clear();
+        if connection.read_input(&mut input.read_buffer)? {
+            input.queue_read(id, connection);
+        }
+        if connection.origin.is_client() {
+            let cost_bytes = READ_COST_BYTES + input.read_buffer.len();
+            input.client_budget_bytes = input.client_budget_bytes.saturating_sub(cost_bytes);
+        }
+        let mut buffer = std::mem::take(&mut connection.partial_frame);
+        if let Some(tls) = &mut connection.tls {
+            tls.decrypt_input(&input.read_buffer, &mut buffer)?;
+            input.assembly_buffer = Some(buffer);
+            if tls.has_output() {
+                queue_write(&mut self.write_queue, id, connection);
+            }
+        } else if !buffer.is_empty() {
+            buffer.extend_from_slice(&input.read_buffer);
+            input.assembly_buffer = Some(buffer);
+        }
+        input.current = Some(id);
+        input.parse_offset = 0;
+        Ok(())
+    }
+
+    fn parse_input(&mut self, id: ConnectionId) -> Result<Parsed, CloseReason> {
+        let Some(connection) = self.connections.get_mut(&id) else { return Ok(Parsed::Nothing) };
+        let bytes = &self.input.get_bytes()[self.input.parse_offset..];
+        let Some(frame) = frame::parse_frame(bytes, connection.origin.get_frame_limit())? else {
+            connection.partial_frame = self.input.take_partial_frame();
+            return Ok(Parsed::Nothing);
+        };
+        let start = self.input.parse_offset + HEADER_BYTES;
+        let end = start + frame.payload.len();
+        let parsed = if frame.is_rejection {
+            return Err(CloseReason::Rejected(frame.payload.escape_ascii().to_string()));
+        } else if connection.origin == Origin::Unauthenticated {
+            let listener = self.listener.as_ref().expect("an accepted connection has a listener");
+            Parsed::Hello(listener.authenticate_connection(connection, frame.payload)?)
+        } else {
+            Parsed::Frame(connection.origin.to_identity(), start..end)
+        };
+        self.input.parse_offset = end;
+        Ok(parsed)
+    }
+}

@@ -1,0 +1,252 @@
+//! The event loop's view of the network.
+//!
+//! An iteration is one [`Endpoint::wait`] followed by [`Endpoint::next_event`] until it returns
+//! `None`. It reads each connection at most once, and the next `wait` writes each at most once.
+
+mod input;
+mod listener;
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use flushline_protocol::ConnectionId;
+use mio::unix::SourceFd;
+use mio::{Events, Interest, Poll};
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+use self::input::InputState;
+use self::listener::Listener;
+use crate::connection::{Connection, Origin};
+use crate::tls::TlsSession;
+use crate::{
+    CloseReason, Connector, Identity, MAX_CLIENT_OUTPUT_BYTES, MAX_OUTPUT_BYTES, frame, socket,
+};
+
+/// While more output than this is blocked for all clients together, a blocked client is
+/// disconnected by its next message.
+const MAX_CLIENT_BACKLOG_BYTES: usize = 128 << 20;
+/// Large enough that a peer's readiness is never queued in the kernel behind that of clients.
+const MAX_READINESS_EVENTS: usize = 32_768;
+const INITIAL_OUTPUT_BYTES: usize = 256;
+const WAKE_TOKEN: mio::Token = mio::Token(usize::MAX);
+const LISTENER_TOKEN: mio::Token = mio::Token(usize::MAX - 1);
+
+/// `identity` is that of the opener of an accepted connection, and `None` for an outgoing one.
+#[derive(Debug)]
+pub enum Event<'a> {
+    /// A connection has authenticated. Those that fail to do so produce no event.
+    Accepted { connection: ConnectionId, identity: Identity },
+    /// Decode `payload` with [`flushline_protocol::codec::decode`].
+    Frame { connection: ConnectionId, identity: Option<Identity>, payload: &'a [u8] },
+    /// The last event of a connection, also if it could not be established.
+    Closed { connection: ConnectionId, identity: Option<Identity>, reason: CloseReason },
+}
+
+/// Ends the current or next [`Endpoint::wait`] from any thread.
+#[derive(Clone)]
+pub struct Waker(Arc<mio::Waker>);
+
+impl Waker {
+    pub fn wake(&self) {
+        self.0.wake().expect("writing to an eventfd cannot fail");
+    }
+}
+
+/// Non-blocking connections, outgoing and accepted, for one thread.
+pub struct Endpoint {
+    poll: Poll,
+    readiness_events: Events,
+    waker: Waker,
+    listener: Option<Listener>,
+    connections: FxHashMap<ConnectionId, Connection>,
+    last_id: ConnectionId,
+    input: InputState,
+    write_queue: Vec<ConnectionId>,
+    close_events: VecDeque<Event<'static>>,
+    client_backlog_bytes: usize,
+}
+
+impl Endpoint {
+    pub fn new() -> io::Result<Self> {
+        let poll = Poll::new()?;
+        Ok(Self {
+            waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKE_TOKEN)?)),
+            poll,
+            readiness_events: Events::with_capacity(MAX_READINESS_EVENTS),
+            listener: None,
+            connections: FxHashMap::default(),
+            last_id: ConnectionId(0),
+            input: InputState::new(),
+            write_queue: Vec::new(),
+            close_events: VecDeque::new(),
+            client_backlog_bytes: 0,
+        })
+    }
+
+    pub fn waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    pub fn connection_count(&self) -> usize {
+        self.connections.len()
+    }
+
+    /// Makes [`Self::wait`] also return each time `descriptor` gets new input (edge-triggered).
+    pub fn register_descriptor(&self, descriptor: BorrowedFd<'_>) -> io::Result<()> {
+        let descriptor = descriptor.as_raw_fd();
+        self.poll.registry().register(&mut SourceFd(&descriptor), WAKE_TOKEN, Interest::READABLE)
+    }
+
+    /// Starts a connection that accepts messages at once. A failure arrives as [`Event::Closed`].
+    pub fn connect(&mut self, address: SocketAddr, connector: &Connector) -> ConnectionId {
+        let id = self.allocate_id();
+        if let Err(reason) = self.open_connection(id, address, connector) {
+            self.close_events.push_back(Event::Closed { connection: id, identity: None, reason });
+        }
+        id
+    }
+
+    /// Queues `message` for the next flush. Does nothing if the connection has closed.
+    pub fn send<T: Serialize + ?Sized>(&mut self, id: ConnectionId, message: &T) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        let is_overflow = if connection.origin.is_client() {
+            connection.count_unsent_bytes() > MAX_CLIENT_OUTPUT_BYTES
+                || connection.is_write_blocked
+                    && self.client_backlog_bytes > MAX_CLIENT_BACKLOG_BYTES
+        } else {
+            connection.count_unsent_bytes() > MAX_OUTPUT_BYTES
+        };
+        if is_overflow {
+            return self.fail_connection(id, CloseReason::OutputOverflow);
+        }
+        connection.output.reserve(INITIAL_OUTPUT_BYTES);
+        frame::append_message(message, &mut connection.output);
+        queue_write(&mut self.write_queue, id, connection);
+    }
+
+    /// Discards the connection's unsent output and unread input. It produces no further event.
+    pub fn close(&mut self, id: ConnectionId) {
+        if self.remove_connection(id).is_none() {
+            self.close_events.retain(
+                |event| !matches!(event, Event::Closed { connection, .. } if *connection == id),
+            );
+        }
+    }
+
+    /// Writes queued messages, those for clients last. [`Self::wait`] does this too.
+    pub fn flush(&mut self) {
+        let mut queue = std::mem::take(&mut self.write_queue);
+        for includes_clients in [false, true] {
+            queue.retain(|&id| !self.write_connection(id, includes_clients));
+        }
+        self.write_queue = queue;
+    }
+
+    /// Flushes, then blocks until there may be an event, a wakeup, or `timeout` has passed. The
+    /// kernel rounds `timeout` up to milliseconds.
+    pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
+        self.flush();
+        let has_work = self.input.has_work() || !self.close_events.is_empty();
+        let listener_timeout = self.listener.as_ref().and_then(Listener::get_timeout);
+        let timeouts = [timeout, listener_timeout, has_work.then_some(Duration::ZERO)];
+        match self.poll.poll(&mut self.readiness_events, timeouts.into_iter().flatten().min()) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        let mut is_listener_ready = false;
+        for event in &self.readiness_events {
+            is_listener_ready |= event.token() == LISTENER_TOKEN;
+            let id = ConnectionId(event.token().0 as u64);
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            connection.is_closing |= event.is_read_closed() || event.is_error();
+            if event.is_readable() || connection.is_closing {
+                self.input.queue_read(id, connection);
+            }
+            if event.is_writable() && std::mem::take(&mut connection.is_write_blocked) {
+                queue_write(&mut self.write_queue, id, connection);
+            }
+        }
+        self.serve_listener(is_listener_ready);
+        self.input.start_iteration();
+        Ok(())
+    }
+
+    fn allocate_id(&mut self) -> ConnectionId {
+        self.last_id.0 += 1;
+        self.last_id
+    }
+
+    fn open_connection(
+        &mut self,
+        id: ConnectionId,
+        address: SocketAddr,
+        connector: &Connector,
+    ) -> Result<(), CloseReason> {
+        let tls = connector.tls.clone().map(TlsSession::start_client).transpose()?;
+        let stream = socket::open_stream(address, tls.is_some())?;
+        let mut connection = Connection::new(stream, tls, Origin::Outgoing);
+        connector.append_hello(&mut connection.output);
+        queue_write(&mut self.write_queue, id, &mut connection);
+        Ok(self.insert_connection(id, connection)?)
+    }
+
+    fn insert_connection(
+        &mut self,
+        id: ConnectionId,
+        mut connection: Connection,
+    ) -> io::Result<()> {
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        let token = mio::Token(id.0 as usize);
+        self.poll.registry().register(&mut connection.stream, token, interest)?;
+        self.connections.insert(id, connection);
+        Ok(())
+    }
+
+    /// Returns false if the connection was skipped because it belongs to a client.
+    fn write_connection(&mut self, id: ConnectionId, includes_clients: bool) -> bool {
+        let Some(connection) = self.connections.get_mut(&id) else { return true };
+        let is_client = connection.origin.is_client();
+        if is_client && !includes_clients {
+            return false;
+        }
+        connection.is_write_queued = false;
+        let result = if connection.is_write_blocked { Ok(()) } else { connection.write_output() };
+        if is_client {
+            self.client_backlog_bytes -= connection.backlog_bytes;
+            connection.backlog_bytes = connection.count_unsent_bytes();
+            self.client_backlog_bytes += connection.backlog_bytes;
+        }
+        if let Err(reason) = result {
+            self.fail_connection(id, reason);
+        }
+        true
+    }
+
+    fn remove_connection(&mut self, id: ConnectionId) -> Option<Connection> {
+        let connection = self.connections.remove(&id)?;
+        self.client_backlog_bytes -= connection.backlog_bytes;
+        Some(connection)
+    }
+
+    fn fail_connection(&mut self, id: ConnectionId, reason: CloseReason) {
+        match self.remove_connection(id).map(|connection| connection.origin) {
+            None => {}
+            Some(Origin::Unauthenticated) => tracing::debug!(%reason, "handshake failed"),
+            Some(origin) => {
+                let identity = origin.to_identity();
+                self.close_events.push_back(Event::Closed { connection: id, identity, reason });
+            }
+        }
+    }
+}
+
+fn queue_write(write_queue: &mut Vec<ConnectionId>, id: ConnectionId, connection: &mut Connection) {
+    if !std::mem::replace(&mut connection.is_write_queued, true) {
+        write_queue.push(id);
+    }
+}

@@ -1,0 +1,88 @@
+//! Socket creation and options.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::time::Duration;
+
+use mio::net::{TcpListener, TcpStream};
+use rustix::io::Errno;
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// After a failover every client connects at once. The kernel caps this at `somaxconn`.
+const LISTEN_BACKLOG: i32 = 65_535;
+/// Closes a connection to a machine that has stopped acknowledging, so that recovery from a
+/// partition does not wait for TCP's exponential backoff.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Raises the soft limit on open descriptors to the hard limit, and returns the result.
+pub fn raise_descriptor_limit() -> u64 {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let result = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    result.map_or(current, |()| maximum).unwrap_or(u64::MAX)
+}
+
+/// A socket that is bound but does not listen. The kernel assigns its port to nobody else, the
+/// successive processes of a server can listen on it, and between them connections are refused.
+pub struct PortReservation {
+    _socket: OwnedFd,
+    address: SocketAddr,
+}
+
+impl PortReservation {
+    /// Port 0 selects a free port. Fails if another reservation holds the port.
+    pub fn new(address: SocketAddr) -> io::Result<Self> {
+        let socket = create_socket(address)?;
+        net::bind(&socket, &address)?;
+        sockopt::set_socket_reuseaddr(&socket, true)?;
+        Ok(Self { address: net::getsockname(&socket)?.try_into()?, _socket: socket })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+}
+
+fn create_socket(address: SocketAddr) -> io::Result<OwnedFd> {
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
+    sockopt::set_tcp_nodelay(&socket, true)?;
+    if !address.ip().is_loopback() {
+        sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_TIMEOUT.as_millis() as u32)?;
+        sockopt::set_socket_keepalive(&socket, true)?;
+        sockopt::set_tcp_keepidle(&socket, UNACKNOWLEDGED_TIMEOUT)?;
+        sockopt::set_tcp_keepintvl(&socket, UNACKNOWLEDGED_TIMEOUT)?;
+    }
+    Ok(socket)
+}
+
+fn check_address(address: SocketAddr, has_tls: bool) -> io::Result<()> {
+    if has_tls || address.ip().is_loopback() {
+        return Ok(());
+    }
+    let message = format!("{address} is not a loopback address, so it requires TLS");
+    Err(io::Error::new(io::ErrorKind::InvalidInput, message))
+}
+
+/// Accepted sockets inherit the listener's options.
+pub(crate) fn open_listener(address: SocketAddr, has_tls: bool) -> io::Result<TcpListener> {
+    check_address(address, has_tls)?;
+    let socket = create_socket(address)?;
+    sockopt::set_socket_reuseaddr(&socket, true)?;
+    // A reset leaves no TIME_WAIT entry, which would prevent reserving the port again.
+    sockopt::set_socket_linger(&socket, Some(Duration::ZERO))?;
+    net::bind(&socket, &address)?;
+    net::listen(&socket, LISTEN_BACKLOG)?;
+    Ok(socket.into())
+}
+
+pub(crate) fn open_stream(address: SocketAddr, has_tls: bool) -> io::Result<TcpStream> {
+    check_address(address, has_tls)?;
+    let socket = create_socket(address)?;
+    match net::connect(&socket, &address) {
+        Ok(()) | Err(Errno::INPROGRESS) => Ok(socket.into()),
+        Err(errno) => Err(errno.into()),
+    }
+}

@@ -1,0 +1,106 @@
+//! TLS 1.3 with one pinned certificate per cluster. It authenticates the listener; the role token
+//! authenticates the opener.
+
+use std::io::{BufRead, Write};
+use std::sync::Arc;
+
+use rustls::crypto::ring::default_provider;
+use rustls::pki_types::pem::{self, PemObject};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+
+use crate::{CloseReason, TlsIdentity};
+
+/// The certificate is pinned, so it need not name the machines.
+const SERVER_NAME: &str = "flushline";
+
+#[derive(Debug, thiserror::Error)]
+pub enum TlsError {
+    #[error("invalid PEM: {0}")]
+    Pem(#[from] pem::Error),
+    #[error("invalid certificate or key: {0}")]
+    Config(#[from] rustls::Error),
+    #[error("cannot generate a certificate: {0}")]
+    Generation(#[from] rcgen::Error),
+}
+
+impl TlsIdentity {
+    pub fn generate() -> Result<Self, TlsError> {
+        let pair = rcgen::generate_simple_self_signed([SERVER_NAME.to_owned()])?;
+        Ok(Self { certificate: pair.cert.pem(), private_key: pair.signing_key.serialize_pem() })
+    }
+}
+
+pub(crate) fn create_client_config(certificate: &str) -> Result<Arc<ClientConfig>, TlsError> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(certificate.as_bytes())?)?;
+    let builder = ClientConfig::builder_with_provider(Arc::new(default_provider()));
+    let builder = builder.with_safe_default_protocol_versions()?;
+    Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()))
+}
+
+pub(crate) fn create_server_config(identity: &TlsIdentity) -> Result<Arc<ServerConfig>, TlsError> {
+    let chain = vec![CertificateDer::from_pem_slice(identity.certificate.as_bytes())?];
+    let key = PrivateKeyDer::from_pem_slice(identity.private_key.as_bytes())?;
+    let builder = ServerConfig::builder_with_provider(Arc::new(default_provider()));
+    let builder = builder.with_safe_default_protocol_versions()?;
+    let mut config = builder.with_no_client_auth().with_single_cert(chain, key)?;
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config))
+}
+
+/// Works on memory only, so that a TLS connection needs no more system calls than a plain one.
+pub(crate) struct TlsSession {
+    session: rustls::Connection,
+    /// Records that have not been written to the socket.
+    pub ciphertext: Vec<u8>,
+}
+
+impl TlsSession {
+    pub fn start_client(config: Arc<ClientConfig>) -> Result<Box<Self>, CloseReason> {
+        let name = SERVER_NAME.try_into().expect("SERVER_NAME is a DNS name");
+        let session = ClientConnection::new(config, name)?.into();
+        Ok(Box::new(Self { session, ciphertext: Vec::new() }))
+    }
+
+    pub fn start_server(config: Arc<ServerConfig>) -> Result<Box<Self>, CloseReason> {
+        let session = ServerConnection::new(config)?.into();
+        Ok(Box::new(Self { session, ciphertext: Vec::new() }))
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.session.wants_write()
+    }
+
+    pub fn decrypt_input(
+        &mut self,
+        mut ciphertext: &[u8],
+        plaintext: &mut Vec<u8>,
+    ) -> Result<(), CloseReason> {
+        while !ciphertext.is_empty() {
+            if self.session.read_tls(&mut ciphertext)? == 0 {
+                return Err(CloseReason::EndOfStream);
+            }
+            self.session.process_new_packets()?;
+            let mut reader = self.session.reader();
+            while let Ok(chunk @ [_, ..]) = reader.fill_buf() {
+                plaintext.extend_from_slice(chunk);
+                let length = chunk.len();
+                reader.consume(length);
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves `plaintext` untouched until the TLS handshake is complete.
+    pub fn encrypt_output(&mut self, plaintext: &mut Vec<u8>) -> Result<(), CloseReason> {
+        if !self.session.is_handshaking() {
+            self.session.set_buffer_limit(None);
+            self.session.writer().write_all(&std::mem::take(plaintext))?;
+        }
+        while self.session.wants_write() {
+            self.session.write_tls(&mut self.ciphertext)?;
+        }
+        Ok(())
+    }
+}
