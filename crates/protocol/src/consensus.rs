@@ -1,16 +1,152 @@
-//! Messages between the replicas of one shard.
+//! Messages between the replicas of one shard. Any may be lost, repeated or reordered.
+//!
+//! `docs/replication.md` gives the rules that connect them.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{LogPosition, Lsn, Term};
 
+/// A random number that a response echoes. A replica replaces the nonce that it uses for a peer when
+/// that peer restarts, which invalidates the responses of the peer's earlier processes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nonce(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// Numbers the requests of a leader's process to confirm its leadership, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReadRound(pub u64);
+
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr, strum::VariantNames,
+)]
+#[strum(serialize_all = "kebab-case")]
+pub enum ConsensusMessage {
+    /// Without entries, a heartbeat.
+    Append(Append),
+    /// Cumulative: the sender has flushed the leader's log up to `flushed`, and was still in `term`
+    /// when it received `read_round`.
+    AppendResponse {
+        term: Term,
+        nonce: Nonce,
+        flushed: Lsn,
+        read_round: ReadRound,
+    },
+    /// The sender's log differs from the leader's at `rejected`, and cannot match it beyond `hint`.
+    AppendRejection {
+        term: Term,
+        nonce: Nonce,
+        rejected: Lsn,
+        hint: LogPosition,
+    },
+    /// `term` is the term that the sender would enter.
+    PreVoteRequest(VoteRequest),
+    PreVoteResponse(VoteResponse),
+    VoteRequest(VoteRequest),
+    VoteResponse(VoteResponse),
+    /// The leader asks the receiver to start an election at once.
+    TimeoutNow {
+        term: Term,
+    },
+    /// The sender has restarted. `nonce` identifies its process.
+    RestartQuery {
+        nonce: Nonce,
+    },
+    RestartResponse(RestartResponse),
+    SnapshotChunk(SnapshotChunk),
+    /// The sender has consumed the chunks below `next_index`. It asserts nothing about the disk.
+    SnapshotResponse {
+        term: Term,
+        transfer: Nonce,
+        next_index: u64,
+    },
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ConsensusMessage {}
+pub struct Append {
+    pub term: Term,
+    pub nonce: Nonce,
+    /// The position before the first of `entries`.
+    pub previous: LogPosition,
+    pub entries: Vec<ReplicatedEntry>,
+    pub frontier: Lsn,
+    pub read_round: ReadRound,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicatedEntry {
+    pub term: Term,
+    pub payload: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteRequest {
+    pub term: Term,
+    pub nonce: Nonce,
+    pub last: LogPosition,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteResponse {
+    pub term: Term,
+    pub nonce: Nonce,
+    pub is_granted: bool,
+}
+
+/// The flushed state of a replica that has discarded the querier's votes and acknowledgements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartResponse {
+    pub nonce: Nonce,
+    pub term: Term,
+    pub position: LogPosition,
+    /// The acknowledgement that the sender discarded, or 0:0. A querier behind it has an old disk.
+    pub acknowledged: LogPosition,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotChunk {
+    pub term: Term,
+    /// Identifies one attempt to send one snapshot.
+    pub transfer: Nonce,
+    pub position: LogPosition,
+    /// An estimate of the disk space that the whole snapshot needs.
+    pub size_bytes: u64,
+    pub index: u64,
+    pub data: Bytes,
+    pub is_last: bool,
+}
 
 impl ConsensusMessage {
+    /// The names that [`Self::type_name`] returns.
+    pub const TYPE_NAMES: &[&str] = <Self as strum::VariantNames>::VARIANTS;
+
+    /// The kebab-case name by which a fault filter selects the message.
+    pub fn type_name(&self) -> &'static str {
+        self.into()
+    }
+
     /// What the message asserts about its sender's disk.
     pub fn to_claim(&self) -> ConsensusClaim {
-        match *self {}
+        match *self {
+            Self::Append(Append { term, .. })
+            | Self::SnapshotChunk(SnapshotChunk { term, .. })
+            | Self::TimeoutNow { term } => ConsensusClaim::Leadership { term },
+            Self::AppendResponse { term, flushed, .. } => {
+                ConsensusClaim::Acknowledgement { term, lsn: flushed }
+            }
+            Self::VoteResponse(VoteResponse { term, is_granted: true, .. }) => {
+                ConsensusClaim::Vote { term }
+            }
+            Self::RestartResponse(RestartResponse { term, position, .. }) => {
+                ConsensusClaim::FlushedState { term, position }
+            }
+            Self::AppendRejection { .. }
+            | Self::PreVoteRequest(_)
+            | Self::PreVoteResponse(_)
+            | Self::VoteRequest(_)
+            | Self::VoteResponse(_)
+            | Self::RestartQuery { .. }
+            | Self::SnapshotResponse { .. } => ConsensusClaim::Nothing,
+        }
     }
 }
 

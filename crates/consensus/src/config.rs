@@ -1,0 +1,79 @@
+//! The settings of a node.
+
+use std::time::Duration;
+
+use flushline_protocol::ReplicaIndex;
+use flushline_store::StoreConfig;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NodeConfig {
+    pub index: ReplicaIndex,
+    /// The number of replicas of the shard, normally 1, 3 or 5.
+    pub replica_count: u8,
+    /// Wins an election among equal logs. Vary it by shard to spread the leaders.
+    pub preferred_leader: ReplicaIndex,
+    /// Nonces derive from the seed and the start time, so no two starts may share both.
+    pub seed: u64,
+    pub store: StoreConfig,
+    pub timeouts: Timeouts,
+    /// Joins after one election timeout even if some peers have not answered, and votes even with a
+    /// disk known to be old or empty. Can lose saved entries unless this disk is current.
+    pub override_restart_rule: bool,
+}
+
+impl NodeConfig {
+    /// Returns the production settings, with replica 0 as the preferred leader.
+    pub fn new(index: ReplicaIndex, replica_count: u8, seed: u64, store: StoreConfig) -> Self {
+        Self {
+            index,
+            replica_count,
+            preferred_leader: ReplicaIndex(0),
+            seed,
+            store,
+            timeouts: Timeouts::default(),
+            override_restart_rule: false,
+        }
+    }
+
+    pub(crate) fn quorum_size(&self) -> usize {
+        usize::from(self.replica_count) / 2 + 1
+    }
+
+    pub(crate) fn iter_peers(&self) -> impl Iterator<Item = ReplicaIndex> + use<> {
+        let own_index = self.index;
+        (0..self.replica_count).map(ReplicaIndex).filter(move |&index| index != own_index)
+    }
+
+    /// Returns the order in which replicas with equal logs campaign, from 0.
+    pub(crate) fn get_rank(&self, index: ReplicaIndex) -> u32 {
+        let distance = i32::from(index.0) - i32::from(self.preferred_leader.0);
+        distance.rem_euclid(self.replica_count.into()) as u32
+    }
+}
+
+/// No timeout affects safety.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timeouts {
+    /// The interval of heartbeats and of retransmissions. At most a quarter of `election`.
+    pub heartbeat: Duration,
+    /// How long a follower hears nothing from its leader before it campaigns.
+    pub election: Duration,
+    /// The delay between the campaigns of replicas of consecutive rank.
+    pub election_stagger: Duration,
+    /// How long a read round waits for the fastest followers before it asks the others too.
+    pub read_fallback: Duration,
+    /// How long a leader's flush may stall before it hands over to followers whose disks work.
+    pub flush_stall: Duration,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self {
+            heartbeat: Duration::from_millis(40),
+            election: Duration::from_millis(250),
+            election_stagger: Duration::from_millis(10),
+            read_fallback: Duration::from_millis(3),
+            flush_stall: Duration::from_secs(2),
+        }
+    }
+}
