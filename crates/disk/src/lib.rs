@@ -1,5 +1,35 @@
 //! A block device interface, a file backend and an exact model of a volatile write-back cache.
+//!
+//! [`DiskModel`] accepts reads, writes and flushes over an [`Image`]. At any point its [`Window`]
+//! describes every image that a power loss could leave: each sector independently holds its last
+//! durable version or one later version. A [`Strategy`] picks one such [`State`], and a
+//! [`CrashWriter`] records the [`Crash`] so that it replays byte for byte.
+//!
+//! `examples/commit_record.rs` finds a missing flush in a small commit protocol.
 
+mod async_file;
+mod container;
+mod crash;
 mod device;
+mod file;
+mod image;
+mod model;
+mod record;
+mod strategy;
+mod tracker;
+mod window;
 
-pub use device::{BlockDevice, IoCommand, IoCompletion, IoError, IoId, IoRequest};
+pub use async_file::AsyncFileDevice;
+pub use container::{RecordError, RecordErrorKind};
+pub use crash::{Crash, CrashSummary};
+pub use device::{
+    AtomicUnit, BlockDevice, InvalidAtomicUnit, IoCommand, IoCompletion, IoError, IoId, IoRequest,
+    MAX_TRANSFER_BYTES,
+};
+pub use file::FileDevice;
+pub use image::{Image, ImageDigest, SpillFile};
+pub use model::{DiskModel, MAX_PENDING_BYTES};
+pub use record::{CrashChain, CrashWriter, get_crash_path, list_crash_chains, read_crash};
+pub use strategy::{SAMPLER_VERSION, Strategy};
+pub use tracker::CommandId;
+pub use window::{PendingWrite, State, Window};

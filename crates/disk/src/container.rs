@@ -1,0 +1,148 @@
+//! The file layout of crash records and saved images.
+//!
+//! An 8-byte magic, a version, a Zstandard stream, and the CRC-32C of all preceding bytes. The
+//! stream holds a length-prefixed postcard header and then extents (offset, length, bytes), ended
+//! by an empty extent. Integers are little-endian; the version and the checksum have 32 bits, the
+//! others 64.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use crc32c::{Crc32cReader, Crc32cWriter};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{BlockDevice, Image, ImageDigest, IoCommand};
+
+const FORMAT_VERSION: u32 = 1;
+const PREAMBLE_BYTES: u64 = 12;
+const CHECKSUM_BYTES: u64 = 4;
+const COMPRESSION_LEVEL: i32 = 1;
+/// A header holds at most the cache's payloads and their descriptions.
+const MAX_FIELD_BYTES: u64 = 2 * crate::MAX_PENDING_BYTES;
+
+pub type Magic = [u8; 8];
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {kind}", path.display())]
+pub struct RecordError {
+    pub path: PathBuf,
+    pub kind: RecordErrorKind,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecordErrorKind {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the file does not start with the magic {}", .0.escape_ascii())]
+    WrongMagic(Magic),
+    #[error("the format version is {0}; this build reads version {FORMAT_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("the file is damaged: its checksum does not match")]
+    ChecksumMismatch,
+    #[error("the file is malformed: {0}")]
+    Malformed(String),
+    #[error("{subject} has digest {actual}; the recorded digest is {expected}")]
+    DigestMismatch { subject: String, expected: ImageDigest, actual: ImageDigest },
+}
+
+/// Runs `function` and attributes its error to `path`.
+pub fn with_path<T>(
+    path: &Path,
+    function: impl FnOnce() -> Result<T, RecordErrorKind>,
+) -> Result<T, RecordError> {
+    function().map_err(|kind| RecordError { path: path.to_owned(), kind })
+}
+
+/// Writes `header` and the extents in which `image` differs from `origin`.
+pub fn write_container(
+    file: &mut File,
+    magic: Magic,
+    header: &impl Serialize,
+    image: &Image,
+    origin: &Image,
+) -> io::Result<()> {
+    let mut output = Crc32cWriter::new(file);
+    output.write_all(&[&magic[..], &FORMAT_VERSION.to_le_bytes()].concat())?;
+    let mut stream = zstd::Encoder::new(output, COMPRESSION_LEVEL)?;
+    write_field(&mut stream, &postcard::to_stdvec(header).map_err(io::Error::other)?)?;
+    let mut write_extent = |offset: u64, data: &[u8]| {
+        stream.write_all(&offset.to_le_bytes())?;
+        write_field(&mut stream, data)
+    };
+    image.visit_changes(origin, &mut write_extent)?;
+    write_extent(0, &[])?;
+    let mut output = stream.finish()?;
+    output.write_all(&output.crc32c().to_le_bytes())
+}
+
+fn write_field(stream: &mut impl Write, data: &[u8]) -> io::Result<()> {
+    stream.write_all(&(data.len() as u64).to_le_bytes())?;
+    stream.write_all(data)
+}
+
+/// The extents that follow a header.
+pub struct Extents(zstd::Decoder<'static, BufReader<File>>);
+
+/// Verifies the checksum of the whole file before it decodes anything.
+pub fn open_container<H: DeserializeOwned>(
+    path: &Path,
+    magic: Magic,
+) -> Result<(H, Extents), RecordErrorKind> {
+    let mut file = BufReader::with_capacity(1 << 16, File::open(path)?);
+    let length = file.get_ref().metadata()?.len();
+    if length < PREAMBLE_BYTES + CHECKSUM_BYTES {
+        return Err(RecordErrorKind::Malformed(format!("it has only {length} bytes")));
+    }
+    if read_array(&mut file)? != magic {
+        return Err(RecordErrorKind::WrongMagic(magic));
+    }
+    let version = u32::from_le_bytes(read_array(&mut file)?);
+    if version != FORMAT_VERSION {
+        return Err(RecordErrorKind::UnsupportedVersion(version));
+    }
+    file.rewind()?;
+    let mut covered = Crc32cReader::new(file.by_ref().take(length - CHECKSUM_BYTES));
+    io::copy(&mut covered, &mut io::sink())?;
+    if covered.crc32c().to_le_bytes() != read_array(&mut file)? {
+        return Err(RecordErrorKind::ChecksumMismatch);
+    }
+    file.seek(SeekFrom::Start(PREAMBLE_BYTES))?;
+    let mut stream = zstd::Decoder::with_buffer(file)?.single_frame();
+    let header = postcard::from_bytes(&read_field(&mut stream)?)
+        .map_err(|error| RecordErrorKind::Malformed(format!("header: {error}")))?;
+    Ok((header, Extents(stream)))
+}
+
+impl Extents {
+    pub fn apply_to(mut self, mut image: Image) -> Result<Image, RecordErrorKind> {
+        loop {
+            let offset = u64::from_le_bytes(read_array(&mut self.0)?);
+            let data = read_field(&mut self.0)?;
+            if data.is_empty() {
+                return Ok(image);
+            }
+            image
+                .execute_command(IoCommand::Write { offset, data: data.into(), fua: false })
+                .map_err(|error| RecordErrorKind::Malformed(format!("extent: {error}")))?;
+        }
+    }
+}
+
+fn read_array<const N: usize>(input: &mut impl Read) -> io::Result<[u8; N]> {
+    let mut array = [0; N];
+    input.read_exact(&mut array)?;
+    Ok(array)
+}
+
+fn read_field(stream: &mut impl Read) -> Result<Vec<u8>, RecordErrorKind> {
+    let length = u64::from_le_bytes(read_array(stream)?);
+    if length > MAX_FIELD_BYTES {
+        let message = format!("field length {length} exceeds {MAX_FIELD_BYTES}");
+        return Err(RecordErrorKind::Malformed(message));
+    }
+    let mut data = vec![0; length as usize];
+    stream.read_exact(&mut data)?;
+    Ok(data)
+}

@@ -1,0 +1,206 @@
+//! A disk with a volatile write-back cache. It has no clock: the caller decides when each command
+//! completes.
+//!
+//! The medium holds exactly the durable versions. Everything newer stays in the cache until a flush
+//! covers it, so a crash state is the medium plus a choice of cached sectors.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rangemap::RangeMap;
+
+use crate::tracker::{Tracker, Write};
+use crate::{
+    AtomicUnit, BlockDevice, CommandId, Crash, Image, IoCommand, IoError, SpillFile, Strategy,
+    Window,
+};
+
+/// The cache rejects a write that would raise its unflushed payloads above this size.
+pub const MAX_PENDING_BYTES: u64 = 1 << 30;
+
+#[derive(Clone)]
+pub struct DiskModel {
+    unit: AtomicUnit,
+    medium: Image,
+    tracker: Tracker,
+    /// The newest completed write of each sector, unless that write is durable.
+    cached_writes: RangeMap<u64, CommandId>,
+    reads_in_flight: BTreeMap<CommandId, Range<u64>>,
+}
+
+impl DiskModel {
+    pub fn new(image: Image, unit: AtomicUnit) -> Self {
+        Self {
+            unit,
+            medium: image,
+            tracker: Tracker::default(),
+            cached_writes: RangeMap::new(),
+            reads_in_flight: BTreeMap::new(),
+        }
+    }
+
+    pub fn atomic_unit(&self) -> AtomicUnit {
+        self.unit
+    }
+
+    /// The image that remains if every pending write is lost.
+    pub fn durable_image(&self) -> &Image {
+        &self.medium
+    }
+
+    /// The number of submitted writes that are not durable.
+    pub fn pending_write_count(&self) -> usize {
+        self.tracker.pending_write_count()
+    }
+
+    /// Starts a command. A rejected command has no effect.
+    pub fn submit(&mut self, command: IoCommand) -> Result<CommandId, IoError> {
+        command.validate(self.unit, self.medium.capacity_bytes())?;
+        let unit_bytes = self.unit.bytes();
+        let to_sectors =
+            |offset: u64, length: u64| offset / unit_bytes..(offset + length) / unit_bytes;
+        match command {
+            IoCommand::Read { offset, length } => {
+                let id = self.tracker.allocate_id();
+                self.reads_in_flight.insert(id, to_sectors(offset, length.into()));
+                Ok(id)
+            }
+            IoCommand::Write { offset, data, fua } => {
+                let length = data.len() as u64;
+                if self.tracker.pending_bytes() + length > MAX_PENDING_BYTES {
+                    let message = format!("unflushed writes exceed {MAX_PENDING_BYTES} bytes");
+                    return Err(IoError::Failed(message));
+                }
+                let write = Write { sectors: to_sectors(offset, length), fua, data };
+                self.tracker.submit_write(write).map_err(|_| {
+                    IoError::InvalidCommand(format!(
+                        "offset {offset}, length {length}: the range overlaps a write in flight"
+                    ))
+                })
+            }
+            IoCommand::Flush => Ok(self.tracker.submit_flush()),
+        }
+    }
+
+    /// Completes command `id`, which must be in flight. A read returns the newest completed writes,
+    /// and fails only if a file behind the image does; other commands return no bytes.
+    pub fn complete(&mut self, id: CommandId) -> Result<Bytes, IoError> {
+        if let Some(sectors) = self.reads_in_flight.remove(&id) {
+            return Ok(self.read_sectors(&sectors)?.into());
+        }
+        if let Some(write) = self.tracker.get_pending_write(id) {
+            self.cached_writes.insert(write.sectors.clone(), id);
+        }
+        self.tracker.complete(id, |write_id, write, sectors| {
+            let data = &write.data[locate_bytes(self.unit, &write.sectors, &sectors)];
+            self.medium.write_at(sectors.start * self.unit.bytes(), data);
+            let cached =
+                self.cached_writes.overlapping(&sectors).filter(|(_, id)| **id == write_id);
+            for range in cached.map(|(range, _)| range.clone()).collect::<Vec<_>>() {
+                self.cached_writes.remove(range);
+            }
+        });
+        Ok(Bytes::new())
+    }
+
+    /// Fails command `id`, which must be in flight. A failed flush covers nothing. Reads do not
+    /// return a failed write, but a power loss can expose it until it is durably overwritten.
+    pub fn fail(&mut self, id: CommandId) {
+        if self.reads_in_flight.remove(&id).is_none() {
+            self.tracker.fail(id);
+        }
+    }
+
+    /// Returns the set of states that a power loss could leave now.
+    pub fn build_window(&self) -> Window {
+        self.tracker.build_window()
+    }
+
+    /// Returns the result of a power loss now, without changing the disk. Without a `strategy`,
+    /// `seed` draws one from the default mix. Fails only if a file behind the image does.
+    pub fn sample_crash(
+        &self,
+        crash_id: u64,
+        seed: u64,
+        strategy: Option<Strategy>,
+    ) -> io::Result<Crash> {
+        let strategy = strategy.unwrap_or_else(|| Strategy::sample_default(seed));
+        let window = self.build_window();
+        let state = window.sample_state(strategy, seed);
+        Crash::new(crash_id, seed, strategy, self.unit, self.medium.clone(), window, state)
+    }
+
+    /// Discards the cache and the commands in flight, and continues from the crashed image.
+    pub fn power_off(
+        &mut self,
+        crash_id: u64,
+        seed: u64,
+        strategy: Option<Strategy>,
+    ) -> io::Result<Crash> {
+        let crash = self.sample_crash(crash_id, seed, strategy)?;
+        self.replace_image(crash.image.clone());
+        Ok(crash)
+    }
+
+    /// Discards the cache and the commands in flight, and continues from `image`.
+    pub fn replace_image(&mut self, image: Image) {
+        self.medium = image;
+        self.tracker.reset();
+        self.cached_writes.clear();
+        self.reads_in_flight.clear();
+    }
+
+    /// Lists the sectors written since the image was set, ascending, with their last durable write.
+    pub fn list_written_sectors(&self) -> impl Iterator<Item = (Range<u64>, CommandId)> + use<> {
+        self.tracker.map_written_sectors().into_iter()
+    }
+
+    /// Inverts the durable version of `sector`. This fault is outside the power-loss model.
+    pub fn corrupt_sector(&mut self, sector: u64) -> io::Result<()> {
+        let mut data = vec![0; self.unit.bytes() as usize];
+        self.medium.read_at(sector * self.unit.bytes(), &mut data)?;
+        data.iter_mut().for_each(|byte| *byte = !*byte);
+        self.medium.write_at(sector * self.unit.bytes(), &data);
+        Ok(())
+    }
+
+    /// See [`Image::spill_deltas`].
+    pub fn spill_deltas(&mut self, file: &SpillFile, max_resident_bytes: u64) -> io::Result<()> {
+        self.medium.spill_deltas(file, max_resident_bytes)
+    }
+
+    fn read_sectors(&self, sectors: &Range<u64>) -> io::Result<Vec<u8>> {
+        let mut buffer = vec![0; locate_bytes(self.unit, sectors, sectors).len()];
+        self.medium.read_at(sectors.start * self.unit.bytes(), &mut buffer)?;
+        for (cached, id) in self.cached_writes.overlapping(sectors) {
+            let write = self.tracker.get_pending_write(*id).expect("a cached write is pending");
+            let common = cached.start.max(sectors.start)..cached.end.min(sectors.end);
+            buffer[locate_bytes(self.unit, sectors, &common)]
+                .copy_from_slice(&write.data[locate_bytes(self.unit, &write.sectors, &common)]);
+        }
+        Ok(buffer)
+    }
+}
+
+impl BlockDevice for DiskModel {
+    fn capacity_bytes(&self) -> u64 {
+        self.medium.capacity_bytes()
+    }
+
+    fn execute_command(&mut self, command: IoCommand) -> Result<Bytes, IoError> {
+        let id = self.submit(command)?;
+        self.complete(id)
+    }
+}
+
+/// Returns the byte range of the sectors `part` in a buffer that holds the sectors `whole`.
+pub(crate) fn locate_bytes(
+    unit: AtomicUnit,
+    whole: &Range<u64>,
+    part: &Range<u64>,
+) -> Range<usize> {
+    let to_offset = |sector: u64| ((sector - whole.start) * unit.bytes()) as usize;
+    to_offset(part.start)..to_offset(part.end)
+}

@@ -1,0 +1,147 @@
+//! Seeded choices of one crash state. A strategy outputs only digits, so it cannot express an
+//! unreachable state.
+
+use flushline_random::{Random, derive_seed};
+use serde::{Deserialize, Serialize};
+
+use crate::{State, Window};
+
+/// Changes whenever a window, a strategy and a seed give another state.
+pub const SAMPLER_VERSION: u32 = 1;
+
+/// The weights with which a crash draws its strategy. `journal/` has the ranking behind them.
+const DEFAULT_MIX: [(Strategy, u64); 9] = [
+    (Strategy::LoseAll, 15),
+    (Strategy::KeepAll, 5),
+    (Strategy::Prefix, 10),
+    (Strategy::PrefixWithGap, 15),
+    (Strategy::DropFew, 15),
+    (Strategy::KeepFew, 10),
+    (Strategy::TornWrite, 15),
+    (Strategy::AddressOrder, 5),
+    (Strategy::Uniform, 10),
+];
+
+/// The most writes that `DropFew` and `KeepFew` select, and that follow a gap.
+const MAX_FEW_WRITES: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[derive(strum::Display, strum::EnumIter, strum::EnumString, strum::VariantNames)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Strategy {
+    LoseAll,
+    KeepAll,
+    /// Keeps the writes that were submitted before a random one.
+    Prefix,
+    /// Keeps a prefix, except for one write or one sector near its end.
+    PrefixWithGap,
+    /// Loses one to three writes.
+    DropFew,
+    /// Keeps one to three writes, such as a pointer without its data.
+    KeepFew,
+    /// Keeps the writes before a random one, part of that one, and all or none of the rest.
+    TornWrite,
+    /// Keeps the sectors on one side of a random address, as an interrupted sweep does.
+    AddressOrder,
+    /// Gives every state the same probability.
+    Uniform,
+}
+
+impl Strategy {
+    /// Draws a strategy from the default mix.
+    pub fn sample_default(seed: u64) -> Self {
+        let total_weight = DEFAULT_MIX.iter().map(|(_, weight)| weight).sum();
+        let mut remainder = Random::new(derive_seed(seed, 0)).sample_below(total_weight);
+        for (strategy, weight) in DEFAULT_MIX {
+            if remainder < weight {
+                return strategy;
+            }
+            remainder -= weight;
+        }
+        unreachable!("remainder is below total_weight")
+    }
+}
+
+impl Window {
+    /// Returns a state that depends only on the window's shape, `strategy` and `seed`.
+    pub fn sample_state(&self, strategy: Strategy, seed: u64) -> State {
+        let write_count = self.writes().len();
+        if write_count == 0 {
+            return State { digits: Vec::new() };
+        }
+        let random = &mut Random::new(seed);
+        match strategy {
+            Strategy::LoseAll => self.select_state(|_, _| false),
+            Strategy::KeepAll => self.select_state(|_, _| true),
+            Strategy::Prefix => {
+                let end_index = random.sample_index(write_count);
+                self.select_state(|index, _| index < end_index)
+            }
+            Strategy::PrefixWithGap => self.sample_prefix_with_gap(random),
+            Strategy::DropFew | Strategy::KeepFew => {
+                let mut indexes = [usize::MAX; MAX_FEW_WRITES];
+                let count = 1 + random.sample_index(MAX_FEW_WRITES.min(write_count.div_ceil(2)));
+                indexes[..count].fill_with(|| random.sample_index(write_count));
+                let keeps_selection = strategy == Strategy::KeepFew;
+                self.select_state(|index, _| indexes.contains(&index) == keeps_selection)
+            }
+            Strategy::TornWrite => self.sample_torn_write(random),
+            Strategy::AddressOrder => {
+                let boundary =
+                    self.dirty_sectors()[random.sample_index(self.dirty_sectors().len())];
+                let kept =
+                    if random.sample_bool(0.5) { 0..boundary } else { boundary + 1..u64::MAX };
+                self.select_state(|_, sector| kept.contains(&sector))
+            }
+            Strategy::Uniform => {
+                let sample_digit = |group: &[u32]| random.sample_index(group.len() + 1) as u32;
+                State { digits: self.candidate_groups().map(sample_digit).collect() }
+            }
+        }
+    }
+
+    fn sample_prefix_with_gap(&self, random: &mut Random) -> State {
+        let gap_index = random.sample_index(self.writes().len().max(2) - 1);
+        let last_index = gap_index + 1 + random.sample_index(MAX_FEW_WRITES);
+        let gap_sector = random.sample_bool(0.5).then(|| self.sample_sector(gap_index, random));
+        self.select_state(|index, sector| {
+            let is_gap = index == gap_index && gap_sector.is_none_or(|gap| gap == sector);
+            index <= last_index && !is_gap
+        })
+    }
+
+    fn sample_torn_write(&self, random: &mut Random) -> State {
+        let writes = self.writes();
+        let start_index = random.sample_index(writes.len());
+        let torn_index = (start_index..writes.len())
+            .chain(0..start_index)
+            .find(|index| writes[*index].sectors.end - writes[*index].sectors.start > 1)
+            .unwrap_or(start_index);
+        let lost_sector = self.sample_sector(torn_index, random);
+        let (pattern, subset_seed) = (random.sample_below(4), random.next_u64());
+        let keeps_later_writes = random.sample_bool(0.5);
+        self.select_state(|index, sector| match pattern {
+            _ if index != torn_index => index < torn_index || keeps_later_writes,
+            0 => sector < lost_sector,
+            1 => sector > lost_sector,
+            2 => sector != lost_sector,
+            _ => sector != lost_sector && derive_seed(subset_seed, sector) & 1 == 0,
+        })
+    }
+
+    fn sample_sector(&self, write_index: usize, random: &mut Random) -> u64 {
+        let write = &self.writes()[write_index];
+        let position = random.sample_index(write.candidate_sectors().count());
+        write.candidate_sectors().nth(position).expect("position is below the count")
+    }
+
+    /// Gives each sector the newest version for which `is_kept(write_index, sector)` holds.
+    fn select_state(&self, is_kept: impl Fn(usize, u64) -> bool) -> State {
+        let digits = self.candidate_groups().zip(self.dirty_sectors()).map(|(group, sector)| {
+            let position = group.iter().rposition(|index| is_kept(*index as usize, *sector));
+            position.map_or(0, |position| position as u32 + 1)
+        });
+        State { digits: digits.collect() }
+    }
+}

@@ -1,0 +1,143 @@
+//! The set of crash states at one point of a trace.
+//!
+//! A dirty sector with `k` candidate writes has `k + 1` versions, and sectors are independent. A
+//! state is therefore a mixed-radix number, and every such number is a reachable state.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use num_bigint::BigUint;
+use serde::{Deserialize, Serialize};
+
+use crate::CommandId;
+
+/// A write that a power loss may keep or lose, sector by sector.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingWrite {
+    pub id: CommandId,
+    pub sectors: Range<u64>,
+    /// The ascending parts of `sectors` that no later durable write has replaced. Never empty.
+    pub candidate_ranges: Vec<Range<u64>>,
+    /// The payload of `sectors`; empty in the window of a trace.
+    pub data: Bytes,
+}
+
+impl PendingWrite {
+    pub fn candidate_sectors(&self) -> impl Iterator<Item = u64> {
+        self.candidate_ranges.iter().cloned().flatten()
+    }
+}
+
+/// One digit for each dirty sector, in address order. Digit 0 selects the durable version and digit
+/// `n` the sector's `n`th candidate write.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct State {
+    pub digits: Vec<u32>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Window {
+    writes: Vec<PendingWrite>,
+    dirty_sectors: Vec<u64>,
+    /// Indexes into `writes`, grouped by sector and ascending within a group.
+    candidates: Vec<u32>,
+    /// The start of each group in `candidates`, followed by the end of the last.
+    group_offsets: Vec<usize>,
+}
+
+impl Window {
+    pub(crate) fn new(writes: Vec<PendingWrite>) -> Self {
+        let mut versions = Vec::new();
+        for (write, write_index) in writes.iter().zip(0u32..) {
+            versions.extend(write.candidate_sectors().map(|sector| (sector, write_index)));
+        }
+        versions.sort_unstable();
+        let mut dirty_sectors = Vec::new();
+        let mut group_offsets = vec![0];
+        for group in versions.chunk_by(|left, right| left.0 == right.0) {
+            group_offsets.push(group_offsets[dirty_sectors.len()] + group.len());
+            dirty_sectors.push(group[0].0);
+        }
+        let candidates = versions.into_iter().map(|(_, write_index)| write_index).collect();
+        Self { writes, dirty_sectors, candidates, group_offsets }
+    }
+
+    /// The pending writes, in submission order.
+    pub fn writes(&self) -> &[PendingWrite] {
+        &self.writes
+    }
+
+    /// The sectors that have more than one version, ascending.
+    pub fn dirty_sectors(&self) -> &[u64] {
+        &self.dirty_sectors
+    }
+
+    /// Returns the exact number of states. States differ in versions, not necessarily in bytes.
+    pub fn count_states(&self) -> BigUint {
+        fn multiply_all(factors: &[u64]) -> BigUint {
+            if factors.len() <= 32 {
+                return factors.iter().product();
+            }
+            // Balanced operands avoid the quadratic cost of one growing accumulator.
+            let (left, right) = factors.split_at(factors.len() / 2);
+            multiply_all(left) * multiply_all(right)
+        }
+        multiply_all(&self.radices().collect::<Vec<_>>())
+    }
+
+    /// Returns the number of states, or `u64::MAX` if there are more.
+    pub fn count_states_saturating(&self) -> u64 {
+        self.radices().fold(1, u64::saturating_mul)
+    }
+
+    /// Yields each state once, from losing every write to keeping every write.
+    pub fn enumerate_states(&self) -> impl Iterator<Item = State> {
+        let first = State { digits: vec![0; self.dirty_sectors.len()] };
+        std::iter::successors(Some(first), |state| {
+            let mut digits = state.digits.iter().zip(self.radices());
+            let index = digits.position(|(digit, radix)| u64::from(*digit) + 1 < radix)?;
+            let mut next = state.clone();
+            next.digits[..index].fill(0);
+            next.digits[index] += 1;
+            Some(next)
+        })
+    }
+
+    /// Yields each dirty sector with the pending write that it holds in `state`, or `None` for its
+    /// durable version.
+    pub fn resolve_state(
+        &self,
+        state: &State,
+    ) -> impl Iterator<Item = (u64, Option<&PendingWrite>)> {
+        assert_eq!(state.digits.len(), self.dirty_sectors.len(), "state is of another window");
+        let writes = self.candidate_groups().zip(&state.digits).map(|(group, digit)| {
+            digit.checked_sub(1).map(|index| &self.writes[group[index as usize] as usize])
+        });
+        self.dirty_sectors.iter().copied().zip(writes)
+    }
+
+    /// Returns, for each pending write, the number of its sectors that hold an older version.
+    pub fn count_lost_sectors(&self, state: &State) -> Vec<u32> {
+        let mut counts = vec![0; self.writes.len()];
+        for (group, digit) in self.candidate_groups().zip(&state.digits) {
+            for write_index in &group[*digit as usize..] {
+                counts[*write_index as usize] += 1;
+            }
+        }
+        counts
+    }
+
+    pub(crate) fn contains(&self, state: &State) -> bool {
+        state.digits.len() == self.dirty_sectors.len()
+            && self.radices().zip(&state.digits).all(|(radix, digit)| u64::from(*digit) < radix)
+    }
+
+    /// Yields the candidates of each dirty sector, as ascending indexes into [`Self::writes`].
+    pub(crate) fn candidate_groups(&self) -> impl Iterator<Item = &[u32]> {
+        self.group_offsets.array_windows().map(|[start, end]| &self.candidates[*start..*end])
+    }
+
+    fn radices(&self) -> impl Iterator<Item = u64> {
+        self.candidate_groups().map(|group| group.len() as u64 + 1)
+    }
+}
