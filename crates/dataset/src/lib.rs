@@ -1,65 +1,28 @@
 //! The initial namespace, as a pure function of its configuration, shard count and seed.
+//!
+//! The bulk loader stores every record that [`Dataset::stream_records`] yields. The checker and the
+//! workload instead compute any record on demand, from tables of less than 1 MiB at any file count.
 
+mod attributes;
 mod config;
+mod dataset;
+mod names;
+mod scan_diff;
+mod sizes;
+mod spread;
+mod tree;
 
+pub use attributes::Owner;
 pub use config::*;
-use flushline_history::{InitialNamespace, ScanEvent};
-use flushline_protocol::*;
+pub use dataset::{Dataset, LeafDirectory};
+pub use scan_diff::ScanDiff;
 
-pub struct Dataset;
-
-#[allow(unused_variables)]
-impl Dataset {
-    /// `config` must be valid.
-    pub fn new(config: &NamespaceConfig, shard_count: u16, seed: u64) -> Self {
-        todo!()
+/// As `slice::partition_point`, over the indexes below `length`.
+fn find_partition_point(length: u64, is_before: impl Fn(u64) -> bool) -> u64 {
+    let (mut low, mut high) = (0u64, length);
+    while low < high {
+        let middle = low.midpoint(high);
+        (low, high) = if is_before(middle) { (middle + 1, high) } else { (low, middle) };
     }
-
-    /// Streams the records of `shard` in [`RecordKey`] order.
-    pub fn stream_records(&self, shard: ShardId) -> impl Iterator<Item = NamespaceRecord> {
-        std::iter::empty()
-    }
-}
-
-#[allow(unused_variables)]
-impl InitialNamespace for Dataset {
-    fn get_inode(&self, id: InodeId) -> Option<Inode> {
-        todo!()
-    }
-    fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
-        todo!()
-    }
-    fn get_parent(&self, directory: InodeId) -> Option<InodeId> {
-        todo!()
-    }
-    fn list_entries(
-        &self,
-        directory: InodeId,
-        after: Option<&Name>,
-        limit: usize,
-    ) -> Vec<DirectoryEntry> {
-        todo!()
-    }
-    fn count_inodes(&self, shard: ShardId) -> u64 {
-        todo!()
-    }
-    fn get_next_number(&self, shard: ShardId) -> u64 {
-        todo!()
-    }
-}
-
-/// Compares the pages of one replica's final scan with the initial namespace.
-pub struct ScanDiff<'a>(std::marker::PhantomData<&'a Dataset>);
-
-#[allow(unused_variables)]
-impl<'a> ScanDiff<'a> {
-    pub fn new(dataset: &'a Dataset, shard: ShardId) -> Self {
-        todo!()
-    }
-    pub fn compare_page(&mut self, records: Vec<NamespaceRecord>, emit: impl FnMut(ScanEvent)) {
-        todo!()
-    }
-    pub fn finish(self, applied: Lsn, emit: impl FnMut(ScanEvent)) {
-        todo!()
-    }
+    low
 }

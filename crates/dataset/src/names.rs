@@ -1,0 +1,125 @@
+//! Names in the style of a climate archive: `tas_day_CESM2_ssp585_r1i1p1f1_gn_18500312-18510907.nc`.
+//!
+//! The names of one directory share a stem, which a fixed-width counter follows. So they are in
+//! byte order by construction, and a name gives its index without a search.
+
+use flushline_protocol::{MAX_NAME_BYTES, Name};
+use flushline_random::derive_seed;
+
+/// Variable, frequency, model, experiment, ensemble member and grid.
+const FACETS: [&[&str]; 6] = [
+    &["tas", "pr", "psl", "ua", "va", "hus", "zg", "tos", "so", "thetao", "siconc", "mrso", "rlut"],
+    &["Amon", "Omon", "Lmon", "SImon", "day", "3hr", "6hrLev", "AERmon"],
+    &["CESM2", "MPI-ESM1-2-HR", "UKESM1-0-LL", "GFDL-CM4", "IPSL-CM6A-LR", "MIROC6", "CanESM5"],
+    &["historical", "piControl", "amip", "ssp126", "ssp245", "ssp585", "abrupt-4xCO2", "lgm"],
+    &["r1i1p1f1", "r2i1p1f1", "r3i1p1f2", "r4i1p2f1", "r7i2p1f1", "r10i1p1f1", "r25i1p1f3"],
+    &["gn", "gr", "gr1", "gm"],
+];
+const EXTENSION: &[u8] = b".nc";
+const YEAR_DIGITS: usize = 4;
+const FIRST_YEAR: u64 = 1850;
+/// A month and a day.
+const DATE_DIGITS: usize = 4;
+
+/// The names of one directory.
+#[derive(Clone)]
+pub(crate) struct NameSequence {
+    seed: u64,
+    pub count: u64,
+    /// Starts with the stem.
+    template: [u8; MAX_NAME_BYTES],
+    stem_bytes: usize,
+    first_counter: u64,
+    counter_digits: usize,
+    name_bytes: usize,
+}
+
+impl NameSequence {
+    /// The names have `name_bytes` bytes, unless the counter alone needs more.
+    pub fn for_files(seed: u64, count: u64, name_bytes: usize) -> Self {
+        let counter_digits = count_digits(count).max(YEAR_DIGITS.min(name_bytes));
+        let name_bytes = name_bytes.max(counter_digits);
+        let period_bytes = 2 * (counter_digits + DATE_DIGITS) + 1;
+        // A short name truncates its period rather than its stem.
+        let stem_bytes = name_bytes
+            .saturating_sub(period_bytes + EXTENSION.len())
+            .max((name_bytes - counter_digits) * 3 / 5);
+        let has_calendar_years = count_digits(FIRST_YEAR + count) <= counter_digits;
+        let first_counter = if has_calendar_years { FIRST_YEAR } else { 0 };
+
+        let mut template = [b'_'; MAX_NAME_BYTES];
+        let (mut offset, mut facet_index) = (0, 0);
+        while offset + 1 < stem_bytes {
+            let facet = select_facet(seed, facet_index);
+            let length = facet.len().min(stem_bytes - 1 - offset);
+            template[offset..][..length].copy_from_slice(&facet[..length]);
+            (offset, facet_index) = (offset + length + 1, facet_index + 1);
+        }
+        Self { seed, count, template, stem_bytes, first_counter, counter_digits, name_bytes }
+    }
+
+    /// Names such as `historical-3`.
+    pub fn for_subdirectories(seed: u64, count: u64) -> Self {
+        let facet = select_facet(seed, (seed % FACETS.len() as u64) as usize);
+        let mut template = [b'-'; MAX_NAME_BYTES];
+        template[..facet.len()].copy_from_slice(facet);
+        let (stem_bytes, counter_digits) = (facet.len() + 1, count_digits(count));
+        let name_bytes = stem_bytes + counter_digits;
+        Self { seed, count, template, stem_bytes, first_counter: 0, counter_digits, name_bytes }
+    }
+
+    pub fn get_name(&self, index: u64) -> Name {
+        Name::new(&self.format_name(index)[..self.name_bytes]).expect("generated names are valid")
+    }
+
+    pub fn find_index(&self, name: &Name) -> Option<u64> {
+        let digits = name.as_bytes().get(self.stem_bytes..self.stem_bytes + self.counter_digits)?;
+        let counter: u64 = str::from_utf8(digits).ok()?.parse().ok()?;
+        let index = counter.checked_sub(self.first_counter).filter(|&index| index < self.count)?;
+        (self.format_name(index)[..self.name_bytes] == *name.as_bytes()).then_some(index)
+    }
+
+    /// Counts the names that are not greater than `name`, which may be any name.
+    pub fn count_through(&self, name: &Name) -> u64 {
+        crate::find_partition_point(self.count, |index| {
+            self.format_name(index)[..self.name_bytes] <= *name.as_bytes()
+        })
+    }
+
+    fn format_name(&self, index: u64) -> [u8; MAX_NAME_BYTES] {
+        let mut period = [b'-'; 64];
+        let date_bytes = self.counter_digits + DATE_DIGITS;
+        self.format_date(index, &mut period[..date_bytes]);
+        self.format_date(index + 1, &mut period[date_bytes + 1..][..date_bytes]);
+
+        let mut name = self.template;
+        let suffix = &mut name[self.stem_bytes..self.name_bytes];
+        let suffix_bytes = suffix.len();
+        suffix.copy_from_slice(&period[..suffix_bytes]);
+        if suffix_bytes >= self.counter_digits + EXTENSION.len() {
+            suffix[suffix_bytes - EXTENSION.len()..].copy_from_slice(EXTENSION);
+        }
+        name
+    }
+
+    /// Writes the counter of `index` as a year, followed by a pseudorandom month and day.
+    fn format_date(&self, index: u64, digits: &mut [u8]) {
+        let hash = derive_seed(self.seed, index);
+        let (month, day) = (1 + hash % 12, 1 + (hash >> 32) % 28);
+        let mut value = (self.first_counter + index) * 10_000 + month * 100 + day;
+        for digit in digits.iter_mut().rev() {
+            *digit = b'0' + (value % 10) as u8;
+            value /= 10;
+        }
+    }
+}
+
+fn select_facet(seed: u64, facet_index: usize) -> &'static [u8] {
+    let values = FACETS[facet_index % FACETS.len()];
+    values[derive_seed(!seed, facet_index as u64) as u32 as usize % values.len()].as_bytes()
+}
+
+/// Returns the decimal digits that every value below `bound` fits in.
+fn count_digits(bound: u64) -> usize {
+    bound.saturating_sub(1).checked_ilog10().unwrap_or(0) as usize + 1
+}
