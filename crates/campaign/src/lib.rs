@@ -1,1 +1,13 @@
-//! Campaign files, the fault scheduler and reports.
+//! Campaign files, the fault scheduler and reports: what the process harness and the simulator share.
+
+mod action;
+mod config;
+mod fault;
+mod file;
+mod scheduler;
+
+pub use action::*;
+pub use config::*;
+pub use fault::*;
+pub use file::{CampaignError, Override};
+pub use scheduler::*;

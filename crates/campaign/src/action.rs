@@ -1,0 +1,156 @@
+//! What the fault scheduler asks of a driver, and what it needs to be told.
+
+use std::time::Duration;
+
+use flushline_disk::Strategy;
+use flushline_faults::CrashPoint;
+use flushline_protocol::{NetworkRule, ReplicaId, ReplicaIndex, ReplicaStatus};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ActionId(pub u64);
+
+/// A primitive step of a fault. One that does not fit the replica's state, such as freezing a
+/// process that has exited, changes nothing and ends as [`ActionResult::Skipped`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum Action {
+    /// Cuts the power of all `replicas` at once and silently, whether or not their processes run.
+    /// It ends every flush stall, flush failure and full-disk fault on their disks.
+    PowerOff {
+        replicas: Vec<ReplicaId>,
+        trigger: Trigger,
+        /// `None` draws from the default mix.
+        strategy: Option<Strategy>,
+        /// The disk of `replicas[index]` uses `derive_seed(seed, index)`.
+        seed: u64,
+    },
+    /// Starts a process after `PowerOff` or `Kill`, with `crash_points` armed before it recovers.
+    PowerOn {
+        replica: ReplicaId,
+        disk: DiskContent,
+        crash_points: Vec<CrashPoint>,
+    },
+    /// Ends the process until `PowerOn`. Its connections close, and the disk keeps its cache.
+    Kill(ReplicaId),
+    Pause(ReplicaId),
+    Resume(ReplicaId),
+    Freeze(ReplicaId),
+    Thaw(ReplicaId),
+    /// The replica freezes at the first of these points that it reaches. An empty list disarms.
+    ArmCrashPoints {
+        replica: ReplicaId,
+        crash_points: Vec<CrashPoint>,
+    },
+    StallFlush(ReplicaId),
+    ResumeFlush(ReplicaId),
+    /// The next flush fails.
+    FailFlush(ReplicaId),
+    /// While `is_full`, writes fail with `NoSpace`.
+    SetDiskFull {
+        replica: ReplicaId,
+        is_full: bool,
+    },
+    /// Damages one written sector, chosen by `seed`.
+    CorruptBlock {
+        replica: ReplicaId,
+        seed: u64,
+    },
+    /// Keeps the durable image of a powered-off disk for a later [`DiskContent::Old`].
+    SaveDisk(ReplicaId),
+    /// Replaces the rules of the whole cluster. They also apply to processes that start later.
+    SetNetworkRules(Vec<NetworkRule>),
+    /// Moves the clock that drives the replica's timers forward. History timestamps do not move.
+    JumpClock {
+        replica: ReplicaId,
+        forward: Duration,
+    },
+    /// Sets the offset of the wall clock from which clients take the times of their operations.
+    SkewClientClocks {
+        offset_ms: i64,
+    },
+    /// Stops `count` clients, chosen by `seed`, without resolving their operations, and replaces
+    /// them with clients that have new ids.
+    KillClients {
+        count: u32,
+        seed: u64,
+    },
+    TransferLeadership {
+        leader: ReplicaId,
+        to: ReplicaIndex,
+    },
+}
+
+impl Action {
+    /// The replicas that the action applies to; empty if it concerns the network or the clients.
+    pub fn replicas(&self) -> &[ReplicaId] {
+        match self {
+            Self::PowerOff { replicas, .. } => replicas,
+            Self::PowerOn { replica, .. }
+            | Self::Kill(replica)
+            | Self::Pause(replica)
+            | Self::Resume(replica)
+            | Self::Freeze(replica)
+            | Self::Thaw(replica)
+            | Self::ArmCrashPoints { replica, .. }
+            | Self::StallFlush(replica)
+            | Self::ResumeFlush(replica)
+            | Self::FailFlush(replica)
+            | Self::SetDiskFull { replica, .. }
+            | Self::CorruptBlock { replica, .. }
+            | Self::SaveDisk(replica)
+            | Self::JumpClock { replica, .. }
+            | Self::TransferLeadership { leader: replica, .. } => std::slice::from_ref(replica),
+            Self::SetNetworkRules(_) | Self::SkewClientClocks { .. } | Self::KillClients { .. } => {
+                &[]
+            }
+        }
+    }
+}
+
+/// When a power loss happens. The condition is always on the first of its replicas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Trigger {
+    Now,
+    /// As soon as `count` writes are pending, and at `timeout` in any case.
+    PendingWrites {
+        count: u64,
+        timeout: Duration,
+    },
+    /// As soon as the replica is frozen, which it may be already. At `timeout` the power stays on
+    /// and the action is skipped.
+    Frozen {
+        timeout: Duration,
+    },
+}
+
+/// The disk with which a replica returns.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum DiskContent {
+    #[default]
+    Same,
+    Empty,
+    /// The image at the last `SaveDisk`, or else the one with which the run began.
+    Old,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ActionResult {
+    Applied,
+    Skipped,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Observation {
+    /// Drivers poll every running process, about every 10 ms while its shard is faulted. A status
+    /// of a process must not be reported after the result of the action that ended that process.
+    Status { replica: ReplicaId, status: Box<ReplicaStatus> },
+    /// Once for each action. Actions whose results are outstanding may run concurrently.
+    ActionFinished { id: ActionId, result: ActionResult },
+    /// The process ended by itself, as it does after an I/O error. The scheduler restarts it if a
+    /// disk fault explains the exit, and reports a violation otherwise.
+    Exited { replica: ReplicaId, reason: String },
+}

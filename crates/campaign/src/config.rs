@@ -1,0 +1,216 @@
+//! The sections of a campaign. `docs/campaigns.md` is their reference.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use flushline_dataset::{ConfigError, NamespaceConfig, check_range};
+use flushline_protocol::{MAX_SHARD_COUNT, ReplicaId, ReplicaIndex, ShardId};
+use flushline_workload::{LoadConfig, PhaseConfig};
+use serde::{Deserialize, Serialize};
+
+use crate::FaultConfig;
+
+pub(crate) const SECONDS: RangeInclusive<f64> = 0.0..=1_000_000.0;
+pub(crate) const PERCENT: RangeInclusive<f64> = 0.0..=100.0;
+pub(crate) const MILLISECONDS: RangeInclusive<f64> = 0.0..=60_000.0;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Campaign {
+    pub name: String,
+    pub seed: u64,
+    pub cluster: ClusterConfig,
+    pub disk: DiskConfig,
+    pub network: NetworkConfig,
+    pub namespace: NamespaceConfig,
+    pub load: LoadConfig,
+    pub phases: Vec<PhaseConfig>,
+    pub schedule: ScheduleConfig,
+    pub faults: Vec<FaultConfig>,
+    pub require: Requirements,
+    /// Maps a dotted key to the values among which each seed chooses; see [`Campaign::resolve`].
+    pub vary: BTreeMap<String, Vec<toml::Value>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub shards: u16,
+    pub replicas: u8,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        Self { shards: 3, replicas: 3 }
+    }
+}
+
+impl ClusterConfig {
+    pub fn list_shards(self) -> impl Iterator<Item = ShardId> {
+        (0..self.shards).map(ShardId)
+    }
+
+    pub fn list_shard_replicas(self, shard: ShardId) -> impl Iterator<Item = ReplicaId> {
+        (0..self.replicas).map(move |index| ReplicaId { shard, index: ReplicaIndex(index) })
+    }
+
+    pub fn list_replicas(self) -> impl Iterator<Item = ReplicaId> {
+        self.list_shards().flat_map(move |shard| self.list_shard_replicas(shard))
+    }
+
+    /// The index of `replica` in [`Self::list_replicas`].
+    pub fn to_flat_index(self, replica: ReplicaId) -> usize {
+        usize::from(replica.shard.0) * usize::from(self.replicas) + usize::from(replica.index.0)
+    }
+}
+
+/// A log-normal distribution, in milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LatencyConfig {
+    pub median: f64,
+    pub p99: f64,
+}
+
+impl LatencyConfig {
+    fn validate(&self, key: &str) -> Result<(), ConfigError> {
+        check_range(format!("{key}.median"), self.median, MILLISECONDS)?;
+        check_range(format!("{key}.p99"), self.p99, self.median..=*MILLISECONDS.end())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DiskConfig {
+    pub atomic_write_bytes: u32,
+    pub flush_latency_ms: LatencyConfig,
+}
+
+impl Default for DiskConfig {
+    fn default() -> Self {
+        Self { atomic_write_bytes: 512, flush_latency_ms: LatencyConfig { median: 1.0, p99: 8.0 } }
+    }
+}
+
+/// The network of the simulator. Real processes use the real one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConfig {
+    /// One way.
+    pub latency_ms: LatencyConfig,
+}
+
+impl Default for NetworkConfig {
+    fn default() -> Self {
+        Self { latency_ms: LatencyConfig { median: 0.1, p99: 1.0 } }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ScheduleConfig {
+    /// From injection until every replica has caught up. A fault on more shards runs alone.
+    pub max_faulted_shards: u16,
+    /// Of load on a shard between its faults.
+    pub min_healthy_s: f64,
+    pub power_off_s: f64,
+    /// A shard that needs longer to recover from a fault violates `liveness`.
+    pub recovery_timeout_s: f64,
+    /// Runs only a seeded sample of this many faults.
+    pub sampled_faults: Option<u32>,
+}
+
+impl Default for ScheduleConfig {
+    fn default() -> Self {
+        Self {
+            max_faulted_shards: 2,
+            min_healthy_s: 1.0,
+            power_off_s: 1.0,
+            recovery_timeout_s: 60.0,
+            sampled_faults: None,
+        }
+    }
+}
+
+/// What a run must reach to pass. Keys that start with `max_` are limits; the others are minimums.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Requirements {
+    pub failovers: Option<u64>,
+    pub offered_load_percent: Option<f64>,
+    pub crashes_losing_writes_percent: Option<f64>,
+    pub ops_per_s: Option<f64>,
+    pub renames_per_s: Option<f64>,
+    pub parked_waiters: Option<u64>,
+    /// The number of freezes that must each reach `parked_waiters`.
+    pub parked_waiter_freezes: Option<u64>,
+    pub lock_chain_depth: Option<u64>,
+    pub pending_writes: Option<u64>,
+    pub max_server_threads: Option<u64>,
+    pub max_server_rss_bytes: Option<u64>,
+    pub max_spurious_elections: Option<u64>,
+    pub max_stall_ms: PercentileLimits,
+    pub max_latency_ms: PercentileLimits,
+    pub max_healthy_latency_ms: PercentileLimits,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PercentileLimits {
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub max: Option<f64>,
+}
+
+impl Requirements {
+    fn validate(&self) -> Result<(), ConfigError> {
+        let check_key = |key: &str, value: Option<f64>, accepted| {
+            check_range(format!("require.{key}"), value.unwrap_or_default(), accepted)
+        };
+        check_key("offered_load_percent", self.offered_load_percent, PERCENT)?;
+        check_key("crashes_losing_writes_percent", self.crashes_losing_writes_percent, PERCENT)?;
+        check_key("ops_per_s", self.ops_per_s, 0.0..=1e9)?;
+        check_key("renames_per_s", self.renames_per_s, 0.0..=1e9)?;
+        for (key, limits) in [
+            ("max_stall_ms", self.max_stall_ms),
+            ("max_latency_ms", self.max_latency_ms),
+            ("max_healthy_latency_ms", self.max_healthy_latency_ms),
+        ] {
+            for (name, limit) in [("p50", limits.p50), ("p99", limits.p99), ("max", limits.max)] {
+                check_key(&format!("{key}.{name}"), limit, 0.0..=1e9)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Campaign {
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        check_range("cluster.shards", self.cluster.shards, 1..=MAX_SHARD_COUNT)?;
+        check_choice("cluster.replicas", self.cluster.replicas.into(), &[1, 3, 5])?;
+        check_choice("disk.atomic_write_bytes", self.disk.atomic_write_bytes, &[512, 4096])?;
+        self.disk.flush_latency_ms.validate("disk.flush_latency_ms")?;
+        self.network.latency_ms.validate("network.latency_ms")?;
+        self.namespace.validate()?;
+        self.load.validate(&self.phases, self.cluster.shards)?;
+
+        let schedule = &self.schedule;
+        let shard_counts = 1..=MAX_SHARD_COUNT;
+        check_range("schedule.max_faulted_shards", schedule.max_faulted_shards, shard_counts)?;
+        check_range("schedule.min_healthy_s", schedule.min_healthy_s, SECONDS)?;
+        check_range("schedule.power_off_s", schedule.power_off_s, SECONDS)?;
+        check_range("schedule.recovery_timeout_s", schedule.recovery_timeout_s, 1.0..=1e6)?;
+        for (index, fault) in self.faults.iter().enumerate() {
+            fault.validate(&format!("faults.{index}"), self)?;
+        }
+        self.require.validate()
+    }
+}
+
+fn check_choice(key: &str, value: u32, accepted: &[u32]) -> Result<(), ConfigError> {
+    if accepted.contains(&value) {
+        return Ok(());
+    }
+    let message = format!("expected one of {accepted:?}, found {value}");
+    Err(ConfigError { key: key.to_owned(), message })
+}
