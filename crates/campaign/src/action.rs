@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flushline_disk::Strategy;
 use flushline_faults::CrashPoint;
-use flushline_protocol::{NetworkRule, ReplicaId, ReplicaIndex, ReplicaStatus};
+use flushline_protocol::{NetworkRule, ReplicaId, ReplicaIndex, ReplicaStatus, ShardId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,6 +42,8 @@ pub enum Action {
     ArmCrashPoints {
         replica: ReplicaId,
         crash_points: Vec<CrashPoint>,
+        /// Restricts the points to the steps of transactions that involve this shard.
+        participant: Option<ShardId>,
     },
     StallFlush(ReplicaId),
     ResumeFlush(ReplicaId),
@@ -57,7 +59,7 @@ pub enum Action {
         replica: ReplicaId,
         seed: u64,
     },
-    /// Keeps the durable image of a powered-off disk for a later [`DiskContent::Old`].
+    /// Keeps the disk's current durable image for a later [`DiskContent::Old`].
     SaveDisk(ReplicaId),
     /// Replaces the rules of the whole cluster. They also apply to processes that start later.
     SetNetworkRules(Vec<NetworkRule>),

@@ -36,6 +36,11 @@ pub enum ServerFault {
     Thaw,
     /// The replica freezes at the first of these points that it reaches. An empty list disarms.
     ArmCrashPoints(Vec<CrashPoint>),
+    /// Like `ArmCrashPoints`, but only for the steps of transactions that involve `participant`.
+    ArmTransactionCrashPoints {
+        crash_points: Vec<CrashPoint>,
+        participant: ShardId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +90,8 @@ pub struct ReplicaStatus {
     pub log: LogStatus,
     /// Whether this replica leads and accepts requests.
     pub is_serving: bool,
+    /// Whether a client's mutation that this leader executed in its current term is saved.
+    pub has_saved_mutation: bool,
     pub is_frozen: bool,
     /// Requests and messages that are parked for any reason.
     pub waiter_count: u64,
