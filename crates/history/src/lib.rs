@@ -5,9 +5,15 @@
 mod event;
 mod initial;
 mod log_mark;
+mod run_directory;
 mod sent;
+mod stream;
 
 pub use event::*;
 pub use initial::InitialNamespace;
 pub use log_mark::LogMark;
+pub use run_directory::RunDirectory;
 pub use sent::{ReplyClass, Sent};
+pub use stream::{
+    HistoryReader, StreamCursor, StreamError, StreamErrorKind, StreamReader, StreamWriter,
+};

@@ -1,0 +1,78 @@
+//! The layout of a run directory. A cluster that is started by hand uses the same one.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use flushline_protocol::{ReplicaId, ShardId};
+
+use crate::Source;
+
+const STREAM_EXTENSION: &str = "stream";
+
+/// The root is also the cluster directory, which holds the topology and the tokens.
+#[derive(Clone, Debug)]
+pub struct RunDirectory(PathBuf);
+
+impl RunDirectory {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// The campaign as it ran, with its seed and overrides applied.
+    pub fn campaign_path(&self) -> PathBuf {
+        self.0.join("campaign.toml")
+    }
+
+    pub fn report_path(&self) -> PathBuf {
+        self.0.join("report.json")
+    }
+
+    pub fn crash_directory(&self) -> PathBuf {
+        self.0.join("crashes")
+    }
+
+    /// The immutable initial content of the disks of `shard`.
+    pub fn base_image_path(&self, shard: ShardId) -> PathBuf {
+        self.0.join(format!("images/s{shard}.base"))
+    }
+
+    /// A real disk, or the content of a simulated one while its cluster is down.
+    pub fn disk_path(&self, replica: ReplicaId) -> PathBuf {
+        self.0.join(format!("disks/{replica}.disk"))
+    }
+
+    /// The standard error of the processes that record `source`.
+    pub fn log_path(&self, source: Source) -> PathBuf {
+        self.0.join("logs").join(format_file_stem(source)).with_extension("log")
+    }
+
+    pub fn history_directory(&self) -> PathBuf {
+        self.0.join("history")
+    }
+
+    pub fn stream_path(&self, source: Source) -> PathBuf {
+        self.history_directory().join(format_file_stem(source)).with_extension(STREAM_EXTENSION)
+    }
+
+    pub fn list_stream_paths(&self) -> io::Result<Vec<PathBuf>> {
+        let entries = self.history_directory().read_dir()?;
+        let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+        paths.retain(|path| path.extension().is_some_and(|actual| actual == STREAM_EXTENSION));
+        paths.sort();
+        Ok(paths)
+    }
+}
+
+fn format_file_stem(source: Source) -> String {
+    match source {
+        Source::Harness => "harness".to_owned(),
+        Source::Disk(replica) => format!("disk-{replica}"),
+        Source::Server(replica) => format!("server-{replica}"),
+        Source::Clients(index) => format!("clients-{index}"),
+        Source::Scan(replica) => format!("scan-{replica}"),
+    }
+}

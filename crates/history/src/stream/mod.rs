@@ -1,0 +1,50 @@
+//! Stream files: a header, a staging area, and a sequence of compressed blocks.
+//!
+//! The header and the staging area are a shared mapping. A record is committed by one atomic store
+//! there, so it survives a kill of its writer and costs no system call. When the staging area is
+//! full, its records are sealed into a block. `docs/formats.md` specifies the bytes.
+
+mod mapping;
+mod merge;
+mod reader;
+mod writer;
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+pub use merge::HistoryReader;
+pub use reader::{StreamCursor, StreamReader};
+pub use writer::StreamWriter;
+
+const FORMAT_VERSION: u32 = 1;
+/// Compressed length, uncompressed length and CRC-32C of the compressed bytes.
+const BLOCK_HEADER_BYTES: usize = 12;
+/// Bounds what a damaged length field can make a reader allocate.
+const MAX_BLOCK_BYTES: usize = 256 << 20;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {kind}", path.display())]
+pub struct StreamError {
+    pub path: PathBuf,
+    pub kind: StreamErrorKind,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StreamErrorKind {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("not a history stream, or its header is damaged")]
+    InvalidHeader,
+    #[error("history format version {0} is not supported; expected {FORMAT_VERSION}")]
+    UnsupportedVersion(u32),
+    #[error("the file is truncated")]
+    Truncated,
+    #[error("the block at offset {offset} is damaged")]
+    DamagedBlock { offset: u64 },
+}
+
+impl StreamErrorKind {
+    fn with_path(self, path: &Path) -> StreamError {
+        StreamError { path: path.to_owned(), kind: self }
+    }
+}

@@ -1,0 +1,156 @@
+use std::fs::File;
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use flushline_protocol::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::mapping::{FIRST_BLOCK_OFFSET, Mapping};
+use super::{BLOCK_HEADER_BYTES, MAX_BLOCK_BYTES, StreamError, StreamErrorKind};
+use crate::{Event, Record, Source};
+
+/// A position between two records. The default is the start of a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamCursor {
+    /// Where the current block is in the file, or will be once it is sealed.
+    block_offset: u64,
+    /// Within the uncompressed block.
+    record_offset: usize,
+    delta_base: Timestamp,
+}
+
+impl StreamCursor {
+    fn at_block(block_offset: u64) -> Self {
+        Self { block_offset, record_offset: 0, delta_base: Timestamp(0) }
+    }
+}
+
+impl Default for StreamCursor {
+    fn default() -> Self {
+        Self::at_block(FIRST_BLOCK_OFFSET)
+    }
+}
+
+/// Reads one stream, also while it is being written.
+pub struct StreamReader {
+    path: PathBuf,
+    file: File,
+    mapping: Mapping,
+    cursor: StreamCursor,
+    /// The current block, or as much of it as has been copied from the staging area.
+    block: Vec<u8>,
+    /// Known once `block` is complete.
+    next_block_offset: Option<u64>,
+    watermark: Timestamp,
+}
+
+impl StreamReader {
+    pub fn open(path: &Path) -> Result<Self, StreamError> {
+        Self::open_at(path, StreamCursor::default())
+    }
+
+    pub fn open_at(path: &Path, cursor: StreamCursor) -> Result<Self, StreamError> {
+        let file = File::open(path).map_err(|error| StreamErrorKind::Io(error).with_path(path))?;
+        Ok(Self {
+            path: path.to_owned(),
+            mapping: Mapping::open(&file, false).map_err(|kind| kind.with_path(path))?,
+            file,
+            cursor,
+            block: Vec::new(),
+            next_block_offset: None,
+            watermark: Timestamp(0),
+        })
+    }
+
+    pub fn source(&self) -> Source {
+        self.mapping.source
+    }
+
+    pub fn cursor(&self) -> StreamCursor {
+        self.cursor
+    }
+
+    /// No record that has yet to be returned is earlier than this. It is `u64::MAX` at the end of a
+    /// finished stream.
+    pub fn watermark(&self) -> Timestamp {
+        self.watermark
+    }
+
+    /// Returns `None` after the last committed record. A later call may find more.
+    pub fn read_record(&mut self) -> Result<Option<Record>, StreamError> {
+        self.decode_record().map_err(|kind| kind.with_path(&self.path))
+    }
+
+    fn decode_record(&mut self) -> Result<Option<Record>, StreamErrorKind> {
+        while self.cursor.record_offset >= self.block.len() {
+            if !self.load_records()? {
+                return Ok(None);
+            }
+        }
+        let bytes = &self.block[self.cursor.record_offset..];
+        let Ok(((delta, event), remainder)) = postcard::take_from_bytes::<(u64, Event)>(bytes)
+        else {
+            return Err(StreamErrorKind::DamagedBlock { offset: self.cursor.block_offset });
+        };
+        let time = Timestamp(self.cursor.delta_base.0.saturating_add(delta));
+        self.cursor.record_offset = self.block.len() - remainder.len();
+        self.cursor.delta_base = time;
+        self.watermark = time;
+        Ok(Some(Record { time, event }))
+    }
+
+    /// Returns false if every committed record has been read.
+    fn load_records(&mut self) -> Result<bool, StreamErrorKind> {
+        if let Some(offset) = self.next_block_offset.take() {
+            self.cursor = StreamCursor::at_block(offset);
+            self.block.clear();
+        }
+        // In this order, `extent` covers every record before `watermark`.
+        let watermark = self.mapping.load_watermark();
+        let extent = self.mapping.load_extent()?;
+        let copied_bytes = self.block.len();
+        if self.cursor.block_offset < extent.sealed_end {
+            self.load_sealed_block()?;
+        } else if copied_bytes < extent.staged_bytes {
+            self.block.resize(extent.staged_bytes, 0);
+            self.mapping.read_staged(copied_bytes, &mut self.block[copied_bytes..]);
+            if self.mapping.load_extent()?.sealed_end != extent.sealed_end {
+                self.load_sealed_block()?;
+            }
+        } else {
+            self.watermark = self.watermark.max(watermark);
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    fn load_sealed_block(&mut self) -> Result<(), StreamErrorKind> {
+        let offset = self.cursor.block_offset;
+        let header = self.read_bytes(offset, BLOCK_HEADER_BYTES)?;
+        let [compressed_bytes, block_bytes, checksum] =
+            std::array::from_fn(|index| u32::from_le_bytes(header.as_chunks().0[index]));
+        if compressed_bytes.max(block_bytes) as usize > MAX_BLOCK_BYTES {
+            return Err(StreamErrorKind::DamagedBlock { offset });
+        }
+        let body_offset = offset + BLOCK_HEADER_BYTES as u64;
+        self.block = Some(self.read_bytes(body_offset, compressed_bytes as usize)?)
+            .filter(|compressed| crc32c::crc32c(compressed) == checksum)
+            .and_then(|compressed| zstd::bulk::decompress(&compressed, block_bytes as usize).ok())
+            .filter(|block| block.len() == block_bytes as usize)
+            .ok_or(StreamErrorKind::DamagedBlock { offset })?;
+        self.next_block_offset = Some(body_offset + u64::from(compressed_bytes));
+        Ok(())
+    }
+
+    fn read_bytes(&self, offset: u64, length: usize) -> Result<Vec<u8>, StreamErrorKind> {
+        let mut bytes = vec![0; length];
+        match self.file.read_exact_at(&mut bytes, offset) {
+            Ok(()) => Ok(bytes),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                Err(StreamErrorKind::Truncated)
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+}

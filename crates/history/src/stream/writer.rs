@@ -1,0 +1,121 @@
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use flushline_protocol::{Timestamp, codec};
+use zstd::bulk::Compressor;
+
+use super::mapping::{Extent, Mapping, STAGING_BYTES, encode_empty_stream};
+use super::{MAX_BLOCK_BYTES, StreamError, StreamErrorKind};
+use crate::{Event, RunDirectory, Source};
+
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// The only writer of a stream. Dropping it, like killing its process, loses nothing.
+pub struct StreamWriter {
+    path: PathBuf,
+    file: File,
+    mapping: Mapping,
+    sealed_end: u64,
+    /// A private copy of the staging area.
+    block: Vec<u8>,
+    /// The time of the last record in `block`, or 0.
+    delta_base: Timestamp,
+    watermark: Timestamp,
+    compressor: Compressor<'static>,
+}
+
+impl StreamWriter {
+    /// Creates the stream of `source`, or continues after the last record of an earlier process.
+    pub fn open(directory: &RunDirectory, source: Source) -> Result<Self, StreamError> {
+        let path = directory.stream_path(source);
+        fs::create_dir_all(directory.history_directory())
+            .map_err(StreamErrorKind::from)
+            .and_then(|()| Self::open_path(&path, source))
+            .map_err(|kind| kind.with_path(&path))
+    }
+
+    fn open_path(path: &Path, source: Source) -> Result<Self, StreamErrorKind> {
+        if !path.exists() {
+            // A reader must never see a file without its header.
+            let temporary_path = path.with_extension("new");
+            fs::write(&temporary_path, encode_empty_stream(source))?;
+            fs::rename(&temporary_path, path)?;
+        }
+        let file = File::options().read(true).write(true).open(path)?;
+        let mapping = Mapping::open(&file, true)?;
+        if mapping.source != source {
+            return Err(StreamErrorKind::InvalidHeader);
+        }
+        let extent = mapping.load_extent()?;
+        let mut block = vec![0; extent.staged_bytes];
+        mapping.read_staged(0, &mut block);
+        file.set_len(extent.sealed_end)?;
+        let watermark = Some(mapping.load_watermark()).filter(|time| time.0 != u64::MAX);
+        let mut writer = Self {
+            path: path.to_owned(),
+            file,
+            mapping,
+            sealed_end: extent.sealed_end,
+            block,
+            delta_base: Timestamp(0),
+            watermark: Timestamp(0),
+            compressor: Compressor::new(COMPRESSION_LEVEL)?,
+        };
+        writer.advance_watermark(watermark.unwrap_or_default());
+        writer.seal_block()?;
+        Ok(writer)
+    }
+
+    /// Commits a record. A `time` before the watermark or the previous record is raised to it.
+    pub fn append(&mut self, time: Timestamp, event: &Event) -> Result<(), StreamError> {
+        let time = time.max(self.watermark);
+        let offset = self.block.len();
+        codec::encode_into(&(time.0 - self.delta_base.0, event), &mut self.block);
+        self.delta_base = time;
+        if self.block.len() > STAGING_BYTES {
+            self.seal_block().map_err(|kind| kind.with_path(&self.path))?;
+        } else {
+            self.mapping.write_staged(offset, &self.block[offset..]);
+            self.publish_extent();
+        }
+        self.advance_watermark(time);
+        Ok(())
+    }
+
+    /// Declares that no later record has a time before `now`. It is one store to memory. An idle
+    /// writer must call it periodically, or a live merge waits for its next record.
+    pub fn advance_watermark(&mut self, now: Timestamp) {
+        self.watermark = self.watermark.max(now);
+        self.mapping.store_watermark(self.watermark);
+    }
+
+    /// Puts the last records under a checksum, and declares that none follows.
+    pub fn finish(mut self) -> Result<(), StreamError> {
+        self.seal_block().map_err(|kind| kind.with_path(&self.path))?;
+        self.advance_watermark(Timestamp(u64::MAX));
+        Ok(())
+    }
+
+    fn seal_block(&mut self) -> Result<(), StreamErrorKind> {
+        if self.block.is_empty() {
+            return Ok(());
+        }
+        assert!(self.block.len() <= MAX_BLOCK_BYTES, "a record exceeds MAX_BLOCK_BYTES");
+        let compressed = self.compressor.compress(&self.block)?;
+        let header =
+            [compressed.len() as u32, self.block.len() as u32, crc32c::crc32c(&compressed)];
+        let bytes = [header.map(u32::to_le_bytes).as_flattened(), &compressed].concat();
+        self.file.write_all_at(&bytes, self.sealed_end)?;
+        self.sealed_end += bytes.len() as u64;
+        self.block.clear();
+        self.delta_base = Timestamp(0);
+        self.publish_extent();
+        Ok(())
+    }
+
+    fn publish_extent(&mut self) {
+        let extent = Extent { sealed_end: self.sealed_end, staged_bytes: self.block.len() };
+        self.mapping.store_extent(extent);
+    }
+}

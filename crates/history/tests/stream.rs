@@ -1,0 +1,120 @@
+use std::{fs, iter, thread};
+
+use flushline_history::{
+    Event, HarnessEvent, HistoryReader, Record, RunDirectory, Source, StreamError, StreamErrorKind,
+    StreamReader, StreamWriter,
+};
+use flushline_protocol::Timestamp;
+use tempfile::TempDir;
+
+const SOURCE: Source = Source::Clients(0);
+const FIRST_BLOCK_OFFSET: usize = 64 << 10;
+
+fn create_directory() -> (TempDir, RunDirectory) {
+    let guard = TempDir::new().unwrap();
+    let directory = RunDirectory::new(guard.path());
+    (guard, directory)
+}
+
+/// Every 5,000th record is larger than the staging area.
+fn create_record(index: u32) -> Record {
+    let repeat_count = if index % 5000 == 4999 { 30_000 } else { index as usize % 7 };
+    let description = index.to_string().repeat(repeat_count);
+    let event = HarnessEvent::FaultStarted { fault_id: index, description, shards: Vec::new() };
+    Record { time: Timestamp(u64::from(index) * 1000), event: Event::Harness(event) }
+}
+
+fn append_records(writer: &mut StreamWriter, indexes: impl IntoIterator<Item = u32>) {
+    for record in indexes.into_iter().map(create_record) {
+        writer.append(record.time, &record.event).unwrap();
+    }
+}
+
+fn read_stream(directory: &RunDirectory) -> Result<Vec<Record>, StreamError> {
+    let mut reader = StreamReader::open(&directory.stream_path(SOURCE))?;
+    iter::from_fn(|| reader.read_record().transpose()).collect()
+}
+
+fn read_merged_indexes(reader: &mut HistoryReader) -> Vec<u64> {
+    let records = iter::from_fn(|| reader.read_record().unwrap());
+    records.map(|(_, record)| record.time.0 / 1000).collect()
+}
+
+#[test]
+fn successive_writers_that_never_finish_lose_nothing() {
+    let (_guard, directory) = create_directory();
+    for indexes in [0..3, 3..3, 3..12_000, 12_000..12_001] {
+        let mut writer = StreamWriter::open(&directory, SOURCE).unwrap();
+        append_records(&mut writer, indexes.clone());
+        std::mem::forget(writer);
+        let expected: Vec<_> = (0..indexes.end).map(create_record).collect();
+        assert!(read_stream(&directory).unwrap() == expected);
+    }
+}
+
+#[test]
+fn reader_follows_a_concurrent_writer_and_resumes_from_a_cursor() {
+    const RECORD_COUNT: u32 = 300_000;
+    let (_guard, directory) = create_directory();
+    let mut writer = StreamWriter::open(&directory, SOURCE).unwrap();
+    let writer_thread = thread::spawn(move || {
+        append_records(&mut writer, 0..RECORD_COUNT);
+        writer.finish().unwrap();
+    });
+    let path = directory.stream_path(SOURCE);
+    let mut reader = StreamReader::open(&path).unwrap();
+    let mut record_count = 0;
+    while reader.watermark() != Timestamp(u64::MAX) {
+        let Some(record) = reader.read_record().unwrap() else { continue };
+        assert!(record == create_record(record_count), "record {record_count} differs");
+        record_count += 1;
+        if record_count % 9973 == 0 {
+            reader = StreamReader::open_at(&path, reader.cursor()).unwrap();
+        }
+    }
+    assert_eq!(record_count, RECORD_COUNT);
+    writer_thread.join().unwrap();
+}
+
+#[test]
+fn merge_advances_to_the_lowest_watermark() {
+    let (_guard, directory) = create_directory();
+    let mut reader = HistoryReader::follow(&directory, [SOURCE, Source::Harness]);
+    let mut busy_writer = StreamWriter::open(&directory, SOURCE).unwrap();
+    append_records(&mut busy_writer, [1, 3, 5, 7]);
+    assert_eq!(read_merged_indexes(&mut reader), [0; 0]);
+
+    let mut idle_writer = StreamWriter::open(&directory, Source::Harness).unwrap();
+    append_records(&mut idle_writer, [2]);
+    assert_eq!(read_merged_indexes(&mut reader), [1, 2]);
+    idle_writer.advance_watermark(Timestamp(6000));
+    assert_eq!(read_merged_indexes(&mut reader), [3, 5]);
+
+    append_records(&mut StreamWriter::open(&directory, Source::Clients(1)).unwrap(), [4, 8]);
+    reader.stop_following().unwrap();
+    assert_eq!(read_merged_indexes(&mut reader), [5, 7, 8]);
+    let mut offline_reader = HistoryReader::open(&directory).unwrap();
+    assert_eq!(read_merged_indexes(&mut offline_reader), [1, 2, 3, 4, 5, 7, 8]);
+}
+
+#[test]
+fn damage_to_a_finished_stream_is_detected() {
+    let (_guard, directory) = create_directory();
+    let mut writer = StreamWriter::open(&directory, SOURCE).unwrap();
+    append_records(&mut writer, 0..50);
+    writer.finish().unwrap();
+    let path = directory.stream_path(SOURCE);
+    let original = fs::read(&path).unwrap();
+    let get_error = |bytes: &[u8]| {
+        fs::write(&path, bytes).unwrap();
+        read_stream(&directory).err().map(|error| error.kind)
+    };
+    for offset in (0..40).chain(FIRST_BLOCK_OFFSET..original.len()) {
+        let mut bytes = original.clone();
+        bytes[offset] ^= 1 << (offset % 8);
+        let error = get_error(&bytes).unwrap_or_else(|| panic!("offset {offset} is unprotected"));
+        let is_version_error = matches!(error, StreamErrorKind::UnsupportedVersion(_));
+        assert_eq!(is_version_error, (8..12).contains(&offset));
+        assert!(matches!(get_error(&original[..offset]), Some(StreamErrorKind::Truncated)));
+    }
+}
