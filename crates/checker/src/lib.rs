@@ -1,5 +1,5 @@
 //! Independent checker of recorded histories.
-#![allow(unused_variables)]
+#![allow(unused_variables, dead_code)]
 
 pub mod crash;
 mod report;

@@ -7,6 +7,8 @@ use flushline_faults::Promise;
 use flushline_protocol::{ClientId, OperationKind, ReplicaId, ShardId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
+pub const TIMELINE_INTERVAL: Duration = Duration::from_millis(250);
+
 /// The history passes only if `violations` and `gaps` are both empty.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CheckReport {
@@ -91,12 +93,27 @@ pub struct CrashSummary {
 pub struct Measurements {
     pub record_count: u64,
     pub operations: OperationCounts,
+    /// From the scheduled time of each operation to its first result, provisional or final.
+    pub latency: Latency,
+    /// The same for operations that needed no faulted shard: directly, through lock waits or
+    /// through client order.
+    pub healthy_latency: Latency,
+    /// `latency` for each [`TIMELINE_INTERVAL`] in which a result arrived, by its start.
+    pub timeline: Vec<(Timestamp, Latency)>,
     pub stalls: Vec<Stall>,
     /// Every leader after the first of its shard.
     pub leader_changes: Vec<LeaderChange>,
     /// The longest path of simultaneous wait-for edges on distinct shards.
     pub lock_chain_depth: u32,
     pub crashes: Vec<CrashSummary>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Latency {
+    pub operation_count: u64,
+    pub p50: Duration,
+    pub p99: Duration,
+    pub max: Duration,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,7 @@
 //! The events of a history.
 
+use std::time::Duration;
+
 use flushline_faults::CrashPoint;
 use flushline_protocol::{
     Call, ClientId, DirectoryEntry, Durability, InodeId, LogPosition, Lsn, NamespaceRecord, Notice,
@@ -48,6 +50,8 @@ pub enum ClientEvent {
         id: RequestId,
         call: Call,
         durability: Durability,
+        /// How long before this record the operation was due. Its latency starts there.
+        schedule_delay: Duration,
     },
     /// At most once per operation. `position` may be lost, and a replay may take another.
     Provisional {
@@ -64,6 +68,7 @@ pub enum ClientEvent {
     /// Covers every operation of this client whose `Provisional` event precedes it.
     FsyncInvoked {
         id: RequestId,
+        schedule_delay: Duration,
     },
     /// `unsaved` names the covered operations that were lost or whose outcome is unknown, and that
     /// no earlier fsync has named. The fsync succeeded if it is empty.
