@@ -1,0 +1,296 @@
+//! A [`DiskModel`] with time and faults. It has no clock, thread or socket.
+//!
+//! A command takes effect in the model at the moment its completion becomes available, and its
+//! event is queued at the same moment. Drivers record events before they deliver completions.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+
+use flushline_disk::{
+    AtomicUnit, CommandId, Crash, DiskModel, Image, IoCommand, IoCompletion, IoError, IoId,
+    IoRequest, SpillFile, Strategy,
+};
+use flushline_history::DiskEvent;
+use flushline_protocol::Timestamp;
+use flushline_random::Random;
+use serde::{Deserialize, Serialize};
+
+use crate::Latency;
+use crate::report::{describe_crash, describe_submission};
+
+/// Further commands fail with [`IoError::InvalidCommand`].
+const MAX_COMMANDS_IN_FLIGHT: usize = 1 << 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveConfig {
+    pub atomic_unit: AtomicUnit,
+    /// Of flushes and FUA writes.
+    pub flush_latency: Latency,
+    /// Of reads and other writes. Behind a [`DriveHost`](crate::DriveHost) the link adds its own.
+    pub transfer_latency: Latency,
+    pub seed: u64,
+}
+
+/// A power loss ends stalls, withholding, flush failures and a full disk; a process kill does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DriveFault {
+    /// No flush or FUA write completes. Other commands do.
+    StallFlushes,
+    ResumeFlushes,
+    /// Nothing completes from the moment that at least this many writes are pending; 0 means now.
+    WithholdCompletions {
+        min_pending_write_count: u64,
+    },
+    /// Ends withholding, or cancels its trigger.
+    ReleaseCompletions,
+    FailNextFlush,
+    /// While true, writes fail with [`IoError::NoSpace`].
+    SetFull(bool),
+    /// Inverts a sector that was durably written since the last power loss, or else sector 0.
+    CorruptSector {
+        seed: u64,
+    },
+    /// Keeps the durable image for `RestoreSavedImage`.
+    SaveImage,
+    /// Replaces the content with the saved image, or else the initial one. No process may be attached.
+    RestoreSavedImage,
+    /// Replaces the content with zeros. No process may be attached.
+    Erase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DriveStatus {
+    pub is_powered: bool,
+    pub is_withholding: bool,
+    /// The submitted writes that are not durable.
+    pub pending_write_count: u64,
+}
+
+#[derive(Clone, Default)]
+struct ActiveFaults {
+    is_stalled: bool,
+    /// Pending writes cannot decrease while nothing completes, so once met, this stays met.
+    withholding_threshold: Option<u64>,
+    fails_next_flush: bool,
+    is_full: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CommandKind {
+    Read,
+    Write,
+    Flush,
+}
+
+/// Commands in flight by due time.
+type Schedule = BTreeMap<(Timestamp, CommandId), (IoId, CommandKind)>;
+
+/// After a batch of inputs and at [`Drive::next_deadline`], call [`Drive::advance`], then drain
+/// [`Drive::poll_event`], then [`Drive::poll_completion`]. Methods return an [`io::Error`] only if a
+/// file behind the image fails.
+#[derive(Clone)]
+pub struct Drive {
+    config: DriveConfig,
+    random: Random,
+    model: DiskModel,
+    power_on_image: Image,
+    saved_image: Image,
+    is_powered: bool,
+    faults: ActiveFaults,
+    transfers: Schedule,
+    flushes: Schedule,
+    events: VecDeque<DiskEvent>,
+    completions: VecDeque<IoCompletion>,
+}
+
+impl Drive {
+    /// Returns a powered drive.
+    pub fn new(config: DriveConfig, image: Image) -> Self {
+        Self {
+            config,
+            random: Random::new(config.seed),
+            power_on_image: image.clone(),
+            saved_image: image.clone(),
+            model: DiskModel::new(image, config.atomic_unit),
+            is_powered: true,
+            faults: ActiveFaults::default(),
+            transfers: Schedule::new(),
+            flushes: Schedule::new(),
+            events: VecDeque::new(),
+            completions: VecDeque::new(),
+        }
+    }
+
+    /// A clone of the model reads the current content, cache included, without affecting the drive.
+    pub fn model(&self) -> &DiskModel {
+        &self.model
+    }
+
+    pub fn get_status(&self) -> DriveStatus {
+        let pending_write_count = self.model.pending_write_count() as u64;
+        let threshold = self.faults.withholding_threshold;
+        let is_withholding = threshold.is_some_and(|threshold| pending_write_count >= threshold);
+        DriveStatus { is_powered: self.is_powered, is_withholding, pending_write_count }
+    }
+
+    /// Without power, the request is dropped silently.
+    pub fn submit(&mut self, now: Timestamp, request: IoRequest) {
+        if self.is_powered
+            && let Err(error) = self.start_command(now, &request)
+        {
+            self.completions.push_back(IoCompletion { id: request.id, result: Err(error) });
+        }
+    }
+
+    /// Completes the commands that are due.
+    pub fn advance(&mut self, now: Timestamp) {
+        while let Some(key @ (_, id)) = self.find_next_command().filter(|(due, _)| *due <= now) {
+            let command = self.transfers.remove(&key).or_else(|| self.flushes.remove(&key));
+            let (io_id, kind) = command.expect("the next command is in a schedule");
+            let error = match kind {
+                CommandKind::Write if self.faults.is_full => Some(IoError::NoSpace),
+                CommandKind::Flush if std::mem::take(&mut self.faults.fails_next_flush) => {
+                    Some(IoError::Failed("injected flush failure".into()))
+                }
+                _ => None,
+            };
+            let result = self.end_command(id, kind, error);
+            self.completions.push_back(IoCompletion { id: io_id, result });
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        self.find_next_command().map(|(due, _)| due)
+    }
+
+    pub fn poll_event(&mut self) -> Option<DiskEvent> {
+        self.events.pop_front()
+    }
+
+    pub fn poll_completion(&mut self) -> Option<IoCompletion> {
+        self.completions.pop_front()
+    }
+
+    pub fn apply_fault(&mut self, fault: DriveFault) -> io::Result<()> {
+        match fault {
+            DriveFault::StallFlushes => self.faults.is_stalled = true,
+            DriveFault::ResumeFlushes => self.faults.is_stalled = false,
+            DriveFault::WithholdCompletions { min_pending_write_count } => {
+                self.faults.withholding_threshold = Some(min_pending_write_count);
+            }
+            DriveFault::ReleaseCompletions => self.faults.withholding_threshold = None,
+            DriveFault::FailNextFlush => self.faults.fails_next_flush = true,
+            DriveFault::SetFull(is_full) => self.faults.is_full = is_full,
+            DriveFault::CorruptSector { seed } => {
+                let sector = self.sample_durable_sector(seed).unwrap_or(0);
+                self.model.corrupt_sector(sector)?;
+                self.events.push_back(DiskEvent::Corrupted { sector });
+            }
+            DriveFault::SaveImage => self.saved_image = self.model.durable_image().clone(),
+            DriveFault::RestoreSavedImage => self.replace_image(self.saved_image.clone()),
+            DriveFault::Erase => self.replace_image(Image::new(self.saved_image.capacity_bytes())),
+        }
+        Ok(())
+    }
+
+    /// Ends the commands of a dead process before the next one attaches. Its writes stay in the
+    /// cache, volatile; its flushes cover nothing; none of its completions is delivered.
+    pub fn fence_process(&mut self) {
+        let commands = std::mem::take(&mut self.transfers).into_iter();
+        for ((_, id), (_, kind)) in commands.chain(std::mem::take(&mut self.flushes)) {
+            let error = (kind != CommandKind::Write).then(|| IoError::Failed("fenced".into()));
+            // The result has no recipient.
+            let _ = self.end_command(id, kind, error);
+        }
+        self.completions.clear();
+    }
+
+    /// Cuts the trace and takes one crash state. Without a `strategy`, `seed` draws one.
+    pub fn power_off(
+        &mut self,
+        crash_id: u64,
+        seed: u64,
+        strategy: Option<Strategy>,
+    ) -> io::Result<Crash> {
+        let written_sectors = self.model.list_written_sectors();
+        let crash = self.model.power_off(crash_id, seed, strategy)?;
+        self.is_powered = false;
+        self.faults = ActiveFaults::default();
+        self.transfers.clear();
+        self.flushes.clear();
+        self.completions.clear();
+        let power_on_image = std::mem::replace(&mut self.power_on_image, crash.image.clone());
+        self.events.push_back(describe_crash(&crash, &power_on_image, written_sectors)?);
+        Ok(crash)
+    }
+
+    pub fn power_on(&mut self) {
+        self.is_powered = true;
+    }
+
+    pub(crate) fn spill_deltas(
+        &mut self,
+        file: &SpillFile,
+        max_resident_bytes: u64,
+    ) -> io::Result<()> {
+        self.model.spill_deltas(file, max_resident_bytes)
+    }
+
+    fn start_command(&mut self, now: Timestamp, request: &IoRequest) -> Result<(), IoError> {
+        if self.transfers.len() + self.flushes.len() >= MAX_COMMANDS_IN_FLIGHT {
+            let message = format!("{MAX_COMMANDS_IN_FLIGHT} commands are already in flight");
+            return Err(IoError::InvalidCommand(message));
+        }
+        let id = self.model.submit(request.command.clone())?;
+        self.events.extend(describe_submission(self.config.atomic_unit, id, &request.command));
+        let (kind, waits_for_medium) = match request.command {
+            IoCommand::Read { .. } => (CommandKind::Read, false),
+            IoCommand::Write { fua, .. } => (CommandKind::Write, fua),
+            IoCommand::Flush => (CommandKind::Flush, true),
+        };
+        let (schedule, latency) = if waits_for_medium {
+            (&mut self.flushes, self.config.flush_latency)
+        } else {
+            (&mut self.transfers, self.config.transfer_latency)
+        };
+        schedule.insert((now + latency.sample_duration(&mut self.random), id), (request.id, kind));
+        Ok(())
+    }
+
+    fn find_next_command(&self) -> Option<(Timestamp, CommandId)> {
+        if self.get_status().is_withholding {
+            return None;
+        }
+        let next_flush = self.flushes.keys().next().filter(|_| !self.faults.is_stalled);
+        self.transfers.keys().next().into_iter().chain(next_flush).min().copied()
+    }
+
+    fn end_command(
+        &mut self,
+        id: CommandId,
+        kind: CommandKind,
+        error: Option<IoError>,
+    ) -> Result<bytes::Bytes, IoError> {
+        if kind != CommandKind::Read {
+            self.events.push_back(DiskEvent::Completed { id: id.0, is_success: error.is_none() });
+        }
+        let Some(error) = error else { return self.model.complete(id) };
+        self.model.fail(id);
+        Err(error)
+    }
+
+    fn replace_image(&mut self, image: Image) {
+        self.fence_process();
+        self.power_on_image = image.clone();
+        self.model.replace_image(image);
+        self.events.push_back(DiskEvent::Replaced);
+    }
+
+    fn sample_durable_sector(&self, seed: u64) -> Option<u64> {
+        let list_sectors = || {
+            let ranges = self.model.list_written_sectors();
+            ranges.filter(|(_, id)| *id != CommandId::INITIAL).flat_map(|(range, _)| range)
+        };
+        list_sectors().nth(Random::new(seed).sample_index(list_sectors().count().max(1)))
+    }
+}
