@@ -31,7 +31,7 @@ impl StoreConfig {
             retained_log_bytes: 16 << 20,
             checkpoint_bytes: 8 << 20,
             block_bytes: 8 << 10,
-            table_bytes: 4 << 20,
+            table_bytes: 2 << 20,
             cache_bytes: 384 << 20,
         }
     }
@@ -49,5 +49,17 @@ impl StoreConfig {
             table_bytes: 4 << 10,
             cache_bytes: 8 << 10,
         }
+    }
+
+    /// The free space that snapshots must leave for checkpoints and compaction.
+    pub(crate) fn reserved_bytes(&self) -> u64 {
+        self.capacity_bytes / 16
+    }
+
+    /// Adopts the ring size of a formatted disk, and leaves the ring space to make progress.
+    pub(crate) fn limit_to_log(&mut self, log_bytes: u64) {
+        self.log_bytes = log_bytes;
+        self.retained_log_bytes = self.retained_log_bytes.min(log_bytes / 4);
+        self.checkpoint_bytes = self.checkpoint_bytes.clamp(1, log_bytes / 8);
     }
 }

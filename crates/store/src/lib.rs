@@ -1,13 +1,40 @@
 //! A write-ahead log and an LSM tree on a block device.
-#![allow(unused)]
+//!
+//! [`Store`] is a state machine without I/O, clock or threads: it emits disk commands and consumes
+//! their completions. [`BlockingStore`] drives it on a synchronous device, and [`BulkLoader`] writes
+//! an initial tree. Keys and values are opaque bytes. `docs/store.md` has the design and the format.
 
 mod batch;
+mod block;
+mod blocking;
+mod bulk;
+mod cache;
+mod compaction;
 mod config;
 mod encoding;
+mod filter;
+mod frame;
+mod io;
+mod log;
+mod log_writer;
+mod manifest;
+mod memtable;
+mod merge;
+mod recovery;
+mod space;
 mod store;
+mod table;
+mod tree;
 mod types;
+mod volume;
 
 pub use batch::{WriteBatch, WriteBatchBuilder};
+pub use blocking::BlockingStore;
+pub use bulk::BulkLoader;
 pub use config::{MAX_ENTRY_BYTES, StoreConfig};
-pub use store::*;
-pub use types::*;
+pub use log::Log;
+pub use store::{Snapshot, SnapshotChunk, Store};
+pub use types::{
+    CacheMiss, FlushedState, HardState, LogEntry, LogVersion, MalformedData, ReadToken, StoreError,
+    StoreOutput,
+};

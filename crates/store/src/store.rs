@@ -1,82 +1,245 @@
+//! The store's state machine and its interface for the log and the tree.
+
+mod commit;
+mod opening;
+mod snapshot;
+
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use flushline_disk::{BlockDevice, IoCompletion};
-use flushline_protocol::{LogPosition, Lsn, Term};
+use flushline_disk::IoCompletion;
+use flushline_faults::Mutant;
+use flushline_protocol::{LogPosition, Lsn};
 
-use crate::*;
+use self::commit::Committer;
+use self::opening::Phase;
+use self::snapshot::Install;
+pub use self::snapshot::{Snapshot, SnapshotChunk};
+use crate::cache::BlockCache;
+use crate::compaction::Compactor;
+use crate::frame::{FRAME_OVERHEAD_BYTES, MAX_CHANGE_BYTES};
+use crate::io::{IoQueue, Purpose};
+use crate::log::{Log, LogChange};
+use crate::log_writer::LogWriter;
+use crate::recovery::Recovery;
+use crate::space::Allocator;
+use crate::tree::Tree;
+use crate::volume::Volume;
+use crate::{
+    CacheMiss, FlushedState, HardState, LogEntry, LogVersion, ReadToken, StoreConfig, StoreError,
+    StoreOutput, WriteBatch,
+};
 
-/// Call order: any inputs, then `advance`, then `poll_output` until `None`. The log and tree
-/// methods require an earlier [`StoreOutput::Opened`].
-pub struct Store {}
+/// Call order: any inputs, then `advance`, then `poll_output` until `None`. Reading the tree and
+/// changing anything require an earlier [`StoreOutput::Opened`].
+pub struct Store {
+    config: StoreConfig,
+    phase: Phase,
+    volume: Volume,
+    log: Log,
+    log_writer: LogWriter,
+    tree: Tree,
+    compactor: Compactor,
+    committer: Committer,
+    install: Option<Install>,
+    /// The log offset of the memtable's first entry.
+    memtable_offset: u64,
+    /// The log offset of the first unapplied entry, as of the last `advance`.
+    unapplied_offset: u64,
+}
 
 impl Store {
     /// Starts recovery, which ends with `Opened` or `Failed`.
     pub fn open(config: StoreConfig) -> Self {
-        todo!()
+        assert!(matches!(config.sector_bytes, 512 | 4096), "sector_bytes must be 512 or 4096");
+        let mut io = IoQueue::new(config.sector_bytes);
+        Self {
+            config,
+            phase: Phase::Reading(Box::new(Recovery::start(&mut io))),
+            volume: Volume { io, cache: BlockCache::default(), allocator: Allocator::default() },
+            log: Log::default(),
+            log_writer: LogWriter::default(),
+            tree: Tree::default(),
+            compactor: Compactor::default(),
+            committer: Committer::default(),
+            install: None,
+            memtable_offset: 0,
+            unapplied_offset: 0,
+        }
     }
-    /// Discards all content, at any time after `Opened` or `Failed`; ends with `Opened`. `nonce` is
-    /// a fresh random number. A disk with a newer format version fails again instead.
-    pub fn format(&mut self, nonce: u64) {
-        todo!()
-    }
+
     pub fn handle_completion(&mut self, completion: IoCompletion) {
-        todo!()
+        let Some(purpose) = self.volume.io.complete_command(completion.id) else { return };
+        if matches!(self.phase, Phase::Draining { .. }) {
+            self.format_if_idle();
+        } else if !self.volume.io.has_failed()
+            && let Err(error) = self.dispatch_completion(purpose, completion)
+        {
+            self.volume.io.report_error(error);
+        }
     }
+
+    fn dispatch_completion(
+        &mut self,
+        purpose: Purpose,
+        IoCompletion { id, mut result }: IoCompletion,
+    ) -> Result<(), StoreError> {
+        if Mutant::FailedFlushCounts.is_active() && matches!(purpose, Purpose::Flush) {
+            result = Ok(Bytes::new());
+        }
+        let data = result?;
+        match purpose {
+            Purpose::RecoveryRead => self.handle_recovery_read(&data)?,
+            Purpose::OpeningWrite => self.complete_opening_write(),
+            Purpose::LogWrite => self.log_writer.complete_write(),
+            Purpose::Flush => self.complete_flush(),
+            Purpose::SuperblockWrite => self.complete_commit(),
+            Purpose::BlockRead | Purpose::ExtentWrite(_) => {
+                self.volume.cache.handle_completion(&mut self.volume.io, id, &data)?;
+                self.compactor.handle_read_ready(ReadToken(id.0));
+            }
+        }
+        Ok(())
+    }
+
     /// Submits the queued log changes as one frame and runs one bounded step of background work.
     pub fn advance(&mut self) {
-        todo!()
+        if self.volume.io.has_failed() || !matches!(self.phase, Phase::WritingFrame | Phase::Open) {
+            return;
+        }
+        self.submit_flush();
+        self.log_writer.submit_frame(&mut self.volume.io);
+        if self.is_open()
+            && let Err(error) = self.run_background_step()
+        {
+            self.volume.io.report_error(error);
+        }
     }
+
+    fn run_background_step(&mut self) -> Result<(), StoreError> {
+        // Frames without writes fill the log too, so the memtable's size is not a sufficient trigger.
+        self.unapplied_offset = self.log_writer.find_replay_offset(self.applied_position().lsn);
+        if self.unapplied_offset >= self.memtable_offset + self.config.checkpoint_bytes {
+            self.rotate_memtable();
+        }
+        let Self { config, tree, volume, compactor, .. } = self;
+        if let Some(crash_point) = compactor.run_step(config, tree, volume)? {
+            self.committer.request_commit(Some(crash_point));
+        }
+        compactor.schedule_job(config, tree, volume, &self.log_writer);
+        volume.cache.evict_blocks(config.cache_bytes);
+        self.begin_commit()
+    }
+
     /// Whether `advance` should be called again without waiting for an input.
     pub fn has_pending_work(&self) -> bool {
-        todo!()
+        let is_running = self.is_open() && !self.volume.io.has_failed();
+        is_running && self.compactor.can_run_step(&self.volume)
     }
+
     pub fn poll_output(&mut self) -> Option<StoreOutput> {
-        todo!()
+        self.volume.io.poll_output()
+    }
+
+    /// Whether recovery or formatting has finished. A later failure does not change it.
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Open)
+    }
+
+    /// The error that `Failed` reported, until the next `format`.
+    pub fn error(&self) -> Option<&StoreError> {
+        self.volume.io.error()
+    }
+
+    #[track_caller]
+    fn assert_open(&self) {
+        assert!(self.is_open(), "the store is not open");
     }
 
     /// Appends `entry`, first removing any entries at or above its LSN.
     pub fn append(&mut self, entry: LogEntry) {
-        todo!()
+        self.change_log(LogChange::Append(entry));
     }
+
     /// Removes the entries above `lsn`.
     pub fn truncate_after(&mut self, lsn: Lsn) {
-        todo!()
+        let term = self.log.get_term(lsn).expect("lsn is outside the retained log");
+        self.change_log(LogChange::Truncate(LogPosition { term, lsn }));
     }
+
     /// Call it before appending entries of the new term: a crash keeps a prefix of the changes.
     pub fn set_hard_state(&mut self, hard_state: HardState) {
-        todo!()
+        self.change_log(LogChange::HardState(hard_state));
     }
+
     pub fn set_consensus_state(&mut self, consensus_state: Bytes) {
-        todo!()
+        self.change_log(LogChange::ConsensusState(consensus_state));
     }
+
+    fn change_log(&mut self, change: LogChange) {
+        self.assert_open();
+        assert!(change.max_encoded_bytes() <= MAX_CHANGE_BYTES, "payload exceeds MAX_ENTRY_BYTES");
+        let applied_lsn = self.applied_position().lsn;
+        let keeps_applied = change.kept_lsn().is_none_or(|lsn| lsn >= applied_lsn);
+        assert!(keeps_applied, "the change removes applied entry {applied_lsn}");
+        let is_consecutive = self.log.apply_change(change.clone());
+        assert!(is_consecutive, "the change leaves a gap after {}", self.log.last_position());
+        self.log_writer.push_change(change);
+    }
+
     /// All changes so far are durable once `Flushed` reports this version or a later one.
     pub fn log_version(&self) -> LogVersion {
-        todo!()
+        self.log_writer.version()
     }
+
     pub fn flushed_state(&self) -> FlushedState {
-        todo!()
+        self.log_writer.flushed.state
     }
+
     /// The log with all changes, flushed or not.
     pub fn log(&self) -> &Log {
-        todo!()
+        &self.log
     }
+
     /// Whether a leader must stop proposing. `append` still works; its flush waits for space.
     pub fn is_full(&self) -> bool {
-        todo!()
+        // Only applied entries can be truncated. So the others must leave space for a new leader's
+        // first entry, even on a follower that wrote a frame for each of them.
+        let end_offset = self.log_writer.queued_end_offset();
+        let unapplied_count = self.log.last_position().lsn.0 - self.applied_position().lsn.0;
+        let unapplied_bytes =
+            end_offset - self.unapplied_offset + unapplied_count * FRAME_OVERHEAD_BYTES as u64;
+        let quarter_bytes = self.config.log_bytes / 4;
+        unapplied_bytes > quarter_bytes
+            || end_offset - self.log_writer.start_offset() > 3 * quarter_bytes
     }
 
     /// Applies the committed entry at `position`, which need not be flushed locally.
     pub fn apply(&mut self, position: LogPosition, batch: &WriteBatch) {
-        todo!()
+        self.assert_open();
+        assert!(position.lsn > self.applied_position().lsn, "entry {position} is already applied");
+        assert!(self.log.contains(position), "entry {position} is not in the log");
+        self.compactor.count_writes(self.tree.memtable.apply_batch(position, batch));
+        if self.tree.memtable.size_bytes >= self.config.checkpoint_bytes {
+            self.rotate_memtable();
+        }
     }
+
+    fn rotate_memtable(&mut self) {
+        self.tree.rotate_memtable();
+        self.memtable_offset = self.log_writer.find_replay_offset(self.applied_position().lsn);
+    }
+
     /// After recovery, the position of the last checkpoint: the caller applies later entries again.
     pub fn applied_position(&self) -> LogPosition {
-        todo!()
+        self.tree.memtable.position
     }
+
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
-        todo!()
+        self.assert_open();
+        self.tree.get(&mut self.volume, key)
     }
+
     /// Visits the records in `start..end` in key order. After a miss, `visit` has seen a prefix.
     pub fn scan(
         &mut self,
@@ -84,105 +247,14 @@ impl Store {
         end: Option<&[u8]>,
         visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<(), CacheMiss> {
-        todo!()
+        self.assert_open();
+        self.tree.scan(&mut self.volume, start, end, visit)
     }
+
     /// The bytes that tables, the manifest and the log occupy.
     pub fn used_bytes(&self) -> u64 {
-        todo!()
-    }
-
-    /// Pins the tree at the applied position until the result is dropped.
-    pub fn create_snapshot(&mut self) -> Snapshot {
-        todo!()
-    }
-    /// Returns the next chunk, of about `max_bytes`.
-    pub fn read_snapshot_chunk(
-        &mut self,
-        snapshot: &mut Snapshot,
-        max_bytes: usize,
-    ) -> Result<SnapshotChunk, CacheMiss> {
-        todo!()
-    }
-    /// Starts writing a second tree beside the current one, replacing an unfinished install. Fails
-    /// with `NoSpace` (store still usable) if both do not fit: then `format` and begin again.
-    pub fn begin_install(&mut self, size_bytes: u64) -> Result<(), StoreError> {
-        todo!()
-    }
-    /// False while too many table writes are in flight; check again after a completion.
-    pub fn can_install_chunk(&self) -> bool {
-        todo!()
-    }
-    pub fn install_chunk(&mut self, data: Bytes) -> Result<(), MalformedData> {
-        todo!()
-    }
-    pub fn abort_install(&mut self) {
-        todo!()
-    }
-    /// Replaces the tree and empties the log at `position`, at once in memory and atomically on
-    /// disk. It is a log change: durable when `Flushed` reaches `log_version()`. Hard state and
-    /// consensus state that were set since the last `advance` become durable atomically with it.
-    pub fn finish_install(&mut self, position: LogPosition) {
-        todo!()
-    }
-}
-
-pub struct Log {}
-
-impl Log {
-    /// The position before the first retained entry.
-    pub fn base_position(&self) -> LogPosition {
-        todo!()
-    }
-    pub fn last_position(&self) -> LogPosition {
-        todo!()
-    }
-    pub fn hard_state(&self) -> HardState {
-        todo!()
-    }
-    pub fn consensus_state(&self) -> &Bytes {
-        todo!()
-    }
-    pub fn get_entry(&self, lsn: Lsn) -> Option<&LogEntry> {
-        todo!()
-    }
-    /// Also answers for the base position.
-    pub fn get_term(&self, lsn: Lsn) -> Option<Term> {
-        todo!()
-    }
-}
-
-pub struct Snapshot {}
-
-impl Snapshot {
-    pub fn position(&self) -> LogPosition {
-        todo!()
-    }
-    /// An estimate of the disk space that the installed snapshot needs.
-    pub fn size_bytes(&self) -> u64 {
-        todo!()
-    }
-}
-
-pub struct SnapshotChunk {
-    pub data: Bytes,
-    pub is_last: bool,
-}
-
-/// Formats a device with sorted records, an empty log and applied position 0:0.
-pub struct BulkLoader<'a> {
-    device: &'a mut dyn BlockDevice,
-}
-
-impl<'a> BulkLoader<'a> {
-    pub fn new(device: &'a mut dyn BlockDevice, config: StoreConfig, nonce: u64) -> Self {
-        todo!()
-    }
-    /// Panics unless `key` is greater than the previous key.
-    pub fn add_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
-        todo!()
-    }
-    /// Flushes the device and returns the bytes written.
-    pub fn finish(self) -> Result<u64, StoreError> {
-        todo!()
+        let unwritten_bytes =
+            self.config.log_bytes.saturating_sub(self.log_writer.queued_end_offset());
+        self.volume.allocator.used_bytes().saturating_sub(unwritten_bytes)
     }
 }

@@ -1,0 +1,193 @@
+//! Sorted records with prefix compression: the format of data blocks, indexes and snapshot chunks.
+//!
+//! A record is three varints (shared key length, suffix length, value tag), the key suffix and the
+//! value. Every `RESTART_INTERVAL`th record shares nothing, and the block ends with the `u32`
+//! offsets of those records and their count. Decoding accepts arbitrary bytes.
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::MalformedData;
+use crate::encoding::{read_varint, write_value_tag, write_varint};
+
+const RESTART_INTERVAL: usize = 32;
+const MALFORMED: MalformedData = MalformedData("block");
+
+#[derive(Default)]
+pub struct BlockBuilder {
+    records: Vec<u8>,
+    restarts: Vec<u32>,
+    record_count: usize,
+    last_key: Vec<u8>,
+}
+
+impl BlockBuilder {
+    /// `key` must be greater than the previous key. A `value` of `None` is a tombstone.
+    pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let mut shared_length = 0;
+        if self.record_count.is_multiple_of(RESTART_INTERVAL) {
+            self.restarts.push(self.records.len() as u32);
+        } else {
+            shared_length = count_shared_bytes(&self.last_key, key);
+        }
+        let suffix = &key[shared_length..];
+        write_varint(&mut self.records, shared_length);
+        write_varint(&mut self.records, suffix.len());
+        write_value_tag(&mut self.records, value);
+        self.records.extend_from_slice(suffix);
+        self.records.extend_from_slice(value.unwrap_or_default());
+        self.last_key.truncate(shared_length);
+        self.last_key.extend_from_slice(suffix);
+        self.record_count += 1;
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Still valid after `finish_into`.
+    pub fn last_key(&self) -> &[u8] {
+        &self.last_key
+    }
+
+    /// Appends the block to `output` and starts an empty one.
+    pub fn finish_into(&mut self, output: &mut Vec<u8>) {
+        output.append(&mut self.records);
+        self.restarts.push(self.restarts.len() as u32);
+        output.extend(self.restarts.drain(..).flat_map(u32::to_le_bytes));
+        self.record_count = 0;
+    }
+}
+
+fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
+    let words = std::iter::zip(left.as_chunks::<8>().0, right.as_chunks::<8>().0);
+    let start = 8 * words.take_while(|(left, right)| left == right).count();
+    let bytes = std::iter::zip(&left[start..], &right[start..]);
+    start + bytes.take_while(|(left, right)| left == right).count()
+}
+
+/// The location of one record's parts within its block.
+#[derive(Clone)]
+struct Record {
+    shared_length: usize,
+    suffix: Range<usize>,
+    has_value: bool,
+    end: usize,
+}
+
+impl Record {
+    #[inline(always)]
+    fn decode(records: &[u8], offset: usize) -> Option<Self> {
+        let mut input = records.get(offset..)?;
+        let shared_length = read_varint(&mut input)?;
+        let (suffix_length, value_tag) = (read_varint(&mut input)?, read_varint(&mut input)?);
+        let start = records.len() - input.len();
+        let suffix = start..start + suffix_length;
+        let end = suffix.end + value_tag.saturating_sub(1);
+        let record = Self { shared_length, suffix, has_value: value_tag > 0, end };
+        (end <= records.len()).then_some(record)
+    }
+
+    fn value_range(&self) -> Option<Range<usize>> {
+        self.has_value.then_some(self.suffix.end..self.end)
+    }
+}
+
+/// Splits a block into its records and its restart offsets.
+fn split_block(block: &[u8]) -> Option<(&[u8], &[[u8; 4]])> {
+    let (rest, count) = block.split_last_chunk()?;
+    let records_length = rest.len().checked_sub(4 * u32::from_le_bytes(*count) as usize)?;
+    let (records, restarts) = rest.split_at(records_length);
+    Some((records, restarts.as_chunks().0))
+}
+
+/// Finds the first record whose key is at least `target`, without building any key. The result's
+/// key is `target[..shared_length]` followed by its suffix.
+fn seek_record(block: &[u8], target: &[u8]) -> Result<Option<Record>, MalformedData> {
+    let (records, mut restarts) = split_block(block).ok_or(MALFORMED)?;
+    let mut offset = 0;
+    while !restarts.is_empty() {
+        let middle = restarts.len() / 2;
+        let restart = u32::from_le_bytes(restarts[middle]) as usize;
+        let record = Record::decode(records, restart).ok_or(MALFORMED)?;
+        if records[record.suffix].cmp(target) == Ordering::Greater {
+            restarts = &restarts[..middle];
+        } else {
+            (offset, restarts) = (restart, &restarts[middle + 1..]);
+        }
+    }
+    // The previous key is below `target` and shares `matched_length` bytes with it. A record that
+    // shares more with the previous key repeats the byte that made it smaller.
+    let mut matched_length = 0;
+    while offset < records.len() {
+        let record = Record::decode(records, offset).ok_or(MALFORMED)?;
+        if record.shared_length <= matched_length {
+            let (suffix, rest) = (&records[record.suffix.clone()], &target[record.shared_length..]);
+            let length = count_shared_bytes(suffix, rest);
+            if suffix.get(length) >= rest.get(length) {
+                return Ok(Some(record));
+            }
+            matched_length = record.shared_length + length;
+        }
+        offset = record.end;
+    }
+    Ok(None)
+}
+
+/// The first record at or after a target key.
+pub struct Successor<'a> {
+    pub is_exact: bool,
+    pub value: Option<&'a [u8]>,
+}
+
+pub fn find_successor<'a>(
+    block: &'a [u8],
+    target: &[u8],
+) -> Result<Option<Successor<'a>>, MalformedData> {
+    Ok(seek_record(block, target)?.map(|record| Successor {
+        value: record.value_range().map(|range| &block[range]),
+        is_exact: block[record.suffix] == target[record.shared_length..],
+    }))
+}
+
+/// Always positioned on a record.
+#[derive(Clone)]
+pub struct BlockCursor {
+    records: Bytes,
+    record: Record,
+    key: Vec<u8>,
+}
+
+impl BlockCursor {
+    /// Returns `None` if every key is below `target`.
+    pub fn seek(mut block: Bytes, target: &[u8]) -> Result<Option<Self>, MalformedData> {
+        let Some(record) = seek_record(&block, target)? else { return Ok(None) };
+        block.truncate(split_block(&block).ok_or(MALFORMED)?.0.len());
+        let key = [&target[..record.shared_length], &block[record.suffix.clone()]].concat();
+        Ok(Some(Self { records: block, record, key }))
+    }
+
+    pub fn key(&self) -> &[u8] {
+        &self.key
+    }
+
+    pub fn value(&self) -> Option<&[u8]> {
+        self.record.value_range().map(|range| &self.records[range])
+    }
+
+    /// Returns false, without moving, on the last record.
+    #[inline]
+    pub fn advance(&mut self) -> Result<bool, MalformedData> {
+        if self.record.end == self.records.len() {
+            return Ok(false);
+        }
+        self.record = Record::decode(&self.records, self.record.end)
+            .filter(|record| record.shared_length <= self.key.len())
+            .ok_or(MALFORMED)?;
+        self.key.truncate(self.record.shared_length);
+        self.key.extend_from_slice(&self.records[self.record.suffix.clone()]);
+        Ok(true)
+    }
+}

@@ -1,0 +1,253 @@
+//! Background work: checkpoints and size-tiered compaction, in bounded steps.
+//!
+//! A compaction proceeds one output table at a time, and after each table the runs alone describe
+//! its progress (`Run::start_key`, `Run::input_count`). So it releases its inputs as it passes
+//! them, yields to checkpoints and smaller compactions, and resumes after a restart.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use flushline_faults::CrashPoint;
+
+use crate::log_writer::LogWriter;
+use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
+use crate::table::{Run, Table, TableBuilder};
+use crate::tree::Tree;
+use crate::volume::Volume;
+use crate::{CacheMiss, ReadToken, StoreConfig, StoreError};
+
+const MIN_INPUT_COUNT: usize = 4;
+/// The inputs total at least this multiple of the largest, which bounds write amplification.
+const MIN_GROWTH_FACTOR: u64 = 3;
+/// All runs are compacted once the newer ones exceed this fraction of the oldest.
+const SPACE_AMPLIFICATION_DIVISOR: u64 = 8;
+/// Below this many checkpoints' worth of newer runs, reclaiming space is not worth the writes.
+const MIN_RECLAIMED_CHECKPOINTS: u64 = 16;
+/// From this run count on, compaction precedes checkpoints, so the log fills and writers wait.
+const MAX_RUN_COUNT: usize = 32;
+/// A long compaction commits a manifest, and so frees its inputs, after this many tables.
+const TABLES_PER_COMMIT: usize = 16;
+/// Records merged per applied write. It exceeds the write amplification, so no backlog grows.
+const RECORDS_PER_WRITE: usize = 16;
+const MAX_STEP_RECORDS: usize = 32_768;
+
+#[derive(Clone, Copy)]
+enum JobKind {
+    /// Writes the oldest immutable memtable as a new run.
+    Checkpoint,
+    /// Writes the next table of the run at `output_index`.
+    Compaction { output_index: usize },
+}
+
+struct Job {
+    kind: JobKind,
+    builder: TableBuilder,
+    should_cache: bool,
+    next_key: Vec<u8>,
+    tables: Vec<Arc<Table>>,
+}
+
+/// Runs one job at a time. Nothing else changes the tree's runs while a job exists.
+#[derive(Default)]
+pub struct Compactor {
+    job: Option<Job>,
+    awaited_read: Option<ReadToken>,
+    /// Set when no compaction is due, until the runs change.
+    is_compacted: bool,
+    write_count: usize,
+}
+
+impl Compactor {
+    /// Enlarges the next step in proportion to the foreground writes.
+    pub fn count_writes(&mut self, write_count: usize) {
+        self.write_count += write_count;
+    }
+
+    pub fn handle_read_ready(&mut self, token: ReadToken) {
+        self.awaited_read.take_if(|awaited| *awaited == token);
+    }
+
+    pub fn can_run_step(&self, volume: &Volume) -> bool {
+        self.job.is_some() && self.awaited_read.is_none() && volume.can_write_table()
+    }
+
+    /// Starts the most urgent job, unless one is running.
+    pub fn schedule_job(
+        &mut self,
+        config: &StoreConfig,
+        tree: &mut Tree,
+        volume: &mut Volume,
+        log_writer: &LogWriter,
+    ) {
+        if self.job.is_some() {
+            return;
+        }
+        // Recovery requires the log on disk to reach the checkpoint.
+        let oldest = tree.immutable_memtables.back();
+        let can_checkpoint =
+            oldest.is_some_and(|oldest| log_writer.has_submitted(oldest.position.lsn));
+        let prefers_checkpoint = can_checkpoint && tree.runs.len() < MAX_RUN_COUNT;
+        let (kind, inputs) = if !prefers_checkpoint
+            && let Some(output_index) = self.select_compaction(config, tree, volume)
+        {
+            (JobKind::Compaction { output_index }, get_input_range(&tree.runs, output_index))
+        } else if can_checkpoint {
+            (JobKind::Checkpoint, 0..0)
+        } else {
+            return;
+        };
+        let is_oldest_run = inputs.end == tree.runs.len();
+        let inputs = &tree.runs[inputs];
+        let input_bytes: u64 = inputs.iter().map(|run| run.size_bytes()).sum();
+        self.job = Some(Job {
+            kind,
+            builder: TableBuilder::new(*config, &mut volume.allocator, is_oldest_run),
+            // Recent records are likely to be read; a large output would only displace them.
+            should_cache: input_bytes <= config.cache_bytes as u64 / 4,
+            next_key: inputs.first().map(|run| run.start_key.clone()).unwrap_or_default(),
+            tables: Vec::new(),
+        });
+    }
+
+    /// Returns the output run of the newest compaction, after starting one if it is due.
+    fn select_compaction(
+        &mut self,
+        config: &StoreConfig,
+        tree: &mut Tree,
+        volume: &Volume,
+    ) -> Option<usize> {
+        // Inputs that a snapshot pins are not freed, so compacting them could fill the disk.
+        let is_pinned = Arc::strong_count(&tree.snapshot_pin) > 1;
+        if self.is_compacted || is_pinned && volume.allocator.free_bytes() < config.reserved_bytes()
+        {
+            return None;
+        }
+        let unfinished_index = tree.runs.iter().position(|run| run.input_count > 0);
+        let idle_runs = &tree.runs[..unfinished_index.unwrap_or(tree.runs.len())];
+        let sizes: Vec<u64> = idle_runs.iter().map(|run| run.size_bytes()).collect();
+        let inputs = if unfinished_index.is_none() && exceeds_space_limit(config, &sizes) {
+            Some(0..sizes.len())
+        } else {
+            find_similar_runs(&sizes)
+        };
+        let Some(inputs) = inputs else {
+            self.is_compacted = unfinished_index.is_none();
+            return unfinished_index;
+        };
+        let output = Run { input_count: inputs.len(), ..Run::default() };
+        tree.runs.insert(inputs.start, Arc::new(output));
+        Some(inputs.start)
+    }
+
+    /// Merges a bounded number of records. If the runs now need a new manifest, returns the crash
+    /// point of its commit.
+    pub fn run_step(
+        &mut self,
+        config: &StoreConfig,
+        tree: &mut Tree,
+        volume: &mut Volume,
+    ) -> Result<Option<CrashPoint>, StoreError> {
+        let write_count = std::mem::take(&mut self.write_count);
+        let can_run = self.can_run_step(volume);
+        let Some(mut job) = self.job.take_if(|_| can_run) else { return Ok(None) };
+        let record_limit = config.block_bytes / 8 + RECORDS_PER_WRITE * write_count;
+        let result = job.merge_records(tree, volume, record_limit.min(MAX_STEP_RECORDS));
+        self.awaited_read = result.err().map(|CacheMiss(token)| token);
+        let is_exhausted = result == Ok(ControlFlow::Continue(()));
+        if is_exhausted || job.builder.is_full() {
+            job.tables.extend(volume.write_table(&mut job.builder, job.should_cache)?);
+        }
+        match job.kind {
+            JobKind::Checkpoint if is_exhausted => {
+                self.is_compacted = false;
+                job.finish_checkpoint(tree);
+                volume.io.mark_crash_point(CrashPoint::CheckpointTablesWritten);
+                return Ok(Some(CrashPoint::CheckpointManifestWritten));
+            }
+            JobKind::Compaction { output_index } if is_exhausted || !job.tables.is_empty() => {
+                let table_count = job.extend_output(&mut tree.runs, output_index, is_exhausted);
+                if is_exhausted || table_count.is_multiple_of(TABLES_PER_COMMIT) {
+                    volume.io.mark_crash_point(CrashPoint::CompactionTablesWritten);
+                    return Ok(Some(CrashPoint::CompactionManifestWritten));
+                }
+            }
+            _ => self.job = Some(job),
+        }
+        Ok(None)
+    }
+}
+
+impl Job {
+    fn merge_records(
+        &mut self,
+        tree: &Tree,
+        volume: &mut Volume,
+        mut record_limit: usize,
+    ) -> Result<ControlFlow<()>, CacheMiss> {
+        let (memtable, inputs) = match self.kind {
+            JobKind::Checkpoint => (tree.immutable_memtables.back(), 0..0),
+            JobKind::Compaction { output_index } => {
+                (None, get_input_range(&tree.runs, output_index))
+            }
+        };
+        let merge = Merge {
+            memtables: Vec::from_iter(memtable.map(Arc::as_ref)),
+            runs: &tree.runs[inputs],
+            read_ahead_count: SEQUENTIAL_READ_AHEAD_COUNT,
+        };
+        merge.visit_records(volume, &mut self.next_key, |key, value| {
+            self.builder.add_record(key, value);
+            record_limit = record_limit.saturating_sub(1);
+            let should_stop = record_limit == 0 || self.builder.is_full();
+            if should_stop { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })
+    }
+
+    fn finish_checkpoint(self, tree: &mut Tree) {
+        let memtable = tree.immutable_memtables.pop_back().expect("checkpoint has no memtable");
+        tree.checkpoint = memtable.position;
+        if !self.tables.is_empty() {
+            tree.runs.insert(0, Arc::new(Run { tables: self.tables, ..Run::default() }));
+        }
+    }
+
+    /// Moves the merged key range from the inputs to the output. Returns the output's table count.
+    fn extend_output(self, runs: &mut Vec<Arc<Run>>, output_index: usize, is_last: bool) -> usize {
+        let inputs = get_input_range(runs, output_index);
+        let output = Arc::make_mut(&mut runs[output_index]);
+        output.tables.extend(self.tables);
+        let table_count = output.tables.len();
+        if is_last {
+            output.input_count = 0;
+            runs.drain(if table_count == 0 { output_index..inputs.end } else { inputs });
+        } else {
+            for input in runs[inputs].iter_mut().map(Arc::make_mut) {
+                let merged_count = input.tables.len() - input.find_tables(&self.next_key).len();
+                input.tables.drain(..merged_count);
+                input.start_key.clone_from(&self.next_key);
+            }
+        }
+        table_count
+    }
+}
+
+fn get_input_range(runs: &[Arc<Run>], output_index: usize) -> Range<usize> {
+    output_index + 1..output_index + 1 + runs[output_index].input_count
+}
+
+fn exceeds_space_limit(config: &StoreConfig, sizes: &[u64]) -> bool {
+    let Some((oldest, newer)) = sizes.split_last() else { return false };
+    let min_bytes = MIN_RECLAIMED_CHECKPOINTS * config.checkpoint_bytes;
+    newer.iter().sum::<u64>() > min_bytes.max(oldest / SPACE_AMPLIFICATION_DIVISOR)
+}
+
+/// Returns the newest, then longest, range of runs that is worth compacting.
+fn find_similar_runs(sizes: &[u64]) -> Option<Range<usize>> {
+    let list_ranges =
+        |start| (start + MIN_INPUT_COUNT..=sizes.len()).rev().map(move |end| start..end);
+    (0..sizes.len()).flat_map(list_ranges).find(|range| {
+        let sizes = &sizes[range.clone()];
+        let total_bytes: u64 = sizes.iter().sum();
+        sizes.iter().all(|size| size * MIN_GROWTH_FACTOR <= total_bytes)
+    })
+}

@@ -1,0 +1,38 @@
+//! A Bloom filter whose probes for one key stay within one cache line. About 1% false positives.
+
+const BITS_PER_KEY: usize = 10;
+const LINE_BYTES: usize = 64;
+const PROBE_COUNT: usize = 6;
+
+#[derive(Clone, Copy)]
+pub struct KeyHash(u64);
+
+impl KeyHash {
+    pub fn new(key: &[u8]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(key))
+    }
+
+    /// Yields the byte index and the bit mask of each probe.
+    fn list_probes(self, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
+        let line_index = ((self.0 >> 32) as usize * (filter_bytes / LINE_BYTES)) >> 32;
+        let bits = self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (1..=PROBE_COUNT).map(move |probe| {
+            let bit_index = (bits >> (64 - 9 * probe)) as usize % (8 * LINE_BYTES);
+            (line_index * LINE_BYTES + bit_index / 8, 1 << (bit_index % 8))
+        })
+    }
+}
+
+pub fn append_filter(output: &mut Vec<u8>, hashes: &[KeyHash]) {
+    let start = output.len();
+    let filter_bytes = (hashes.len() * BITS_PER_KEY).div_ceil(8).next_multiple_of(LINE_BYTES);
+    output.resize(start + filter_bytes, 0);
+    for hash in hashes {
+        hash.list_probes(filter_bytes).for_each(|(index, mask)| output[start + index] |= mask);
+    }
+}
+
+pub fn may_contain(filter: &[u8], hash: KeyHash) -> bool {
+    let mut probes = hash.list_probes(filter.len());
+    probes.all(|(index, mask)| filter.get(index).is_none_or(|byte| byte & mask != 0))
+}

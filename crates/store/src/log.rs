@@ -1,0 +1,118 @@
+//! The retained tail of the log, in memory.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use flushline_protocol::{LogPosition, Lsn, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::{HardState, LogEntry};
+
+/// The unit of a frame's body. Recovery applies the same changes as the running store did.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum LogChange {
+    Append(LogEntry),
+    /// Makes this position the end of the log.
+    Truncate(LogPosition),
+    HardState(HardState),
+    ConsensusState(Bytes),
+}
+
+impl LogChange {
+    /// An upper bound of the encoded size of a change without its payload.
+    pub const OVERHEAD_BYTES: usize = 32;
+
+    pub fn max_encoded_bytes(&self) -> usize {
+        match self {
+            Self::Append(LogEntry { payload, .. }) | Self::ConsensusState(payload) => {
+                Self::OVERHEAD_BYTES + payload.len()
+            }
+            Self::Truncate(_) | Self::HardState(_) => Self::OVERHEAD_BYTES,
+        }
+    }
+
+    /// The last entry that the change keeps, if it affects entries.
+    pub fn kept_lsn(&self) -> Option<Lsn> {
+        match self {
+            Self::Append(entry) => Some(Lsn(entry.position.lsn.0.wrapping_sub(1))),
+            Self::Truncate(position) => Some(position.lsn),
+            Self::HardState(_) | Self::ConsensusState(_) => None,
+        }
+    }
+}
+
+/// Consecutive entries, the hard state and the opaque state of the consensus layer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Log {
+    base: LogPosition,
+    entries: VecDeque<LogEntry>,
+    hard_state: HardState,
+    consensus_state: Bytes,
+}
+
+impl Log {
+    pub(crate) fn new(base: LogPosition, hard_state: HardState, consensus_state: Bytes) -> Self {
+        Self { base, entries: VecDeque::new(), hard_state, consensus_state }
+    }
+
+    /// The position before the first retained entry.
+    pub fn base_position(&self) -> LogPosition {
+        self.base
+    }
+
+    pub fn last_position(&self) -> LogPosition {
+        self.entries.back().map_or(self.base, |entry| entry.position)
+    }
+
+    pub fn hard_state(&self) -> HardState {
+        self.hard_state
+    }
+
+    pub fn consensus_state(&self) -> &Bytes {
+        &self.consensus_state
+    }
+
+    pub fn get_entry(&self, lsn: Lsn) -> Option<&LogEntry> {
+        self.entries.get(lsn.0.checked_sub(self.base.lsn.0)?.checked_sub(1)? as usize)
+    }
+
+    /// Also answers for the base position.
+    pub fn get_term(&self, lsn: Lsn) -> Option<Term> {
+        let base_term = (lsn == self.base.lsn).then_some(self.base.term);
+        base_term.or_else(|| Some(self.get_entry(lsn)?.position.term))
+    }
+
+    /// Whether `position` is that of a retained entry or the base.
+    pub fn contains(&self, position: LogPosition) -> bool {
+        self.get_term(position.lsn) == Some(position.term)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &LogEntry> {
+        self.entries.iter()
+    }
+
+    /// Returns false, and changes nothing, if the change does not adjoin the retained entries.
+    pub(crate) fn apply_change(&mut self, change: LogChange) -> bool {
+        if let Some(lsn) = change.kept_lsn() {
+            if self.get_term(lsn).is_none() {
+                return false;
+            }
+            self.entries.truncate((lsn.0 - self.base.lsn.0) as usize);
+        }
+        match change {
+            LogChange::Append(entry) => self.entries.push_back(entry),
+            LogChange::Truncate(_) => {}
+            LogChange::HardState(hard_state) => self.hard_state = hard_state,
+            LogChange::ConsensusState(state) => self.consensus_state = state,
+        }
+        true
+    }
+
+    /// Drops the entries up to `base`, if any are still retained.
+    pub(crate) fn truncate_prefix(&mut self, base: LogPosition) {
+        if base.lsn > self.base.lsn {
+            self.entries.drain(..(base.lsn.0 - self.base.lsn.0) as usize);
+            self.base = base;
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! Packs log changes into frames and tracks how far they are written and flushed.
+//!
+//! A write repeats the partial last sector of its predecessor, and overlapping writes must not be
+//! in flight together. So there is one write at a time, and it takes all changes queued meanwhile.
+//! Writes never wait for a flush.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use flushline_faults::CrashPoint;
+use flushline_protocol::{LogPosition, Lsn};
+
+use crate::frame::{
+    FRAME_OVERHEAD_BYTES, FrameHeader, FrameLink, MAX_CHANGE_BYTES, Ring, append_frame,
+};
+use crate::io::{IoQueue, Purpose};
+use crate::log::{Log, LogChange};
+use crate::manifest::LogStart;
+use crate::space::ALIGNMENT_BYTES;
+use crate::{FlushedState, LogVersion};
+
+/// A point from which recovery can replay the log.
+#[derive(Clone, Copy, Default)]
+struct Boundary {
+    link: FrameLink,
+    /// All live entries above this LSN are in later frames.
+    lsn: Lsn,
+}
+
+/// The frame boundaries from the durable start of the log to its end. Never empty; offsets and LSNs
+/// never decrease.
+pub struct FrameIndex(VecDeque<Boundary>);
+
+impl FrameIndex {
+    pub fn new(link: FrameLink, lsn: Lsn) -> Self {
+        Self(VecDeque::from([Boundary { link, lsn }]))
+    }
+
+    /// The link of the next frame.
+    pub fn end_link(&self) -> FrameLink {
+        self.0[self.0.len() - 1].link
+    }
+
+    pub fn push_frame(&mut self, changes: &[LogChange], last_lsn: Lsn, next_link: FrameLink) {
+        if let Some(kept_lsn) = changes.iter().filter_map(LogChange::kept_lsn).min() {
+            let truncated = self.0.iter_mut().rev().take_while(|boundary| boundary.lsn > kept_lsn);
+            truncated.for_each(|boundary| boundary.lsn = kept_lsn);
+        }
+        self.0.push_back(Boundary { link: next_link, lsn: last_lsn });
+    }
+
+    /// Returns the last boundary within both limits, or else the first one.
+    fn find_boundary(&self, max_lsn: Lsn, max_offset: u64) -> Boundary {
+        let is_within =
+            |boundary: &Boundary| boundary.lsn <= max_lsn && boundary.link.offset <= max_offset;
+        self.0[self.0.partition_point(is_within).saturating_sub(1)]
+    }
+}
+
+impl Default for FrameIndex {
+    fn default() -> Self {
+        Self::new(FrameLink::default(), Lsn(0))
+    }
+}
+
+/// A prefix of the frames and the state that it holds.
+#[derive(Clone, Copy, Default)]
+pub struct LogPrefix {
+    pub state: FlushedState,
+    pub end_offset: u64,
+}
+
+/// A frame must not state the position of a snapshot before the snapshot's manifest is durable, so
+/// writing is suspended during a reset.
+#[derive(PartialEq, Eq)]
+enum Reset {
+    Requested,
+    Committing,
+}
+
+#[derive(Default)]
+pub struct LogWriter {
+    ring: Ring,
+    index: FrameIndex,
+    /// Bytes that the next write repeats. They start at a sector boundary and end the log.
+    tail: Vec<u8>,
+    version: LogVersion,
+    /// Bounded by `Store::is_full` on a leader, and by the leader's flow control on a follower.
+    queue: VecDeque<LogChange>,
+    queued_bytes: usize,
+    /// The state after all changes that have left `queue`.
+    header: FrameHeader,
+    consensus_state: Bytes,
+    /// Forces a frame even without changes, to state the log's end after a recovery or a reset.
+    needs_frame: bool,
+    reset: Option<Reset>,
+    in_flight: Option<LogPrefix>,
+    pub written: LogPrefix,
+    pub flushed: LogPrefix,
+}
+
+impl LogWriter {
+    /// Continues `log`, whose frames are in `index` and durable up to `flushed_offset`.
+    pub fn new(
+        ring: Ring,
+        incarnation: u64,
+        log: &Log,
+        index: FrameIndex,
+        tail: Vec<u8>,
+        flushed_offset: u64,
+    ) -> Self {
+        let (hard_state, last) = (log.hard_state(), log.last_position());
+        Self {
+            ring,
+            index,
+            tail,
+            header: FrameHeader { incarnation, frame_number: 0, hard_state, last },
+            consensus_state: log.consensus_state().clone(),
+            needs_frame: true,
+            flushed: LogPrefix { end_offset: flushed_offset, ..LogPrefix::default() },
+            ..Self::default()
+        }
+    }
+
+    pub fn version(&self) -> LogVersion {
+        self.version
+    }
+
+    pub fn push_change(&mut self, change: LogChange) {
+        self.version.0 += 1;
+        self.queued_bytes += change.max_encoded_bytes();
+        self.queue.push_back(change);
+    }
+
+    /// Whether the entries up to `lsn` have left the queue.
+    pub fn has_submitted(&self, lsn: Lsn) -> bool {
+        self.queue.iter().filter_map(LogChange::kept_lsn).all(|kept_lsn| kept_lsn >= lsn)
+    }
+
+    /// Returns the offset from which a recovery must read to find the entries above `lsn`.
+    pub fn find_replay_offset(&self, lsn: Lsn) -> u64 {
+        self.index.find_boundary(lsn, u64::MAX).link.offset
+    }
+
+    pub fn start_offset(&self) -> u64 {
+        self.index.0[0].link.offset
+    }
+
+    /// Approximately where the log ends once the queue is written.
+    pub fn queued_end_offset(&self) -> u64 {
+        self.index.end_link().offset + self.queued_bytes as u64
+    }
+
+    fn pop_change_if(&mut self, predicate: impl FnOnce(&LogChange) -> bool) -> Option<LogChange> {
+        let change = self.queue.pop_front_if(|change| predicate(change))?;
+        self.queued_bytes -= change.max_encoded_bytes();
+        match &change {
+            LogChange::Append(entry) => self.header.last = entry.position,
+            LogChange::Truncate(position) => self.header.last = *position,
+            LogChange::HardState(hard_state) => self.header.hard_state = *hard_state,
+            LogChange::ConsensusState(state) => self.consensus_state = state.clone(),
+        }
+        Some(change)
+    }
+
+    /// Writes queued changes as one frame, if no write is in flight and the ring has space.
+    pub fn submit_frame(&mut self, io: &mut IoQueue) {
+        let link = self.index.end_link();
+        let max_length = FRAME_OVERHEAD_BYTES + self.queued_bytes.min(MAX_CHANGE_BYTES);
+        // The margin keeps the write's padding out of the log's first sector.
+        let required_bytes =
+            link.offset + max_length as u64 + ALIGNMENT_BYTES - self.start_offset();
+        let is_blocked = self.in_flight.is_some()
+            || self.reset.is_some()
+            || required_bytes > self.ring.size_bytes;
+        if is_blocked || self.queue.is_empty() && !self.needs_frame {
+            return;
+        }
+        let (mut changes, mut free_bytes) = (Vec::new(), MAX_CHANGE_BYTES);
+        while let Some(change) =
+            self.pop_change_if(|change| change.max_encoded_bytes() <= free_bytes)
+        {
+            free_bytes -= change.max_encoded_bytes();
+            changes.push(change);
+        }
+
+        let write_offset = link.offset - self.tail.len() as u64;
+        let mut data = Vec::with_capacity((self.tail.len() + max_length).next_multiple_of(512));
+        data.append(&mut self.tail);
+        let checksum = append_frame(
+            &mut data,
+            self.ring,
+            link,
+            &self.header,
+            self.flushed.end_offset,
+            &changes,
+        );
+        let end_offset = self.ring.get_next_offset(write_offset + data.len() as u64);
+        let tail_length = (end_offset - io.round_down_to_sector(end_offset)) as usize;
+        self.tail.extend_from_slice(&data[data.len() - tail_length..]);
+        io.submit_write(self.ring.to_disk_offset(write_offset), data, Purpose::LogWrite);
+        io.mark_crash_point(CrashPoint::LogWriteSubmitted);
+
+        let FrameHeader { hard_state, last, .. } = self.header;
+        let next_link = FrameLink { offset: end_offset, previous_checksum: checksum };
+        self.index.push_frame(&changes, last.lsn, next_link);
+        let version = LogVersion(self.version.0 - self.queue.len() as u64);
+        self.in_flight =
+            Some(LogPrefix { state: FlushedState { version, hard_state, last }, end_offset });
+        self.header.frame_number += 1;
+        self.needs_frame = false;
+    }
+
+    pub fn complete_write(&mut self) {
+        self.written = self.in_flight.take().expect("no log write is in flight");
+    }
+
+    /// Drops all entries and continues at `position`. The next manifest commits this.
+    pub fn reset_to(&mut self, position: LogPosition) {
+        while self.pop_change_if(|_| true).is_some() {}
+        self.header.last = position;
+        self.version.0 += 1;
+        self.reset = Some(Reset::Requested);
+        self.needs_frame = true;
+    }
+
+    /// Chooses the start of the log for a manifest whose tree holds the entries up to `checkpoint`.
+    pub fn prepare_start(&mut self, log: &Log, checkpoint: Lsn, retained_bytes: u64) -> LogStart {
+        let end_link = self.index.end_link();
+        if self.reset.is_some() {
+            while self.pop_change_if(|change| change.kept_lsn().is_none()).is_some() {}
+            self.index = FrameIndex::new(end_link, self.header.last.lsn);
+            self.reset = Some(Reset::Committing);
+        }
+        let max_offset = end_link.offset.saturating_sub(retained_bytes);
+        let Boundary { link, lsn } = self.index.find_boundary(checkpoint, max_offset);
+        let term = log.get_term(lsn).expect("the log starts before its retained entries");
+        LogStart {
+            link,
+            base: LogPosition { term, lsn },
+            min_end_offset: end_link.offset,
+            hard_state: self.header.hard_state,
+            consensus_state: self.consensus_state.clone(),
+        }
+    }
+
+    /// Releases the space before `start`, whose manifest is durable.
+    pub fn commit_start(&mut self, start: &LogStart) {
+        let boundaries = &mut self.index.0;
+        boundaries.drain(..boundaries.partition_point(|next| next.link.offset < start.link.offset));
+        self.reset.take_if(|reset| *reset == Reset::Committing);
+    }
+}

@@ -1,0 +1,111 @@
+//! The superblock and the manifest that it points to.
+//!
+//! The superblock fits in the smallest sector, so overwriting it is atomic, and an invalid one is
+//! always corruption. A second copy would let recovery fall back silently to reused space.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flushline_protocol::LogPosition;
+use flushline_random::derive_seed;
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{CHECKSUM_BYTES, append_checksum, verify_checksum};
+use crate::frame::{FrameLink, Ring};
+use crate::space::{Allocator, Extent};
+use crate::table::Run;
+use crate::{HardState, StoreConfig, StoreError};
+
+const MAGIC: [u8; 8] = *b"FLSTORE\0";
+const FORMAT_VERSION: u32 = 1;
+/// This size, the magic, the version field and the checksum are the same in every format version.
+pub const SUPERBLOCK_BYTES: usize = 512;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Superblock {
+    pub ring: Ring,
+    pub incarnation: u64,
+    /// `None` stands for the empty manifest, so that formatting takes a single write.
+    pub manifest: Option<Arc<Extent>>,
+}
+
+impl Superblock {
+    pub fn new(config: &StoreConfig, nonce: u64, incarnation: u64) -> Self {
+        let ring = Ring { size_bytes: config.log_bytes, nonce: derive_seed(nonce, incarnation) };
+        assert!(ring.has_valid_size(), "log_bytes must be a multiple of 4 KiB from 2 MiB to 1 GiB");
+        Self { ring, incarnation, manifest: None }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        let mut data = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
+        postcard::to_io(self, &mut data).expect("writing to a vector cannot fail");
+        data.resize(SUPERBLOCK_BYTES - CHECKSUM_BYTES, 0);
+        append_checksum(&mut data, 0, 0);
+        data
+    }
+
+    pub fn decode(sector: &[u8]) -> Result<Self, StoreError> {
+        const CORRUPT: StoreError = StoreError::Corrupt { structure: "superblock", offset: 0 };
+        let data = sector.get(..SUPERBLOCK_BYTES).ok_or(CORRUPT)?;
+        if data.iter().all(|byte| *byte == 0) {
+            return Err(StoreError::Unformatted);
+        }
+        let content = verify_checksum(data, 0).and_then(|content| content.strip_prefix(&MAGIC));
+        let (version, fields) = content.and_then(<[u8]>::split_first_chunk).ok_or(CORRUPT)?;
+        let found = u32::from_le_bytes(*version);
+        if found != FORMAT_VERSION {
+            return Err(StoreError::UnsupportedVersion { found, supported: FORMAT_VERSION });
+        }
+        let superblock = postcard::from_bytes::<Self>(fields).ok();
+        superblock.filter(|superblock| superblock.ring.has_valid_size()).ok_or(CORRUPT)
+    }
+
+    /// Returns an allocator in which exactly `manifest` and its tables are in use.
+    pub fn build_allocator(&self, manifest: &Manifest, capacity_bytes: u64) -> Allocator {
+        let tables = manifest.runs.iter().flat_map(|run| &run.tables);
+        let extents = tables.map(|table| &table.extent).chain(&self.manifest).cloned().collect();
+        let seed = derive_seed(self.ring.nonce, self.incarnation);
+        Allocator::new(self.ring.end_disk_offset()..capacity_bytes, seed, extents)
+    }
+}
+
+/// Where recovery starts to read the log, and the state that it applies the frames to.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LogStart {
+    pub link: FrameLink,
+    pub base: LogPosition,
+    /// The frames up to this offset are flushed before the manifest is committed.
+    pub min_end_offset: u64,
+    /// As of `min_end_offset`, like `consensus_state`.
+    pub hard_state: HardState,
+    pub consensus_state: Bytes,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Manifest {
+    pub log_start: LogStart,
+    /// The applied position of `runs`.
+    pub checkpoint: LogPosition,
+    pub runs: Vec<Arc<Run>>,
+}
+
+impl Manifest {
+    /// Returns a new extent and the bytes to write to it.
+    pub fn encode(&self, allocator: &mut Allocator) -> Result<(Arc<Extent>, Vec<u8>), StoreError> {
+        let mut data = postcard::to_stdvec(self).expect("writing to a vector cannot fail");
+        let id = allocator.generate_id();
+        append_checksum(&mut data, 0, id);
+        Ok((allocator.allocate_extent(id, data.len())?, data))
+    }
+
+    pub fn decode(data: &[u8], extent: &Extent) -> Result<Self, StoreError> {
+        data.get(..extent.length as usize)
+            .and_then(|data| verify_checksum(data, extent.id))
+            .and_then(|content| postcard::from_bytes::<Self>(content).ok())
+            .filter(|manifest| {
+                let mut runs = manifest.runs.iter().rev().enumerate();
+                runs.all(|(older_count, run)| run.input_count <= older_count)
+            })
+            .ok_or(StoreError::Corrupt { structure: "manifest", offset: extent.offset })
+    }
+}

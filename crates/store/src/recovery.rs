@@ -1,0 +1,184 @@
+//! The reading half of recovery: the superblock, the manifest and the chain of log frames.
+//!
+//! | The chain ends, and | Meaning |
+//! |---|---|
+//! | no intact frame follows | the end of the log |
+//! | intact frames follow that were written before the gap was flushed | a power loss; ignored |
+//! | a following frame or the manifest states that the gap was flushed | corruption |
+
+use flushline_faults::Mutant;
+use flushline_protocol::LogPosition;
+
+use crate::frame::{FRAME_ALIGNMENT_BYTES, Frame, FrameLink};
+use crate::io::{IoQueue, Purpose};
+use crate::log::Log;
+use crate::log_writer::FrameIndex;
+use crate::manifest::{Manifest, SUPERBLOCK_BYTES, Superblock};
+use crate::{StoreConfig, StoreError};
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Superblock,
+    Manifest,
+    Log,
+}
+
+/// Contiguous log bytes that start at a sector boundary.
+#[derive(Default)]
+pub struct LogBuffer {
+    pub offset: u64,
+    pub data: Vec<u8>,
+}
+
+impl LogBuffer {
+    fn end_offset(&self) -> u64 {
+        self.offset + self.data.len() as u64
+    }
+
+    fn slice_from(&self, offset: u64) -> &[u8] {
+        self.data.get((offset - self.offset) as usize..).unwrap_or_default()
+    }
+
+    fn discard_before(&mut self, offset: u64) {
+        let length = offset.clamp(self.offset, self.end_offset()) - self.offset;
+        self.data.drain(..length as usize);
+        self.offset += length;
+    }
+
+    fn discard_from(&mut self, offset: u64) {
+        self.data.truncate((offset - self.offset) as usize);
+    }
+}
+
+/// The content of a disk. The default is that of a freshly formatted one.
+#[derive(Default)]
+pub struct Recovery {
+    stage: Stage,
+    pub superblock: Superblock,
+    pub manifest: Manifest,
+    pub log: Log,
+    pub index: FrameIndex,
+    /// The end of the log according to the last frame's header.
+    last: LogPosition,
+    /// The frames state that the log is durable up to this offset.
+    pub flushed_offset: u64,
+    /// When finished, the log from `flushed_offset` on: before and after the ring's last wrap.
+    pub previous_cycle: LogBuffer,
+    pub buffer: LogBuffer,
+}
+
+impl Recovery {
+    pub fn start(io: &mut IoQueue) -> Self {
+        io.submit_read(0..SUPERBLOCK_BYTES as u64, Purpose::RecoveryRead);
+        Self::default()
+    }
+
+    pub fn from_superblock(superblock: Superblock) -> Self {
+        Self { superblock, ..Self::default() }
+    }
+
+    /// Consumes the data of the last read. Submits the next one, or returns true when finished.
+    pub fn handle_read(
+        &mut self,
+        config: &StoreConfig,
+        io: &mut IoQueue,
+        data: &[u8],
+    ) -> Result<bool, StoreError> {
+        match (&self.stage, &self.superblock.manifest) {
+            (Stage::Superblock, _) => {
+                self.superblock = Superblock::decode(data)?;
+                if let Some(extent) = &self.superblock.manifest {
+                    self.stage = Stage::Manifest;
+                    let end = extent.offset.saturating_add(extent.length.into());
+                    io.submit_read(extent.offset..end, Purpose::RecoveryRead);
+                    return Ok(false);
+                }
+            }
+            (Stage::Manifest, Some(extent)) => {
+                self.manifest = Manifest::decode(data, extent)?;
+                let start = &self.manifest.log_start;
+                self.log = Log::new(start.base, start.hard_state, start.consensus_state.clone());
+                self.index = FrameIndex::new(start.link, start.base.lsn);
+                (self.last, self.flushed_offset) = (start.base, start.min_end_offset);
+                self.buffer.offset = io.round_down_to_sector(start.link.offset);
+            }
+            _ => self.buffer.data.extend_from_slice(data),
+        }
+        self.stage = Stage::Log;
+        self.replay_log(config, io)
+    }
+
+    fn replay_log(&mut self, config: &StoreConfig, io: &mut IoQueue) -> Result<bool, StoreError> {
+        while self.replay_frame(self.index.end_link())? {}
+        let end_offset = self.index.end_link().offset;
+        let durable_offset = io.round_down_to_sector(self.flushed_offset.min(end_offset));
+        self.buffer.discard_before(durable_offset);
+
+        // Read the whole next frame, and some of what follows it to recognize corruption.
+        let read_bytes = (config.checkpoint_bytes / 8).clamp(16 << 10, 1 << 20);
+        let frame_length = Frame::peek_length(self.buffer.slice_from(end_offset)).unwrap_or(0);
+        let ring = self.superblock.ring;
+        let cycle_end = ring.get_cycle_end(end_offset);
+        let read_offset = self.buffer.end_offset();
+        if read_offset < cycle_end.min(end_offset + frame_length as u64 + read_bytes / 2) {
+            let start = ring.to_disk_offset(read_offset);
+            let length = read_bytes.min(cycle_end - read_offset);
+            io.submit_read(start..start + length, Purpose::RecoveryRead);
+            return Ok(false);
+        }
+
+        for offset in (end_offset..read_offset).step_by(FRAME_ALIGNMENT_BYTES) {
+            if let Some(frame) = Frame::decode(self.buffer.slice_from(offset), ring, offset) {
+                self.flushed_offset = self.flushed_offset.max(frame.flushed_offset);
+                if Mutant::StaleLogTail.is_active() {
+                    self.replay_frame(FrameLink {
+                        offset,
+                        previous_checksum: frame.previous_checksum,
+                    })?;
+                    return self.replay_log(config, io);
+                }
+            }
+        }
+        if end_offset < self.flushed_offset
+            || self.log.last_position() != self.last
+            || !self.log.contains(self.manifest.checkpoint)
+        {
+            let offset = ring.to_disk_offset(end_offset);
+            return Err(StoreError::Corrupt { structure: "log", offset });
+        }
+        self.previous_cycle.discard_before(durable_offset);
+        self.buffer.discard_from(end_offset);
+        Ok(true)
+    }
+
+    /// Applies the frame at `link`, if it is buffered, intact and chained.
+    fn replay_frame(&mut self, link: FrameLink) -> Result<bool, StoreError> {
+        let ring = self.superblock.ring;
+        let frame = Frame::decode(self.buffer.slice_from(link.offset), ring, link.offset);
+        let Some(frame) = frame.filter(|frame| frame.previous_checksum == link.previous_checksum)
+        else {
+            return Ok(false);
+        };
+        let offset = ring.to_disk_offset(link.offset);
+        let changes =
+            frame.decode_changes().ok_or(StoreError::Corrupt { structure: "log", offset })?;
+        let end_offset = link.offset + frame.length as u64;
+        let next_offset = ring.get_next_offset(end_offset);
+        let next_link = FrameLink { offset: next_offset, previous_checksum: frame.checksum };
+        self.index.push_frame(&changes, frame.last.lsn, next_link);
+        self.last = frame.last;
+        self.flushed_offset = self.flushed_offset.max(frame.flushed_offset);
+        for change in changes {
+            // The first frames can hold entries that do not adjoin the base; a later frame
+            // truncates those.
+            self.log.apply_change(change);
+        }
+        if next_offset != end_offset {
+            self.buffer.discard_from(end_offset);
+            let empty = LogBuffer { offset: next_offset, data: Vec::new() };
+            self.previous_cycle = std::mem::replace(&mut self.buffer, empty);
+        }
+        Ok(true)
+    }
+}

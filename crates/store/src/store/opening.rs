@@ -1,0 +1,120 @@
+//! The writing half of recovery, which formatting shares.
+//!
+//! What recovery read may exist only in the disk's cache. So it writes the next incarnation number,
+//! flushes, writes a frame that states the log's end, and flushes again before it reports anything.
+
+use flushline_faults::{CrashPoint, Mutant};
+use flushline_random::derive_seed;
+
+use super::Store;
+use super::commit::Committer;
+use crate::StoreError;
+use crate::cache::BlockCache;
+use crate::compaction::Compactor;
+use crate::io::Purpose;
+use crate::log_writer::LogWriter;
+use crate::manifest::Superblock;
+use crate::recovery::Recovery;
+use crate::tree::Tree;
+
+pub enum Phase {
+    Reading(Box<Recovery>),
+    /// Formatting waits for earlier commands, which could overlap its writes.
+    Draining {
+        nonce: u64,
+    },
+    WritingIncarnation,
+    WritingFrame,
+    Open,
+}
+
+impl Store {
+    /// Discards all content, at any time after `Opened` or `Failed`; ends with `Opened`. `nonce` is
+    /// a fresh random number. A disk with a newer format version fails again instead. Earlier read
+    /// tokens and snapshots become invalid.
+    pub fn format(&mut self, nonce: u64) {
+        match self.volume.io.take_error() {
+            Some(error @ StoreError::UnsupportedVersion { .. }) => {
+                return self.volume.io.report_error(error);
+            }
+            Some(_) => {}
+            None => assert!(!matches!(self.phase, Phase::Reading(_)), "recovery is still reading"),
+        }
+        self.phase = Phase::Draining { nonce };
+        self.format_if_idle();
+    }
+
+    pub(super) fn format_if_idle(&mut self) {
+        if let Phase::Draining { nonce } = self.phase
+            && self.volume.io.is_idle()
+        {
+            // If the last incarnation number is unknown, a random one differs from it.
+            let incarnation = match self.committer.superblock.incarnation {
+                0 => derive_seed(nonce, 0) >> 16,
+                known => known,
+            };
+            let superblock = Superblock::new(&self.config, nonce, incarnation);
+            self.start_incarnation(Recovery::from_superblock(superblock));
+        }
+    }
+
+    pub(super) fn handle_recovery_read(&mut self, data: &[u8]) -> Result<(), StoreError> {
+        if let Phase::Reading(recovery) = &mut self.phase
+            && recovery.handle_read(&self.config, &mut self.volume.io, data)?
+        {
+            let recovery = std::mem::take(&mut **recovery);
+            self.volume.io.mark_crash_point(CrashPoint::RecoveryLogRead);
+            self.start_incarnation(recovery);
+        }
+        Ok(())
+    }
+
+    fn start_incarnation(&mut self, recovery: Recovery) {
+        let Recovery { mut superblock, manifest, log, index, previous_cycle, buffer, .. } =
+            recovery;
+        let (ring, io) = (superblock.ring, &mut self.volume.io);
+        self.phase = Phase::WritingIncarnation;
+        if ring.end_disk_offset() > self.config.capacity_bytes {
+            return io.report_error(StoreError::NoSpace { required_bytes: ring.end_disk_offset() });
+        }
+        // After a failed write or flush, data can be readable although no later flush covers it.
+        // So the frames not known to be durable are written again: those in `buffer` as the start
+        // of the first log write, and here any that precede a wrap of the ring.
+        if !previous_cycle.data.is_empty() {
+            let offset = ring.to_disk_offset(previous_cycle.offset);
+            io.submit_write(offset, previous_cycle.data, Purpose::OpeningWrite);
+        }
+        superblock.incarnation += 1;
+        io.submit_write(0, superblock.encode(), Purpose::OpeningWrite);
+        io.mark_crash_point(CrashPoint::RecoveryIncarnationWritten);
+
+        self.config.limit_to_log(ring.size_bytes);
+        self.volume.cache = BlockCache::default();
+        self.volume.allocator = superblock.build_allocator(&manifest, self.config.capacity_bytes);
+        self.log_writer = LogWriter::new(
+            ring,
+            superblock.incarnation,
+            &log,
+            index,
+            buffer.data,
+            recovery.flushed_offset,
+        );
+        self.log = log;
+        self.tree = Tree::new(manifest.runs.clone(), manifest.checkpoint);
+        self.memtable_offset = self.log_writer.find_replay_offset(manifest.checkpoint.lsn);
+        self.unapplied_offset = self.memtable_offset;
+        self.compactor = Compactor::default();
+        self.committer = Committer::new(superblock, manifest);
+        self.install = None;
+    }
+
+    pub(super) fn complete_opening_write(&mut self) {
+        if !self.volume.io.is_idle() {
+            return;
+        }
+        if Mutant::NoFlushAfterRecovery.is_active() {
+            return self.complete_flush();
+        }
+        self.volume.io.submit_flush();
+    }
+}

@@ -1,0 +1,182 @@
+//! Export and install of the whole tree. A chunk is one block of live records.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flushline_protocol::LogPosition;
+
+use super::Store;
+use crate::block::{BlockBuilder, BlockCursor};
+use crate::compaction::Compactor;
+use crate::encoding::{append_checksum, verify_checksum};
+use crate::log::Log;
+use crate::memtable::Memtable;
+use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
+use crate::table::{Run, TableBuilder};
+use crate::tree::Tree;
+use crate::volume::Volume;
+use crate::{CacheMiss, MalformedData, StoreError};
+
+/// The tree at one position, and a cursor in it. Its tables stay allocated until it is dropped.
+pub struct Snapshot {
+    position: LogPosition,
+    memtables: Vec<Arc<Memtable>>,
+    runs: Vec<Arc<Run>>,
+    _pin: Arc<()>,
+    incarnation: u64,
+    next_key: Vec<u8>,
+    chunk: BlockBuilder,
+    chunk_count: u64,
+}
+
+impl Snapshot {
+    pub fn position(&self) -> LogPosition {
+        self.position
+    }
+
+    /// An estimate of the disk space that the installed snapshot needs.
+    pub fn size_bytes(&self) -> u64 {
+        let memtable_sizes = self.memtables.iter().map(|memtable| memtable.size_bytes);
+        memtable_sizes.chain(self.runs.iter().map(|run| run.size_bytes())).sum()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SnapshotChunk {
+    /// Its checksum is seeded with the chunk's index, so a missing or repeated chunk is rejected.
+    pub data: Bytes,
+    pub is_last: bool,
+}
+
+/// The tables received so far. No manifest names them, so a crash or an abort frees them.
+pub struct Install {
+    builder: TableBuilder,
+    run: Run,
+    chunk_count: u64,
+}
+
+impl Install {
+    fn write_table(&mut self, volume: &mut Volume) {
+        match volume.write_table(&mut self.builder, false) {
+            Ok(table) => self.run.tables.extend(table),
+            Err(error) => volume.io.report_error(error),
+        }
+    }
+}
+
+impl Store {
+    /// Pins the tree at the applied position until the result is dropped.
+    pub fn create_snapshot(&mut self) -> Snapshot {
+        self.assert_open();
+        if !self.tree.memtable.records.is_empty() {
+            self.rotate_memtable();
+        }
+        Snapshot {
+            position: self.applied_position(),
+            memtables: self.tree.immutable_memtables.iter().cloned().collect(),
+            runs: self.tree.runs.clone(),
+            _pin: self.tree.snapshot_pin.clone(),
+            incarnation: self.committer.superblock.incarnation,
+            next_key: Vec::new(),
+            chunk: BlockBuilder::default(),
+            chunk_count: 0,
+        }
+    }
+
+    /// Returns the next chunk, of about `max_bytes` or fewer.
+    pub fn read_snapshot_chunk(
+        &mut self,
+        snapshot: &mut Snapshot,
+        max_bytes: usize,
+    ) -> Result<SnapshotChunk, CacheMiss> {
+        self.assert_open();
+        let incarnation = self.committer.superblock.incarnation;
+        assert_eq!(snapshot.incarnation, incarnation, "the snapshot precedes a format");
+        let merge = Merge {
+            memtables: snapshot.memtables.iter().map(Arc::as_ref).collect(),
+            runs: &snapshot.runs,
+            read_ahead_count: SEQUENTIAL_READ_AHEAD_COUNT,
+        };
+        // Tombstones count toward the limit, which bounds the work of one call.
+        let (chunk, mut tombstone_count) = (&mut snapshot.chunk, 0);
+        let flow =
+            merge.visit_records(&mut self.volume, &mut snapshot.next_key, |key, value| {
+                match value {
+                    Some(_) => chunk.add_record(key, value),
+                    None => tombstone_count += 1,
+                }
+                let is_full = chunk.size_bytes() + tombstone_count >= max_bytes;
+                if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            })?;
+        let mut data = Vec::new();
+        chunk.finish_into(&mut data);
+        append_checksum(&mut data, 0, snapshot.chunk_count);
+        snapshot.chunk_count += 1;
+        Ok(SnapshotChunk { data: data.into(), is_last: flow.is_continue() })
+    }
+
+    /// Starts writing a second tree beside the current one, replacing an unfinished install. Fails
+    /// with `NoSpace` (store still usable) if both do not fit: then `format` and begin again.
+    pub fn begin_install(&mut self, size_bytes: u64) -> Result<(), StoreError> {
+        self.assert_open();
+        self.abort_install();
+        let required_bytes = size_bytes.saturating_add(self.config.reserved_bytes());
+        // `size_bytes` overestimates, so an empty store attempts the install regardless.
+        if !self.tree.runs.is_empty() && required_bytes > self.volume.allocator.free_bytes() {
+            return Err(StoreError::NoSpace { required_bytes });
+        }
+        let builder = TableBuilder::new(self.config, &mut self.volume.allocator, true);
+        self.install = Some(Install { builder, run: Run::default(), chunk_count: 0 });
+        Ok(())
+    }
+
+    /// False while too many table writes are in flight; check again after a completion.
+    pub fn can_install_chunk(&self) -> bool {
+        self.volume.can_write_table()
+    }
+
+    /// Adds the next chunk. An error aborts the install.
+    pub fn install_chunk(&mut self, data: Bytes) -> Result<(), MalformedData> {
+        const MALFORMED: MalformedData = MalformedData("snapshot chunk");
+        self.assert_open();
+        let mut install = self.install.take().ok_or(MALFORMED)?;
+        let block = verify_checksum(&data, install.chunk_count).ok_or(MALFORMED)?;
+        let mut next_record = BlockCursor::seek(data.slice_ref(block), &[])?;
+        while let Some(cursor) = &mut next_record {
+            if !install.builder.is_in_order(cursor.key()) {
+                return Err(MALFORMED);
+            }
+            install.builder.add_record(cursor.key(), cursor.value());
+            if install.builder.is_full() {
+                install.write_table(&mut self.volume);
+            }
+            if !cursor.advance()? {
+                break;
+            }
+        }
+        install.chunk_count += 1;
+        self.install = Some(install);
+        Ok(())
+    }
+
+    pub fn abort_install(&mut self) {
+        self.install = None;
+    }
+
+    /// Replaces the tree and empties the log at `position`, at once in memory and atomically on
+    /// disk. It is a log change: durable when `Flushed` reaches `log_version()`. Hard state and
+    /// consensus state that were set since the last `advance` become durable atomically with it.
+    pub fn finish_install(&mut self, position: LogPosition) {
+        self.assert_open();
+        assert!(position.lsn >= self.applied_position().lsn, "snapshot {position} is outdated");
+        let mut install = self.install.take().expect("no install is in progress");
+        install.write_table(&mut self.volume);
+        self.tree = Tree::new(vec![Arc::new(install.run)], position);
+        self.compactor = Compactor::default();
+        self.log = Log::new(position, self.log.hard_state(), self.log.consensus_state().clone());
+        self.log_writer.reset_to(position);
+        self.memtable_offset = self.log_writer.queued_end_offset();
+        self.committer.request_commit(None);
+    }
+}

@@ -1,0 +1,153 @@
+//! Immutable tables and sorted runs, and the builder of a table.
+//!
+//! A table is one extent: data blocks, an optional filter and an index, each followed by its
+//! checksum. The index maps the last key of each data block to its handle.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::block::BlockBuilder;
+use crate::cache::{BlockHandle, BlockId};
+use crate::encoding::{append_checksum, write_varint};
+use crate::filter::{KeyHash, append_filter};
+use crate::space::{Allocator, Extent};
+use crate::{StoreConfig, StoreError};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Table {
+    pub extent: Arc<Extent>,
+    pub last_key: Vec<u8>,
+    pub index: BlockHandle,
+    pub filter: Option<BlockHandle>,
+}
+
+/// Tables with disjoint key ranges, in key order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Run {
+    pub tables: Vec<Arc<Table>>,
+    /// Records below this key were compacted into a newer run and must be ignored.
+    pub start_key: Vec<u8>,
+    /// If positive, this run is the unfinished output of compacting that many following runs.
+    pub input_count: usize,
+}
+
+impl Run {
+    pub fn size_bytes(&self) -> u64 {
+        self.tables.iter().map(|table| u64::from(table.extent.length)).sum()
+    }
+
+    /// Returns the tables that hold keys at or above `key`.
+    pub fn find_tables(&self, key: &[u8]) -> &[Arc<Table>] {
+        &self.tables[self.tables.partition_point(|table| *table.last_key < *key)..]
+    }
+}
+
+pub struct BuiltTable {
+    pub table: Arc<Table>,
+    pub data: Vec<u8>,
+    pub handles: Vec<BlockHandle>,
+}
+
+/// Builds the consecutive tables of one run.
+pub struct TableBuilder {
+    config: StoreConfig,
+    is_oldest_run: bool,
+    extent_id: u64,
+    data: Vec<u8>,
+    handles: Vec<BlockHandle>,
+    block: BlockBuilder,
+    index: BlockBuilder,
+    hashes: Vec<KeyHash>,
+    has_records: bool,
+}
+
+impl TableBuilder {
+    /// The oldest run has no tombstones, which would hide nothing. It has no filters either: it
+    /// holds most records, and most lookups that reach it find their key.
+    pub fn new(config: StoreConfig, allocator: &mut Allocator, is_oldest_run: bool) -> Self {
+        Self {
+            config,
+            is_oldest_run,
+            extent_id: allocator.generate_id(),
+            data: Vec::new(),
+            handles: Vec::new(),
+            block: BlockBuilder::default(),
+            index: BlockBuilder::default(),
+            hashes: Vec::new(),
+            has_records: false,
+        }
+    }
+
+    /// Whether `key` is greater than every key added so far.
+    pub fn is_in_order(&self, key: &[u8]) -> bool {
+        !self.has_records || self.block.last_key() < key
+    }
+
+    pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>) {
+        if !self.is_oldest_run {
+            self.hashes.push(KeyHash::new(key));
+        } else if value.is_none() {
+            return;
+        }
+        self.has_records = true;
+        self.block.add_record(key, value);
+        if self.block.size_bytes() >= self.config.block_bytes {
+            self.finish_data_block();
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.data.len() >= self.config.table_bytes
+    }
+
+    fn finish_data_block(&mut self) {
+        if self.data.is_empty() {
+            self.data.reserve(self.config.table_bytes + self.config.table_bytes / 8);
+        }
+        self.block.finish_into(&mut self.data);
+        let handle = self.seal_block();
+        let mut value = Vec::new();
+        write_varint(&mut value, handle.offset as usize);
+        write_varint(&mut value, handle.length as usize);
+        self.index.add_record(self.block.last_key(), Some(&value));
+    }
+
+    /// Appends the checksum of the bytes that follow the previous block.
+    fn seal_block(&mut self) -> BlockHandle {
+        let start = self.handles.last().map_or(0, |handle| handle.to_range().end);
+        let id = BlockId { extent_id: self.extent_id, offset: start as u32 };
+        append_checksum(&mut self.data, start, id.to_checksum_seed());
+        let handle = BlockHandle { offset: id.offset, length: (self.data.len() - start) as u32 };
+        self.handles.push(handle);
+        handle
+    }
+
+    /// Allocates space for the current table, unless it is empty, and starts the next one.
+    pub fn finish_table(
+        &mut self,
+        allocator: &mut Allocator,
+    ) -> Result<Option<BuiltTable>, StoreError> {
+        if self.block.size_bytes() > 0 {
+            self.finish_data_block();
+        }
+        if self.data.is_empty() {
+            return Ok(None);
+        }
+        let filter = (!self.is_oldest_run).then(|| {
+            append_filter(&mut self.data, &self.hashes);
+            self.hashes.clear();
+            self.seal_block()
+        });
+        self.index.finish_into(&mut self.data);
+        let index = self.seal_block();
+        let extent = allocator.allocate_extent(self.extent_id, self.data.len())?;
+        self.extent_id = allocator.generate_id();
+        let last_key = self.block.last_key().to_vec();
+        Ok(Some(BuiltTable {
+            table: Arc::new(Table { extent, last_key, index, filter }),
+            data: std::mem::take(&mut self.data),
+            handles: std::mem::take(&mut self.handles),
+        }))
+    }
+}

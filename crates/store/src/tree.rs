@@ -1,0 +1,82 @@
+//! The LSM tree in memory: memtables above sorted runs. It may be ahead of the durable manifest.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flushline_protocol::LogPosition;
+
+use crate::CacheMiss;
+use crate::filter::KeyHash;
+use crate::memtable::{Memtable, MemtableKey};
+use crate::merge::Merge;
+use crate::table::Run;
+use crate::volume::Volume;
+
+/// The read-ahead of a range scan, in blocks.
+const SCAN_READ_AHEAD_COUNT: usize = 7;
+
+#[derive(Default)]
+pub struct Tree {
+    pub memtable: Memtable,
+    /// Newest first. The log holds all their entries, so its size bounds theirs.
+    pub immutable_memtables: VecDeque<Arc<Memtable>>,
+    /// Newest first.
+    pub runs: Vec<Arc<Run>>,
+    /// `runs` hold exactly the entries up to this position.
+    pub checkpoint: LogPosition,
+    /// Each snapshot holds a reference.
+    pub snapshot_pin: Arc<()>,
+}
+
+impl Tree {
+    pub fn new(runs: Vec<Arc<Run>>, checkpoint: LogPosition) -> Self {
+        Self { memtable: Memtable::new(checkpoint), runs, checkpoint, ..Self::default() }
+    }
+
+    /// Makes the memtable immutable, which queues it for a checkpoint.
+    pub fn rotate_memtable(&mut self) {
+        let empty = Memtable::new(self.memtable.position);
+        self.immutable_memtables.push_front(Arc::new(std::mem::replace(&mut self.memtable, empty)));
+    }
+
+    fn iter_memtables(&self) -> impl Iterator<Item = &Memtable> {
+        std::iter::once(&self.memtable).chain(self.immutable_memtables.iter().map(Arc::as_ref))
+    }
+
+    pub fn get(&self, volume: &mut Volume, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
+        let memtable_key = MemtableKey::new(key);
+        if let Some(value) =
+            self.iter_memtables().find_map(|table| table.records.get(&memtable_key))
+        {
+            return Ok(value.clone());
+        }
+        let hash = KeyHash::new(key);
+        for run in self.runs.iter().filter(|run| *run.start_key <= *key) {
+            if let Some(table) = run.find_tables(key).first()
+                && let Some(value) = volume.find_record(table, key, hash)?
+            {
+                return Ok(value);
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn scan(
+        &self,
+        volume: &mut Volume,
+        start: &[u8],
+        end: Option<&[u8]>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), CacheMiss> {
+        let memtables = self.iter_memtables().collect();
+        let merge = Merge { memtables, runs: &self.runs, read_ahead_count: SCAN_READ_AHEAD_COUNT };
+        let result = merge.visit_records(volume, &mut start.to_vec(), |key, value| match value {
+            _ if end.is_some_and(|end| key >= end) => ControlFlow::Break(()),
+            Some(value) => visit(key, value),
+            None => ControlFlow::Continue(()),
+        });
+        result.map(drop)
+    }
+}

@@ -1,0 +1,119 @@
+//! Reads and writes tables through the cache.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::block::{BlockCursor, find_successor};
+use crate::cache::{BlockCache, BlockHandle, BlockId};
+use crate::encoding::{CHECKSUM_BYTES, read_varint};
+use crate::filter::{KeyHash, may_contain};
+use crate::io::{IoQueue, Purpose};
+use crate::space::Allocator;
+use crate::table::{BuiltTable, Table, TableBuilder};
+use crate::{CacheMiss, MalformedData, ReadToken, StoreError};
+
+/// Bounds the memory of table buffers: no table is started while this many are being written.
+const MAX_TABLE_WRITES: usize = 2;
+
+/// The disk as the tree sees it.
+pub struct Volume {
+    pub io: IoQueue,
+    pub cache: BlockCache,
+    pub allocator: Allocator,
+}
+
+impl Volume {
+    pub fn can_write_table(&self) -> bool {
+        self.io.iter_extent_writes().count() < MAX_TABLE_WRITES
+    }
+
+    /// Submits the builder's current table, if it has records. The result is readable at once.
+    pub fn write_table(
+        &mut self,
+        builder: &mut TableBuilder,
+        should_cache: bool,
+    ) -> Result<Option<Arc<Table>>, StoreError> {
+        let built = builder.finish_table(&mut self.allocator)?;
+        Ok(built.map(|BuiltTable { table, data, handles }| {
+            for handle in handles.into_iter().filter(|_| should_cache) {
+                let range = handle.to_range();
+                let block = &data[range.start..range.end - CHECKSUM_BYTES];
+                self.cache.insert_block(BlockId::new(&table.extent, handle), block);
+            }
+            let purpose = Purpose::ExtentWrite(table.extent.clone());
+            self.io.submit_write(table.extent.offset, data, purpose);
+            table
+        }))
+    }
+
+    pub fn read_block(&mut self, table: &Table, handle: BlockHandle) -> Result<Bytes, CacheMiss> {
+        let block = self.cache.get_block(BlockId::new(&table.extent, handle));
+        block.ok_or_else(|| self.cache.request_blocks(&mut self.io, &table.extent, vec![handle]))
+    }
+
+    /// Reads the data block at `index`. A miss also loads up to `read_ahead_count` later blocks.
+    pub fn read_data_block(
+        &mut self,
+        table: &Table,
+        index: &BlockCursor,
+        read_ahead_count: usize,
+    ) -> Result<Bytes, CacheMiss> {
+        let mut handle = self.require_decoded(table, Ok(decode_handle(index.value())))?;
+        if let Some(block) = self.cache.get_block(BlockId::new(&table.extent, handle)) {
+            return Ok(block);
+        }
+        let (mut index, mut handles) = (index.clone(), vec![handle]);
+        while handles.len() <= read_ahead_count
+            && index.advance() == Ok(true)
+            && let Some(next) = decode_handle(index.value())
+            && next.to_range().start == handle.to_range().end
+            && !self.cache.is_cached_or_loading(BlockId::new(&table.extent, next))
+        {
+            handle = next;
+            handles.push(next);
+        }
+        Err(self.cache.request_blocks(&mut self.io, &table.extent, handles))
+    }
+
+    /// Returns the record of `key`, where `Some(None)` is a tombstone. `key` must not exceed the
+    /// table's last key.
+    pub fn find_record(
+        &mut self,
+        table: &Table,
+        key: &[u8],
+        hash: KeyHash,
+    ) -> Result<Option<Option<Bytes>>, CacheMiss> {
+        if let Some(filter) = table.filter
+            && !may_contain(&self.read_block(table, filter)?, hash)
+        {
+            return Ok(None);
+        }
+        let index = self.read_block(table, table.index)?;
+        let entry = self.require_decoded(table, find_successor(&index, key))?;
+        let handle = self.require_decoded(table, Ok(decode_handle(entry.value)))?;
+        let block = self.read_block(table, handle)?;
+        let record = self.require_decoded(table, find_successor(&block, key))?;
+        Ok(record.is_exact.then(|| record.value.map(|value| block.slice_ref(value))))
+    }
+
+    /// Unwraps something that a valid `table` contains. Otherwise the store fails, and the caller
+    /// gets a token that never becomes ready.
+    pub fn require_decoded<T>(
+        &mut self,
+        table: &Table,
+        decoded: Result<Option<T>, MalformedData>,
+    ) -> Result<T, CacheMiss> {
+        decoded.ok().flatten().ok_or_else(|| {
+            let offset = table.extent.offset;
+            self.io.report_error(StoreError::Corrupt { structure: "table", offset });
+            CacheMiss(ReadToken(0))
+        })
+    }
+}
+
+fn decode_handle(index_value: Option<&[u8]>) -> Option<BlockHandle> {
+    let mut input = index_value?;
+    let mut read_field = || u32::try_from(read_varint(&mut input)?).ok();
+    Some(BlockHandle { offset: read_field()?, length: read_field()? })
+}
