@@ -1,14 +1,27 @@
 //! A Raft-replicated store with a flush-based durable frontier.
-#![allow(unused)]
+//!
+//! [`Node`] is a state machine without I/O, clock or threads. `docs/replication.md` describes the
+//! protocol.
 
+mod adapter;
+mod clock;
 mod config;
+mod context;
+mod election;
+mod flush_stall;
+mod follower;
+mod leader;
+mod member;
 mod node;
 mod output;
+mod payload;
+mod read_rounds;
+mod restart;
+mod snapshot;
+mod validation;
 
 pub use config::{NodeConfig, Timeouts};
 pub use flushline_protocol::ReadRound;
 pub use node::Node;
 pub use output::{NodeError, NodeOutput, TransferError};
-
-/// The largest sum of the lengths of a proposal's label and encoded batch.
-pub const MAX_PROPOSAL_BYTES: usize = flushline_store::MAX_ENTRY_BYTES - 2;
+pub use payload::MAX_PROPOSAL_BYTES;

@@ -52,12 +52,17 @@ pub enum ConsensusMessage {
         nonce: Nonce,
     },
     RestartResponse(RestartResponse),
+    /// Rejects an append: the sender has no data, so it lacks the records that precede the log.
+    SnapshotRequest {
+        term: Term,
+        nonce: Nonce,
+    },
     SnapshotChunk(SnapshotChunk),
-    /// The sender has consumed the chunks below `next_index`. It asserts nothing about the disk.
+    /// The sender needs the chunks from `next_index`, or none. It asserts nothing about the disk.
     SnapshotResponse {
         term: Term,
-        transfer: Nonce,
-        next_index: u64,
+        transfer_number: u64,
+        next_index: Option<u64>,
     },
 }
 
@@ -98,15 +103,17 @@ pub struct RestartResponse {
     pub nonce: Nonce,
     pub term: Term,
     pub position: LogPosition,
-    /// The acknowledgement that the sender discarded, or 0:0. A querier behind it has an old disk.
-    pub acknowledged: LogPosition,
+    /// False if the disk has neither log entries nor bulk-loaded records.
+    pub has_data: bool,
+    /// From a leader: the acknowledgement that it discarded. A querier behind it has an old disk.
+    pub acknowledged: Option<Lsn>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotChunk {
     pub term: Term,
-    /// Identifies one attempt to send one snapshot.
-    pub transfer: Nonce,
+    /// Increases with each snapshot that the leader of `term` starts to send.
+    pub transfer_number: u64,
     pub position: LogPosition,
     /// An estimate of the disk space that the whole snapshot needs.
     pub size_bytes: u64,
@@ -145,6 +152,7 @@ impl ConsensusMessage {
             | Self::VoteRequest(_)
             | Self::VoteResponse(_)
             | Self::RestartQuery { .. }
+            | Self::SnapshotRequest { .. }
             | Self::SnapshotResponse { .. } => ConsensusClaim::Nothing,
         }
     }

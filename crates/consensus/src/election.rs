@@ -1,0 +1,217 @@
+//! Decides when to campaign and which pre-votes to grant.
+//!
+//! Raft avoids split votes with widely randomized timeouts, which lengthen every failover. Here the
+//! timeouts are nearly equal and the pre-vote selects one candidate: the most advanced log, then the
+//! lowest rank. Both preferences are bounded, so that a partitioned replica cannot block the others.
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use flushline_protocol::{
+    ConsensusMessage, ReplicaIndex, Term, Timestamp, VoteRequest, VoteResponse,
+};
+
+use crate::adapter::{ElectionPhase, StateRole};
+use crate::context::Context;
+use crate::restart::VoteRestriction;
+
+/// After this many pre-votes without a result, a replica stops refusing peers of higher rank.
+const MAX_RANKED_PRE_VOTES: u32 = 4;
+/// The timeout of consecutive failed elections doubles this often, to outlast slow flushes.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+
+#[derive(Default)]
+pub struct Election {
+    pub restriction: VoteRestriction,
+    campaign_deadline: Timestamp,
+    /// Until then the leader counts as alive, and pre-votes are ignored.
+    leader_expiry: Timestamp,
+    /// Until then a message from the leader may have been sent before its connection was reset.
+    reset_expiry: Timestamp,
+    pre_vote_count: u32,
+    election_count: u32,
+    /// Whether this replica has postponed its campaign for a peer since it last had a leader.
+    has_deferred: bool,
+}
+
+/// Returns the delay of this replica's campaign after that of the first replica other than `leader`.
+fn compute_stagger(context: &Context, leader: Option<ReplicaIndex>) -> Duration {
+    let config = &context.config;
+    let rank = config.get_rank(config.index);
+    let is_after_leader = leader.is_some_and(|leader| config.get_rank(leader) < rank);
+    config.timeouts.election_stagger * (rank - u32::from(is_after_leader))
+}
+
+impl Election {
+    pub fn new(context: &Context, restriction: VoteRestriction, has_leader: bool) -> Self {
+        let delay = if has_leader { context.config.timeouts.election } else { Duration::ZERO };
+        let campaign_deadline = context.now() + delay + compute_stagger(context, None);
+        Self { restriction, campaign_deadline, ..Self::default() }
+    }
+
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        self.restriction.allows_campaign().then_some(self.campaign_deadline)
+    }
+
+    /// Restarts the election timeout. `leader` may be this replica, or a candidate that it voted for.
+    pub fn record_leader_contact(&mut self, context: &Context, leader: ReplicaIndex) {
+        let (now, timeouts) = (context.now(), context.config.timeouts);
+        if now >= self.reset_expiry {
+            // Followers hear the last message at different times, up to one heartbeat apart.
+            self.leader_expiry = now + timeouts.election.saturating_sub(2 * timeouts.heartbeat);
+            self.campaign_deadline =
+                now + timeouts.election + compute_stagger(context, Some(leader));
+            (self.pre_vote_count, self.has_deferred) = (0, false);
+        }
+        if context.raft.leader().is_some() {
+            self.election_count = 0;
+        }
+    }
+
+    pub fn handle_leader_reset(&mut self, context: &Context, leader: ReplicaIndex) {
+        let now = context.now();
+        self.leader_expiry = now;
+        self.reset_expiry = now + context.config.timeouts.election_stagger;
+        self.campaign_deadline = now + compute_stagger(context, Some(leader));
+    }
+
+    /// Requires that this replica does not lead.
+    pub fn advance(&mut self, context: &mut Context) {
+        self.restriction.advance(context);
+        if context.now() < self.campaign_deadline {
+            return;
+        }
+        if context.raft.is_hard_state_flushed() || context.raft.role() == StateRole::Follower {
+            self.start_campaign(context, ElectionPhase::PreVote);
+        } else {
+            // The requests of the previous campaign have not left yet.
+            self.campaign_deadline = context.now() + context.config.timeouts.election;
+        }
+    }
+
+    pub fn start_campaign(&mut self, context: &mut Context, phase: ElectionPhase) {
+        if self.restriction.allows_campaign() {
+            context.raft.start_campaign(phase);
+            self.request_votes(context, phase);
+        }
+    }
+
+    fn request_votes(&mut self, context: &mut Context, phase: ElectionPhase) {
+        let (term, last) = (context.raft.term(), context.raft.last_position());
+        for peer in context.config.iter_peers() {
+            let request = VoteRequest { term, nonce: context.get_nonce(peer), last };
+            let message = match phase {
+                ElectionPhase::PreVote => ConsensusMessage::PreVoteRequest(VoteRequest {
+                    term: Term(term.0 + 1),
+                    ..request
+                }),
+                ElectionPhase::Vote => ConsensusMessage::VoteRequest(request),
+            };
+            context.send_message(peer, message);
+        }
+        let timeout = match phase {
+            ElectionPhase::PreVote => {
+                self.pre_vote_count = self.pre_vote_count.saturating_add(1);
+                context.config.timeouts.heartbeat
+            }
+            ElectionPhase::Vote => {
+                let exponent = self.election_count;
+                self.election_count = (exponent + 1).min(MAX_BACKOFF_EXPONENT);
+                context.config.timeouts.election * (1 << exponent)
+            }
+        };
+        let jitter = 0.75 + context.random.sample_fraction() / 2.0;
+        self.campaign_deadline = context.now() + timeout.mul_f64(jitter);
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaIndex,
+        phase: ElectionPhase,
+        request: VoteRequest,
+    ) {
+        if phase == ElectionPhase::PreVote && request.term > context.raft.term() {
+            if context.raft.role() == StateRole::Leader || context.now() < self.leader_expiry {
+                return;
+            }
+            if self.is_better_candidate(context, from, &request) {
+                return self.start_campaign(context, ElectionPhase::PreVote);
+            }
+        }
+        let response = if self.restriction.allows_vote(&request) {
+            context.raft.handle_vote_request(from, phase, request)
+        } else {
+            Some(VoteResponse {
+                term: context.raft.term(),
+                nonce: request.nonce,
+                is_granted: false,
+            })
+        };
+        let Some(response) = response else { return };
+        if response.is_granted {
+            self.defer_campaign(context, from, phase);
+        }
+        let message = match phase {
+            ElectionPhase::PreVote => ConsensusMessage::PreVoteResponse(response),
+            ElectionPhase::Vote => ConsensusMessage::VoteResponse(response),
+        };
+        context.send_message(from, message);
+    }
+
+    fn is_better_candidate(
+        &self,
+        context: &Context,
+        peer: ReplicaIndex,
+        request: &VoteRequest,
+    ) -> bool {
+        let (config, role) = (&context.config, context.raft.role());
+        if !self.restriction.allows_campaign() || self.pre_vote_count >= MAX_RANKED_PRE_VOTES {
+            return false;
+        }
+        match context.raft.last_position().cmp(&request.last) {
+            Ordering::Greater => role != StateRole::Candidate,
+            Ordering::Equal => {
+                role == StateRole::PreCandidate
+                    && config.get_rank(config.index) < config.get_rank(peer)
+            }
+            Ordering::Less => false,
+        }
+    }
+
+    fn defer_campaign(
+        &mut self,
+        context: &mut Context,
+        candidate: ReplicaIndex,
+        phase: ElectionPhase,
+    ) {
+        if phase == ElectionPhase::Vote {
+            self.reset_expiry = Timestamp(0);
+            self.record_leader_contact(context, candidate);
+        } else if !self.has_deferred {
+            self.has_deferred = true;
+            let deadline = context.now() + 2 * context.config.timeouts.heartbeat;
+            self.campaign_deadline = self.campaign_deadline.max(deadline);
+            if context.raft.role() == StateRole::PreCandidate {
+                context.raft.step_down();
+            }
+        }
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaIndex,
+        phase: ElectionPhase,
+        response: VoteResponse,
+    ) {
+        if response.nonce != context.get_nonce(from) {
+            return;
+        }
+        let previous_role = context.raft.role();
+        context.raft.handle_vote_response(from, phase, response);
+        if (previous_role, context.raft.role()) == (StateRole::PreCandidate, StateRole::Candidate) {
+            self.request_votes(context, ElectionPhase::Vote);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! The state of a replica that follows the leader of one term.
+
+use flushline_faults::Mutant;
+use flushline_protocol::{Append, ConsensusMessage, Lsn, Nonce, ReadRound, ReplicaIndex, Term};
+
+use crate::adapter::AppendOutcome;
+use crate::context::Context;
+use crate::snapshot::SnapshotReceiver;
+
+pub struct Follower {
+    pub term: Term,
+    pub leader: ReplicaIndex,
+    pub snapshot: SnapshotReceiver,
+    nonce: Nonce,
+    /// The local log equals the leader's up to here.
+    matched: Lsn,
+    read_round: ReadRound,
+    last_response: (Nonce, Lsn, ReadRound),
+}
+
+impl Follower {
+    pub fn new(term: Term, leader: ReplicaIndex) -> Self {
+        Self {
+            term,
+            leader,
+            snapshot: SnapshotReceiver::default(),
+            nonce: Nonce::default(),
+            matched: Lsn(0),
+            read_round: ReadRound(0),
+            last_response: Default::default(),
+        }
+    }
+
+    pub fn handle_append(&mut self, context: &mut Context, append: Append) {
+        let Append { term, nonce, previous, read_round, .. } = append;
+        self.nonce = nonce;
+        self.read_round = self.read_round.max(read_round);
+        if !context.has_data {
+            return context
+                .send_message(self.leader, ConsensusMessage::SnapshotRequest { term, nonce });
+        }
+        match context.raft.handle_append(self.leader, append) {
+            AppendOutcome::Matched(lsn) => self.matched = self.matched.max(lsn),
+            AppendOutcome::Rejected { hint } => context.send_message(
+                self.leader,
+                ConsensusMessage::AppendRejection { term, nonce, rejected: previous.lsn, hint },
+            ),
+        }
+    }
+
+    /// Sends one response for all appends and flushes since the last call.
+    pub fn advance(&mut self, context: &mut Context) {
+        self.snapshot.advance(context, self.leader);
+        let Self { term, nonce, matched, read_round, .. } = *self;
+        let mut flushed = matched.min(context.raft.flushed_lsn());
+        if Mutant::AcknowledgeBeforeFlush.is_active() {
+            flushed = matched;
+        }
+        if (nonce, flushed, read_round) != self.last_response
+            && context.raft.is_hard_state_flushed()
+        {
+            self.last_response = (nonce, flushed, read_round);
+            let response = ConsensusMessage::AppendResponse { term, nonce, flushed, read_round };
+            context.send_message(self.leader, response);
+        }
+    }
+}

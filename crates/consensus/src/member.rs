@@ -1,0 +1,207 @@
+//! A replica that has satisfied the restart rule: routes messages to its current role.
+
+use flushline_protocol::{ConsensusMessage, ReplicaIndex, Role, Term, Timestamp};
+use flushline_store::StoreError;
+
+use crate::adapter::{ElectionPhase, StateRole};
+use crate::context::Context;
+use crate::election::Election;
+use crate::follower::Follower;
+use crate::leader::{Leader, StepDownReason};
+use crate::restart::{RestartQuery, VoteRestriction};
+use crate::{NodeError, NodeOutput};
+
+/// Bounds the time for which one call of `advance` delays heartbeats.
+const MAX_APPLIED_PER_ADVANCE: u64 = 4096;
+
+pub struct Member {
+    election: Election,
+    /// Present exactly while raft-rs is the leader.
+    pub leader: Option<Leader>,
+    /// Present from the first message of the current term's leader.
+    follower: Option<Follower>,
+}
+
+impl Member {
+    pub fn new(context: &mut Context, query: RestartQuery) -> Self {
+        let has_leader = query.has_found_leader();
+        let mut restriction = VoteRestriction::new(context, query);
+        restriction.advance(context);
+        Self {
+            election: Election::new(context, restriction, has_leader),
+            leader: None,
+            follower: None,
+        }
+    }
+
+    pub fn get_role(&self, context: &Context) -> Role {
+        match context.raft.role() {
+            StateRole::Leader => Role::Leader,
+            StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
+            StateRole::Follower if self.election.restriction.is_learner() => Role::Learner,
+            StateRole::Follower => Role::Follower,
+        }
+    }
+
+    /// Fails if the disk has no space for a snapshot.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaIndex,
+        message: ConsensusMessage,
+    ) -> Result<(), StoreError> {
+        use ElectionPhase::{PreVote, Vote};
+        match message {
+            ConsensusMessage::Append(append) if append.term < context.raft.term() => {
+                // Tells a deposed leader the current term.
+                let (term, nonce, hint) = (context.raft.term(), append.nonce, append.previous);
+                let rejection =
+                    ConsensusMessage::AppendRejection { term, nonce, rejected: hint.lsn, hint };
+                context.send_message(from, rejection);
+            }
+            ConsensusMessage::Append(append) => {
+                if let Some(follower) = self.follow_leader(context, from, append.term) {
+                    follower.handle_append(context, append);
+                }
+            }
+            ConsensusMessage::SnapshotChunk(chunk) => {
+                if let Some(follower) = self.follow_leader(context, from, chunk.term) {
+                    follower.snapshot.handle_chunk(context, chunk)?;
+                }
+            }
+            ConsensusMessage::TimeoutNow { term } => {
+                if self.follow_leader(context, from, term).is_some() {
+                    self.election.start_campaign(context, Vote);
+                }
+            }
+            ConsensusMessage::AppendResponse { term, .. }
+            | ConsensusMessage::AppendRejection { term, .. }
+            | ConsensusMessage::SnapshotRequest { term, .. }
+            | ConsensusMessage::SnapshotResponse { term, .. } => {
+                if term > context.raft.term() {
+                    context.raft.become_follower(term, None);
+                } else if let Some(leader) =
+                    self.leader.as_mut().filter(|leader| leader.term == term)
+                {
+                    leader.handle_response(context, from, message);
+                }
+            }
+            ConsensusMessage::PreVoteRequest(request) => {
+                self.election.handle_request(context, from, PreVote, request)
+            }
+            ConsensusMessage::VoteRequest(request) => {
+                self.election.handle_request(context, from, Vote, request)
+            }
+            ConsensusMessage::PreVoteResponse(response) => {
+                self.election.handle_response(context, from, PreVote, response)
+            }
+            ConsensusMessage::VoteResponse(response) => {
+                self.election.handle_response(context, from, Vote, response)
+            }
+            ConsensusMessage::RestartResponse(response) => {
+                if let Some(query) = self.election.restriction.query_mut() {
+                    query.handle_response(from, response);
+                }
+            }
+            ConsensusMessage::RestartQuery { .. } => {}
+        }
+        self.update_role(context);
+        Ok(())
+    }
+
+    /// Accepts `leader` as the leader of `term`, unless that term is over or has another leader.
+    fn follow_leader(
+        &mut self,
+        context: &mut Context,
+        leader: ReplicaIndex,
+        term: Term,
+    ) -> Option<&mut Follower> {
+        let has_other_leader = self.leader.is_some()
+            || self.follower.as_ref().is_some_and(|follower| follower.leader != leader);
+        if term < context.raft.term() || term == context.raft.term() && has_other_leader {
+            return None;
+        }
+        if (term, Some(leader)) != (context.raft.term(), context.raft.leader()) {
+            context.raft.become_follower(term, Some(leader));
+            self.update_role(context);
+        }
+        self.election.record_leader_contact(context, leader);
+        Some(self.follower.get_or_insert_with(|| Follower::new(term, leader)))
+    }
+
+    /// Creates and drops the state of the roles after raft-rs has changed its role or term.
+    fn update_role(&mut self, context: &mut Context) {
+        let (term, is_leader) = (context.raft.term(), context.raft.role() == StateRole::Leader);
+        if let Some(mut follower) = self.follower.take_if(|follower| follower.term != term) {
+            follower.snapshot.abort_install(context);
+        }
+        if !is_leader {
+            self.stop_leading(context);
+        } else if self.leader.is_none() {
+            context.has_data = true;
+            self.leader = Some(Leader::new(context));
+            self.election.record_leader_contact(context, context.config.index);
+        }
+    }
+
+    pub fn stop_leading(&mut self, context: &mut Context) {
+        let Some(leader) = self.leader.take() else { return };
+        if leader.is_serving() {
+            context.outputs.push_back(NodeOutput::StoppedServing);
+        }
+        context.raft.drop_backlog();
+        self.election.record_leader_contact(context, context.config.index);
+    }
+
+    /// Discards the votes and acknowledgements of the earlier processes of `peer`.
+    pub fn handle_peer_restart(&mut self, context: &mut Context, peer: ReplicaIndex) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_peer_restart(context, peer);
+        } else if context.raft.role() == StateRole::Candidate {
+            // raft-rs cannot forget a single vote.
+            self.election.start_campaign(context, ElectionPhase::Vote);
+        } else {
+            self.handle_peer_reset(context, peer);
+        }
+    }
+
+    pub fn handle_peer_reset(&mut self, context: &Context, peer: ReplicaIndex) {
+        if self.leader.is_none() && context.raft.leader() == Some(peer) {
+            self.election.handle_leader_reset(context, peer);
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context) -> Result<(), NodeError> {
+        let unapplied_count = context.raft.committed_lsn().0 - context.raft.applied_lsn().0;
+        for _ in 0..unapplied_count.min(MAX_APPLIED_PER_ADVANCE) {
+            let (position, label) = context.raft.apply_next_entry()?;
+            context.outputs.push_back(NodeOutput::Applied { position, label });
+        }
+        if let Some(follower) = &mut self.follower {
+            follower.advance(context);
+        }
+        if let Some(leader) = &mut self.leader {
+            if let Err(reason) = leader.advance(context) {
+                context.raft.step_down();
+                self.stop_leading(context);
+                if reason == StepDownReason::TransferTimedOut {
+                    self.election.start_campaign(context, ElectionPhase::Vote);
+                }
+            }
+        } else {
+            self.election.advance(context);
+            self.update_role(context);
+        }
+        Ok(())
+    }
+
+    pub fn next_deadline(&self, context: &Context) -> Option<Timestamp> {
+        if context.raft.applied_lsn() < context.raft.committed_lsn() {
+            return Some(context.now());
+        }
+        match &self.leader {
+            Some(leader) => Some(leader.next_deadline(context)),
+            None => self.election.next_deadline(),
+        }
+    }
+}

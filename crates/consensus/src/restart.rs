@@ -1,0 +1,153 @@
+//! The restart rule.
+//!
+//! A restarted replica may have an old or empty disk without knowing it, and may thus have forgotten
+//! votes and acknowledgements. So it takes part in nothing until every peer has discarded those and
+//! has reported its own flushed state.
+//!
+//! - A candidate flushes its term before it asks for votes, so no forgotten vote is of a term above
+//!   the reported ones. The replica enters the highest and votes only in later terms.
+//! - An entry that was committed with a forgotten acknowledgement was flushed by a peer too. The
+//!   replica votes for no log behind the reported positions, the *floor*.
+
+use flushline_protocol::{
+    ConsensusMessage, LogPosition, Nonce, ReplicaIndex, RestartResponse, Term, Timestamp,
+    VoteRequest,
+};
+
+use crate::context::Context;
+
+/// Collects the peers' answers to the query of one restart.
+pub struct RestartQuery {
+    nonce: Nonce,
+    start_time: Timestamp,
+    retry_deadline: Timestamp,
+    responses: Vec<(ReplicaIndex, Option<RestartResponse>)>,
+}
+
+impl RestartQuery {
+    pub fn new(context: &mut Context) -> Self {
+        Self {
+            nonce: Nonce(context.random.next_u64()),
+            start_time: context.now(),
+            retry_deadline: context.now(),
+            responses: context.config.iter_peers().map(|peer| (peer, None)).collect(),
+        }
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        self.retry_deadline
+    }
+
+    /// Repeats the query at once, because a peer that could not answer before now can.
+    pub fn expire_deadline(&mut self) {
+        self.retry_deadline = Timestamp(0);
+    }
+
+    pub fn send_due_queries(&mut self, context: &mut Context) {
+        if context.now() >= self.retry_deadline {
+            self.retry_deadline = context.now() + context.config.timeouts.heartbeat;
+            for peer in context.config.iter_peers() {
+                context.send_message(peer, ConsensusMessage::RestartQuery { nonce: self.nonce });
+            }
+        }
+    }
+
+    /// Keeps each peer's lowest position. Any answer is safe, and an earlier one can name an
+    /// uncommitted entry that no longer exists, which would make the floor unreachable.
+    pub fn handle_response(&mut self, from: ReplicaIndex, response: RestartResponse) {
+        if response.nonce == self.nonce
+            && let Some((_, slot)) = self.responses.iter_mut().find(|(peer, _)| *peer == from)
+        {
+            let kept = slot.get_or_insert(response);
+            kept.position = kept.position.min(response.position);
+            kept.has_data &= response.has_data;
+        }
+    }
+
+    pub fn iter_awaited_peers(&self) -> impl Iterator<Item = ReplicaIndex> {
+        self.responses.iter().filter(|(_, response)| response.is_none()).map(|(peer, _)| *peer)
+    }
+
+    fn iter_responses(&self) -> impl Iterator<Item = &RestartResponse> {
+        self.responses.iter().filter_map(|(_, response)| response.as_ref())
+    }
+
+    fn is_overridden(&self, context: &Context) -> bool {
+        context.config.override_restart_rule
+            && context.now() - self.start_time >= context.config.timeouts.election
+    }
+
+    pub fn is_complete(&self, context: &Context) -> bool {
+        self.iter_awaited_peers().next().is_none() || self.is_overridden(context)
+    }
+
+    pub fn has_found_leader(&self) -> bool {
+        self.iter_responses().any(|response| response.acknowledged.is_some())
+    }
+
+    /// Whether the peers with data form a quorum by themselves, so that this disk may be erased.
+    pub fn allows_format(&self, context: &Context) -> bool {
+        let required = if self.is_overridden(context) { 1 } else { context.config.quorum_size() };
+        self.iter_responses().filter(|response| response.has_data).count() >= required
+    }
+
+    fn is_behind_floor(&self, position: LogPosition, has_data: bool) -> bool {
+        self.iter_responses().any(|peer| (position, has_data) < (peer.position, peer.has_data))
+    }
+}
+
+/// What the answers to a [`RestartQuery`] forbid.
+#[derive(Default)]
+pub struct VoteRestriction {
+    /// The last term in which an earlier process may have voted.
+    last_excluded_term: Term,
+    /// Present until the local log reaches the floor.
+    query: Option<RestartQuery>,
+    /// The disk is known to be old or empty, so the replica abstains until it reaches the floor. If
+    /// a majority has lost data, the shard then waits for an operator instead of continuing without.
+    has_lost_data: bool,
+}
+
+impl VoteRestriction {
+    /// Also enters the highest reported term.
+    pub fn new(context: &mut Context, query: RestartQuery) -> Self {
+        let (own_term, last) = (context.raft.term(), context.raft.last_position().lsn);
+        let is_empty = own_term == Term(0) && !context.has_data;
+        let is_old = query
+            .iter_responses()
+            .any(|peer| peer.term >= own_term && peer.acknowledged > Some(last));
+        let term = query.iter_responses().map(|peer| peer.term).fold(own_term, Term::max);
+        context.raft.become_follower(term, None);
+        Self {
+            last_excluded_term: term,
+            query: Some(query),
+            has_lost_data: (is_empty || is_old) && !context.config.override_restart_rule,
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        let last = context.raft.last_position();
+        self.query.take_if(|query| !query.is_behind_floor(last, context.has_data));
+        if let Some(query) = &mut self.query {
+            query.send_due_queries(context);
+        }
+    }
+
+    pub fn query_mut(&mut self) -> Option<&mut RestartQuery> {
+        self.query.as_mut()
+    }
+
+    pub fn is_learner(&self) -> bool {
+        self.has_lost_data && self.query.is_some()
+    }
+
+    pub fn allows_campaign(&self) -> bool {
+        self.query.is_none()
+    }
+
+    pub fn allows_vote(&self, request: &VoteRequest) -> bool {
+        request.term > self.last_excluded_term
+            && !self.is_learner()
+            && self.query.as_ref().is_none_or(|query| !query.is_behind_floor(request.last, true))
+    }
+}

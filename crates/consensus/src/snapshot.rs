@@ -1,0 +1,194 @@
+//! Snapshot transfer: numbered chunks in a sliding window, with cumulative responses.
+//!
+//! The transfer proves nothing about the receiver's disk. When it ends, the leader probes with an
+//! ordinary append, which is acknowledged after the flush or rejected if the install was abandoned.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use flushline_faults::CrashPoint;
+use flushline_protocol::{ConsensusMessage, LogPosition, ReplicaIndex, SnapshotChunk, Timestamp};
+use flushline_store::{CacheMiss, ReadToken, Snapshot, StoreError};
+
+use crate::context::Context;
+
+/// The number of chunks that are sent but not yet consumed by the receiver's store.
+const WINDOW_CHUNKS: u64 = 8;
+const MAX_CHUNK_BYTES: usize = 256 << 10;
+
+pub struct SnapshotSender {
+    snapshot: Snapshot,
+    transfer_number: u64,
+    /// `None` after the last chunk was read.
+    next_index: Option<u64>,
+    window: VecDeque<SnapshotChunk>,
+    awaited_read: Option<ReadToken>,
+    last_progress_time: Timestamp,
+}
+
+impl SnapshotSender {
+    pub fn new(snapshot: Snapshot, transfer_number: u64) -> Self {
+        Self {
+            snapshot,
+            transfer_number,
+            next_index: Some(0),
+            window: VecDeque::new(),
+            awaited_read: None,
+            last_progress_time: Timestamp(0),
+        }
+    }
+
+    pub fn transfer_number(&self) -> u64 {
+        self.transfer_number
+    }
+
+    pub fn release_chunks_below(&mut self, index: u64) {
+        self.window.retain(|chunk| chunk.index >= index);
+    }
+
+    pub fn handle_block_loaded(&mut self, token: ReadToken) {
+        self.awaited_read.take_if(|awaited| *awaited == token);
+    }
+
+    pub fn can_read_chunk(&self) -> bool {
+        self.next_index.is_some()
+            && self.awaited_read.is_none()
+            && (self.window.len() as u64) < WINDOW_CHUNKS
+    }
+
+    /// Reads at most one chunk, so that a transfer adds little to the latency of other work.
+    pub fn advance(&mut self, context: &mut Context, peer: ReplicaIndex) {
+        if self.can_read_chunk() {
+            self.send_next_chunk(context, peer);
+        }
+        if context.now() - self.last_progress_time >= context.config.timeouts.election {
+            self.last_progress_time = context.now();
+            for chunk in &self.window {
+                context.send_message(peer, ConsensusMessage::SnapshotChunk(chunk.clone()));
+            }
+        }
+    }
+
+    fn send_next_chunk(&mut self, context: &mut Context, peer: ReplicaIndex) {
+        let Some(index) = self.next_index else { return };
+        let max_bytes = MAX_CHUNK_BYTES.min(context.config.store.table_bytes);
+        let content =
+            match context.raft.store_mut().read_snapshot_chunk(&mut self.snapshot, max_bytes) {
+                Ok(content) => content,
+                Err(CacheMiss(token)) => {
+                    self.awaited_read = Some(token);
+                    return;
+                }
+            };
+        let chunk = SnapshotChunk {
+            term: context.raft.term(),
+            transfer_number: self.transfer_number,
+            position: self.snapshot.position(),
+            size_bytes: self.snapshot.size_bytes(),
+            index,
+            data: content.data,
+            is_last: content.is_last,
+        };
+        self.next_index = (!chunk.is_last).then_some(index + 1);
+        self.last_progress_time = context.now();
+        self.window.push_back(chunk.clone());
+        context.send_message(peer, ConsensusMessage::SnapshotChunk(chunk));
+        context.report_crash_point(CrashPoint::SnapshotChunkSent);
+    }
+}
+
+/// Receives the snapshots of one leader. A transfer replaces those with lower numbers.
+#[derive(Default)]
+pub struct SnapshotReceiver {
+    transfer_number: u64,
+    install: Option<Install>,
+    is_response_due: bool,
+}
+
+struct Install {
+    position: LogPosition,
+    next_index: u64,
+    window: BTreeMap<u64, SnapshotChunk>,
+}
+
+/// Installing a snapshot of a prefix of the local log would discard acknowledged entries.
+fn is_snapshot_needed(context: &Context, position: LogPosition) -> bool {
+    !context.has_data
+        || position.lsn > context.raft.committed_lsn()
+            && context.raft.store().log().get_term(position.lsn) != Some(position.term)
+}
+
+impl SnapshotReceiver {
+    /// Fails if the snapshot does not fit beside the current tree.
+    pub fn handle_chunk(
+        &mut self,
+        context: &mut Context,
+        chunk: SnapshotChunk,
+    ) -> Result<(), StoreError> {
+        if chunk.transfer_number > self.transfer_number {
+            self.abort_install(context);
+            self.transfer_number = chunk.transfer_number;
+            if is_snapshot_needed(context, chunk.position) {
+                context.raft.store_mut().begin_install(chunk.size_bytes)?;
+                self.install = Some(Install {
+                    position: chunk.position,
+                    next_index: 0,
+                    window: BTreeMap::new(),
+                });
+            }
+        }
+        if chunk.transfer_number == self.transfer_number {
+            self.is_response_due = true;
+            if let Some(install) = &mut self.install
+                && (install.next_index..install.next_index + WINDOW_CHUNKS).contains(&chunk.index)
+            {
+                install.window.insert(chunk.index, chunk);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn abort_install(&mut self, context: &mut Context) {
+        if self.install.take().is_some() {
+            context.raft.store_mut().abort_install();
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context, leader: ReplicaIndex) {
+        if self
+            .install
+            .as_ref()
+            .is_some_and(|install| !is_snapshot_needed(context, install.position))
+        {
+            self.abort_install(context);
+        }
+        self.install_chunks(context);
+        if std::mem::take(&mut self.is_response_due) {
+            let response = ConsensusMessage::SnapshotResponse {
+                term: context.raft.term(),
+                transfer_number: self.transfer_number,
+                next_index: self.install.as_ref().map(|install| install.next_index),
+            };
+            context.send_message(leader, response);
+        }
+    }
+
+    fn install_chunks(&mut self, context: &mut Context) {
+        while let Some(install) = &mut self.install
+            && context.raft.store().can_install_chunk()
+            && let Some(chunk) = install.window.remove(&install.next_index)
+        {
+            install.next_index += 1;
+            self.is_response_due = true;
+            if context.raft.store_mut().install_chunk(chunk.data).is_err() {
+                return self.abort_install(context);
+            }
+            context.report_crash_point(CrashPoint::SnapshotChunkReceived);
+            if chunk.is_last {
+                context.raft.finish_install(install.position);
+                context.has_data = true;
+                context.report_crash_point(CrashPoint::SnapshotInstalled);
+                self.install = None;
+            }
+        }
+    }
+}

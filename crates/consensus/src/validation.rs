@@ -1,0 +1,55 @@
+//! Stateless checks of peer messages. raft-rs panics on several kinds of inconsistent input.
+
+use flushline_protocol::{Append, ConsensusMessage, LogPosition, Term};
+
+use crate::payload::decode_payload;
+
+/// Terms and LSNs below this bound cannot overflow when they are incremented.
+const COUNTER_BOUND: u64 = 1 << 62;
+
+pub fn is_well_formed(message: &ConsensusMessage) -> bool {
+    match message {
+        ConsensusMessage::Append(append) => is_valid_append(append),
+        ConsensusMessage::AppendRejection { term, rejected, hint, .. } => {
+            is_valid_term(*term) && hint.lsn <= *rejected
+        }
+        ConsensusMessage::PreVoteRequest(request) | ConsensusMessage::VoteRequest(request) => {
+            is_valid_term(request.term) && is_valid_position(request.last, request.term)
+        }
+        ConsensusMessage::PreVoteResponse(response) | ConsensusMessage::VoteResponse(response) => {
+            is_valid_term(response.term)
+        }
+        ConsensusMessage::AppendResponse { term, .. }
+        | ConsensusMessage::TimeoutNow { term }
+        | ConsensusMessage::SnapshotRequest { term, .. }
+        | ConsensusMessage::SnapshotResponse { term, .. } => is_valid_term(*term),
+        ConsensusMessage::RestartQuery { .. } => true,
+        ConsensusMessage::RestartResponse(response) => {
+            response.term.0 < COUNTER_BOUND && is_valid_position(response.position, response.term)
+        }
+        ConsensusMessage::SnapshotChunk(chunk) => {
+            is_valid_term(chunk.term) && is_valid_position(chunk.position, chunk.term)
+        }
+    }
+}
+
+/// raft-rs treats a message with term 0 as local and skips its term checks.
+fn is_valid_term(term: Term) -> bool {
+    (1..COUNTER_BOUND).contains(&term.0)
+}
+
+fn is_valid_position(position: LogPosition, sender_term: Term) -> bool {
+    position.term <= sender_term
+        && position.lsn.0 < COUNTER_BOUND
+        && (position.term.0 == 0) == (position.lsn.0 == 0)
+}
+
+fn is_valid_append(append: &Append) -> bool {
+    let entry_terms = append.previous.term.max(Term(1))..=append.term;
+    is_valid_term(append.term)
+        && is_valid_position(append.previous, append.term)
+        && append.entries.is_sorted_by_key(|entry| entry.term)
+        && append.entries.iter().all(|entry| {
+            entry_terms.contains(&entry.term) && decode_payload(entry.payload.clone()).is_some()
+        })
+}
