@@ -1,11 +1,13 @@
 //! Requests that need the admin token.
 
+use std::time::Duration;
+
 use flushline_faults::CrashPoint;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, LogPosition, Lsn, NamespaceRecord, RecordKey, ReplicaIndex, RequestId, ShardId, Term,
-    TransactionId,
+    ClientId, LogPosition, Lsn, NamespaceRecord, NetworkRule, RecordKey, ReplicaIndex, RequestId,
+    ShardId, Term, TransactionId,
 };
 
 pub const MAX_SCAN_RECORDS: u32 = 8192;
@@ -28,6 +30,8 @@ pub enum AdminRequest {
     EvictClient(ClientId),
     /// Refused unless the server was started for testing.
     InjectFault(ServerFault),
+    /// Answered by the process driver.
+    GetCounters,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +45,10 @@ pub enum ServerFault {
         crash_points: Vec<CrashPoint>,
         participant: ShardId,
     },
+    /// Replaces the rules of the process driver's network filter.
+    SetNetworkRules(Vec<NetworkRule>),
+    /// The process driver moves the clock of the replica's timers forward by this much.
+    JumpClock(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +57,26 @@ pub enum AdminReply {
     Refused(String),
     Status(Box<ReplicaStatus>),
     Records { applied: Lsn, records: Vec<NamespaceRecord>, is_last: bool },
+    Counters(Box<ServerCounters>),
+}
+
+/// What a server process has done since it started.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerCounters {
+    pub read_request_count: u64,
+    pub mutation_request_count: u64,
+    pub reply_count: u64,
+    pub refusal_count: u64,
+    /// The part of `refusal_count` that a full queue caused.
+    pub overload_count: u64,
+    pub sent_peer_message_count: u64,
+    pub disk_read_bytes: u64,
+    pub disk_written_bytes: u64,
+    pub flush_count: u64,
+    pub loop_iteration_count: u64,
+    /// The longest time between the end of one wait for input and the start of the next.
+    pub max_loop_iteration: Duration,
+    pub open_connection_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]

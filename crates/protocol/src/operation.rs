@@ -33,6 +33,7 @@ pub struct Call {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, strum::EnumDiscriminants)]
 #[strum_discriminants(name(OperationKind), derive(Hash, PartialOrd, Ord, Serialize, Deserialize))]
 #[strum_discriminants(derive(strum::Display, strum::EnumIter, strum::EnumString))]
+#[strum_discriminants(derive(strum::IntoStaticStr))]
 #[strum_discriminants(strum(serialize_all = "snake_case"), serde(rename_all = "snake_case"))]
 pub enum Operation {
     Lookup {

@@ -9,7 +9,7 @@ use rustix::net::{RecvFlags, recv};
 
 use crate::handshake::MAX_HELLO_BYTES;
 use crate::tls::TlsSession;
-use crate::{Identity, MAX_CLIENT_FRAME_BYTES, MAX_FRAME_BYTES};
+use crate::{Identity, MAX_CLIENT_FRAME_BYTES, MAX_FRAME_BYTES, frame};
 
 /// A client with more unsent output than this is disconnected by the next message.
 pub const MAX_CLIENT_OUTPUT_BYTES: usize = 32 << 20;
@@ -22,7 +22,7 @@ pub enum CloseReason {
     EndOfStream,
     #[error(transparent)]
     Io(#[from] io::Error),
-    /// The listener refused the token or the wire version. A retry gives the same result.
+    /// The listener refused the token, the wire version or a frame. A retry would fail too.
     #[error("the connection was rejected: {0}")]
     Rejected(String),
     #[error("TLS failed: {0}")]
@@ -107,6 +107,19 @@ impl Connection {
             Err(Errno::INTR) => Ok(true),
             Err(errno) => Err(CloseReason::Io(errno.into())),
         }
+    }
+
+    /// Tells the opener of an accepted connection why its input was invalid, if it was.
+    pub fn write_rejection(&mut self, reason: &CloseReason) {
+        let text = match reason {
+            _ if self.origin == Origin::Outgoing => return,
+            CloseReason::Rejected(text) => text,
+            CloseReason::FrameTooLarge { .. } => &reason.to_string(),
+            _ => return,
+        };
+        frame::append_rejection(text, &mut self.output);
+        // The connection closes whether or not this write succeeds.
+        let _ = self.write_output();
     }
 
     /// Writes once.

@@ -166,7 +166,10 @@ impl Endpoint {
             return Err(CloseReason::Rejected(frame.payload.escape_ascii().to_string()));
         } else if connection.origin == Origin::Unauthenticated {
             let listener = self.listener.as_ref().expect("an accepted connection has a listener");
-            Parsed::Hello(listener.authenticate_connection(connection, frame.payload)?)
+            let result = listener.acceptor.verify_hello(frame.payload);
+            let identity = result.map_err(|error| CloseReason::Rejected(error.to_string()))?;
+            connection.origin = Origin::Accepted(identity);
+            Parsed::Hello(identity)
         } else {
             Parsed::Frame(connection.origin.to_identity(), start..end)
         };

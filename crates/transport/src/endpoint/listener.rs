@@ -12,7 +12,7 @@ use mio::net::{TcpListener, TcpStream};
 use super::{Endpoint, LISTENER_TOKEN};
 use crate::connection::{Connection, Origin};
 use crate::tls::TlsSession;
-use crate::{Acceptor, CloseReason, HANDSHAKE_TIMEOUT, Identity, frame, read_clock, socket};
+use crate::{Acceptor, CloseReason, HANDSHAKE_TIMEOUT, read_clock, socket};
 
 const MAX_ACCEPTS_PER_ITERATION: usize = 64;
 /// An unauthenticated connection is closed once this many later ones have been accepted.
@@ -22,7 +22,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) struct Listener {
     socket: TcpListener,
-    acceptor: Acceptor,
+    pub acceptor: Acceptor,
     /// Set while the kernel's queue may hold connections, which it does not report again.
     next_accept_time: Option<Timestamp>,
     handshake_deadlines: VecDeque<(Timestamp, ConnectionId)>,
@@ -33,24 +33,6 @@ impl Listener {
         let handshake_deadline = self.handshake_deadlines.front().map(|&(deadline, _)| deadline);
         let deadline = [self.next_accept_time, handshake_deadline].into_iter().flatten().min()?;
         Some(deadline - read_clock())
-    }
-
-    pub fn authenticate_connection(
-        &self,
-        connection: &mut Connection,
-        hello: &[u8],
-    ) -> Result<Identity, CloseReason> {
-        match self.acceptor.verify_hello(hello) {
-            Ok(identity) => {
-                connection.origin = Origin::Accepted(identity);
-                Ok(identity)
-            }
-            Err(error) => {
-                frame::append_rejection(&error.to_string(), &mut connection.output);
-                connection.write_output()?;
-                Err(CloseReason::Rejected(error.to_string()))
-            }
-        }
     }
 }
 

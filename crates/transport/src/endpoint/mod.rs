@@ -35,6 +35,7 @@ const MAX_READINESS_EVENTS: usize = 32_768;
 const INITIAL_OUTPUT_BYTES: usize = 256;
 const WAKE_TOKEN: mio::Token = mio::Token(usize::MAX);
 const LISTENER_TOKEN: mio::Token = mio::Token(usize::MAX - 1);
+const DESCRIPTOR_TOKEN: mio::Token = mio::Token(usize::MAX - 2);
 
 /// `identity` is that of the opener of an accepted connection, and `None` for an outgoing one.
 #[derive(Debug)]
@@ -99,7 +100,13 @@ impl Endpoint {
     /// Makes [`Self::wait`] also return each time `descriptor` gets new input (edge-triggered).
     pub fn register_descriptor(&self, descriptor: BorrowedFd<'_>) -> io::Result<()> {
         let descriptor = descriptor.as_raw_fd();
-        self.poll.registry().register(&mut SourceFd(&descriptor), WAKE_TOKEN, Interest::READABLE)
+        let source = &mut SourceFd(&descriptor);
+        self.poll.registry().register(source, DESCRIPTOR_TOKEN, Interest::READABLE)
+    }
+
+    /// Whether the last [`Self::wait`] reported a registered descriptor.
+    pub fn is_descriptor_ready(&self) -> bool {
+        self.readiness_events.iter().any(|event| event.token() == DESCRIPTOR_TOKEN)
     }
 
     /// Starts a connection that accepts messages at once. A failure arrives as [`Event::Closed`].
@@ -136,6 +143,12 @@ impl Endpoint {
                 |event| !matches!(event, Event::Closed { connection, .. } if *connection == id),
             );
         }
+    }
+
+    /// Closes a connection whose input is invalid. The remote side gets `reason` as
+    /// [`CloseReason::Rejected`], and the caller gets [`Event::Closed`].
+    pub fn reject(&mut self, id: ConnectionId, reason: String) {
+        self.fail_connection(id, CloseReason::Rejected(reason));
     }
 
     /// Writes queued messages, those for clients last. [`Self::wait`] does this too.
@@ -234,13 +247,13 @@ impl Endpoint {
     }
 
     fn fail_connection(&mut self, id: ConnectionId, reason: CloseReason) {
-        match self.remove_connection(id).map(|connection| connection.origin) {
-            None => {}
-            Some(Origin::Unauthenticated) => tracing::debug!(%reason, "handshake failed"),
-            Some(origin) => {
-                let identity = origin.to_identity();
-                self.close_events.push_back(Event::Closed { connection: id, identity, reason });
-            }
+        let Some(mut connection) = self.remove_connection(id) else { return };
+        connection.write_rejection(&reason);
+        if connection.origin == Origin::Unauthenticated {
+            tracing::debug!(%reason, "handshake failed");
+        } else {
+            let identity = connection.origin.to_identity();
+            self.close_events.push_back(Event::Closed { connection: id, identity, reason });
         }
     }
 }
