@@ -145,17 +145,41 @@ impl<V: View> Context<'_, V> {
             i8::from(child.is_some_and(|child| child.kind == FileKind::Directory))
         };
         self.view.lock_object(Object::Contents(parent), LockMode::Update);
+        let mut size_change = i8::from(new.is_some()) - i8::from(old.is_some());
+        let mut link_change = count_links(new) - count_links(old);
+        // A rename within one directory updates it once.
+        if let Some(Effect::UpdateContents { size_change: size, link_change: links, .. }) =
+            self.effects.pop_if(|effect| effect.to_object() == Object::Contents(parent))
+        {
+            size_change += size;
+            link_change += links;
+        }
         self.effects.push(Effect::SetEntry { parent, name: name.clone(), child: new });
+        let time = self.time;
         self.effects.push(Effect::UpdateContents {
             directory: parent,
-            time: self.time,
-            size_change: i8::from(new.is_some()) - i8::from(old.is_some()),
-            link_change: count_links(new) - count_links(old),
+            time,
+            size_change,
+            link_change,
         });
     }
 
     pub fn write_parent(&mut self, directory: InodeId, parent: Option<InodeId>) {
         self.view.lock_object(Object::Parent(directory), LockMode::Exclusive);
         self.effects.push(Effect::SetParent { directory, parent });
+    }
+}
+
+/// Applies an [`Effect::UpdateContents`] to the attributes of its directory.
+pub fn update_contents(
+    directory: &mut Attributes,
+    time: FileTime,
+    size_change: i8,
+    link_change: i8,
+) {
+    directory.size = directory.size.saturating_add_signed(size_change.into());
+    directory.link_count = directory.link_count.saturating_add_signed(link_change.into());
+    if time >= directory.ctime {
+        (directory.mtime, directory.ctime) = (time, time);
     }
 }

@@ -15,7 +15,7 @@ pub struct Execution {
     /// [`Success::Done`] for the operations whose result is not part of the namespace: statfs,
     /// watch, unwatch and fsync.
     pub result: OperationResult,
-    /// To be applied in order. Empty if the call failed.
+    /// At most one for each object. Empty if the call failed.
     pub effects: Vec<Effect>,
 }
 

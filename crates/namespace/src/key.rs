@@ -86,6 +86,12 @@ impl Key {
     }
 }
 
+impl From<&[u8]> for Key {
+    fn from(bytes: &[u8]) -> Self {
+        Self(SmallVec::from_slice(bytes))
+    }
+}
+
 impl Deref for Key {
     type Target = [u8];
 

@@ -14,5 +14,5 @@ mod rename;
 pub mod value;
 mod xattrs;
 
-pub use context::View;
+pub use context::{View, update_contents};
 pub use execute::{Execution, execute_call, list_named_objects};

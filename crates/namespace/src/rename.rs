@@ -6,7 +6,7 @@ use flushline_protocol::{Errno, FileKind, InodeId, MAX_DIRECTORY_DEPTH, Name, Su
 
 use crate::context::{Context, Step, View};
 use crate::entries::check_kind;
-use crate::permissions::{EXECUTE, WRITE, require};
+use crate::permissions::{WRITE, require};
 
 impl<V: View> Context<'_, V> {
     pub fn execute_rename(

@@ -85,6 +85,12 @@ pub enum Outcome {
     Lost,
 }
 
+impl From<Result<Success, Errno>> for Outcome {
+    fn from(result: Result<Success, Errno>) -> Self {
+        result.map_or_else(Self::Failed, Self::Succeeded)
+    }
+}
+
 /// Why an attempt got no result. It says nothing about other attempts with the same id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {

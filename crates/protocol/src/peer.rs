@@ -22,7 +22,7 @@ pub enum PeerMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
 #[strum(serialize_all = "kebab-case")]
 pub enum TransactionMessage {
-    /// Asks for unlocked, saved values from which the origin shard predicts the lock set.
+    /// Asks for unlocked values from which the origin shard predicts the lock set.
     Fetch {
         request: RequestId,
         objects: Vec<Object>,
@@ -113,8 +113,10 @@ pub struct Prepare {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     pub request: Request,
+    /// Counts the origin's aborted proposals for this request, to tell a new one from a repeat.
+    pub attempt: u32,
     pub locks: Vec<Lock>,
-    /// The values of the objects that the participants in `prepares` have locked.
+    /// Locked values for the shards in `prepares`; predictions for the others.
     pub facts: Vec<Fact>,
     pub prepares: Vec<Prepare>,
 }
@@ -164,4 +166,23 @@ pub enum Effect {
         shard: ShardId,
         number: u64,
     },
+}
+
+impl Effect {
+    /// Returns the object that the effect changes.
+    pub fn to_object(&self) -> Object {
+        match *self {
+            Self::SetEntry { parent, ref name, .. } => Object::Entry(parent, name.clone()),
+            Self::CreateInode(ref inode) | Self::UpdateInode(ref inode) => {
+                Object::Inode(inode.attributes.id)
+            }
+            Self::DeleteInode(id) => Object::Inode(id),
+            Self::UpdateContents { directory, .. } => Object::Contents(directory),
+            Self::SetParent { directory, .. } => Object::Parent(directory),
+            Self::SetHandle { inode, client, handle, .. } => {
+                Object::Handle { inode, client, handle }
+            }
+            Self::SetNextNumber { shard, .. } => Object::NextNumber(shard),
+        }
+    }
 }

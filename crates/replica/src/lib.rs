@@ -1,1 +1,27 @@
 //! The metadata server as a state machine.
+//!
+//! A [`Replica`] has no clock, thread, socket or file. The process driver and the simulator feed it
+//! [`Input`]s and act on its [`Output`]s. `docs/protocol.md` describes what it does.
+//!
+//! Only the `gate` module can produce an output, and it releases a result only once the durable
+//! frontier covers the log entry that the result depends on.
+
+mod admin;
+mod deferred;
+mod gate;
+mod host;
+mod io;
+mod leader;
+mod replica;
+
+use std::time::Duration;
+
+pub use host::ReplicaConfig;
+pub use io::{Input, Output};
+pub use replica::Replica;
+
+/// The most requests and messages that may be parked. Further requests are refused as overloaded.
+pub const MAX_WAITERS: usize = 1 << 16;
+
+/// A request that has been parked for this long is refused as interrupted.
+pub const WAITER_TIMEOUT: Duration = Duration::from_secs(30);

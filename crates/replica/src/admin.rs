@@ -1,0 +1,123 @@
+//! Requests from an operator or the harness.
+
+use std::ops::ControlFlow;
+
+use flushline_namespace::key::{Key, Table};
+use flushline_namespace::value::decode_record;
+use flushline_protocol::{AdminReply, AdminRequest, ConnectionId, MAX_SCAN_RECORDS, ServerFault};
+use flushline_store::{CacheMiss, ReadToken};
+
+use crate::Replica;
+use crate::host::Host;
+
+/// A scan page ends after this many stored bytes, so that it fits in a frame.
+const MAX_SCAN_BYTES: usize = 512 << 10;
+
+impl Replica {
+    pub(crate) fn handle_admin_request(&mut self, connection: ConnectionId, request: AdminRequest) {
+        let is_serving = self.is_serving();
+        let refuse = |reason: &str| AdminReply::Refused(reason.into());
+        let host = &mut self.host;
+        let reply = match request {
+            AdminRequest::GetStatus { with_details } => {
+                AdminReply::Status(Box::new(self.get_status(self.host.now, with_details)))
+            }
+            AdminRequest::InjectFault(_) if !host.config.is_test => {
+                refuse("this server was not started for testing")
+            }
+            AdminRequest::InjectFault(fault) => self.inject_fault(fault),
+            _ if host.gate.outbox.is_frozen() => refuse("this replica is frozen"),
+            AdminRequest::Scan { after, limit } => {
+                let start = after
+                    .map_or(Key::new(Table::Entry), |key| Key::for_record(&key).into_successor());
+                let limit = limit.clamp(1, MAX_SCAN_RECORDS) as usize;
+                return self.scans.run(host, Scan { connection, start, limit });
+            }
+            AdminRequest::TransferLeadership { to } => {
+                match host.node.transfer_leadership(host.now, to) {
+                    Ok(()) => AdminReply::Done,
+                    Err(error) => refuse(&error.to_string()),
+                }
+            }
+            AdminRequest::EvictClient(client) => match &mut self.leader {
+                Some(leader) if is_serving => {
+                    return leader.handle_eviction_request(host, connection, client);
+                }
+                _ => refuse("this replica is not the serving leader"),
+            },
+        };
+        self.host.gate.send_admin_reply(connection, reply);
+    }
+
+    fn inject_fault(&mut self, fault: ServerFault) -> AdminReply {
+        let outbox = &mut self.host.gate.outbox;
+        match fault {
+            ServerFault::Freeze => outbox.freeze(None),
+            ServerFault::Thaw => outbox.thaw(),
+            ServerFault::ArmCrashPoints(crash_points) => outbox.arm_crash_points(crash_points),
+            _ => return AdminReply::Refused("this driver does not implement the fault".into()),
+        }
+        AdminReply::Done
+    }
+}
+
+struct Scan {
+    connection: ConnectionId,
+    start: Key,
+    limit: usize,
+}
+
+/// The scans that wait for a block: at most one per admin connection.
+#[derive(Default)]
+pub struct Scans(Vec<(ReadToken, Scan)>);
+
+impl Scans {
+    pub fn resume(&mut self, host: &mut Host, loaded: ReadToken) {
+        let resumed: Vec<_> = self.0.extract_if(.., |(token, _)| *token == loaded).collect();
+        resumed.into_iter().for_each(|(_, scan)| self.run(host, scan));
+    }
+
+    /// Ends the scans whose read was abandoned because the store failed.
+    pub fn retry_all(&mut self, host: &mut Host) {
+        std::mem::take(&mut self.0).into_iter().for_each(|(_, scan)| self.run(host, scan));
+    }
+
+    fn run(&mut self, host: &mut Host, scan: Scan) {
+        self.0.retain(|(_, parked)| parked.connection != scan.connection);
+        match read_page(host, &scan) {
+            Ok(reply) => host.gate.send_admin_reply(scan.connection, reply),
+            Err(CacheMiss(token)) => self.0.push((token, scan)),
+        }
+    }
+}
+
+/// Returns a short page at a cache miss, unless that page would be empty.
+fn read_page(host: &mut Host, scan: &Scan) -> Result<AdminReply, CacheMiss> {
+    if !host.node.is_store_open() {
+        return Ok(AdminReply::Refused("this replica is recovering".into()));
+    }
+    let (mut records, mut byte_count, mut is_last, mut failure) = (Vec::new(), 0, true, None);
+    let result = host.node.store_mut().scan(&scan.start, None, |key, value| {
+        match decode_record(key, value) {
+            Ok(Some(record)) if records.len() < scan.limit && byte_count < MAX_SCAN_BYTES => {
+                byte_count += key.len() + value.len();
+                records.push(record);
+                return ControlFlow::Continue(());
+            }
+            Ok(record) => is_last = record.is_none(),
+            Err(error) => failure = Some(format!("{error} at key {key:02x?}")),
+        }
+        ControlFlow::Break(())
+    });
+    if let Some(reason) = failure {
+        return Ok(AdminReply::Refused(reason));
+    }
+    if records.is_empty() {
+        result?;
+    }
+    Ok(AdminReply::Records {
+        applied: host.node.frontier().lsn,
+        records,
+        is_last: is_last && result.is_ok(),
+    })
+}

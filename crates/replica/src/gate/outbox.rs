@@ -1,0 +1,71 @@
+//! The output stream, and the freeze that cuts it.
+//!
+//! Disk requests and messages share one ordered stream, so a freeze cuts both at the same point.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use flushline_faults::CrashPoint;
+use flushline_history::ServerEvent;
+
+use crate::Output;
+
+#[derive(Default)]
+pub struct Outbox {
+    ready: VecDeque<Output>,
+    /// Present while frozen: the outputs that follow the cut. A thaw releases them.
+    withheld: Option<Vec<Output>>,
+    armed_crash_points: Vec<CrashPoint>,
+    crash_point_counts: BTreeMap<CrashPoint, u64>,
+}
+
+impl Outbox {
+    pub(super) fn push(&mut self, output: Output) {
+        match &mut self.withheld {
+            Some(withheld) => withheld.push(output),
+            None => self.ready.push_back(output),
+        }
+    }
+
+    /// For refusals and replies to the operator, which a freeze does not stop.
+    pub(super) fn push_even_if_frozen(&mut self, output: Output) {
+        self.ready.push_back(output);
+    }
+
+    pub fn pop(&mut self) -> Option<Output> {
+        self.ready.pop_front()
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.withheld.is_some()
+    }
+
+    pub fn freeze(&mut self, crash_point: Option<CrashPoint>) {
+        if !self.is_frozen() {
+            self.push(Output::Event(ServerEvent::Frozen { crash_point }));
+            self.armed_crash_points.clear();
+            self.withheld = Some(Vec::new());
+        }
+    }
+
+    pub fn thaw(&mut self) {
+        if let Some(withheld) = self.withheld.take() {
+            self.push(Output::Event(ServerEvent::Thawed));
+            self.ready.extend(withheld);
+        }
+    }
+
+    pub fn arm_crash_points(&mut self, crash_points: Vec<CrashPoint>) {
+        self.armed_crash_points = crash_points;
+    }
+
+    pub fn reach_crash_point(&mut self, crash_point: CrashPoint) {
+        *self.crash_point_counts.entry(crash_point).or_default() += 1;
+        if self.armed_crash_points.contains(&crash_point) {
+            self.freeze(Some(crash_point));
+        }
+    }
+
+    pub fn count_crash_points(&self) -> Vec<(CrashPoint, u64)> {
+        self.crash_point_counts.clone().into_iter().collect()
+    }
+}

@@ -1,0 +1,42 @@
+//! The parts of a replica that outlive a leadership.
+
+use flushline_consensus::{Node, NodeConfig};
+use flushline_history::ServerEvent;
+use flushline_protocol::{LeaderHint, LogPosition, Lsn, ShardId, Timestamp};
+
+use crate::gate::Gate;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicaConfig {
+    pub shard: ShardId,
+    pub shard_count: u16,
+    /// Accept fault requests and emit history events.
+    pub is_test: bool,
+    pub node: NodeConfig,
+}
+
+pub struct Host {
+    pub config: ReplicaConfig,
+    /// The time of the input being handled.
+    pub now: Timestamp,
+    pub node: Node,
+    pub gate: Gate,
+}
+
+impl Host {
+    pub fn record_event(&mut self, event: ServerEvent) {
+        if self.config.is_test {
+            self.gate.record_event(event);
+        }
+    }
+
+    pub fn leader_hint(&self) -> LeaderHint {
+        LeaderHint { term: self.node.term(), leader: self.node.leader() }
+    }
+
+    /// The last entry of a serving leader.
+    pub fn executed_position(&self) -> LogPosition {
+        let LogPosition { term, lsn } = self.node.next_position();
+        LogPosition { term, lsn: Lsn(lsn.0 - 1) }
+    }
+}

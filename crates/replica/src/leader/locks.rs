@@ -1,0 +1,256 @@
+//! The lock table.
+//!
+//! Only prepared transactions hold locks. Everything else executes in one step, so it needs only to
+//! find no conflicting holder, and it cannot delay a waiter by going first. A task that is going to
+//! hold its locks also yields to conflicting waiters that arrived before it.
+//!
+//! There is no deadlock: a waiter holds nothing on this shard and waits for a holder or an earlier
+//! waiter, and a holder waits only on later shards.
+
+use std::collections::BTreeSet;
+
+use flushline_protocol::{Lock, LockMode, LockWait, Object, RequestId};
+use rustc_hash::FxHashMap;
+
+use super::tasks::TaskId;
+
+/// How long a task needs its locks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LockDuration {
+    Instant,
+    UntilResolved,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum OwnerState {
+    Waiting,
+    Holding,
+}
+
+struct Owner {
+    request: RequestId,
+    state: OwnerState,
+    locks: Vec<Lock>,
+    /// Whom a waiter waits for.
+    blocker: Option<Blocker>,
+    /// A holder whose decision is overdue.
+    is_overdue: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Blocker {
+    pub task: TaskId,
+    pub request: RequestId,
+    object: Object,
+}
+
+#[derive(Default)]
+pub struct LockTable {
+    queues: FxHashMap<Object, BTreeSet<(OwnerState, u8, TaskId)>>,
+    owners: FxHashMap<TaskId, Owner>,
+}
+
+fn list_conflicting_modes(mode: LockMode) -> &'static [LockMode] {
+    use LockMode::{Exclusive, Shared, Update};
+    match mode {
+        Shared => &[Update, Exclusive],
+        Update => &[Shared, Exclusive],
+        Exclusive => &[Shared, Update, Exclusive],
+    }
+}
+
+/// Adds a lock to a set that has at most one lock per object.
+pub fn merge_lock(locks: &mut Vec<Lock>, new: Lock) {
+    match locks.iter_mut().find(|lock| lock.object == new.object) {
+        Some(lock) if lock.mode != new.mode => lock.mode = LockMode::Exclusive,
+        Some(_) => {}
+        None => locks.push(new),
+    }
+}
+
+pub fn is_covered(locks: &[Lock], required: &Lock) -> bool {
+    locks.iter().any(|lock| {
+        lock.object == required.object && [required.mode, LockMode::Exclusive].contains(&lock.mode)
+    })
+}
+
+impl LockTable {
+    /// Returns the task that `task` must wait for. It is the closest one ahead in some queue, so a
+    /// release wakes one successor and not the whole queue.
+    pub fn find_blocker(
+        &self,
+        task: TaskId,
+        locks: &[Lock],
+        duration: LockDuration,
+    ) -> Option<Blocker> {
+        let find_last_before = |state, end: TaskId| {
+            locks.iter().find_map(|lock| {
+                let queue = self.queues.get(&lock.object)?;
+                let modes = list_conflicting_modes(lock.mode).iter().map(|mode| *mode as u8);
+                let candidates = modes.filter_map(|mode| {
+                    queue.range((state, mode, TaskId(0))..(state, mode, end)).next_back()
+                });
+                let task = candidates.map(|(_, _, task)| *task).max()?;
+                Some(Blocker {
+                    task,
+                    request: self.owners[&task].request,
+                    object: lock.object.clone(),
+                })
+            })
+        };
+        let waiter = match duration {
+            LockDuration::Instant => None,
+            LockDuration::UntilResolved => find_last_before(OwnerState::Waiting, task),
+        };
+        waiter.or_else(|| find_last_before(OwnerState::Holding, TaskId(u64::MAX)))
+    }
+
+    /// Queues `task` behind `blocker`. Returns whether it gave up a position that it had before.
+    pub fn enqueue(
+        &mut self,
+        task: TaskId,
+        request: RequestId,
+        locks: &[Lock],
+        blocker: Blocker,
+    ) -> bool {
+        // A wait for an overdue holder can last as long as another shard's outage. Keeping queue
+        // positions meanwhile would extend that outage to objects that are not in doubt.
+        let locks = if self.owners[&blocker.task].is_overdue { &[] } else { locks };
+        let previous = self.insert_owner(task, request, locks, Some(blocker));
+        previous.is_some_and(|previous| previous.locks != locks)
+    }
+
+    /// Makes `task` a holder. Returns whether it was waiting.
+    pub fn hold(&mut self, task: TaskId, request: RequestId, locks: &[Lock]) -> bool {
+        self.insert_owner(task, request, locks, None).is_some()
+    }
+
+    /// Removes a waiter or a holder, and returns its request.
+    pub fn release(&mut self, task: TaskId) -> Option<RequestId> {
+        self.remove_owner(task).map(|owner| owner.request)
+    }
+
+    pub fn is_holding(&self, task: TaskId) -> bool {
+        self.owners.get(&task).is_some_and(|owner| owner.state == OwnerState::Holding)
+    }
+
+    /// Returns whether the holder `task` was not overdue before.
+    pub fn mark_overdue(&mut self, task: TaskId) -> bool {
+        let owner = self.owners.get_mut(&task).expect("a prepared transaction holds locks");
+        !std::mem::replace(&mut owner.is_overdue, true)
+    }
+
+    /// The number of objects that are held or waited for.
+    pub fn object_count(&self) -> usize {
+        self.queues.len()
+    }
+
+    pub fn iter_waits(&self) -> impl Iterator<Item = LockWait> {
+        self.owners.values().filter_map(|owner| {
+            let Blocker { request, object, .. } = owner.blocker.as_ref()?;
+            Some(LockWait {
+                waiter: owner.request,
+                blocker: *request,
+                object: format!("{object:?}"),
+            })
+        })
+    }
+
+    fn insert_owner(
+        &mut self,
+        task: TaskId,
+        request: RequestId,
+        locks: &[Lock],
+        blocker: Option<Blocker>,
+    ) -> Option<Owner> {
+        let previous = self.remove_owner(task);
+        let state = if blocker.is_some() { OwnerState::Waiting } else { OwnerState::Holding };
+        for lock in locks {
+            self.queues.entry(lock.object.clone()).or_default().insert((
+                state,
+                lock.mode as u8,
+                task,
+            ));
+        }
+        self.owners.insert(
+            task,
+            Owner { request, state, locks: locks.to_vec(), blocker, is_overdue: false },
+        );
+        previous
+    }
+
+    fn remove_owner(&mut self, task: TaskId) -> Option<Owner> {
+        let owner = self.owners.remove(&task)?;
+        for lock in &owner.locks {
+            if let Some(queue) = self.queues.get_mut(&lock.object) {
+                queue.remove(&(owner.state, lock.mode as u8, task));
+                if queue.is_empty() {
+                    self.queues.remove(&lock.object);
+                }
+            }
+        }
+        Some(owner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flushline_protocol::InodeId;
+    use flushline_protocol::LockMode::{Exclusive, Shared, Update};
+
+    use super::LockDuration::{Instant, UntilResolved};
+    use super::*;
+
+    /// Requests one lock on a fixed object, and returns the task that blocks the request.
+    fn request_lock(
+        table: &mut LockTable,
+        task: u64,
+        mode: LockMode,
+        duration: LockDuration,
+    ) -> Option<u64> {
+        let locks = [Lock { object: Object::Contents(InodeId::ROOT), mode }];
+        let blocker = table.find_blocker(TaskId(task), &locks, duration);
+        if let Some(blocker) = blocker.clone() {
+            table.enqueue(TaskId(task), RequestId::default(), &locks, blocker);
+        } else if duration == UntilResolved {
+            table.hold(TaskId(task), RequestId::default(), &locks);
+        }
+        blocker.map(|blocker| blocker.task.0)
+    }
+
+    #[test]
+    fn a_waiting_reader_stops_later_transactions_but_not_instant_updates() {
+        let table = &mut LockTable::default();
+        assert_eq!(request_lock(table, 1, Update, UntilResolved), None);
+        assert_eq!(request_lock(table, 2, Update, UntilResolved), None);
+        assert_eq!(request_lock(table, 3, Shared, Instant), Some(2));
+        assert_eq!(request_lock(table, 4, Update, UntilResolved), Some(3));
+        assert_eq!(request_lock(table, 5, Update, Instant), None);
+    }
+
+    #[test]
+    fn a_reader_behind_an_overdue_holder_stops_nobody() {
+        let table = &mut LockTable::default();
+        request_lock(table, 1, Update, UntilResolved);
+        assert!(table.mark_overdue(TaskId(1)));
+        assert_eq!(request_lock(table, 2, Shared, Instant), Some(1));
+        assert_eq!(request_lock(table, 3, Update, UntilResolved), None);
+    }
+
+    #[test]
+    fn exclusive_waiters_form_a_chain_and_leave_nothing_behind() {
+        let table = &mut LockTable::default();
+        for task in 1..=4 {
+            assert_eq!(
+                request_lock(table, task, Exclusive, UntilResolved),
+                (task > 1).then(|| task - 1)
+            );
+        }
+        for task in 1..4 {
+            table.release(TaskId(task));
+            assert_eq!(request_lock(table, task + 1, Exclusive, UntilResolved), None);
+        }
+        table.release(TaskId(4));
+        assert_eq!(table.object_count(), 0);
+    }
+}

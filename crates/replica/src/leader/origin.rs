@@ -1,0 +1,124 @@
+//! The origin shard's part in a transaction: predict the lock set, begin, and begin again after an
+//! abort. None of this is stored. If it is lost, the client's retry starts it anew.
+
+use flushline_namespace::list_named_objects;
+use flushline_protocol::{Fact, Lsn, Object, Proposal, Refusal, RequestId, TransactionMessage};
+
+use super::Leader;
+use super::participant::list_local_locks;
+use super::requests::{RequestTask, build_reply_lock};
+use super::router::Exchange;
+use super::tasks::{Stop, TaskResult, Wait};
+use super::transactions::list_participants;
+use super::view::Evaluation;
+use crate::host::Host;
+
+#[derive(Default)]
+pub struct Prediction {
+    /// Unlocked values from other shards.
+    facts: Vec<Fact>,
+    phase: Phase,
+    attempt: u32,
+}
+
+#[derive(Default, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    Evaluating,
+    Fetching(Object),
+    Proposed,
+}
+
+impl Prediction {
+    pub fn facts(&self) -> &[Fact] {
+        &self.facts
+    }
+
+    pub fn is_awaiting_message(&self) -> bool {
+        self.phase != Phase::Evaluating
+    }
+
+    pub fn is_proposed(&self) -> bool {
+        self.phase == Phase::Proposed
+    }
+}
+
+impl Leader {
+    /// Fetches the fact that `evaluation` lacks, or else proposes the transaction. `predecessor` is
+    /// the entry of the client's previous mutation, which must be saved first.
+    pub(super) fn start_transaction(
+        &mut self,
+        host: &mut Host,
+        task: &mut RequestTask,
+        evaluation: Evaluation,
+        predecessor: Lsn,
+    ) -> TaskResult {
+        let Evaluation { mut locks, execution } = evaluation;
+        let dependency = self.overlay.find_dependency(&locks).max(predecessor);
+        let request = &task.request;
+        let exchange = Exchange::Request(request.id);
+        if let Err(missing) = execution {
+            let shard = missing.shard();
+            if shard.0 >= host.config.shard_count {
+                host.gate.send_refusal(task.requester(), Refusal::WrongShard);
+                return Ok(());
+            }
+            let mut objects = list_named_objects(&request.call.operation);
+            if !objects.contains(&missing) {
+                objects = vec![missing.clone()];
+            }
+            task.prediction.phase = Phase::Fetching(missing);
+            let fetch = TransactionMessage::Fetch { request: request.id, objects };
+            self.router.send_until_answered(host, exchange, shard, dependency, fetch);
+            return Err(Stop::Wait(Wait::Message));
+        }
+
+        locks.push(build_reply_lock(request));
+        let Prediction { ref facts, attempt, .. } = task.prediction;
+        let mut proposal = Proposal {
+            request: request.clone(),
+            attempt,
+            locks,
+            facts: facts.clone(),
+            prepares: Vec::new(),
+        };
+        let first_shard = list_participants(&proposal)[0];
+        if first_shard == host.config.shard {
+            self.admit_proposal(host, proposal);
+        } else {
+            let local_locks = list_local_locks(host, &proposal.locks);
+            proposal.facts.extend(self.read_facts(host, &local_locks)?);
+            self.router.send_until_answered(
+                host,
+                exchange,
+                first_shard,
+                dependency,
+                TransactionMessage::Begin(proposal),
+            );
+        }
+        task.prediction.phase = Phase::Proposed;
+        Err(Stop::Wait(Wait::Message))
+    }
+
+    pub(super) fn handle_fetched(&mut self, request: RequestId, facts: Vec<Fact>) {
+        if let Some((task_id, RequestTask { prediction, .. })) = self.find_parked_request(request)
+            && let Phase::Fetching(missing) = &prediction.phase
+            && facts.iter().any(|fact| fact.object == *missing)
+        {
+            prediction.facts.extend(facts);
+            prediction.phase = Phase::Evaluating;
+            self.router.end_exchange(Exchange::Request(request));
+            self.tasks.wake_task(task_id);
+        }
+    }
+
+    /// Runs `request` again, now that a transaction for it has ended on this shard. It finds its
+    /// reply record, or predicts a new lock set.
+    pub(super) fn resume_request(&mut self, request: RequestId) {
+        if let Some((task_id, RequestTask { prediction, .. })) = self.find_parked_request(request) {
+            *prediction = Prediction { attempt: prediction.attempt + 1, ..Prediction::default() };
+            self.router.end_exchange(Exchange::Request(request));
+            self.tasks.wake_task(task_id);
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! The executed state: the store, overlaid with the entries above the durable frontier.
+
+use std::collections::{BTreeMap, VecDeque, btree_map, hash_map};
+use std::ops::{Bound, ControlFlow};
+
+use bytes::Bytes;
+use flushline_faults::Mutant;
+use flushline_protocol::{ClientId, Lock, LockMode, Lsn, Object};
+use flushline_store::{CacheMiss, Store, WriteBatch};
+use rustc_hash::FxHashMap;
+
+use super::tasks::TaskResult;
+
+/// Shows that a mutation observed no unsaved state other than its own client's provisional
+/// mutations, which that client replays if they are lost.
+pub struct IndependenceProof(());
+
+struct UnsavedChange {
+    /// The last entry that changed the object.
+    lsn: Lsn,
+    /// Present if every unsaved change of the object got a provisional reply to this client.
+    replaying_client: Option<ClientId>,
+}
+
+#[derive(Default)]
+pub struct Overlay {
+    values: BTreeMap<Bytes, (Lsn, Option<Bytes>)>,
+    changes: FxHashMap<Object, UnsavedChange>,
+    entries: VecDeque<(Lsn, WriteBatch, Vec<Object>)>,
+}
+
+impl Overlay {
+    /// Adds the entry at `lsn`, which writes `batch` and changes `objects`.
+    pub fn push_entry(
+        &mut self,
+        lsn: Lsn,
+        batch: WriteBatch,
+        objects: Vec<Object>,
+        replaying_client: Option<ClientId>,
+    ) {
+        let share = |bytes| batch.as_bytes().slice_ref(bytes);
+        for (key, value) in batch.iter() {
+            self.values.insert(share(key), (lsn, value.map(share)));
+        }
+        for object in &objects {
+            let change = self
+                .changes
+                .entry(object.clone())
+                .or_insert(UnsavedChange { lsn, replaying_client });
+            change.lsn = lsn;
+            change.replaying_client.take_if(|client| Some(*client) != replaying_client);
+        }
+        self.entries.push_back((lsn, batch, objects));
+    }
+
+    /// Removes the entries that the store has applied.
+    pub fn advance_frontier(&mut self, frontier: Lsn) {
+        while let Some((_, batch, objects)) =
+            self.entries.pop_front_if(|(lsn, ..)| *lsn <= frontier)
+        {
+            for (key, _) in batch.iter() {
+                if let btree_map::Entry::Occupied(value) =
+                    self.values.entry(batch.as_bytes().slice_ref(key))
+                    && value.get().0 <= frontier
+                {
+                    value.remove();
+                }
+            }
+            for object in objects {
+                if let hash_map::Entry::Occupied(change) = self.changes.entry(object)
+                    && change.get().lsn <= frontier
+                {
+                    change.remove();
+                }
+            }
+        }
+    }
+
+    /// A commutative update observes nothing, so it depends on nothing.
+    fn iter_observed_changes(&self, locks: &[Lock]) -> impl Iterator<Item = &UnsavedChange> {
+        let observed = locks.iter().filter(|lock| lock.mode != LockMode::Update);
+        observed.filter_map(|lock| self.changes.get(&lock.object))
+    }
+
+    /// Returns the last unsaved entry that an execution with `locks` observed, or LSN 0.
+    pub fn find_dependency(&self, locks: &[Lock]) -> Lsn {
+        self.iter_observed_changes(locks).map(|change| change.lsn).max().unwrap_or_default()
+    }
+
+    pub fn prove_independence(
+        &self,
+        client: ClientId,
+        locks: &[Lock],
+    ) -> Option<IndependenceProof> {
+        let is_independent =
+            self.iter_observed_changes(locks).all(|change| change.replaying_client == Some(client));
+        (is_independent || Mutant::EarlyLockRelease.is_active()).then_some(IndependenceProof(()))
+    }
+
+    pub fn get(&self, store: &mut Store, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
+        match self.values.get(key) {
+            Some((_, value)) => Ok(value.clone()),
+            None => store.get(key),
+        }
+    }
+
+    /// Visits in order the records from `start` on whose keys begin with `prefix`.
+    pub fn scan(
+        &self,
+        store: &mut Store,
+        prefix: &[u8],
+        start: &[u8],
+        mut visit: impl FnMut(&[u8], &[u8]) -> TaskResult<ControlFlow<()>>,
+    ) -> TaskResult {
+        let end = find_prefix_end(prefix);
+        let unsaved =
+            self.values.range::<[u8], _>((Bound::Included(start), Bound::Excluded(&end[..])));
+        let mut unsaved = unsaved.map(|(key, (_, value))| (&key[..], value.as_deref())).peekable();
+        let mut result = Ok(ControlFlow::Continue(()));
+        let mut emit = |key: &[u8], value: Option<&[u8]>| {
+            if let (Some(value), Ok(ControlFlow::Continue(()))) = (value, result) {
+                result = visit(key, value);
+            }
+            result.unwrap_or(ControlFlow::Break(()))
+        };
+        store.scan(start, Some(&end), |stored_key, stored_value| {
+            while let Some((key, value)) = unsaved.next_if(|(key, _)| *key < stored_key) {
+                emit(key, value)?;
+            }
+            let replacement = unsaved.next_if(|(key, _)| *key == stored_key);
+            emit(stored_key, replacement.map_or(Some(stored_value), |(_, value)| value))
+        })?;
+        let _ = unsaved.try_for_each(|(key, value)| emit(key, value));
+        result.map(drop)
+    }
+}
+
+/// Returns the smallest key above all keys that begin with `prefix`.
+fn find_prefix_end(prefix: &[u8]) -> Vec<u8> {
+    let index =
+        prefix.iter().rposition(|byte| *byte < u8::MAX).expect("no table has the number 255");
+    [&prefix[..index], &[prefix[index] + 1]].concat()
+}

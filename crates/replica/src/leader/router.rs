@@ -1,0 +1,153 @@
+//! Finds the leaders of other shards, and repeats messages until they are answered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use flushline_protocol::{
+    LeaderHint, Lsn, ReplicaId, ReplicaIndex, RequestId, ShardId, Timestamp, TransactionId,
+    TransactionMessage,
+};
+
+use crate::gate::Message;
+use crate::host::Host;
+
+/// After this long without an answer, ask every replica of the shard who leads.
+const PROBE_DELAY: Duration = Duration::from_millis(40);
+const MIN_RETRANSMIT_DELAY: Duration = Duration::from_millis(200);
+const MAX_RETRANSMIT_DELAY: Duration = Duration::from_secs(1);
+
+/// Names a message that awaits an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Exchange {
+    /// A fetch or a begin.
+    Request(RequestId),
+    Vote(TransactionId),
+}
+
+struct Unanswered {
+    shard: ShardId,
+    dependency: Lsn,
+    message: Box<TransactionMessage>,
+    started_at: Timestamp,
+    retransmit_at: Timestamp,
+}
+
+pub struct Router {
+    /// Indexed by shard.
+    hints: Vec<LeaderHint>,
+    /// At most one for each parked request and each prepared transaction.
+    unanswered: BTreeMap<Exchange, Unanswered>,
+}
+
+fn iter_replicas(host: &Host, shard: ShardId) -> impl Iterator<Item = ReplicaId> + use<> {
+    (0..host.config.node.replica_count)
+        .map(move |index| ReplicaId { shard, index: ReplicaIndex(index) })
+}
+
+fn send_to_leader(
+    host: &mut Host,
+    hints: &[LeaderHint],
+    shard: ShardId,
+    dependency: Lsn,
+    message: Box<TransactionMessage>,
+) {
+    match hints[usize::from(shard.0)].leader {
+        Some(index) => host
+            .gate
+            .send_when_saved(dependency, Message::Transaction(ReplicaId { shard, index }, message)),
+        None => {
+            for replica in iter_replicas(host, shard) {
+                host.gate
+                    .send_when_saved(dependency, Message::Transaction(replica, message.clone()));
+            }
+        }
+    }
+}
+
+impl Router {
+    pub fn new(shard_count: u16) -> Self {
+        Self { hints: vec![LeaderHint::default(); shard_count.into()], unanswered: BTreeMap::new() }
+    }
+
+    /// Sends `message` to the leader of `shard` when `dependency` is saved.
+    pub fn send_once(
+        &self,
+        host: &mut Host,
+        shard: ShardId,
+        dependency: Lsn,
+        message: TransactionMessage,
+    ) {
+        send_to_leader(host, &self.hints, shard, dependency, Box::new(message));
+    }
+
+    /// Like [`Self::send_once`], and repeats the message until [`Self::end_exchange`].
+    pub fn send_until_answered(
+        &mut self,
+        host: &mut Host,
+        exchange: Exchange,
+        shard: ShardId,
+        dependency: Lsn,
+        message: TransactionMessage,
+    ) {
+        self.send_once(host, shard, dependency, message.clone());
+        let (started_at, retransmit_at) = (host.now, host.now + MIN_RETRANSMIT_DELAY);
+        self.unanswered.insert(
+            exchange,
+            Unanswered { shard, dependency, message: Box::new(message), started_at, retransmit_at },
+        );
+    }
+
+    pub fn end_exchange(&mut self, exchange: Exchange) {
+        self.unanswered.remove(&exchange);
+    }
+
+    /// Returns the hint that follows from `sender` acting as the leader of its shard.
+    pub fn infer_hint(&self, sender: ReplicaId) -> LeaderHint {
+        LeaderHint { leader: Some(sender.index), ..self.hints[usize::from(sender.shard.0)] }
+    }
+
+    /// Returns whether `hint` names a new leader, which then gets every unanswered message.
+    pub fn update_hint(&mut self, host: &mut Host, shard: ShardId, hint: LeaderHint) -> bool {
+        let known = &mut self.hints[usize::from(shard.0)];
+        if hint.leader.is_none() || hint.term < known.term || hint == *known {
+            return false;
+        }
+        *known = hint;
+        self.retransmit_if(host, |unanswered| unanswered.shard == shard);
+        true
+    }
+
+    pub fn handle_tick(&mut self, host: &mut Host) {
+        let now = host.now;
+        let overdue = self
+            .unanswered
+            .values()
+            .filter(|unanswered| now - unanswered.started_at >= PROBE_DELAY);
+        for shard in overdue.map(|unanswered| unanswered.shard).collect::<BTreeSet<_>>() {
+            Self::probe_shard(host, shard);
+        }
+        self.retransmit_if(host, |unanswered| now >= unanswered.retransmit_at);
+    }
+
+    pub fn probe_shard(host: &mut Host, shard: ShardId) {
+        iter_replicas(host, shard).for_each(|replica| host.gate.send_leader_query(replica));
+    }
+
+    fn retransmit_if(&mut self, host: &mut Host, predicate: impl Fn(&Unanswered) -> bool) {
+        for unanswered in self.unanswered.values_mut().filter(|unanswered| predicate(unanswered)) {
+            let age = host.now - unanswered.started_at;
+            unanswered.retransmit_at =
+                host.now + age.clamp(MIN_RETRANSMIT_DELAY, MAX_RETRANSMIT_DELAY);
+            // A copy that still waits at the gate after this long is enough.
+            if age < MIN_RETRANSMIT_DELAY || unanswered.dependency <= host.node.frontier().lsn {
+                send_to_leader(
+                    host,
+                    &self.hints,
+                    unanswered.shard,
+                    unanswered.dependency,
+                    unanswered.message.clone(),
+                );
+            }
+        }
+    }
+}

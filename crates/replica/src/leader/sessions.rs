@@ -1,0 +1,146 @@
+//! Client sessions: the reply records that make a retry execute at most once.
+//!
+//! Invariant: every mutation of a client that is in the log either has a stored reply record, or is
+//! below the `acknowledged_below` of one. A record overwrites the slot of an acknowledged one, so a
+//! mutation costs one write and leaves no tombstone.
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::ops::ControlFlow;
+
+use flushline_namespace::key::{Key, Table, decode_integer};
+use flushline_protocol::{
+    ClientId, LogPosition, MAX_UNACKNOWLEDGED_MUTATIONS, Outcome, RequestId, SESSION_TIMEOUT,
+    Sequence, Timestamp, codec,
+};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::entry::DraftEntry;
+use super::overlay::Overlay;
+use super::tasks::TaskResult;
+use crate::host::Host;
+
+/// Above this many cached sessions, the next cleanup empties the cache.
+const MAX_CACHED_SESSIONS: usize = 1 << 17;
+
+#[derive(Serialize, Deserialize)]
+pub struct ReplyRecord {
+    sequence: Sequence,
+    acknowledged_below: Sequence,
+    pub position: LogPosition,
+    pub outcome: Outcome,
+}
+
+#[derive(Default)]
+pub struct Session {
+    pub is_evicted: bool,
+    /// The last request, or the time at which this leader loaded the session.
+    pub active_at: Timestamp,
+    acknowledged_below: Sequence,
+    /// Each unacknowledged record with its slot.
+    replies: BTreeMap<Sequence, (u64, Box<ReplyRecord>)>,
+    free_slots: Vec<u64>,
+}
+
+impl Session {
+    pub fn acknowledge_below(&mut self, sequence: Sequence) {
+        self.acknowledged_below = self.acknowledged_below.max(sequence);
+        while let Some(oldest) = self.replies.first_entry()
+            && *oldest.key() < self.acknowledged_below
+        {
+            self.free_slots.push(oldest.remove().0);
+        }
+    }
+
+    pub fn is_acknowledged(&self, sequence: Sequence) -> bool {
+        sequence < self.acknowledged_below
+    }
+
+    pub fn get_reply(&self, sequence: Sequence) -> Option<&ReplyRecord> {
+        self.replies.get(&sequence).map(|(_, record)| &**record)
+    }
+
+    /// Whether the mutation `sequence` must not execute now or later.
+    pub fn is_settled(&self, sequence: Sequence) -> bool {
+        self.is_evicted || self.is_acknowledged(sequence) || self.replies.contains_key(&sequence)
+    }
+
+    /// Whether `sequence` may take a reply record. The oldest mutation always may, because the
+    /// client can acknowledge nothing until it has that result.
+    pub fn has_capacity_for(&self, sequence: Sequence) -> bool {
+        self.replies.len() < MAX_UNACKNOWLEDGED_MUTATIONS || sequence == self.acknowledged_below
+    }
+}
+
+/// A cache of the stored sessions.
+#[derive(Default)]
+pub struct Sessions(FxHashMap<ClientId, Session>);
+
+/// The prefix of the client's reply slots. A record under the bare prefix marks an eviction.
+fn build_session_key(client: ClientId) -> Key {
+    Key::new(Table::Session).with_integer(client.0)
+}
+
+impl Sessions {
+    pub fn load(
+        &mut self,
+        host: &mut Host,
+        overlay: &Overlay,
+        client: ClientId,
+    ) -> TaskResult<&mut Session> {
+        let vacant_entry = match self.0.entry(client) {
+            Entry::Occupied(entry) => return Ok(entry.into_mut()),
+            Entry::Vacant(entry) => entry,
+        };
+        let mut session = Session { active_at: host.now, ..Session::default() };
+        let prefix = build_session_key(client);
+        overlay.scan(host.node.store_mut(), &prefix, &prefix, |key, value| {
+            if key == &*prefix {
+                session.is_evicted = true;
+            } else {
+                let record: Box<ReplyRecord> = codec::decode(value)?;
+                let acknowledged_below = record.acknowledged_below;
+                session.replies.insert(record.sequence, (decode_integer(key, 1)?, record));
+                session.acknowledge_below(acknowledged_below);
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(vacant_entry.insert(session))
+    }
+
+    fn get_loaded(&mut self, client: ClientId) -> &mut Session {
+        self.0.get_mut(&client).expect("the task loaded the session")
+    }
+
+    /// Adds the reply record of `id` to `draft`.
+    pub fn record_reply(&mut self, draft: &mut DraftEntry, id: RequestId, outcome: Outcome) {
+        let session = self.get_loaded(id.client);
+        let slot = session.free_slots.pop().unwrap_or(session.replies.len() as u64);
+        let record = ReplyRecord {
+            sequence: id.sequence,
+            acknowledged_below: session.acknowledged_below,
+            position: draft.position,
+            outcome,
+        };
+        draft.put(&build_session_key(id.client).with_integer(slot), &record);
+        session.replies.insert(id.sequence, (slot, Box::new(record)));
+    }
+
+    /// Adds to `draft` the permanent rejection of `client` and the removal of its reply records.
+    pub fn record_eviction(&mut self, draft: &mut DraftEntry, client: ClientId) {
+        let session = self.get_loaded(client);
+        for slot in 0..session.replies.len() + session.free_slots.len() {
+            draft.delete(&build_session_key(client).with_integer(slot as u64));
+        }
+        draft.put(&build_session_key(client), &());
+        *session = Session { is_evicted: true, active_at: session.active_at, ..Session::default() };
+    }
+
+    /// Drops idle sessions from memory, but not before those with open handles can be evicted.
+    pub fn drop_idle(&mut self, now: Timestamp) {
+        let is_within_limit = self.0.len() <= MAX_CACHED_SESSIONS;
+        self.0
+            .retain(|_, session| is_within_limit && now - session.active_at < 2 * SESSION_TIMEOUT);
+    }
+}

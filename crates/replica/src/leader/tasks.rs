@@ -1,0 +1,135 @@
+//! Parked work. A task that cannot finish changes nothing, parks, and later runs from the start.
+
+use std::collections::VecDeque;
+
+use flushline_namespace::key::Key;
+use flushline_namespace::value::MalformedRecord;
+use flushline_protocol::codec::DecodeError;
+use flushline_protocol::{
+    ClientId, ConnectionId, Decision, Object, Proposal, ReplicaId, RequestId, TransactionId,
+};
+use flushline_store::{CacheMiss, ReadToken};
+use rustc_hash::FxHashMap;
+
+use super::requests::RequestTask;
+
+/// Numbers tasks in order of arrival, which is also their order in the lock queues.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TaskId(pub u64);
+
+pub enum Task {
+    /// Reads the stored transactions, from `cursor` on, before a new leader serves.
+    LoadTransactions {
+        cursor: Key,
+    },
+    Request(RequestTask),
+    Fetch {
+        from: ReplicaId,
+        request: RequestId,
+        objects: Vec<Object>,
+    },
+    /// Prepares the transaction, or decides it on its last participant.
+    Participate(Proposal),
+    /// Ends a prepare. Without a decision that applies to it, the prepare aborts.
+    Resolve(TransactionId, Option<Decision>),
+    Evict(ConnectionId, ClientId),
+    /// Looks for the open handles of absent clients, from `cursor` on.
+    ReclaimHandles {
+        cursor: Key,
+    },
+}
+
+/// What a parked task waits for. Waking a task early is always harmless.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Wait {
+    Block(ReadToken),
+    /// The given task leaves the lock queues, or its transaction is resolved.
+    LockRelease(TaskId),
+    Completion(TaskId),
+    LogSpace,
+    /// A transaction message, whose handler wakes the task by its id.
+    Message,
+    /// The next timer tick, so that a long task does not delay the others.
+    Tick,
+}
+
+/// Why a task did not finish.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    Wait(Wait),
+    /// The task is dropped: a record from a peer or the disk has a valid checksum but no meaning.
+    Malformed,
+}
+
+pub type TaskResult<T = ()> = Result<T, Stop>;
+
+impl From<CacheMiss> for Stop {
+    fn from(CacheMiss(token): CacheMiss) -> Self {
+        Self::Wait(Wait::Block(token))
+    }
+}
+
+impl From<MalformedRecord> for Stop {
+    fn from(_: MalformedRecord) -> Self {
+        Self::Malformed
+    }
+}
+
+impl From<DecodeError> for Stop {
+    fn from(_: DecodeError) -> Self {
+        Self::Malformed
+    }
+}
+
+#[derive(Default)]
+pub struct Tasks {
+    last_id: TaskId,
+    parked: FxHashMap<TaskId, Task>,
+    waiting: FxHashMap<Wait, Vec<TaskId>>,
+    /// May name tasks that have since finished.
+    woken: VecDeque<TaskId>,
+}
+
+impl Tasks {
+    pub fn allocate_id(&mut self) -> TaskId {
+        self.last_id.0 += 1;
+        self.last_id
+    }
+
+    pub fn park(&mut self, id: TaskId, task: Task, wait: Wait) {
+        self.parked.insert(id, task);
+        if wait != Wait::Message {
+            self.waiting.entry(wait).or_default().push(id);
+        }
+    }
+
+    pub fn wake_task(&mut self, id: TaskId) {
+        self.woken.push_back(id);
+    }
+
+    pub fn wake_waiters(&mut self, wait: Wait) {
+        if let Some(ids) = self.waiting.remove(&wait) {
+            self.woken.extend(ids);
+        }
+    }
+
+    pub fn has_woken(&self) -> bool {
+        !self.woken.is_empty()
+    }
+
+    pub fn take_woken(&mut self) -> Option<(TaskId, Task)> {
+        std::iter::from_fn(|| self.woken.pop_front()).find_map(|id| self.parked.remove_entry(&id))
+    }
+
+    pub fn take_if(&mut self, predicate: impl Fn(&Task) -> bool) -> Vec<(TaskId, Task)> {
+        self.parked.extract_if(|_, task| predicate(task)).collect()
+    }
+
+    pub fn get_mut(&mut self, id: TaskId) -> Option<&mut Task> {
+        self.parked.get_mut(&id)
+    }
+
+    pub fn parked_count(&self) -> usize {
+        self.parked.len()
+    }
+}

@@ -1,0 +1,224 @@
+//! The stored state of transactions: prepares, decisions, and how far other shards have resolved.
+//!
+//! All three are records of the store, so they survive log truncation and snapshot transfer. Their
+//! keys are reused slots, which keeps a new leader's scan free of accumulated tombstones.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flushline_namespace::key::{Key, Table, decode_integer};
+use flushline_protocol::{
+    Decision, Lsn, Prepare, Proposal, RequestId, ShardId, Timestamp, TransactionId, codec,
+};
+
+use super::entry::DraftEntry;
+use super::tasks::{Stop, TaskId, TaskResult};
+
+/// Returns the shards of `proposal` in the order in which it visits them.
+pub fn list_participants(proposal: &Proposal) -> Vec<ShardId> {
+    let mut shards: Vec<_> = proposal.locks.iter().map(|lock| lock.object.shard()).collect();
+    shards.sort_unstable();
+    shards.dedup();
+    shards
+}
+
+/// Returns `None` until the first participant has prepared.
+pub fn get_transaction_id(proposal: &Proposal) -> Option<TransactionId> {
+    proposal
+        .prepares
+        .first()
+        .map(|first| TransactionId { shard: first.shard, lsn: first.position.lsn })
+}
+
+/// Equal for a begin or vote and its repetitions, before and after `shard` prepares it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct ProposalKey(RequestId, u32, Option<TransactionId>);
+
+impl ProposalKey {
+    pub fn new(proposal: &Proposal, shard: ShardId) -> Self {
+        Self(
+            proposal.request.id,
+            proposal.attempt,
+            get_transaction_id(proposal).filter(|id| id.shard != shard),
+        )
+    }
+}
+
+pub struct PreparedTransaction {
+    /// As this shard voted it.
+    pub proposal: Proposal,
+    /// The owner of its locks.
+    pub task: TaskId,
+    pub prepared_at: Timestamp,
+    pub is_resolving: bool,
+    slot: u64,
+}
+
+impl PreparedTransaction {
+    pub fn own_prepare(&self) -> Prepare {
+        *self.proposal.prepares.last().expect("a prepared proposal names its prepare")
+    }
+}
+
+pub struct DecidedTransaction {
+    pub decision: Decision,
+    pub decided_at: Timestamp,
+    slot: u64,
+}
+
+#[derive(Default)]
+struct SlotAllocator {
+    free: Vec<u64>,
+    end: u64,
+}
+
+impl SlotAllocator {
+    fn allocate(&mut self) -> u64 {
+        self.free.pop().unwrap_or_else(|| self.reserve(self.end))
+    }
+
+    /// Takes `slot`, which is above all slots taken so far.
+    fn reserve(&mut self, slot: u64) -> u64 {
+        self.free.extend(self.end..slot);
+        self.end = slot + 1;
+        slot
+    }
+}
+
+/// The most decisions that one entry retires.
+const MAX_RETIRED_PER_ENTRY: usize = 8192;
+
+#[derive(Default)]
+pub struct Transactions {
+    pub prepared: BTreeMap<TransactionId, Box<PreparedTransaction>>,
+    pub decided: BTreeMap<TransactionId, Box<DecidedTransaction>>,
+    /// For each other shard, an LSN below which all its prepares are resolved.
+    resolved_below: BTreeMap<ShardId, Lsn>,
+    prepare_slots: SlotAllocator,
+    decision_slots: SlotAllocator,
+}
+
+impl Transactions {
+    /// Adds a stored record. Records must arrive in key order.
+    pub fn load_record(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        task: TaskId,
+        now: Timestamp,
+    ) -> TaskResult {
+        let number = decode_integer(key, 0)?;
+        if key[0] == Table::Prepare as u8 {
+            let proposal = codec::decode(value)?;
+            let id = get_transaction_id(&proposal).ok_or(Stop::Malformed)?;
+            let slot = self.prepare_slots.reserve(number);
+            self.prepared.insert(
+                id,
+                Box::new(PreparedTransaction {
+                    proposal,
+                    task,
+                    prepared_at: now,
+                    is_resolving: false,
+                    slot,
+                }),
+            );
+        } else if key[0] == Table::Decision as u8 {
+            let decision: Decision = codec::decode(value)?;
+            let slot = self.decision_slots.reserve(number);
+            self.decided.insert(
+                decision.transaction,
+                Box::new(DecidedTransaction { decision, decided_at: now, slot }),
+            );
+        } else {
+            self.resolved_below.insert(ShardId(number as u16), codec::decode(value)?);
+        }
+        Ok(())
+    }
+
+    pub fn record_prepare(
+        &mut self,
+        draft: &mut DraftEntry,
+        id: TransactionId,
+        proposal: Proposal,
+        task: TaskId,
+        now: Timestamp,
+    ) {
+        let slot = self.prepare_slots.allocate();
+        draft.put(&Key::new(Table::Prepare).with_integer(slot), &proposal);
+        self.prepared.insert(
+            id,
+            Box::new(PreparedTransaction {
+                proposal,
+                task,
+                prepared_at: now,
+                is_resolving: false,
+                slot,
+            }),
+        );
+    }
+
+    pub fn record_resolution(
+        &mut self,
+        draft: &mut DraftEntry,
+        id: TransactionId,
+    ) -> Box<PreparedTransaction> {
+        let prepared = self.prepared.remove(&id).expect("only one task resolves a prepare");
+        draft.delete(&Key::new(Table::Prepare).with_integer(prepared.slot));
+        self.prepare_slots.free.push(prepared.slot);
+        prepared
+    }
+
+    pub fn record_decision(&mut self, draft: &mut DraftEntry, decision: Decision, now: Timestamp) {
+        let slot = self.decision_slots.allocate();
+        draft.put(&Key::new(Table::Decision).with_integer(slot), &decision);
+        self.decided.insert(
+            decision.transaction,
+            Box::new(DecidedTransaction { decision, decided_at: now, slot }),
+        );
+    }
+
+    pub fn find_oldest_prepare(&self) -> Option<Lsn> {
+        self.prepared.values().map(|prepared| prepared.own_prepare().position.lsn).min()
+    }
+
+    pub fn advance_resolved(&mut self, shard: ShardId, lsn: Lsn) {
+        let known = self.resolved_below.entry(shard).or_default();
+        *known = lsn.max(*known);
+    }
+
+    pub fn is_resolved(&self, shard: ShardId, prepare: Lsn) -> bool {
+        self.resolved_below.get(&shard).is_some_and(|resolved_below| prepare < *resolved_below)
+    }
+
+    /// Yields the participants that may still need `decision`.
+    pub fn iter_unresolved(&self, decision: &Decision) -> impl Iterator<Item = ShardId> {
+        let unresolved = decision
+            .prepares
+            .iter()
+            .filter(|prepare| !self.is_resolved(prepare.shard, prepare.position.lsn));
+        unresolved.map(|prepare| prepare.shard)
+    }
+
+    /// Returns decisions that no participant needs any more.
+    pub fn list_retirable(&self) -> Vec<TransactionId> {
+        let retirable = self
+            .decided
+            .iter()
+            .filter(|(_, decided)| self.iter_unresolved(&decided.decision).next().is_none());
+        retirable.map(|(id, _)| *id).take(MAX_RETIRED_PER_ENTRY).collect()
+    }
+
+    /// Replaces the decisions `ids` by the bounds that reject late votes for them.
+    pub fn record_retirement(&mut self, draft: &mut DraftEntry, ids: &[TransactionId]) {
+        for id in ids {
+            let decided = self.decided.remove(id).expect("only a stored decision retires");
+            draft.delete(&Key::new(Table::Decision).with_integer(decided.slot));
+            self.decision_slots.free.push(decided.slot);
+        }
+        for shard in ids.iter().map(|id| id.shard).collect::<BTreeSet<_>>() {
+            draft.put(
+                &Key::new(Table::ResolvedBelow).with_integer(shard.0.into()),
+                &self.resolved_below[&shard],
+            );
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Executes a call on this shard's executed state and on facts about other shards.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use flushline_namespace::key::Key;
+use flushline_namespace::value::{MalformedRecord, decode_entry};
+use flushline_namespace::{Execution, View, execute_call};
+use flushline_protocol::{
+    Call, DirectoryEntry, Fact, InodeId, Lock, LockMode, Name, Object, RequestId, ShardId,
+};
+use flushline_store::Store;
+
+use super::Leader;
+use super::locks::merge_lock;
+use super::overlay::Overlay;
+use super::tasks::{Stop, TaskResult};
+use crate::host::Host;
+
+/// An execution that has changed nothing yet.
+pub struct Evaluation {
+    /// Everything that the call observed or would change, on any shard.
+    pub locks: Vec<Lock>,
+    /// An error names an object of another shard for which there was no fact.
+    pub execution: Result<Execution, Object>,
+}
+
+impl Leader {
+    pub(super) fn evaluate_call(
+        &self,
+        host: &mut Host,
+        id: RequestId,
+        call: &Call,
+        facts: &[Fact],
+    ) -> TaskResult<Evaluation> {
+        let (shard, store) = (host.config.shard, host.node.store_mut());
+        let mut view =
+            ShardView { shard, overlay: &self.overlay, store, facts, locks: Vec::with_capacity(8) };
+        let execution = match execute_call(&mut view, id, call) {
+            Ok(execution) => Ok(execution),
+            Err(Interrupt::MissingFact(object)) => Err(object),
+            Err(Interrupt::Stop(stop)) => return Err(stop),
+        };
+        Ok(Evaluation { locks: view.locks, execution })
+    }
+
+    /// Returns the values of those objects of `locks` that are stored under a key.
+    pub(super) fn read_facts(&self, host: &mut Host, locks: &[Lock]) -> TaskResult<Vec<Fact>> {
+        let keys = locks
+            .iter()
+            .filter_map(|lock| Some((lock.object.clone(), Key::for_object(&lock.object)?)));
+        keys.map(|(object, key)| {
+            Ok(Fact { object, value: self.overlay.get(host.node.store_mut(), &key)? })
+        })
+        .collect()
+    }
+}
+
+enum Interrupt {
+    MissingFact(Object),
+    Stop(Stop),
+}
+
+impl From<MalformedRecord> for Interrupt {
+    fn from(error: MalformedRecord) -> Self {
+        Self::Stop(error.into())
+    }
+}
+
+struct ShardView<'a> {
+    shard: ShardId,
+    overlay: &'a Overlay,
+    store: &'a mut Store,
+    facts: &'a [Fact],
+    locks: Vec<Lock>,
+}
+
+impl View for ShardView<'_> {
+    type Interrupt = Interrupt;
+
+    fn lock_object(&mut self, object: Object, mode: LockMode) {
+        merge_lock(&mut self.locks, Lock { object, mode });
+    }
+
+    fn read_object(&mut self, object: Object, mode: LockMode) -> Result<Option<Bytes>, Interrupt> {
+        let value = if object.shard() == self.shard {
+            let key = Key::for_object(&object).expect("calls read only stored objects");
+            self.overlay.get(self.store, &key).map_err(|miss| Interrupt::Stop(miss.into()))
+        } else {
+            let fact = self.facts.iter().find(|fact| fact.object == object);
+            fact.map(|fact| fact.value.clone())
+                .ok_or_else(|| Interrupt::MissingFact(object.clone()))
+        };
+        self.lock_object(object, mode);
+        value
+    }
+
+    fn list_entries(
+        &mut self,
+        directory: InodeId,
+        after: Option<&Name>,
+        limit: usize,
+    ) -> Result<Vec<DirectoryEntry>, Interrupt> {
+        let prefix = Key::for_directory(directory);
+        let start =
+            after.map_or(prefix.clone(), |name| Key::for_entry(directory, name).into_successor());
+        let mut entries = Vec::new();
+        let result = self.overlay.scan(self.store, &prefix, &start, |key, value| {
+            entries.push(decode_entry(key, value)?);
+            Ok(if entries.len() < limit {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            })
+        });
+        result.map(|()| entries).map_err(Interrupt::Stop)
+    }
+}
