@@ -19,7 +19,9 @@ pub enum PeerMessage {
     Leader(LeaderHint),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr, strum::VariantNames,
+)]
 #[strum(serialize_all = "kebab-case")]
 pub enum TransactionMessage {
     /// Asks for unlocked values from which the origin shard predicts the lock set.
