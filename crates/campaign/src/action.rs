@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use flushline_disk::Strategy;
 use flushline_faults::CrashPoint;
+use flushline_history::HarnessEvent;
 use flushline_protocol::{NetworkRule, ReplicaId, ReplicaIndex, ReplicaStatus, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +86,17 @@ pub enum Action {
 }
 
 impl Action {
+    /// Returns the history events that record this action.
+    pub fn to_events(&self, fault_id: u32) -> impl Iterator<Item = HarnessEvent> {
+        let name: &str = self.into();
+        let to_event = move |&replica| HarnessEvent::ActionApplied {
+            fault_id,
+            replica,
+            action: name.to_owned(),
+        };
+        self.replicas().iter().map(to_event)
+    }
+
     /// The replicas that the action applies to; empty if it concerns the network or the clients.
     pub fn replicas(&self) -> &[ReplicaId] {
         match self {

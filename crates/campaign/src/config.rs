@@ -116,6 +116,8 @@ pub struct ScheduleConfig {
     pub power_off_s: f64,
     /// A shard that needs longer to recover from a fault violates `liveness`.
     pub recovery_timeout_s: f64,
+    /// How often a fault is tried before it is given up as ineffective.
+    pub max_attempts: u32,
     /// Runs only a seeded sample of this many faults.
     pub sampled_faults: Option<u32>,
 }
@@ -127,6 +129,7 @@ impl Default for ScheduleConfig {
             min_healthy_s: 1.0,
             power_off_s: 1.0,
             recovery_timeout_s: 60.0,
+            max_attempts: 10,
             sampled_faults: None,
         }
     }
@@ -200,6 +203,7 @@ impl Campaign {
         check_range("schedule.min_healthy_s", schedule.min_healthy_s, SECONDS)?;
         check_range("schedule.power_off_s", schedule.power_off_s, SECONDS)?;
         check_range("schedule.recovery_timeout_s", schedule.recovery_timeout_s, 1.0..=1e6)?;
+        check_range("schedule.max_attempts", schedule.max_attempts, 1..=1000)?;
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(&format!("faults.{index}"), self)?;
         }

@@ -1,8 +1,11 @@
 //! One `[[faults]]` entry of a campaign.
 
+use std::fmt;
+
 use flushline_dataset::{ConfigError, check_range};
 use flushline_disk::Strategy;
 use flushline_faults::CrashPoint;
+use flushline_protocol::ShardId;
 use serde::{Deserialize, Serialize};
 use strum::IntoEnumIterator;
 
@@ -79,6 +82,8 @@ pub struct FaultConfig {
     pub every_s: Option<f64>,
     /// How long the fault lasts; by default `schedule.power_off_s`.
     pub duration_s: Option<f64>,
+    /// Other faults may hit the same shards meanwhile.
+    pub background: Option<bool>,
 
     pub flush_stall_s: Option<f64>,
     pub freeze_s: Option<f64>,
@@ -104,6 +109,14 @@ pub struct FaultConfig {
 const COMMON_KEYS: &[&str] =
     &["kind", "target", "count", "shards", "servers_percent", "at_s", "every_s"];
 
+const EXCLUSIVE_KEYS: [(&str, &str); 5] = [
+    ("pending_writes", "crash_point"),
+    ("pending_writes", "freeze_s"),
+    ("crash_point", "freeze_s"),
+    ("crash_point", "disk"),
+    ("crash_point", "leader_down"),
+];
+
 impl FaultKind {
     /// The keys that apply to this kind, besides [`COMMON_KEYS`].
     fn list_keys(self) -> &'static [&'static str] {
@@ -122,22 +135,22 @@ impl FaultKind {
             ],
             Self::Kill => &["duration_s", "flush_stall_s"],
             Self::Freeze => &["duration_s", "flush_stall_s", "killed_clients"],
-            Self::FlushStall => &["duration_s", "killed_clients"],
-            Self::Pause | Self::FlushFailure | Self::DiskFull | Self::RollingRestart => {
-                &["duration_s"]
-            }
+            Self::FlushStall => &["duration_s", "background", "killed_clients"],
+            Self::Pause => &["duration_s", "background"],
+            Self::FlushFailure | Self::DiskFull | Self::RollingRestart => &["duration_s"],
             Self::CorruptBlock => &["duration_s", "leader_down"],
-            Self::Partition => &["duration_s", "direction", "affects_clients"],
+            Self::Partition => &["duration_s", "background", "direction", "affects_clients"],
             Self::LossyNetwork => &[
                 "duration_s",
+                "background",
                 "direction",
                 "affects_clients",
                 "loss_percent",
                 "duplicate_percent",
                 "max_delay_ms",
             ],
-            Self::ClockJump => &["duration_s", "jump_s"],
-            Self::ClientDeath => &["killed_clients"],
+            Self::ClockJump => &["duration_s", "background", "jump_s"],
+            Self::ClientDeath => &["background", "killed_clients"],
             Self::TransferLeadership => &[],
         }
     }
@@ -148,8 +161,32 @@ impl FaultConfig {
         self.count.unwrap_or(1)
     }
 
+    pub(crate) fn is_background(&self) -> bool {
+        self.background == Some(true)
+    }
+
+    pub(crate) fn is_candidate(&self, shard: ShardId) -> bool {
+        self.shards.as_ref().is_none_or(|shards| shards.contains(&shard.0))
+    }
+
+    /// A planned transfer is no failover, and a background fault would count those of others.
+    pub(crate) fn can_cause_failover(&self) -> bool {
+        use FaultKind::*;
+        !self.is_background()
+            && !matches!(self.kind, TransferLeadership | RollingRestart | ClientDeath)
+    }
+
+    /// The failovers without which an attempt that hits a leader is ineffective.
+    pub(crate) fn count_failovers_per_leader(&self) -> u64 {
+        match (self.kind, self.target) {
+            (_, Target::LeaderThenSuccessor) => 2,
+            (FaultKind::PowerLoss | FaultKind::Kill, _) => 1,
+            _ => 0,
+        }
+    }
+
     /// Returns the keys that are set and specific to the kind, with their values.
-    pub(crate) fn list_parameters(&self) -> impl Iterator<Item = (String, toml::Value)> + use<> {
+    fn list_parameters(&self) -> impl Iterator<Item = (String, toml::Value)> + use<> {
         let table = toml::Table::try_from(self).expect("a fault is a TOML table");
         table.into_iter().filter(|(key, _)| !COMMON_KEYS.contains(&key.as_str()))
     }
@@ -164,10 +201,10 @@ impl FaultConfig {
 
     fn check_combination(&self, campaign: &Campaign) -> Result<(), ConfigError> {
         let accepted = self.kind.list_keys();
-        if let Some((key, _)) = self.list_parameters().find(|(key, _)| !accepted.contains(&&**key))
-        {
+        let parameters: Vec<_> = self.list_parameters().map(|(key, _)| key).collect();
+        if let Some(key) = parameters.iter().find(|key| !accepted.contains(&key.as_str())) {
             let keys = [COMMON_KEYS, accepted].concat().join(", ");
-            return reject_key(&key, format!("kind \"{}\" accepts only {keys}", self.kind));
+            return reject_key(key, format!("kind \"{}\" accepts only {keys}", self.kind));
         }
         if self.servers_percent.is_some() != (self.target == Target::Servers) {
             return reject_key("servers_percent", "expected if and only if target is \"servers\"");
@@ -175,9 +212,17 @@ impl FaultConfig {
         if self.every_s.is_some() && self.at_s.is_none() {
             return reject_key("every_s", "expected only together with at_s");
         }
-        if self.pending_writes.is_some() && (self.crash_point.is_some() || self.freeze_s.is_some())
-        {
-            return reject_key("pending_writes", "expected only without crash_point and freeze_s");
+        let is_set = |key: &str| parameters.iter().any(|name| name == key);
+        for (key, other) in EXCLUSIVE_KEYS {
+            if is_set(key) && is_set(other) {
+                return reject_key(key, format!("expected only without {other}"));
+            }
+        }
+        if self.leader_down == Some(true) && self.target != Target::Follower {
+            return reject_key("leader_down", "expected only with target \"follower\"");
+        }
+        if self.target == Target::LeaderThenSuccessor && self.kind != FaultKind::PowerLoss {
+            return reject_key("target", "\"leader-then-successor\" needs kind \"power-loss\"");
         }
         if self.target == Target::Transaction && campaign.cluster.shards < 2 {
             return reject_key("target", "\"transaction\" needs cluster.shards of at least 2");
@@ -217,6 +262,16 @@ impl FaultConfig {
             }
             _ => Ok(()),
         }
+    }
+}
+
+impl fmt::Display for FaultConfig {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} target={}", self.kind, self.target)?;
+        self.list_parameters().try_for_each(|(key, value)| match value.as_str() {
+            Some(text) => write!(formatter, " {key}={text}"),
+            None => write!(formatter, " {key}={value}"),
+        })
     }
 }
 

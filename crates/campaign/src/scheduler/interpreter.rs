@@ -1,0 +1,257 @@
+//! Runs the steps of one fault, and verifies the failovers that it causes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use flushline_protocol::{NetworkRule, ReplicaId, ShardId, Term, Timestamp};
+use flushline_random::Random;
+
+use super::monitor::ClusterMonitor;
+use super::plan::{Step, plan_cancellation};
+use super::{FaultRecord, QueuedFault, SchedulerOutput};
+use crate::{Action, ActionId, ActionResult, DiskContent, Trigger};
+
+/// How long a fault waits for a successor, or for the load to give a new leader a mutation.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The state that all running faults share.
+pub(super) struct Context {
+    pub monitor: ClusterMonitor,
+    pub random: Random,
+    pub outputs: VecDeque<SchedulerOutput>,
+    /// By fault id.
+    pub network_rules: BTreeMap<u32, Vec<NetworkRule>>,
+    pub action_count: u64,
+}
+
+impl Context {
+    pub fn emit_action(&mut self, fault_id: u32, action: Action) -> ActionId {
+        // These flags must be set before any consequence of the action can be observed.
+        for &replica in action.replicas() {
+            let monitor = self.monitor.get_replica_mut(replica);
+            match action {
+                Action::FailFlush(_) | Action::SetDiskFull { .. } => monitor.has_io_fault = true,
+                Action::CorruptBlock { .. } => monitor.is_corrupted = true,
+                Action::PowerOff { .. } | Action::Kill(_) => monitor.is_held_down = true,
+                Action::PowerOn { .. } => {
+                    (monitor.is_held_down, monitor.restart_time) = (false, None)
+                }
+                _ => {}
+            }
+        }
+        self.action_count += 1;
+        let id = ActionId(self.action_count);
+        self.outputs.push_back(SchedulerOutput::Apply { id, fault_id, action });
+        id
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Wait {
+    Time(Timestamp),
+    /// For a leader after `term`. With `cuts_power`, also for its first saved mutation.
+    Successor {
+        shard: ShardId,
+        term: Term,
+        deadline: Timestamp,
+        cuts_power: bool,
+    },
+    Recovery {
+        start: Timestamp,
+    },
+}
+
+pub(super) struct RunningFault {
+    pub queued: QueuedFault,
+    pub record: FaultRecord,
+    /// For each shard, the term after which a new leader is a failover not yet counted.
+    pub terms: BTreeMap<ShardId, Term>,
+    pub expected_failover_count: u64,
+    pub has_missed_trigger: bool,
+    steps: VecDeque<Step>,
+    outstanding_actions: BTreeMap<ActionId, Action>,
+    wait: Option<Wait>,
+}
+
+impl RunningFault {
+    pub fn new(
+        queued: QueuedFault,
+        record: FaultRecord,
+        steps: VecDeque<Step>,
+        monitor: &ClusterMonitor,
+    ) -> Self {
+        let mut terms = BTreeMap::new();
+        let mut expected_failover_count = 0;
+        for &target in &record.targets {
+            let shard = monitor.get_shard(target.shard);
+            let (leader, status) = shard.find_leader().expect("a fault starts on healthy shards");
+            terms.insert(target.shard, status.log.term);
+            if target == leader {
+                expected_failover_count += queued.config.count_failovers_per_leader();
+            }
+        }
+        Self {
+            queued,
+            record,
+            terms,
+            expected_failover_count,
+            has_missed_trigger: false,
+            steps,
+            outstanding_actions: BTreeMap::new(),
+            wait: None,
+        }
+    }
+
+    /// Ignores the results of other faults' actions.
+    pub fn handle_result(&mut self, id: ActionId, result: ActionResult, context: &mut Context) {
+        let Some(Action::PowerOff { replicas, trigger, .. }) = self.outstanding_actions.remove(&id)
+        else {
+            return;
+        };
+        let is_missed =
+            result == ActionResult::Skipped && matches!(trigger, Trigger::Frozen { .. });
+        for &replica in &replicas {
+            let monitor = context.monitor.get_replica_mut(replica);
+            if is_missed {
+                monitor.is_held_down = false;
+            } else {
+                (monitor.status, monitor.has_io_fault) = (None, false);
+            }
+        }
+        if is_missed {
+            self.has_missed_trigger = true;
+            self.steps = plan_cancellation(&replicas);
+        }
+    }
+
+    /// Runs steps until one must wait. Returns whether the fault has ended.
+    pub fn advance(&mut self, now: Timestamp, context: &mut Context) -> bool {
+        while self.outstanding_actions.is_empty() {
+            if let Some(wait) = self.wait {
+                if !self.poll_wait(now, wait, context) {
+                    break;
+                }
+                self.wait = None;
+            } else if let Some(step) = self.steps.pop_front() {
+                self.start_step(now, step, context);
+            } else {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Other waits end on a status, which drivers poll for.
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        match self.wait? {
+            Wait::Time(deadline) | Wait::Successor { deadline, .. } => Some(deadline),
+            Wait::Recovery { .. } => None,
+        }
+    }
+
+    pub fn get_recovery_start(&self) -> Option<Timestamp> {
+        match self.wait? {
+            Wait::Recovery { start } => Some(start),
+            _ => None,
+        }
+    }
+
+    /// Counts, once all replicas have caught up, the new leaders that saved a mutation.
+    pub fn count_failovers(&self, monitor: &ClusterMonitor) -> u64 {
+        let successors = self
+            .terms
+            .iter()
+            .filter_map(|(&shard, &term)| monitor.get_shard(shard).find_successor(term))
+            .filter(|(_, status)| status.has_saved_mutation);
+        self.record.failover_count + successors.count() as u64
+    }
+
+    fn start_step(&mut self, now: Timestamp, step: Step, context: &mut Context) {
+        let deadline = now + SUCCESSOR_TIMEOUT;
+        match step {
+            Step::Apply(actions) => {
+                actions.into_iter().for_each(|action| self.apply_action(action, context));
+            }
+            Step::Sleep(duration) => self.wait = Some(Wait::Time(now + duration)),
+            Step::SetNetworkRules(rules) => {
+                context.network_rules.insert(self.record.id, rules);
+                context.network_rules.retain(|_, rules| !rules.is_empty());
+                let mut rules: Vec<_> = context.network_rules.values().flatten().cloned().collect();
+                // The first matching rule applies, and a lossy link must not bridge a partition.
+                rules.sort_by_key(|rule| std::cmp::Reverse(rule.loss_percent));
+                self.apply_action(Action::SetNetworkRules(rules), context);
+            }
+            Step::PowerOffSuccessor(shard) => {
+                let term = self.terms[&shard];
+                self.wait = Some(Wait::Successor { shard, term, deadline, cuts_power: true });
+            }
+            Step::PowerOnStopped => {
+                let shards = self.terms.keys().map(|&shard| context.monitor.get_shard(shard));
+                let stopped = shards.flat_map(|shard| &shard.replicas).filter(|it| it.is_held_down);
+                let actions = stopped.map(|replica| build_restart(replica.id)).collect();
+                self.steps.push_front(Step::Apply(actions));
+            }
+            Step::TransferLeadership(replica) => {
+                let monitor = context.monitor.get_shard(replica.shard);
+                if let Some((leader, status)) = monitor.find_leader()
+                    && leader == replica
+                    && let Some(successor) = monitor.rank_replicas().get(1)
+                {
+                    let (shard, term) = (leader.shard, status.log.term);
+                    self.wait = Some(Wait::Successor { shard, term, deadline, cuts_power: false });
+                    let action = Action::TransferLeadership { leader, to: successor.index };
+                    self.apply_action(action, context);
+                }
+            }
+            Step::WaitForRecovery => {
+                for &shard in self.terms.keys() {
+                    context.monitor.get_shard_mut(shard).discard_statuses(now);
+                }
+                self.wait = Some(Wait::Recovery { start: now });
+            }
+        }
+    }
+
+    /// Returns whether `wait` is over.
+    fn poll_wait(&mut self, now: Timestamp, wait: Wait, context: &mut Context) -> bool {
+        match wait {
+            Wait::Time(deadline) => now >= deadline,
+            Wait::Successor { shard, term, deadline, cuts_power } => {
+                let successor = context.monitor.get_shard(shard).find_successor(term);
+                let Some((successor, status)) =
+                    successor.filter(|(_, status)| status.has_saved_mutation || !cuts_power)
+                else {
+                    return now >= deadline;
+                };
+                if cuts_power {
+                    self.terms.insert(shard, status.log.term);
+                    self.record.failover_count += 1;
+                    let action = Action::PowerOff {
+                        replicas: vec![successor],
+                        trigger: Trigger::Now,
+                        strategy: self.queued.config.strategy,
+                        seed: context.random.next_u64(),
+                    };
+                    self.apply_action(action, context);
+                }
+                true
+            }
+            Wait::Recovery { .. } => self.terms.iter().all(|(&shard, &term)| {
+                let shard = context.monitor.get_shard(shard);
+                let is_unverified = self.queued.config.can_cause_failover()
+                    && shard.find_successor(term).is_some_and(|(_, it)| !it.has_saved_mutation);
+                shard.is_healthy
+                    && (!is_unverified || now - shard.stable_since >= SUCCESSOR_TIMEOUT)
+            }),
+        }
+    }
+
+    fn apply_action(&mut self, action: Action, context: &mut Context) {
+        let id = context.emit_action(self.record.id, action.clone());
+        self.outstanding_actions.insert(id, action);
+    }
+}
+
+pub(super) fn build_restart(replica: ReplicaId) -> Action {
+    Action::PowerOn { replica, disk: DiskContent::Same, crash_points: Vec::new() }
+}

@@ -1,0 +1,185 @@
+//! What the scheduler knows of one shard, from statuses and from its own actions.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flushline_faults::CrashPoint;
+use flushline_protocol::{
+    LogPosition, ReplicaId, ReplicaIndex, ReplicaStatus, Role, ShardId, Term, Timestamp,
+};
+
+/// A crash point is frequent if two separate statuses within this window showed it advancing.
+const FREQUENT_POINT_WINDOW: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct ReplicaMonitor {
+    pub id: ReplicaId,
+    pub status: Option<Box<ReplicaStatus>>,
+    /// A fault stopped the process, and that fault will start it again.
+    pub is_held_down: bool,
+    /// An I/O error was injected since the last power loss.
+    pub has_io_fault: bool,
+    /// The disk may hold damage that nothing has read yet, so it never again counts as a copy.
+    pub is_corrupted: bool,
+    pub restart_time: Option<Timestamp>,
+    /// The last two times at which the count of each crash point was seen to grow, older first.
+    point_times: BTreeMap<CrashPoint, [Option<Timestamp>; 2]>,
+}
+
+impl ReplicaMonitor {
+    pub fn is_point_frequent(&self, now: Timestamp, point: CrashPoint) -> bool {
+        let older_time = self.point_times.get(&point).and_then(|times| times[0]);
+        older_time.is_some_and(|time| now - time <= FREQUENT_POINT_WINDOW)
+    }
+
+    fn set_status(&mut self, now: Timestamp, status: Box<ReplicaStatus>) {
+        if let Some(previous) = &self.status {
+            for count in &status.crash_point_counts {
+                if !previous.crash_point_counts.contains(count) {
+                    let times = self.point_times.entry(count.0).or_default();
+                    *times = [times[1], Some(now)];
+                }
+            }
+        }
+        self.status = Some(status);
+    }
+
+    pub fn describe_status(&self) -> String {
+        let Some(status) = &self.status else { return "does not answer".to_owned() };
+        let log = &status.log;
+        let awaited: Vec<_> = log.awaited_replicas.iter().map(|index| index.0).collect();
+        format!(
+            "{} in term {}, serving {}, frozen {}, appended {}, flushed {}, frontier {}, awaits \
+             replicas {awaited:?}, {} waiters, {} locks, {} in doubt",
+            log.role,
+            log.term,
+            status.is_serving,
+            status.is_frozen,
+            log.appended,
+            log.flushed,
+            log.frontier,
+            status.waiter_count,
+            status.lock_count,
+            status.in_doubt_count,
+        )
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct ShardMonitor {
+    pub replicas: Vec<ReplicaMonitor>,
+    /// Whether a fault has exclusive use of the shard.
+    pub is_reserved: bool,
+    /// The running faults that involve the shard, background ones included.
+    pub fault_count: u32,
+    /// Whether the shard has a serving leader with which every other replica has caught up.
+    pub is_healthy: bool,
+    /// When `is_healthy` last changed or a fault last ended.
+    pub stable_since: Timestamp,
+    /// The leader's frontier when it was first seen serving after a fault. Statuses of different
+    /// replicas are not simultaneous, so under load a moving target would never be reached.
+    catch_up_target: Option<LogPosition>,
+}
+
+impl ShardMonitor {
+    pub fn new(replicas: impl Iterator<Item = ReplicaId>, now: Timestamp) -> Self {
+        Self {
+            replicas: replicas.map(|id| ReplicaMonitor { id, ..Default::default() }).collect(),
+            is_reserved: false,
+            fault_count: 0,
+            is_healthy: false,
+            stable_since: now,
+            catch_up_target: None,
+        }
+    }
+
+    pub fn get_replica_mut(&mut self, index: ReplicaIndex) -> &mut ReplicaMonitor {
+        &mut self.replicas[usize::from(index.0)]
+    }
+
+    pub fn handle_status(
+        &mut self,
+        now: Timestamp,
+        index: ReplicaIndex,
+        status: Box<ReplicaStatus>,
+    ) {
+        self.get_replica_mut(index).set_status(now, status);
+        self.update_health(now);
+    }
+
+    /// Makes the shard unhealthy until every replica has reported again.
+    pub fn discard_statuses(&mut self, now: Timestamp) {
+        self.replicas.iter_mut().for_each(|replica| replica.status = None);
+        self.catch_up_target = None;
+        self.update_health(now);
+    }
+
+    /// Returns the serving replica with the highest term.
+    pub fn find_leader(&self) -> Option<(ReplicaId, &ReplicaStatus)> {
+        self.list_statuses()
+            .filter(|(_, status)| status.is_serving)
+            .max_by_key(|(_, status)| status.log.term)
+    }
+
+    /// Returns the leader if its term is later than `term`.
+    pub fn find_successor(&self, term: Term) -> Option<(ReplicaId, &ReplicaStatus)> {
+        self.find_leader().filter(|(_, status)| status.log.term > term)
+    }
+
+    /// Returns the replicas of a healthy shard: the leader, then the most advanced follower first.
+    pub fn rank_replicas(&self) -> Vec<ReplicaId> {
+        let mut replicas: Vec<_> = self.list_statuses().collect();
+        replicas
+            .sort_by_key(|(_, status)| std::cmp::Reverse((status.is_serving, status.log.flushed)));
+        replicas.into_iter().map(|(id, _)| id).collect()
+    }
+
+    fn list_statuses(&self) -> impl Iterator<Item = (ReplicaId, &ReplicaStatus)> {
+        self.replicas.iter().filter_map(|replica| Some((replica.id, replica.status.as_deref()?)))
+    }
+
+    fn update_health(&mut self, now: Timestamp) {
+        let is_healthy = self.check_health();
+        if is_healthy != self.is_healthy {
+            (self.is_healthy, self.stable_since) = (is_healthy, now);
+        }
+    }
+
+    fn check_health(&mut self) -> bool {
+        let Some((_, leader)) = self.find_leader() else { return false };
+        let (term, frontier) = (leader.log.term, leader.log.frontier);
+        let target = self.catch_up_target.filter(|target| target.term == term).unwrap_or(frontier);
+        self.catch_up_target = Some(target);
+        self.replicas.iter().all(|replica| {
+            replica.status.as_ref().is_some_and(|status| {
+                matches!(status.log.role, Role::Leader | Role::Follower)
+                    && !status.is_frozen
+                    && status.log.term == term
+                    && status.log.frontier >= target
+                    && status.log.flushed >= target.lsn
+            })
+        })
+    }
+}
+
+/// The monitors of all shards, in shard order.
+#[derive(Debug)]
+pub(super) struct ClusterMonitor(pub Vec<ShardMonitor>);
+
+impl ClusterMonitor {
+    pub fn get_shard(&self, shard: ShardId) -> &ShardMonitor {
+        &self.0[usize::from(shard.0)]
+    }
+
+    pub fn get_shard_mut(&mut self, shard: ShardId) -> &mut ShardMonitor {
+        &mut self.0[usize::from(shard.0)]
+    }
+
+    pub fn get_replica(&self, replica: ReplicaId) -> &ReplicaMonitor {
+        &self.get_shard(replica.shard).replicas[usize::from(replica.index.0)]
+    }
+
+    pub fn get_replica_mut(&mut self, replica: ReplicaId) -> &mut ReplicaMonitor {
+        self.get_shard_mut(replica.shard).get_replica_mut(replica.index)
+    }
+}

@@ -1,0 +1,363 @@
+//! Expands each fault kind into steps for the interpreter.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use flushline_faults::CrashPoint;
+use flushline_protocol::{EndpointSet, NetworkRule, ReplicaId, ShardId, Timestamp};
+use flushline_random::Random;
+
+use super::monitor::ClusterMonitor;
+use super::target::select_expendable;
+use crate::{Action, Direction, DiskContent, FaultConfig, FaultKind, Target, Trigger};
+
+/// How long a power loss without a trigger of its own waits for one pending write.
+const FIRST_WRITE_TIMEOUT: Duration = Duration::from_millis(200);
+const PENDING_WRITES_TIMEOUT: Duration = Duration::from_secs(10);
+const FREQUENT_POINT_TIMEOUT: Duration = Duration::from_millis(500);
+const RARE_POINT_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+pub(super) enum Step {
+    /// Applies the actions concurrently, and waits for all their results.
+    Apply(Vec<Action>),
+    Sleep(Duration),
+    /// Replaces the network rules of this fault.
+    SetNetworkRules(Vec<NetworkRule>),
+    /// Waits until a new leader of the shard has saved a mutation, and cuts its power.
+    PowerOffSuccessor(ShardId),
+    /// Starts every replica that this fault stopped.
+    PowerOnStopped,
+    /// If the replica leads, asks it to transfer its leadership and waits for a successor.
+    TransferLeadership(ReplicaId),
+    /// Waits until every shard of the fault is healthy.
+    WaitForRecovery,
+}
+
+pub(super) struct Planner<'a> {
+    pub fault: &'a FaultConfig,
+    pub targets: Vec<ReplicaId>,
+    pub duration: Duration,
+    pub now: Timestamp,
+    pub monitor: &'a ClusterMonitor,
+    pub random: &'a mut Random,
+    pub steps: VecDeque<Step>,
+}
+
+impl Planner<'_> {
+    pub fn plan_fault(mut self) -> VecDeque<Step> {
+        match self.fault.kind {
+            FaultKind::PowerLoss | FaultKind::CorruptBlock => self.plan_power_loss(),
+            FaultKind::Kill => {
+                self.stall_flushes();
+                self.apply_to_targets(Action::Kill);
+                self.restart_after(self.duration);
+                self.resume_flushes();
+            }
+            FaultKind::Pause => self.plan_interval(Action::Pause, Action::Resume),
+            FaultKind::Freeze => {
+                self.stall_flushes();
+                self.plan_interval(Action::Freeze, Action::Thaw);
+                self.resume_flushes();
+            }
+            FaultKind::FlushStall => self.plan_interval(Action::StallFlush, Action::ResumeFlush),
+            FaultKind::FlushFailure => {
+                self.apply_to_targets(Action::FailFlush);
+                self.add_sleep(self.duration);
+            }
+            FaultKind::DiskFull => self.plan_interval(
+                |replica| Action::SetDiskFull { replica, is_full: true },
+                |replica| Action::SetDiskFull { replica, is_full: false },
+            ),
+            FaultKind::Partition | FaultKind::LossyNetwork => self.plan_network_fault(),
+            FaultKind::ClockJump => self.plan_clock_jump(),
+            FaultKind::ClientDeath => self.kill_clients(self.fault.killed_clients.or(Some(1))),
+            FaultKind::TransferLeadership => {
+                self.steps.extend(self.targets.iter().copied().map(Step::TransferLeadership));
+            }
+            FaultKind::RollingRestart => {
+                for replica in self.targets.clone() {
+                    self.steps.push_back(Step::TransferLeadership(replica));
+                    self.apply_action(Action::Kill(replica));
+                    self.restart_after(self.duration);
+                    self.steps.push_back(Step::WaitForRecovery);
+                }
+            }
+        }
+        self.steps.push_back(Step::WaitForRecovery);
+        self.steps
+    }
+
+    fn plan_interval(&mut self, start: fn(ReplicaId) -> Action, end: fn(ReplicaId) -> Action) {
+        self.apply_to_targets(start);
+        self.sleep_and_kill_clients(self.duration);
+        self.apply_to_targets(end);
+    }
+
+    fn plan_network_fault(&mut self) {
+        let fault = self.fault;
+        let default_loss_percent = if fault.kind == FaultKind::Partition { 100 } else { 5 };
+        let effect = NetworkRule {
+            loss_percent: fault.loss_percent.unwrap_or(default_loss_percent),
+            duplicate_percent: fault.duplicate_percent.unwrap_or(0),
+            max_delay: Duration::from_secs_f64(fault.max_delay_ms.unwrap_or(0.0) / 1000.0),
+            ..NetworkRule::default()
+        };
+        let mut peers = vec![EndpointSet::ReplicasExcept(self.targets.clone())];
+        if fault.kind == FaultKind::LossyNetwork {
+            peers = vec![EndpointSet::ReplicasExcept(Vec::new())];
+        }
+        peers.extend(fault.affects_clients.unwrap_or(true).then_some(EndpointSet::Clients));
+        let rules =
+            build_rules(&self.targets, &peers, fault.direction.unwrap_or_default(), &effect);
+        self.steps.push_back(Step::SetNetworkRules(rules));
+        self.add_sleep(self.duration);
+        self.steps.push_back(Step::SetNetworkRules(Vec::new()));
+    }
+
+    fn plan_clock_jump(&mut self) {
+        let forward = Duration::from_secs_f64(self.fault.jump_s.unwrap_or(10.0));
+        let sign = if self.random.sample_bool(0.5) { 1 } else { -1 };
+        self.apply_to_targets(|replica| Action::JumpClock { replica, forward });
+        self.apply_action(Action::SkewClientClocks {
+            offset_ms: sign * forward.as_millis() as i64,
+        });
+        self.add_sleep(self.duration);
+        self.apply_action(Action::SkewClientClocks { offset_ms: 0 });
+    }
+
+    fn plan_power_loss(&mut self) {
+        if self.fault.leader_down == Some(true) {
+            return self.plan_return_without_leader();
+        }
+        if self.fault.disk == Some(DiskContent::Old) {
+            self.apply_to_targets(Action::SaveDisk);
+            self.add_sleep(self.duration);
+        }
+        self.plan_cut();
+        if self.fault.target == Target::LeaderThenSuccessor {
+            let shard = self.targets[0].shard;
+            if self.monitor.get_shard(shard).replicas.len() == 1 {
+                self.restart_after(self.duration);
+            }
+            self.steps.push_back(Step::PowerOffSuccessor(shard));
+        }
+        self.add_sleep(self.duration);
+        self.plan_damaged_return();
+        self.steps.push_back(Step::PowerOnStopped);
+    }
+
+    /// The hardest case for the restart rule: the target was part of a bare majority that saved
+    /// the latest entries, and returns without them while the leader is down.
+    fn plan_return_without_leader(&mut self) {
+        let target = self.targets[0];
+        let replicas = self.monitor.get_shard(target.shard).rank_replicas();
+        let others = replicas.iter().rev().copied().filter(|&replica| replica != target);
+        let minority: Vec<_> = others.take(replicas.len() / 2).collect();
+        let peers = [EndpointSet::ReplicasExcept(minority.clone())];
+        let partition = NetworkRule { loss_percent: 100, ..NetworkRule::default() };
+
+        self.apply_to_targets(Action::SaveDisk);
+        let rules = build_rules(&minority, &peers, Direction::Both, &partition);
+        self.steps.push_back(Step::SetNetworkRules(rules));
+        self.add_sleep(self.duration);
+        self.plan_cut();
+        self.power_off(vec![replicas[0]], Trigger::Now);
+        self.steps.push_back(Step::SetNetworkRules(Vec::new()));
+        self.plan_damaged_return();
+        self.restart_after(self.duration);
+    }
+
+    /// Powers the targets on, and destroys the data of as many as the replication tolerates.
+    fn plan_damaged_return(&mut self) {
+        let expendable = select_expendable(&self.targets, self.monitor);
+        if self.fault.kind == FaultKind::CorruptBlock {
+            for &replica in &expendable {
+                let seed = self.random.next_u64();
+                self.apply_action(Action::CorruptBlock { replica, seed });
+            }
+        }
+        let damaged_disk = self.fault.disk;
+        self.apply_to_targets(|replica| {
+            let disk = damaged_disk.filter(|_| expendable.contains(&replica)).unwrap_or_default();
+            Action::PowerOn { replica, disk, crash_points: Vec::new() }
+        });
+    }
+
+    /// Plans everything up to and including the power loss of the targets.
+    fn plan_cut(&mut self) {
+        self.stall_flushes();
+        if let Some(kill_s) = self.fault.kill_s {
+            self.apply_to_targets(Action::Kill);
+            self.steps.push_back(Step::PowerOnStopped);
+            self.add_sleep(Duration::from_secs_f64(kill_s));
+        }
+        if let Some(pattern) = &self.fault.crash_point {
+            return self.plan_cut_at_crash_point(CrashPoint::find_matches(pattern));
+        }
+        if self.fault.freeze_s.is_some() {
+            self.apply_to_targets(Action::Freeze);
+        }
+        self.sleep_and_kill_clients(Duration::from_secs_f64(self.fault.freeze_s.unwrap_or(0.0)));
+        let trigger = match self.fault.pending_writes {
+            Some(count) => Trigger::PendingWrites { count, timeout: PENDING_WRITES_TIMEOUT },
+            None if self.fault.freeze_s.or(self.fault.kill_s).is_some() => Trigger::Now,
+            None => Trigger::PendingWrites { count: 1, timeout: FIRST_WRITE_TIMEOUT },
+        };
+        self.power_off(self.targets.clone(), trigger);
+    }
+
+    /// Chooses one of the points that the load reaches often. The rare ones are armed as well,
+    /// since they cannot crowd it out.
+    fn plan_cut_at_crash_point(&mut self, points: Vec<CrashPoint>) {
+        let monitors = self.targets.iter().map(|&target| self.monitor.get_replica(target));
+        let (frequent, mut armed): (Vec<_>, Vec<_>) = points.into_iter().partition(|&point| {
+            monitors.clone().any(|monitor| monitor.is_point_frequent(self.now, point))
+        });
+        let timeout = if frequent.is_empty() { RARE_POINT_TIMEOUT } else { FREQUENT_POINT_TIMEOUT };
+        let candidates = if frequent.is_empty() { std::mem::take(&mut armed) } else { frequent };
+        let point = candidates[self.random.sample_index(candidates.len())];
+        armed.push(point);
+
+        let mut replicas = self.targets.clone();
+        let mut participant = None;
+        if self.fault.target == Target::Transaction {
+            // Of two participants, the one with the higher shard number decides.
+            let half = replicas.len() / 2;
+            if is_decision(point) != (replicas[0].shard > replicas[half].shard) {
+                replicas.rotate_left(half);
+            }
+            participant = Some(replicas[half].shard);
+        }
+        self.provoke_crash_point(replicas[0], point, armed, participant);
+        self.kill_clients(self.fault.killed_clients);
+        self.power_off(replicas, Trigger::Frozen { timeout });
+    }
+
+    /// Arms `crash_points`, and causes the recovery or the snapshot transfer that `point` needs.
+    fn provoke_crash_point(
+        &mut self,
+        replica: ReplicaId,
+        point: CrashPoint,
+        crash_points: Vec<CrashPoint>,
+        participant: Option<ShardId>,
+    ) {
+        use CrashPoint::*;
+        match point {
+            RecoveryLogRead | RecoveryIncarnationWritten => {
+                self.cycle_power(replica, DiskContent::Same, crash_points);
+            }
+            SnapshotChunkReceived | SnapshotInstalled => {
+                self.cycle_power(replica, DiskContent::Empty, crash_points);
+            }
+            _ => self.apply_action(Action::ArmCrashPoints { replica, crash_points, participant }),
+        }
+        let last_replica = self.monitor.get_shard(replica.shard).rank_replicas().pop();
+        if point == SnapshotChunkSent
+            && let Some(follower) = last_replica.filter(|&follower| follower != replica)
+        {
+            self.cycle_power(follower, DiskContent::Empty, Vec::new());
+        }
+    }
+
+    fn cycle_power(
+        &mut self,
+        replica: ReplicaId,
+        disk: DiskContent,
+        crash_points: Vec<CrashPoint>,
+    ) {
+        let is_expendable = !select_expendable(&[replica], self.monitor).is_empty();
+        let disk = if is_expendable { disk } else { DiskContent::Same };
+        self.power_off(
+            vec![replica],
+            Trigger::PendingWrites { count: 1, timeout: FIRST_WRITE_TIMEOUT },
+        );
+        self.apply_action(Action::PowerOn { replica, disk, crash_points });
+    }
+
+    fn power_off(&mut self, replicas: Vec<ReplicaId>, trigger: Trigger) {
+        let (strategy, seed) = (self.fault.strategy, self.random.next_u64());
+        self.apply_action(Action::PowerOff { replicas, trigger, strategy, seed });
+    }
+
+    fn stall_flushes(&mut self) {
+        if let Some(flush_stall_s) = self.fault.flush_stall_s {
+            self.apply_to_targets(Action::StallFlush);
+            self.add_sleep(Duration::from_secs_f64(flush_stall_s));
+        }
+    }
+
+    fn resume_flushes(&mut self) {
+        if self.fault.flush_stall_s.is_some() {
+            self.apply_to_targets(Action::ResumeFlush);
+        }
+    }
+
+    /// Kills the clients halfway, when their requests are parked.
+    fn sleep_and_kill_clients(&mut self, duration: Duration) {
+        self.add_sleep(duration / 2);
+        self.kill_clients(self.fault.killed_clients);
+        self.add_sleep(duration / 2);
+    }
+
+    fn kill_clients(&mut self, count: Option<u32>) {
+        if let Some(count) = count {
+            let seed = self.random.next_u64();
+            self.apply_action(Action::KillClients { count, seed });
+        }
+    }
+
+    fn restart_after(&mut self, duration: Duration) {
+        self.steps.extend([Step::Sleep(duration), Step::PowerOnStopped]);
+    }
+
+    fn add_sleep(&mut self, duration: Duration) {
+        self.steps.push_back(Step::Sleep(duration));
+    }
+
+    fn apply_action(&mut self, action: Action) {
+        self.steps.push_back(Step::Apply(vec![action]));
+    }
+
+    fn apply_to_targets(&mut self, build_action: impl FnMut(ReplicaId) -> Action) {
+        self.steps.push_back(Step::Apply(self.targets.iter().copied().map(build_action).collect()));
+    }
+}
+
+/// The steps that replace the rest of a plan when no armed crash point was reached.
+pub(super) fn plan_cancellation(targets: &[ReplicaId]) -> VecDeque<Step> {
+    let disarm =
+        |replica| Action::ArmCrashPoints { replica, crash_points: Vec::new(), participant: None };
+    // The thaw covers a point that is reached between the timeout and the disarming.
+    let actions: [fn(ReplicaId) -> Action; 3] = [disarm, Action::Thaw, Action::ResumeFlush];
+    let steps = actions.map(|action| Step::Apply(targets.iter().copied().map(action).collect()));
+    steps.into_iter().chain([Step::PowerOnStopped, Step::WaitForRecovery]).collect()
+}
+
+fn is_decision(point: CrashPoint) -> bool {
+    use CrashPoint::*;
+    matches!(
+        point,
+        TransactionDecisionExecuted | TransactionDecisionSaved | TransactionDecisionSent
+    )
+}
+
+/// Applies `effect` to the messages between `targets` and each of `peers`.
+fn build_rules(
+    targets: &[ReplicaId],
+    peers: &[EndpointSet],
+    direction: Direction,
+    effect: &NetworkRule,
+) -> Vec<NetworkRule> {
+    let targets = EndpointSet::Replicas(targets.to_vec());
+    let mut rules = Vec::new();
+    for peer in peers {
+        if direction != Direction::Inbound {
+            rules.push(NetworkRule { from: targets.clone(), to: peer.clone(), ..*effect });
+        }
+        if direction != Direction::Outbound {
+            rules.push(NetworkRule { from: peer.clone(), to: targets.clone(), ..*effect });
+        }
+    }
+    rules
+}
