@@ -165,6 +165,7 @@ pub enum Observation {
     /// Once for each action. Actions whose results are outstanding may run concurrently.
     ActionFinished { id: ActionId, result: ActionResult },
     /// The process ended by itself, as it does after an I/O error. The scheduler restarts it if a
-    /// disk fault explains the exit, and reports a violation otherwise.
+    /// disk fault explains the exit, and reports a violation otherwise. Nothing explains a
+    /// `reason` that starts with `panic`.
     Exited { replica: ReplicaId, reason: String },
 }

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use flushline_dataset::{ConfigError, NamespaceConfig, check_range};
 use flushline_protocol::{MAX_SHARD_COUNT, ReplicaId, ReplicaIndex, ShardId};
+use flushline_store::StoreConfig;
 use flushline_workload::{LoadConfig, PhaseConfig};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,8 @@ use crate::FaultConfig;
 pub(crate) const SECONDS: RangeInclusive<f64> = 0.0..=1_000_000.0;
 pub(crate) const PERCENT: RangeInclusive<f64> = 0.0..=100.0;
 pub(crate) const MILLISECONDS: RangeInclusive<f64> = 0.0..=60_000.0;
+/// Leaves room for compaction, and for a snapshot beside the tree that it replaces.
+const CAPACITY_PER_FILE_BYTES: u64 = 512;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -21,6 +24,7 @@ pub struct Campaign {
     pub seed: u64,
     pub cluster: ClusterConfig,
     pub disk: DiskConfig,
+    pub store: StoreGeometry,
     pub network: NetworkConfig,
     pub namespace: NamespaceConfig,
     pub load: LoadConfig,
@@ -84,12 +88,40 @@ impl LatencyConfig {
 pub struct DiskConfig {
     pub atomic_write_bytes: u32,
     pub flush_latency_ms: LatencyConfig,
+    /// Disks are sparse. By default they have ample room for the namespace.
+    pub capacity_bytes: Option<u64>,
 }
 
 impl Default for DiskConfig {
     fn default() -> Self {
-        Self { atomic_write_bytes: 512, flush_latency_ms: LatencyConfig { median: 1.0, p99: 8.0 } }
+        Self {
+            atomic_write_bytes: 512,
+            flush_latency_ms: LatencyConfig { median: 1.0, p99: 8.0 },
+            capacity_bytes: None,
+        }
     }
+}
+
+/// A preset and the sizes that differ from it; see [`StoreConfig`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StoreGeometry {
+    pub preset: StorePreset,
+    pub log_bytes: Option<u64>,
+    pub retained_log_bytes: Option<u64>,
+    pub checkpoint_bytes: Option<u64>,
+    pub block_bytes: Option<usize>,
+    pub table_bytes: Option<usize>,
+    pub cache_bytes: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum StorePreset {
+    #[default]
+    Production,
+    /// A few hundred mutations cause checkpoints, compactions, snapshots and cache misses.
+    Tiny,
 }
 
 /// The network of the simulator. Real processes use the real one.
@@ -188,6 +220,29 @@ impl Requirements {
 }
 
 impl Campaign {
+    pub fn build_store_config(&self) -> StoreConfig {
+        let geometry = &self.store;
+        let (build_preset, spare_bytes): (fn(u64, u32) -> StoreConfig, u64) = match geometry.preset
+        {
+            StorePreset::Production => (StoreConfig::new, 16 << 30),
+            StorePreset::Tiny => (StoreConfig::tiny, 256 << 20),
+        };
+        let file_count = self.namespace.files / u64::from(self.cluster.shards);
+        let default_capacity =
+            spare_bytes + (file_count * CAPACITY_PER_FILE_BYTES).next_multiple_of(1 << 20);
+        let capacity_bytes = self.disk.capacity_bytes.unwrap_or(default_capacity);
+        let preset = build_preset(capacity_bytes, self.disk.atomic_write_bytes);
+        StoreConfig {
+            log_bytes: geometry.log_bytes.unwrap_or(preset.log_bytes),
+            retained_log_bytes: geometry.retained_log_bytes.unwrap_or(preset.retained_log_bytes),
+            checkpoint_bytes: geometry.checkpoint_bytes.unwrap_or(preset.checkpoint_bytes),
+            block_bytes: geometry.block_bytes.unwrap_or(preset.block_bytes),
+            table_bytes: geometry.table_bytes.unwrap_or(preset.table_bytes),
+            cache_bytes: geometry.cache_bytes.unwrap_or(preset.cache_bytes),
+            ..preset
+        }
+    }
+
     pub fn validate(&self) -> Result<(), ConfigError> {
         check_range("cluster.shards", self.cluster.shards, 1..=MAX_SHARD_COUNT)?;
         check_choice("cluster.replicas", self.cluster.replicas.into(), &[1, 3, 5])?;

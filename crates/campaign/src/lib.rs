@@ -4,10 +4,12 @@ mod action;
 mod config;
 mod fault;
 mod file;
+mod report;
 mod scheduler;
 
 pub use action::*;
 pub use config::*;
 pub use fault::*;
 pub use file::{CampaignError, Override};
+pub use report::*;
 pub use scheduler::*;

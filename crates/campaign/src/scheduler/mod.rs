@@ -137,11 +137,11 @@ impl Scheduler {
             }
             Observation::Exited { replica, reason } => {
                 let monitor = self.context.monitor.get_replica_mut(replica);
-                if monitor.has_io_fault || monitor.is_corrupted {
+                if (monitor.has_io_fault || monitor.is_corrupted) && !reason.starts_with("panic") {
                     monitor.restart_time = Some(now + RESTART_DELAY);
                 } else {
                     monitor.status = None;
-                    let message = format!("{replica} exited without a disk fault: {reason}");
+                    let message = format!("{replica} exited unexpectedly: {reason}");
                     self.report_violation(now, replica.shard, "server-exit", message);
                 }
                 self.context.monitor.get_shard_mut(replica.shard).discard_statuses(now);

@@ -353,10 +353,10 @@ fn build_rules(
     let mut rules = Vec::new();
     for peer in peers {
         if direction != Direction::Inbound {
-            rules.push(NetworkRule { from: targets.clone(), to: peer.clone(), ..*effect });
+            rules.push(NetworkRule { from: targets.clone(), to: peer.clone(), ..effect.clone() });
         }
         if direction != Direction::Outbound {
-            rules.push(NetworkRule { from: peer.clone(), to: targets.clone(), ..*effect });
+            rules.push(NetworkRule { from: peer.clone(), to: targets.clone(), ..effect.clone() });
         }
     }
     rules

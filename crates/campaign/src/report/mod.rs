@@ -1,0 +1,251 @@
+//! The result of a run, as `report.json` stores it. `docs/campaigns.md` describes the fields.
+
+mod requirements;
+mod summary;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use flushline_checker::{CheckReport, Latency, Measurements, Violation};
+use flushline_disk::CrashSummary;
+use flushline_faults::CrashPoint;
+use flushline_history::RunDirectory;
+use serde::{Deserialize, Serialize};
+
+pub use self::requirements::RequirementResult;
+use crate::{Campaign, FaultRecord, ScheduleReport};
+
+pub const REPORT_VERSION: u32 = 1;
+
+/// Ordered by severity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+#[derive(strum::Display)]
+#[strum(serialize_all = "lowercase")]
+pub enum Verdict {
+    #[default]
+    Pass,
+    /// No violation, but a requirement was missed or the history is incomplete.
+    Inconclusive,
+    Violation,
+    /// The harness or the machine failed, so a violation may be its artifact.
+    Error,
+}
+
+/// What a driver collects during a run.
+#[derive(Clone, Debug, Default)]
+pub struct RunResults {
+    /// Repeats the run.
+    pub command: String,
+    /// From command to verdict.
+    pub wall_time: Duration,
+    /// For how long the load ran.
+    pub load_time: Duration,
+    /// The arrivals of the open-loop schedule.
+    pub scheduled_operation_count: u64,
+    /// The arrivals that were submitted to a client.
+    pub offered_operation_count: u64,
+    pub schedule: ScheduleReport,
+    pub check: CheckReport,
+    pub crashes: Vec<CrashSummary>,
+    /// How often each crash point froze a replica.
+    pub fired_crash_points: BTreeMap<CrashPoint, u64>,
+    pub max_server_thread_count: u64,
+    pub cpu_s: CpuSeconds,
+    pub storage: Storage,
+    pub trace_digest: Option<String>,
+    /// Failures of the harness or the machine.
+    pub errors: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub version: u32,
+    pub verdict: Verdict,
+    pub campaign: String,
+    pub seed: u64,
+    pub command: String,
+    pub wall_s: f64,
+    pub load_s: f64,
+    pub violations: Vec<Violation>,
+    pub requirements: Vec<RequirementResult>,
+    /// Why the history is incomplete.
+    pub gaps: Vec<String>,
+    pub errors: Vec<String>,
+    pub failover_count: u64,
+    pub spurious_election_count: u64,
+    pub operations: Operations,
+    pub stall_ms: Percentiles,
+    pub latency_ms: Percentiles,
+    pub healthy_latency_ms: HealthyLatency,
+    pub coverage: Coverage,
+    pub cpu_s: CpuSeconds,
+    pub storage: Storage,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trace_digest: Option<String>,
+    pub faults: Vec<FaultRecord>,
+    pub crashes: Vec<CrashSummary>,
+    /// Everything that the checker measured.
+    pub measurements: Measurements,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Operations {
+    pub scheduled: u64,
+    pub offered: u64,
+    pub completed: u64,
+    pub checked: u64,
+    pub provisional_lost: u64,
+    pub per_s: f64,
+}
+
+/// Milliseconds; all 0 if `count` is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Percentiles {
+    pub count: u64,
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HealthyLatency {
+    #[serde(flatten)]
+    pub percentiles: Percentiles,
+    pub fraction: f64,
+}
+
+/// Measured maxima, and the number of times that each crash point fired.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage {
+    pub parked_waiters: u64,
+    pub server_threads: u64,
+    pub lock_chain_depth: u64,
+    pub pending_writes: u64,
+    pub crash_points: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CpuSeconds {
+    pub servers: f64,
+    pub total: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Storage {
+    pub file_count: u64,
+    /// On one replica, everything included.
+    pub bytes_per_file: f64,
+    pub max_server_rss_bytes: u64,
+}
+
+impl From<Latency> for Percentiles {
+    fn from(latency: Latency) -> Self {
+        let [p50, p99, max] =
+            [latency.p50, latency.p99, latency.max].map(|time| time.as_micros() as f64 / 1000.0);
+        Self { count: latency.operation_count, p50, p99, max }
+    }
+}
+
+impl FromIterator<Duration> for Percentiles {
+    fn from_iter<I: IntoIterator<Item = Duration>>(samples: I) -> Self {
+        let mut samples: Vec<_> = samples.into_iter().collect();
+        samples.sort_unstable();
+        let [p50, p99, max] = [50, 99, 100].map(|percent| {
+            let rank = (samples.len() * percent).div_ceil(100);
+            rank.checked_sub(1).map_or(Duration::ZERO, |index| samples[index])
+        });
+        Latency { operation_count: samples.len() as u64, p50, p99, max }.into()
+    }
+}
+
+impl Report {
+    /// Evaluates the requirements of `campaign` and decides the verdict.
+    pub fn new(campaign: &Campaign, results: RunResults) -> Self {
+        let CheckReport { mut violations, gaps, measurements } = results.check;
+        violations.extend(results.schedule.violations);
+        violations.sort_by_key(|violation| violation.time);
+        let faults = results.schedule.faults;
+        let Measurements { operations, latency, healthy_latency, .. } = &measurements;
+        let stalls = measurements.stalls.iter().filter(|stall| stall.is_quorum_intact);
+        let elections = measurements.leader_changes.iter().filter(|it| it.fault_id.is_none());
+        let pending_writes = results.crashes.iter().map(|crash| crash.pending_write_count);
+        let crash_points = results.fired_crash_points.into_iter();
+        let mut report = Self {
+            version: REPORT_VERSION,
+            verdict: Verdict::Error,
+            campaign: campaign.name.clone(),
+            seed: campaign.seed,
+            command: results.command,
+            wall_s: results.wall_time.as_secs_f64(),
+            load_s: results.load_time.as_secs_f64(),
+            violations,
+            requirements: Vec::new(),
+            gaps,
+            errors: results.errors,
+            failover_count: results.schedule.failover_count,
+            spurious_election_count: elections.count() as u64,
+            operations: Operations {
+                scheduled: results.scheduled_operation_count,
+                offered: results.offered_operation_count,
+                completed: operations.completed,
+                checked: operations.checked,
+                provisional_lost: operations.provisional_lost,
+                per_s: divide_count(operations.completed, results.load_time.as_secs_f64()),
+            },
+            stall_ms: stalls.map(|stall| stall.duration).collect(),
+            latency_ms: (*latency).into(),
+            healthy_latency_ms: HealthyLatency {
+                percentiles: (*healthy_latency).into(),
+                fraction: divide_count(
+                    healthy_latency.operation_count,
+                    latency.operation_count as f64,
+                ),
+            },
+            coverage: Coverage {
+                parked_waiters: faults.iter().map(|fault| fault.parked_waiters).max().unwrap_or(0),
+                server_threads: results.max_server_thread_count,
+                lock_chain_depth: measurements.lock_chain_depth.into(),
+                pending_writes: pending_writes.max().unwrap_or(0),
+                crash_points: crash_points
+                    .map(|(point, count)| (point.to_string(), count))
+                    .collect(),
+            },
+            cpu_s: results.cpu_s,
+            storage: results.storage,
+            trace_digest: results.trace_digest,
+            faults,
+            crashes: results.crashes,
+            measurements,
+        };
+        report.requirements = campaign.require.evaluate(&report);
+        report.verdict = report.decide_verdict();
+        report
+    }
+
+    pub fn write_file(&self, directory: &RunDirectory) -> io::Result<()> {
+        std::fs::write(directory.report_path(), serde_json::to_string_pretty(self)? + "\n")
+    }
+
+    fn decide_verdict(&self) -> Verdict {
+        if !self.errors.is_empty() {
+            Verdict::Error
+        } else if !self.violations.is_empty() {
+            Verdict::Violation
+        } else if self.gaps.is_empty() && self.requirements.iter().all(|result| result.is_met) {
+            Verdict::Pass
+        } else {
+            Verdict::Inconclusive
+        }
+    }
+
+    fn count_crashes_losing_writes(&self) -> u64 {
+        self.crashes.iter().filter(|crash| crash.lost_write_count > 0).count() as u64
+    }
+}
+
+/// Returns 0 if `divisor` is 0.
+pub fn divide_count(count: u64, divisor: f64) -> f64 {
+    if divisor > 0.0 { count as f64 / divisor } else { 0.0 }
+}

@@ -1,0 +1,99 @@
+//! The terminal summary of a report. It leaves out what the run did not measure.
+
+use std::fmt;
+
+use super::{Percentiles, Report, Verdict};
+
+impl fmt::Display for Percentiles {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "p50 {:.1} ms, p99 {:.1} ms, max {:.1} ms", self.p50, self.p99, self.max)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut rows = self.list_measurements();
+        rows.extend(self.list_findings());
+        for (label, text) in rows {
+            writeln!(formatter, "{label:<16} {text}")?;
+        }
+        Ok(())
+    }
+}
+
+impl Report {
+    fn list_measurements(&self) -> Vec<(&'static str, String)> {
+        let Self { operations, coverage, storage, cpu_s, healthy_latency_ms: healthy, .. } = self;
+        let ineffective_count = self.faults.iter().filter(|fault| fault.is_ineffective).count();
+        let campaign = format!("{}, seed {}", self.campaign, self.seed);
+        let faults = format!("{} injected, {ineffective_count} ineffective", self.faults.len());
+        let failovers = format!(
+            "{} verified, {} spurious elections",
+            self.failover_count, self.spurious_election_count
+        );
+        let crashes = format!(
+            "{} disks, {} lost writes",
+            self.crashes.len(),
+            self.count_crashes_losing_writes()
+        );
+        let counts = format!(
+            "{} offered, {} completed ({:.0}/s), {} checked, {} provisional lost",
+            operations.offered,
+            operations.completed,
+            operations.per_s,
+            operations.checked,
+            operations.provisional_lost
+        );
+        let healthy_latency =
+            format!("{} ({:.0}% of operations)", healthy.percentiles, 100.0 * healthy.fraction);
+        let maxima = format!(
+            "{} parked waiters, lock chain depth {}, {} pending writes",
+            coverage.parked_waiters, coverage.lock_chain_depth, coverage.pending_writes
+        );
+        let files =
+            format!("{} files, {:.0} bytes each", storage.file_count, storage.bytes_per_file);
+        let servers = format!(
+            "at most {} threads and {} MiB each",
+            coverage.server_threads,
+            storage.max_server_rss_bytes >> 20
+        );
+        let cpu = format!("{:.1} s in servers, {:.1} s in total", cpu_s.servers, cpu_s.total);
+        let rows = [
+            ("campaign", campaign, true),
+            ("faults", faults, true),
+            ("failovers", failovers, true),
+            ("crashes", crashes, !self.crashes.is_empty()),
+            ("operations", counts, true),
+            ("stall", self.stall_ms.to_string(), self.stall_ms.count > 0),
+            ("latency", self.latency_ms.to_string(), self.latency_ms.count > 0),
+            ("healthy latency", healthy_latency, healthy.percentiles.count > 0),
+            ("coverage", maxima, true),
+            ("storage", files, storage.file_count > 0),
+            ("servers", servers, coverage.server_threads > 0),
+            ("cpu", cpu, cpu_s.total > 0.0),
+        ];
+        rows.into_iter()
+            .filter_map(|(label, text, is_shown)| is_shown.then_some((label, text)))
+            .collect()
+    }
+
+    /// Returns the reasons for a verdict other than `pass`, each with a label.
+    pub fn list_problems(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let violations = self.violations.iter().map(|violation| {
+            let text = format!("{} ({}): {}", violation.promise, violation.rule, violation.message);
+            ("violation", text)
+        });
+        let missed = self.requirements.iter().filter(|result| !result.is_met);
+        let errors = self.errors.iter().map(|error| ("error", error.clone()));
+        errors
+            .chain(violations)
+            .chain(self.gaps.iter().map(|gap| ("incomplete", gap.clone())))
+            .chain(missed.map(|result| ("missed", result.to_string())))
+    }
+
+    fn list_findings(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let command = (self.verdict != Verdict::Pass).then(|| ("command", self.command.clone()));
+        let verdict = ("verdict", format!("{} after {:.1} s", self.verdict, self.wall_s));
+        self.list_problems().chain(command).chain([verdict])
+    }
+}
