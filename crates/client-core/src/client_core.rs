@@ -1,0 +1,249 @@
+//! Routes inputs and timers to the sessions.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use flushline_protocol::{
+    Call, ClientId, Credentials, Durability, LeaderHint, Operation, Outcome, Refusal, ReplicaId,
+    RequestId, ServerMessage, ShardId, Timestamp,
+};
+use flushline_random::derive_seed;
+use rustc_hash::FxHashMap;
+
+use crate::leader::Confirmation;
+use crate::session::Session;
+use crate::shared::{GrantEvent, Shared, Timer};
+use crate::{Config, ConnectionGroup, Output, Route};
+
+/// Hosts any number of sessions, which share leader discovery and granted inode ids.
+///
+/// The driver calls the `submit` and `handle_*` methods, calls [`advance`](Self::advance) at
+/// [`next_deadline`](Self::next_deadline), and drains [`poll_output`](Self::poll_output) after any
+/// of them. `now` must never decrease. Operations of one session that overlap in time are
+/// concurrent: they may execute in any order.
+///
+/// `T` is a context that comes back with the result of an operation.
+pub struct ClientCore<T> {
+    shared: Shared<T>,
+    sessions: FxHashMap<ClientId, Session<T>>,
+    group_members: BTreeSet<(ConnectionGroup, ClientId)>,
+}
+
+impl<T> ClientCore<T> {
+    pub fn new(config: Config) -> Self {
+        assert!(config.shard_count > 0 && config.ids_per_grant > 0, "invalid {config:?}");
+        let grant_client = config.grant_client;
+        let mut core = Self {
+            shared: Shared::new(config),
+            sessions: FxHashMap::default(),
+            group_members: BTreeSet::new(),
+        };
+        core.open_session(grant_client, ConnectionGroup::default());
+        core
+    }
+
+    /// `client` must never have been used in this cluster.
+    pub fn open_session(&mut self, client: ClientId, group: ConnectionGroup) {
+        let previous = self.sessions.insert(client, Session::new(client, group));
+        assert!(previous.is_none(), "session {client} is already open");
+        self.group_members.insert((group, client));
+    }
+
+    /// Drops the session and its operations without output, other than the record `Died`.
+    pub fn abandon_session(&mut self, client: ClientId) {
+        if let Some(session) = self.sessions.remove(&client) {
+            self.group_members.remove(&(session.group(), client));
+            session.abandon_operations(&mut self.shared);
+        }
+    }
+
+    /// Requests inode ids of every shard, so that no first create waits for a grant.
+    pub fn prefetch_ids(&mut self, now: Timestamp) {
+        self.shared.now = now;
+        for shard in (0..self.shared.config.shard_count).map(ShardId) {
+            self.shared.refill_id_pool(shard);
+        }
+        self.process_grant_events();
+    }
+
+    /// Sets the `schedule_delay` that is recorded for the following submissions: how far an
+    /// open-loop generator is behind its schedule.
+    pub fn set_schedule_delay(&mut self, schedule_delay: Duration) {
+        self.shared.schedule_delay = schedule_delay;
+    }
+
+    /// Starts any operation but fsync.
+    ///
+    /// # Panics
+    /// If the session `client` is not open.
+    pub fn submit(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        call: Call,
+        durability: Durability,
+        context: T,
+    ) -> RequestId {
+        self.shared.now = now;
+        let session = self.sessions.get_mut(&client).expect("the session must be open");
+        let id = session.submit_call(&mut self.shared, call, durability, Some(context));
+        self.process_grant_events();
+        id
+    }
+
+    /// Starts an fsync of every operation of `client` that has returned provisionally.
+    ///
+    /// # Panics
+    /// If the session `client` is not open.
+    pub fn submit_fsync(&mut self, now: Timestamp, client: ClientId, context: T) -> RequestId {
+        self.shared.now = now;
+        let session = self.sessions.get_mut(&client).expect("the session must be open");
+        session.submit_fsync(&mut self.shared, context)
+    }
+
+    pub fn handle_message(&mut self, now: Timestamp, route: Route, message: ServerMessage) {
+        self.shared.now = now;
+        let sender = route.replica;
+        match message {
+            ServerMessage::Reply(reply) => {
+                if !matches!(reply.outcome, Outcome::Provisional(_)) {
+                    self.shared.leader_mut(sender.shard).handle_saved_result(now);
+                }
+                if let Some(session) = self.sessions.get_mut(&reply.id.client) {
+                    session.handle_reply(&mut self.shared, reply);
+                }
+            }
+            ServerMessage::Refusal { id, reason: Refusal::NotLeader(hint) } => {
+                self.handle_not_leader(sender, id.client, hint);
+            }
+            ServerMessage::Refusal { id, reason } => {
+                if let Some(session) = self.sessions.get_mut(&id.client) {
+                    session.handle_refusal(&mut self.shared, id.sequence, reason);
+                }
+            }
+            ServerMessage::Notice(notice) => {
+                if self.shared.leader_mut(sender.shard).is_latest_leader(sender.index)
+                    && let Some(session) = self.sessions.get_mut(&notice.client)
+                {
+                    session.handle_notice(&mut self.shared, notice);
+                }
+            }
+            ServerMessage::Leader(hint) => self.handle_hint(sender, hint),
+        }
+        self.process_grant_events();
+    }
+
+    /// The connection broke or could not be opened.
+    pub fn handle_disconnect(&mut self, now: Timestamp, route: Route) {
+        self.shared.now = now;
+        let Route { group, replica: ReplicaId { shard, index } } = route;
+        if !self.shared.leader_mut(shard).is_latest_leader(index) {
+            return;
+        }
+        self.shared.leader_mut(shard).suspect_leader();
+        let members = (group, ClientId(0))..=(group, ClientId(u64::MAX));
+        for (_, client) in self.group_members.range(members) {
+            let session = self.sessions.get_mut(client).expect("group members are open");
+            session.handle_interruption(&mut self.shared, shard);
+        }
+        self.shared.schedule_probe(shard);
+    }
+
+    /// Runs the timers that are due.
+    pub fn advance(&mut self, now: Timestamp) {
+        self.shared.now = now;
+        while self.next_deadline().is_some_and(|deadline| deadline <= now) {
+            match self.shared.timers.pop_first().expect("a timer is due").1 {
+                Timer::Probe(shard) => self.shared.handle_probe_timer(shard),
+                Timer::Session(client) => {
+                    if let Some(session) = self.sessions.get_mut(&client) {
+                        session.handle_timer(&mut self.shared);
+                    }
+                }
+                Timer::Retry(id) => {
+                    if let Some(session) = self.sessions.get_mut(&id.client) {
+                        session.retry_if_due(&mut self.shared, id.sequence);
+                    }
+                }
+            }
+            self.process_grant_events();
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        self.shared.timers.first().map(|(time, _)| *time)
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output<T>> {
+        self.shared.outputs.pop_front()
+    }
+
+    /// Unresolved operations, provisional and internal ones included.
+    pub fn pending_count(&self) -> usize {
+        self.shared.pending_count
+    }
+
+    fn handle_not_leader(&mut self, sender: ReplicaId, client: ClientId, hint: LeaderHint) {
+        let leader = self.shared.leader_mut(sender.shard);
+        // Whatever went to an earlier leader was sent again when the latest one was adopted.
+        if leader.is_latest_leader(sender.index) {
+            leader.suspect_leader();
+            leader.deferred_sessions.insert(client);
+        }
+        // Within a term only a probe confirms the leader, which limits the rate of retries.
+        if hint.term > leader.term() {
+            self.handle_hint(sender, hint);
+        }
+        self.shared.schedule_probe(sender.shard);
+    }
+
+    fn handle_hint(&mut self, sender: ReplicaId, hint: LeaderHint) {
+        let leader = self.shared.leader_mut(sender.shard);
+        let Some(confirmation) = leader.handle_hint(sender.index, hint) else { return };
+        let deferred_sessions = std::mem::take(&mut leader.deferred_sessions);
+        match confirmation {
+            Confirmation::NewTerm => {
+                for (_, client) in &self.group_members {
+                    let session = self.sessions.get_mut(client).expect("group members are open");
+                    session.handle_interruption(&mut self.shared, sender.shard);
+                }
+            }
+            Confirmation::SameTerm => {
+                for client in deferred_sessions {
+                    if let Some(session) = self.sessions.get_mut(&client) {
+                        session.resend_requests(&mut self.shared, sender.shard);
+                    }
+                }
+            }
+        }
+    }
+
+    fn process_grant_events(&mut self) {
+        while let Some(event) = self.shared.grant_events.pop_front() {
+            match event {
+                GrantEvent::Needed(shard) => self.request_grant(shard),
+                GrantEvent::Completed(shard, result) => {
+                    let pool = self.shared.id_pool_mut(shard);
+                    pool.is_grant_pending = false;
+                    for id in std::mem::take(&mut pool.waiters) {
+                        if let Some(session) = self.sessions.get_mut(&id.client) {
+                            session.handle_grant(&mut self.shared, id.sequence, result);
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    fn request_grant(&mut self, shard: ShardId) {
+        let mut client = self.shared.config.grant_client;
+        if self.sessions.get(&client).is_none_or(Session::is_evicted) {
+            client = ClientId(derive_seed(client.0, 0));
+            self.shared.config.grant_client = client;
+            self.open_session(client, ConnectionGroup::default());
+        }
+        let operation = Operation::GrantIds { shard, count: self.shared.config.ids_per_grant };
+        let session = self.sessions.get_mut(&client).expect("the grant session is open");
+        session.submit_internal(&mut self.shared, Credentials::default(), operation);
+    }
+}

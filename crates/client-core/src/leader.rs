@@ -1,0 +1,113 @@
+//! What a core knows of one shard's leader, and when it asks the replicas.
+//!
+//! Only a replica's claim about itself is adopted. A follower keeps naming a dead leader until its
+//! election timeout, and a probe reaches every replica in the same round trip anyway.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use flushline_protocol::{ClientId, LeaderHint, ReplicaIndex, Term, Timestamp};
+
+/// Probing starts once a shard with pending operations has sent no saved result for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// The probe interval is this fraction of the silence so far, so it prolongs a stall by at most 3%.
+const PROBE_INTERVAL_DIVISOR: u32 = 32;
+
+#[derive(Default)]
+pub(crate) struct LeaderTracker {
+    /// The latest replica that claimed to lead.
+    claim: LeaderHint,
+    /// False from a refusal or a broken connection until the next claim. Requests wait meanwhile.
+    is_confirmed: bool,
+    pending_count: usize,
+    silent_since: Timestamp,
+    last_probe: Option<Timestamp>,
+    /// The time of this shard's entry in the timer queue.
+    pub(crate) timer: Option<Timestamp>,
+    /// Sessions that must send their requests again even if the same leader is confirmed.
+    pub(crate) deferred_sessions: BTreeSet<ClientId>,
+}
+
+pub(crate) enum Confirmation {
+    SameTerm,
+    NewTerm,
+}
+
+impl LeaderTracker {
+    pub(crate) fn term(&self) -> Term {
+        self.claim.term
+    }
+
+    /// Returns the confirmed leader. Without one, `client` joins the deferred sessions.
+    pub(crate) fn get_leader_or_defer(&mut self, client: ClientId) -> Option<ReplicaIndex> {
+        if !self.is_confirmed {
+            self.deferred_sessions.insert(client);
+        }
+        self.claim.leader.filter(|_| self.is_confirmed)
+    }
+
+    pub(crate) fn is_latest_leader(&self, replica: ReplicaIndex) -> bool {
+        self.claim.leader == Some(replica)
+    }
+
+    pub(crate) fn add_operation(&mut self, now: Timestamp) {
+        if self.pending_count == 0 {
+            self.silent_since = now;
+        }
+        self.pending_count += 1;
+    }
+
+    pub(crate) fn remove_operation(&mut self) {
+        self.pending_count -= 1;
+    }
+
+    /// A provisional reply does not count: a leader without a quorum still sends those.
+    pub(crate) fn handle_saved_result(&mut self, now: Timestamp) {
+        self.silent_since = now;
+    }
+
+    pub(crate) fn suspect_leader(&mut self) {
+        self.is_confirmed = false;
+    }
+
+    pub(crate) fn handle_hint(
+        &mut self,
+        sender: ReplicaIndex,
+        hint: LeaderHint,
+    ) -> Option<Confirmation> {
+        let is_known = hint == self.claim;
+        if hint.leader != Some(sender)
+            || hint.term < self.claim.term
+            || is_known && self.is_confirmed
+        {
+            return None;
+        }
+        self.claim = hint;
+        self.is_confirmed = true;
+        Some(if is_known { Confirmation::SameTerm } else { Confirmation::NewTerm })
+    }
+
+    /// Returns the time of the next probe, unless a result arrives before it.
+    pub(crate) fn compute_probe_time(&self) -> Option<Timestamp> {
+        if self.pending_count == 0 {
+            return None;
+        }
+        let timeout = if self.is_confirmed { SILENCE_TIMEOUT } else { Duration::ZERO };
+        let repeat_time = self.last_probe.map(|last_probe| {
+            let interval = (last_probe - self.silent_since) / PROBE_INTERVAL_DIVISOR;
+            last_probe + interval.clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL)
+        });
+        repeat_time.max(Some(self.silent_since + timeout))
+    }
+
+    /// Returns whether a probe is due, and then counts it as sent.
+    pub(crate) fn start_probe(&mut self, now: Timestamp) -> bool {
+        let is_due = self.compute_probe_time().is_some_and(|time| time <= now);
+        if is_due {
+            self.last_probe = Some(now);
+        }
+        is_due
+    }
+}

@@ -1,0 +1,501 @@
+//! One session: the life of its operations from submission to their final result.
+//!
+//! Invariants:
+//! - A mutation is not sent while a provisional mutation that returned before its invocation is
+//!   unsettled on another shard. On the same shard, `after` makes the server keep that order.
+//! - Only a server can declare a sent mutation lost; one that was never sent fails locally.
+//! - All operations have the same timeout, so the oldest expires first, and an fsync or a waiting
+//!   mutation never outlasts its own deadline while it waits for earlier operations.
+
+mod leases;
+mod transmit;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use flushline_history::{ClientEvent, Completion};
+use flushline_protocol::{
+    Call, ClientId, Credentials, Durability, FileTime, LogPosition, Operation, OperationResult,
+    Outcome, Reply, RequestId, Sequence, ShardId, Success, Term, Timestamp,
+};
+use rustc_hash::FxHashMap;
+
+use self::leases::Leases;
+use self::transmit::RETRANSMIT_CHECK_INTERVAL;
+use crate::id_pool::{choose_shard, find_unassigned_id};
+use crate::mutation_window::MutationWindow;
+use crate::shared::{GrantEvent, Shared, Timer};
+use crate::{ConnectionGroup, Failure, Output, Response, UnsavedOperation};
+
+pub(crate) struct Session<T> {
+    client: ClientId,
+    group: ConnectionGroup,
+    next_sequence: Sequence,
+    operations: BTreeMap<Sequence, Box<PendingOperation<T>>>,
+    windows: FxHashMap<ShardId, MutationWindow>,
+    /// The number of provisional replies so far, which is the ordinal of the next one.
+    provisional_count: u64,
+    unsettled_ordinals: BTreeSet<u64>,
+    /// Each waits until the provisional mutations with an ordinal below the number are settled.
+    order_waiters: VecDeque<(u64, OrderWaiter<T>)>,
+    /// The latest fsync, while it is pending.
+    pending_fsync: Option<Sequence>,
+    /// Failed provisional mutations that no fsync has named yet.
+    unsaved: Vec<UnsavedOperation>,
+    /// Avoids one scan of `operations` for each mutation of a lost chain.
+    may_have_unsent_mutations: bool,
+    is_evicted: bool,
+    leases: Leases,
+    timer: Option<Timestamp>,
+}
+
+enum OrderWaiter<T> {
+    Mutation(Sequence),
+    Fsync(Sequence, T),
+}
+
+struct PendingOperation<T> {
+    call: Call,
+    shard: ShardId,
+    durability: Durability,
+    /// `None` for the core's own operations, and after a provisional return.
+    context: Option<T>,
+    /// The submission time less the schedule delay.
+    scheduled_time: Timestamp,
+    deadline: Timestamp,
+    stage: Stage,
+    /// The predecessor that the latest attempt named.
+    after: Option<Sequence>,
+    /// The entry of the shard's [`MutationWindow`] that this operation pins.
+    pinned: Option<Sequence>,
+    /// Attempts in the current term.
+    attempt_count: u32,
+    retry_time: Timestamp,
+    provisional: Option<Box<ProvisionalReply>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The call may lack its inode id, so the invocation is not recorded yet.
+    Incomplete,
+    AwaitingOtherShards,
+    /// Waits only for a leader, or for room in the window.
+    Ready,
+    /// The latest attempt went to the leader of this term.
+    Sent(Term),
+}
+
+struct ProvisionalReply {
+    ordinal: u64,
+    position: LogPosition,
+    success: Success,
+}
+
+enum Resolution {
+    /// A saved result from the server.
+    Finished(LogPosition, OperationResult),
+    Failed(Failure),
+}
+
+impl<T> PendingOperation<T> {
+    fn is_sent(&self) -> bool {
+        matches!(self.stage, Stage::Sent(_))
+    }
+
+    fn record_invocation(&self, shared: &mut Shared<T>, id: RequestId) {
+        let (durability, schedule_delay) = (self.durability, shared.now - self.scheduled_time);
+        let call = &self.call;
+        shared.record_event(|| ClientEvent::Invoked {
+            id,
+            call: call.clone(),
+            durability,
+            schedule_delay,
+        });
+    }
+
+    fn to_completion(&self, resolution: &Resolution) -> Completion {
+        match resolution {
+            Resolution::Finished(position, result) => Completion::from_result(*position, result),
+            Resolution::Failed(Failure::Lost) => Completion::Lost,
+            Resolution::Failed(Failure::TimedOut) => Completion::TimedOut,
+            Resolution::Failed(Failure::Evicted) if self.is_sent() => Completion::Evicted,
+            Resolution::Failed(_) => Completion::NotSent,
+        }
+    }
+}
+
+impl<T> Session<T> {
+    pub(crate) fn new(client: ClientId, group: ConnectionGroup) -> Self {
+        Self {
+            client,
+            group,
+            next_sequence: Sequence(1),
+            operations: BTreeMap::new(),
+            windows: FxHashMap::default(),
+            provisional_count: 0,
+            unsettled_ordinals: BTreeSet::new(),
+            order_waiters: VecDeque::new(),
+            pending_fsync: None,
+            unsaved: Vec::new(),
+            may_have_unsent_mutations: false,
+            is_evicted: false,
+            leases: Leases::default(),
+            timer: None,
+        }
+    }
+
+    pub(crate) fn group(&self) -> ConnectionGroup {
+        self.group
+    }
+
+    pub(crate) fn is_evicted(&self) -> bool {
+        self.is_evicted
+    }
+
+    pub(crate) fn submit_call(
+        &mut self,
+        shared: &mut Shared<T>,
+        mut call: Call,
+        durability: Durability,
+        context: Option<T>,
+    ) -> RequestId {
+        let id = self.allocate_id();
+        choose_shard(&mut call.operation, shared.config.shard_count);
+        let rejection = self.find_rejection(shared, &mut call.operation, context.is_some());
+        let (shard, is_mutation) = (call.operation.origin_shard(), call.operation.is_mutation());
+        let delay = if context.is_some() { shared.schedule_delay } else { Duration::ZERO };
+        let operation = Box::new(PendingOperation {
+            call,
+            shard,
+            durability: if is_mutation { durability } else { Durability::Sync },
+            context,
+            scheduled_time: Timestamp(shared.now.0.saturating_sub(delay.as_nanos() as u64)),
+            deadline: shared.now + shared.config.operation_timeout,
+            stage: Stage::Incomplete,
+            after: None,
+            pinned: is_mutation.then_some(id.sequence),
+            attempt_count: 0,
+            retry_time: Timestamp(u64::MAX),
+            provisional: None,
+        });
+        if let Some(failure) = rejection {
+            self.report_result(shared, id, *operation, Resolution::Failed(failure));
+            return id;
+        }
+        if is_mutation {
+            self.windows.entry(shard).or_default().push_mutation(id.sequence);
+            self.may_have_unsent_mutations = true;
+        }
+        self.schedule_timer(shared, operation.deadline.min(shared.now + RETRANSMIT_CHECK_INTERVAL));
+        self.leases.handle_submission(&operation.call);
+        self.operations.insert(id.sequence, operation);
+        shared.add_operation(shard);
+        self.start_operation(shared, id.sequence);
+        id
+    }
+
+    pub(crate) fn submit_internal(
+        &mut self,
+        shared: &mut Shared<T>,
+        caller: Credentials,
+        operation: Operation,
+    ) {
+        let call = Call { caller, time: FileTime::default(), operation };
+        self.submit_call(shared, call, Durability::Sync, None);
+    }
+
+    pub(crate) fn submit_fsync(&mut self, shared: &mut Shared<T>, context: T) -> RequestId {
+        let (id, schedule_delay) = (self.allocate_id(), shared.schedule_delay);
+        shared.record_event(|| ClientEvent::FsyncInvoked { id, schedule_delay });
+        shared.pending_count += 1;
+        self.pending_fsync = Some(id.sequence);
+        let waiter = OrderWaiter::Fsync(id.sequence, context);
+        self.order_waiters.push_back((self.provisional_count, waiter));
+        for &shard in self.windows.keys() {
+            self.send_fsync(shared, shard);
+        }
+        self.release_order_waiters(shared);
+        id
+    }
+
+    /// Continues the operation `sequence`, which waited for an inode id.
+    pub(crate) fn handle_grant(
+        &mut self,
+        shared: &mut Shared<T>,
+        sequence: Sequence,
+        result: Result<(), Failure>,
+    ) {
+        match result {
+            Err(failure @ (Failure::Errno(_) | Failure::NoSuchShard)) => {
+                self.resolve_operation(shared, sequence, Resolution::Failed(failure));
+            }
+            _ => self.start_operation(shared, sequence),
+        }
+    }
+
+    pub(crate) fn handle_reply(&mut self, shared: &mut Shared<T>, reply: Reply) {
+        let Reply { id, position, outcome } = reply;
+        let resolution = match outcome {
+            Outcome::Provisional(success) => {
+                return self.handle_provisional_reply(shared, id, position, success);
+            }
+            Outcome::Succeeded(success) => Resolution::Finished(position, Ok(success)),
+            Outcome::Failed(errno) => Resolution::Finished(position, Err(errno)),
+            Outcome::Lost => Resolution::Failed(Failure::Lost),
+        };
+        self.resolve_operation(shared, id.sequence, resolution);
+    }
+
+    /// The connection to the leader of `shard` broke, or the shard has a new term.
+    pub(crate) fn handle_interruption(&mut self, shared: &mut Shared<T>, shard: ShardId) {
+        if !self.operations.is_empty() {
+            self.resend_requests(shared, shard);
+        }
+        self.restart_subscriptions(shared, shard);
+    }
+
+    pub(crate) fn handle_timer(&mut self, shared: &mut Shared<T>) {
+        self.timer = None;
+        while let Some((&sequence, oldest)) = self.operations.first_key_value()
+            && oldest.deadline <= shared.now
+        {
+            let failure = if oldest.is_sent() { Failure::TimedOut } else { Failure::Unavailable };
+            self.resolve_operation(shared, sequence, Resolution::Failed(failure));
+        }
+        let now = shared.now;
+        for sequence in self.find_operations(|operation| operation.retry_time <= now) {
+            self.retry_if_due(shared, sequence);
+        }
+        self.renew_leases(shared);
+        if let Some((_, oldest)) = self.operations.first_key_value() {
+            self.schedule_timer(shared, oldest.deadline.min(now + RETRANSMIT_CHECK_INTERVAL));
+        }
+    }
+
+    pub(crate) fn abandon_operations(self, shared: &mut Shared<T>) {
+        for operation in self.operations.values() {
+            shared.remove_operation(operation.shard);
+        }
+        let is_fsync = |(_, waiter): &&_| matches!(waiter, OrderWaiter::Fsync(..));
+        shared.pending_count -= self.order_waiters.iter().filter(is_fsync).count();
+        shared.record_event(|| ClientEvent::Died(self.client));
+    }
+
+    fn allocate_id(&mut self) -> RequestId {
+        let sequence = self.next_sequence;
+        self.next_sequence.0 += 1;
+        RequestId { client: self.client, sequence }
+    }
+
+    fn schedule_timer(&mut self, shared: &mut Shared<T>, time: Timestamp) {
+        self.timer = Some(shared.schedule_timer(Timer::Session(self.client), self.timer, time));
+    }
+
+    fn find_operations(&self, predicate: impl Fn(&PendingOperation<T>) -> bool) -> Vec<Sequence> {
+        let matches = self.operations.iter().filter(|(_, operation)| predicate(operation));
+        matches.map(|(sequence, _)| *sequence).collect()
+    }
+
+    fn find_rejection(
+        &self,
+        shared: &Shared<T>,
+        operation: &mut Operation,
+        is_from_application: bool,
+    ) -> Option<Failure> {
+        if self.is_evicted {
+            Some(Failure::Evicted)
+        } else if !shared.has_shard(operation.origin_shard())
+            || find_unassigned_id(operation).is_some_and(|id| !shared.has_shard(id.shard()))
+        {
+            Some(Failure::NoSuchShard)
+        } else {
+            let is_full = shared.pending_count >= shared.config.max_pending_operations;
+            (is_full && is_from_application).then_some(Failure::QueueFull)
+        }
+    }
+
+    /// Completes the call with an inode id, records its invocation, and sends or queues it.
+    fn start_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+        let Some(operation) = self.operations.get_mut(&sequence) else { return };
+        let id = RequestId { client: self.client, sequence };
+        if let Some(inode) = find_unassigned_id(&mut operation.call.operation) {
+            let Some(granted) = shared.take_id(inode.shard()) else {
+                shared.id_pool_mut(inode.shard()).waiters.insert(id);
+                return;
+            };
+            *inode = granted;
+        }
+        operation.record_invocation(shared, id);
+        if operation.call.operation.is_mutation()
+            && self.unsettled_ordinals.len() > self.windows[&operation.shard].replay_order.len()
+        {
+            operation.stage = Stage::AwaitingOtherShards;
+            self.order_waiters.push_back((self.provisional_count, OrderWaiter::Mutation(sequence)));
+        } else {
+            operation.stage = Stage::Ready;
+            self.send_request(shared, sequence);
+        }
+    }
+
+    fn handle_provisional_reply(
+        &mut self,
+        shared: &mut Shared<T>,
+        id: RequestId,
+        position: LogPosition,
+        success: Success,
+    ) {
+        let Some(operation) = self.operations.get_mut(&id.sequence) else { return };
+        // An attempt in a later term executes without validation, so it may give another result.
+        if operation.stage != Stage::Sent(position.term) || operation.durability == Durability::Sync
+        {
+            return;
+        }
+        let Some(context) = operation.context.take() else { return };
+        let ordinal = self.provisional_count;
+        self.provisional_count += 1;
+        self.unsettled_ordinals.insert(ordinal);
+        let window = self.windows.get_mut(&operation.shard).expect("a mutation pins its window");
+        window.replay_order.insert((position, id.sequence));
+        let reply = ProvisionalReply { ordinal, position, success: success.clone() };
+        operation.provisional = Some(Box::new(reply));
+        shared.record_event(|| ClientEvent::Provisional { id, position, success: success.clone() });
+        let result = Ok(Response { success, position, is_saved: false });
+        shared.outputs.push_back(Output::Returned { id, context, result });
+    }
+
+    fn resolve_operation(
+        &mut self,
+        shared: &mut Shared<T>,
+        sequence: Sequence,
+        resolution: Resolution,
+    ) {
+        let Some(operation) = self.operations.remove(&sequence) else { return };
+        let (shard, pinned) = (operation.shard, operation.pinned);
+        shared.remove_operation(shard);
+        let mut successor_failure = None;
+        if let Some(provisional) = &operation.provisional {
+            successor_failure = match resolution {
+                Resolution::Finished(_, Ok(_)) => None,
+                Resolution::Failed(Failure::TimedOut) => Some(Failure::Unavailable),
+                Resolution::Failed(Failure::Evicted) => Some(Failure::Evicted),
+                _ => Some(Failure::Lost),
+            };
+            self.unsettled_ordinals.remove(&provisional.ordinal);
+            let window = self.windows.get_mut(&shard).expect("a mutation pins its window");
+            window.replay_order.remove(&(provisional.position, sequence));
+            if successor_failure.is_some() {
+                window.mark_failed(sequence);
+            }
+        }
+        self.report_result(
+            shared,
+            RequestId { client: self.client, sequence },
+            *operation,
+            resolution,
+        );
+        if let Some(failure) = successor_failure {
+            self.fail_unsent_mutations(shared, failure);
+        }
+        if let Some(pinned) = pinned {
+            self.remove_pin(shared, shard, pinned);
+        }
+        self.release_order_waiters(shared);
+    }
+
+    fn report_result(
+        &mut self,
+        shared: &mut Shared<T>,
+        id: RequestId,
+        pending: PendingOperation<T>,
+        resolution: Resolution,
+    ) {
+        if pending.stage == Stage::Incomplete {
+            pending.record_invocation(shared, id);
+        }
+        shared.record_event(|| ClientEvent::Completed {
+            id,
+            completion: pending.to_completion(&resolution),
+        });
+        let result = match resolution {
+            Resolution::Finished(position, Ok(success)) => {
+                Ok(Response { success, position, is_saved: true })
+            }
+            Resolution::Finished(_, Err(errno)) => Err(Failure::Errno(errno)),
+            Resolution::Failed(failure) => Err(failure),
+        };
+        let operation = pending.call.operation;
+        self.update_leases(shared, &operation, &result);
+        if let Some(context) = pending.context {
+            shared.outputs.push_back(Output::Returned { id, context, result });
+        } else if pending.provisional.is_some() {
+            if let Err(failure) = result {
+                let operation = operation.clone();
+                self.unsaved.push(UnsavedOperation { sequence: id.sequence, operation, failure });
+            }
+            let result = result.map(|response| response.position);
+            shared.outputs.push_back(Output::Settled { id, operation, result });
+        } else if let Operation::GrantIds { shard, .. } = operation {
+            if let Ok(Response { success: Success::Granted { first, count }, .. }) = result {
+                shared.id_pool_mut(shard).add_range(first, count);
+            }
+            shared.grant_events.push_back(GrantEvent::Completed(shard, result.map(drop)));
+        }
+    }
+
+    fn fail_unsent_mutations(&mut self, shared: &mut Shared<T>, failure: Failure) {
+        if !std::mem::take(&mut self.may_have_unsent_mutations) {
+            return;
+        }
+        let sequences = self
+            .find_operations(|pending| !pending.is_sent() && pending.call.operation.is_mutation());
+        // Remove all before the first pin is released, which could send one of the others.
+        let mut pins = Vec::new();
+        for sequence in sequences {
+            let operation = self.operations.remove(&sequence).expect("it was just found");
+            shared.remove_operation(operation.shard);
+            pins.push((operation.shard, sequence));
+            let id = RequestId { client: self.client, sequence };
+            self.report_result(shared, id, *operation, Resolution::Failed(failure));
+        }
+        for (shard, sequence) in pins {
+            self.remove_pin(shared, shard, sequence);
+        }
+    }
+
+    fn remove_pin(&mut self, shared: &mut Shared<T>, shard: ShardId, pinned: Sequence) {
+        let window = self.windows.get_mut(&shard).expect("a pinned window exists");
+        let admitted = window.remove_pin(pinned);
+        if window.first_sequence().is_none() {
+            self.windows.remove(&shard);
+        }
+        for sequence in admitted {
+            self.send_request(shared, sequence);
+        }
+    }
+
+    fn release_order_waiters(&mut self, shared: &mut Shared<T>) {
+        while let Some((limit, _)) = self.order_waiters.front()
+            && self.unsettled_ordinals.first().is_none_or(|ordinal| ordinal >= limit)
+        {
+            match self.order_waiters.pop_front().expect("the queue is not empty").1 {
+                OrderWaiter::Mutation(sequence) => {
+                    if let Some(operation) = self.operations.get_mut(&sequence) {
+                        operation.stage = Stage::Ready;
+                        self.send_request(shared, sequence);
+                    }
+                }
+                OrderWaiter::Fsync(sequence, context) => {
+                    let id = RequestId { client: self.client, sequence };
+                    let unsaved = std::mem::take(&mut self.unsaved);
+                    self.pending_fsync.take_if(|latest| *latest == sequence);
+                    shared.pending_count -= 1;
+                    shared.record_event(|| {
+                        let unsaved = unsaved.iter().map(|operation| operation.sequence).collect();
+                        ClientEvent::FsyncCompleted { id, unsaved }
+                    });
+                    shared.outputs.push_back(Output::FsyncReturned { id, context, unsaved });
+                }
+            }
+        }
+    }
+}

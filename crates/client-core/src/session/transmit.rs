@@ -1,0 +1,212 @@
+//! Attempts: first sends, retransmissions, replays and the backoff after a refusal.
+
+use std::time::Duration;
+
+use flushline_protocol::{
+    Call, ClientMessage, Credentials, Durability, FileTime, Operation, Refusal, ReplicaId,
+    ReplyMode, Request, RequestId, Sequence, ShardId, Timestamp,
+};
+
+use super::{PendingOperation, Resolution, Session, Stage};
+use crate::mutation_window::MutationWindow;
+use crate::shared::{Shared, Timer};
+use crate::{Failure, Output, Route};
+
+/// How often a busy session scans its operations. One timer per session replaces one per request.
+pub(super) const RETRANSMIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Retransmission only repairs a dropped message. Probes detect a failover much earlier.
+const RETRANSMIT_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_millis(400), max: Duration::from_secs(2) };
+const REFUSAL_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_millis(10), max: Duration::from_secs(1) };
+
+struct Backoff {
+    initial: Duration,
+    max: Duration,
+}
+
+impl Backoff {
+    fn compute_delay(&self, attempt_count: u32) -> Duration {
+        let factor = 2u32.saturating_pow(attempt_count.saturating_sub(1));
+        self.initial.saturating_mul(factor).min(self.max)
+    }
+}
+
+impl<T> PendingOperation<T> {
+    /// Chooses the predecessor of the next attempt, and pins it.
+    fn update_predecessor(&mut self, sequence: Sequence, window: &mut MutationWindow) {
+        // A mutation keeps naming a failed predecessor, so that the shard fails it too.
+        if self.call.operation.is_mutation()
+            && self.after.is_some_and(|after| window.has_failed(after))
+        {
+            return;
+        }
+        let predecessor = match &self.provisional {
+            Some(reply) => window.replay_order.range(..(reply.position, sequence)).next_back(),
+            None => window.replay_order.last(),
+        };
+        self.after = predecessor.map(|(_, sequence)| *sequence);
+        if let Some(after) = self.after
+            && self.pinned.is_none_or(|pinned| after < pinned)
+        {
+            window.add_pin(after);
+            if let Some(previous) = self.pinned.replace(after) {
+                window.remove_pin(previous);
+            }
+        }
+    }
+}
+
+impl<T> Session<T> {
+    /// Sends an attempt, unless the operation still waits for something.
+    pub(super) fn send_request(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+        let Some(operation) = self.operations.get_mut(&sequence) else { return };
+        if matches!(operation.stage, Stage::Incomplete | Stage::AwaitingOtherShards) {
+            return;
+        }
+        let shard = operation.shard;
+        let leader = shared.leader_mut(shard);
+        let Some(index) = leader.get_leader_or_defer(self.client) else { return };
+        let term = leader.term();
+        if let Some(window) = self.windows.get_mut(&shard) {
+            if operation.call.operation.is_mutation() && !window.is_within_limit(sequence) {
+                return;
+            }
+            operation.update_predecessor(sequence, window);
+        }
+        let is_same_term = operation.stage == Stage::Sent(term);
+        operation.attempt_count = if is_same_term { operation.attempt_count + 1 } else { 1 };
+        operation.stage = Stage::Sent(term);
+        operation.retry_time =
+            shared.now + RETRANSMIT_BACKOFF.compute_delay(operation.attempt_count);
+        let mode = match (&operation.provisional, operation.durability) {
+            (Some(reply), _) => ReplyMode::Replay { expected: Box::new(reply.success.clone()) },
+            (None, Durability::Async) => ReplyMode::Provisional { term },
+            (None, Durability::Sync) => ReplyMode::Sync,
+        };
+        let (after, call) = (operation.after, operation.call.clone());
+        let output = self.build_request(ReplicaId { shard, index }, sequence, after, mode, call);
+        shared.outputs.push_back(output);
+    }
+
+    /// Tells `shard` that an fsync waits for it. The reply is not needed: the fsync returns when
+    /// each mutation that it covers has its own final reply.
+    pub(super) fn send_fsync(&self, shared: &mut Shared<T>, shard: ShardId) {
+        if let Some(sequence) = self.pending_fsync
+            && let Some(window) = self.windows.get(&shard)
+            && let Some(&(_, after)) = window.replay_order.last()
+            && let Some(index) = shared.leader_mut(shard).get_leader_or_defer(self.client)
+        {
+            let operation = Operation::Fsync { shard };
+            let call =
+                Call { caller: Credentials::default(), time: FileTime::default(), operation };
+            let replica = ReplicaId { shard, index };
+            let output = self.build_request(replica, sequence, Some(after), ReplyMode::Sync, call);
+            shared.outputs.push_back(output);
+        }
+    }
+
+    /// Replays the provisional mutations of `shard`, then sends its other requests again.
+    pub(crate) fn resend_requests(&mut self, shared: &mut Shared<T>, shard: ShardId) {
+        if shared.leader_mut(shard).get_leader_or_defer(self.client).is_none() {
+            return;
+        }
+        self.replay_mutations(shared, shard);
+        let sequences = self.find_operations(|operation| {
+            operation.shard == shard && operation.provisional.is_none()
+        });
+        for sequence in sequences {
+            self.send_request(shared, sequence);
+        }
+    }
+
+    pub(crate) fn retry_if_due(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+        match self.operations.get(&sequence) {
+            Some(operation) if operation.retry_time > shared.now => {}
+            Some(operation) if operation.provisional.is_some() => {
+                self.replay_mutations(shared, operation.shard);
+            }
+            _ => self.send_request(shared, sequence),
+        }
+    }
+
+    pub(crate) fn handle_refusal(
+        &mut self,
+        shared: &mut Shared<T>,
+        sequence: Sequence,
+        reason: Refusal,
+    ) {
+        let Some(operation) = self.operations.get(&sequence) else { return };
+        match reason {
+            Refusal::Evicted => {
+                self.is_evicted = true;
+                self.fail_unsent_mutations(shared, Failure::Evicted);
+                self.resolve_operation(shared, sequence, Resolution::Failed(Failure::Evicted));
+                self.end_leases(shared);
+            }
+            Refusal::WrongShard => {
+                self.resolve_operation(shared, sequence, Resolution::Failed(Failure::NoSuchShard));
+            }
+            Refusal::PredecessorMissing => {
+                let window = self.windows.get(&operation.shard);
+                let replay_time = match window.and_then(|window| window.replay_order.first()) {
+                    Some(&(_, first)) => self.schedule_retry(shared, first, shared.now),
+                    None => shared.now,
+                };
+                self.schedule_retry(shared, sequence, replay_time);
+            }
+            Refusal::Overloaded | Refusal::Interrupted | Refusal::NotLeader(_) => {
+                self.schedule_retry(shared, sequence, shared.now);
+            }
+            // It refers to a delayed copy, because this request pins all that it names.
+            Refusal::Acknowledged => {}
+        }
+    }
+
+    /// Schedules an attempt at a jittered backoff after `start`, and returns its time.
+    fn schedule_retry(
+        &mut self,
+        shared: &mut Shared<T>,
+        sequence: Sequence,
+        start: Timestamp,
+    ) -> Timestamp {
+        let operation = self.operations.get_mut(&sequence).expect("the operation is pending");
+        let max_delay = REFUSAL_BACKOFF.compute_delay(operation.attempt_count).as_nanos() as u64;
+        let time =
+            start + Duration::from_nanos(shared.random.sample_between(max_delay / 2, max_delay));
+        if time < operation.retry_time {
+            operation.retry_time = time;
+            shared.timers.insert((time, Timer::Retry(RequestId { client: self.client, sequence })));
+        }
+        operation.retry_time
+    }
+
+    fn replay_mutations(&mut self, shared: &mut Shared<T>, shard: ShardId) {
+        if shared.leader_mut(shard).get_leader_or_defer(self.client).is_some()
+            && let Some(window) = self.windows.get(&shard)
+        {
+            for (_, sequence) in Vec::from_iter(window.replay_order.iter().copied()) {
+                self.send_request(shared, sequence);
+            }
+            self.send_fsync(shared, shard);
+        }
+    }
+
+    fn build_request(
+        &self,
+        replica: ReplicaId,
+        sequence: Sequence,
+        after: Option<Sequence>,
+        mode: ReplyMode,
+        call: Call,
+    ) -> Output<T> {
+        let id = RequestId { client: self.client, sequence };
+        let first_pinned =
+            self.windows.get(&replica.shard).and_then(MutationWindow::first_sequence);
+        let acknowledged_below = first_pinned.map_or(sequence, |first| first.min(sequence));
+        let request = Request { id, acknowledged_below, after, mode, call };
+        let route = Route { group: self.group, replica };
+        Output::Send { route, message: ClientMessage::Request(request) }
+    }
+}
