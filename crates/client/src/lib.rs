@@ -1,1 +1,60 @@
-//! The asynchronous Flushline client.
+//! The async Rust client of Flushline.
+//!
+//! A mutation returns once it is saved, and a failover only delays it:
+//!
+//! ```no_run
+//! use flushline_client::{Client, Errno, Error, FinalSymlink};
+//!
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect("my-cluster")?;
+//! client.create_directories("/runs/2027", 0o755, None).await?;
+//! client.create_file("/runs/2027/draft.nc", 0o644).await?;
+//! client.rename_path("/runs/2027/draft.nc", "/runs/final.nc", false).await?;
+//!
+//! let result = client.stat_path("/runs/2027/draft.nc", FinalSymlink::Follow).await;
+//! assert!(matches!(result, Err(Error::Errno(Errno::ENOENT))));
+//! # Ok(()) }
+//! ```
+//!
+//! Operations by inode id skip path resolution. With [`Durability::Async`] a mutation may return
+//! before it is saved, and [`Client::fsync`] confirms it or reports it lost:
+//!
+//! ```no_run
+//! use flushline_client::{Client, Durability, Error, InodeId, Name};
+//!
+//! # async fn run(client: Client) -> Result<(), Error> {
+//! let client = client.with_durability(Durability::Async);
+//! for index in 0..1000 {
+//!     client.create(InodeId::ROOT, Name::new(format!("step-{index}"))?, 0o644).await?;
+//! }
+//! match client.fsync().await {
+//!     Err(Error::Unsaved(operations)) => eprintln!("{} creates are not saved", operations.len()),
+//!     result => result?,
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! Load generators use [`Driver`] instead, which needs no second thread.
+
+mod client;
+mod driver;
+mod error;
+mod executor;
+mod handles;
+mod io_thread;
+mod operations;
+mod paths;
+mod provisional_directories;
+
+pub use client::{Client, to_file_time};
+pub use driver::{Cluster, Driver, DriverError, generate_client_id};
+pub use error::{ConnectError, Error, Result};
+pub use executor::{spawn_detached, spawn_inline};
+pub use flushline_client_core::{Config, Failure, Response, UnsavedOperation, WatchEvent};
+pub use flushline_protocol::{
+    AttributeChanges, Attributes, Child, Credentials, DirectoryEntry, Durability, Errno, FileKind,
+    FileTime, InodeId, Name, Notice, Operation, ShardId, Success, TimeChange, XattrMode,
+};
+pub use handles::{MAX_QUEUED_WATCH_EVENTS, OpenFile, Watcher};
+pub use operations::{Listing, Mutation, Page, Usage};
+pub use paths::FinalSymlink;

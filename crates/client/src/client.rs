@@ -1,0 +1,164 @@
+//! The handle: its session, its options, and the submission of any operation.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use flushline_client_core::{Config, Response, WatchEvent};
+use flushline_protocol::{
+    Call, ClientId, Credentials, Durability, FileTime, MAX_GROUP_COUNT, MAX_SYMLINK_BYTES,
+    MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Operation,
+};
+use rustix::process::{getegid, geteuid, getgroups};
+use tokio::sync::{broadcast, oneshot};
+
+use crate::io_thread::{Command, IoThread};
+use crate::{Cluster, ConnectError, Driver, Error, Result, generate_client_id};
+
+/// A session with a cluster. Clones are cheap and share the session.
+///
+/// Each operation is retried across failovers, and executes at most once. Operations that overlap
+/// in time may execute in any order. Dropping a future does not cancel its operation. The futures
+/// need no particular runtime.
+#[derive(Clone)]
+pub struct Client {
+    session: Arc<Session>,
+    caller: Credentials,
+    durability: Durability,
+}
+
+struct Session {
+    id: ClientId,
+    shard_count: u16,
+    io_thread: Arc<IoThread>,
+}
+
+impl Session {
+    fn open(
+        io_thread: Arc<IoThread>,
+        shard_count: u16,
+        watch_events: Option<broadcast::Sender<WatchEvent>>,
+    ) -> Arc<Self> {
+        let id = generate_client_id();
+        io_thread.send_command(id, Command::OpenSession { watch_events });
+        Arc::new(Self { id, shard_count, io_thread })
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.io_thread.send_command(self.id, Command::CloseSession);
+    }
+}
+
+impl Client {
+    /// Starts a client of the cluster in `cluster_directory`, with the credentials of this process
+    /// and sync durability. Connections open on first use.
+    pub fn connect(cluster_directory: impl AsRef<Path>) -> Result<Self, ConnectError> {
+        let cluster = Cluster::load(cluster_directory)?;
+        Ok(Self::new(cluster.create_config(), cluster)?)
+    }
+
+    /// Like [`connect`](Self::connect), with a `config` from [`Cluster::create_config`].
+    pub fn new(config: Config, cluster: Cluster) -> io::Result<Self> {
+        let groups = getgroups()?.into_iter().map(|group| group.as_raw()).collect();
+        let caller = Credentials { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups };
+        let shard_count = config.shard_count;
+        let driver = Driver::new(Config { is_recording: false, ..config }, cluster)?;
+        let session = Session::open(IoThread::spawn(driver)?, shard_count, None);
+        Ok(Self { session, caller, durability: Durability::Sync })
+    }
+
+    /// Returns a handle of the same session that acts as `caller`.
+    pub fn with_caller(&self, caller: Credentials) -> Self {
+        Self { session: Arc::clone(&self.session), caller, durability: self.durability }
+    }
+
+    /// Returns a handle of the same session whose mutations have `durability`.
+    pub fn with_durability(&self, durability: Durability) -> Self {
+        Self { durability, ..self.clone() }
+    }
+
+    /// Returns a handle of a new session on the same connections, for example after an eviction.
+    pub fn open_session(&self) -> Self {
+        self.open_session_with_events(None)
+    }
+
+    pub fn caller(&self) -> &Credentials {
+        &self.caller
+    }
+
+    pub fn durability(&self) -> Durability {
+        self.durability
+    }
+
+    pub fn shard_count(&self) -> u16 {
+        self.session.shard_count
+    }
+
+    /// Requests inode ids of every shard in the background. Without this, the first create on a
+    /// shard waits for one more flush.
+    pub fn prefetch_ids(&self) {
+        self.session.io_thread.send_command(self.session.id, Command::PrefetchIds);
+    }
+
+    /// Executes any operation but fsync. The typed methods are built on this one.
+    pub async fn execute(&self, operation: Operation) -> Result<Response> {
+        let time = to_file_time(SystemTime::now());
+        let mut call = Call { caller: self.caller.clone(), time, operation };
+        truncate_arguments(&mut call);
+        Ok(self.call_io_thread(|sender| Command::Submit(call, self.durability, sender)).await??)
+    }
+
+    /// Returns once every provisional mutation of this session so far is saved.
+    ///
+    /// # Errors
+    /// [`Error::Unsaved`] names those that are not. Each is reported once.
+    pub async fn fsync(&self) -> Result<()> {
+        let unsaved = self.call_io_thread(Command::Fsync).await?;
+        if unsaved.is_empty() { Ok(()) } else { Err(Error::Unsaved(unsaved)) }
+    }
+
+    pub(crate) fn open_session_with_events(
+        &self,
+        watch_events: Option<broadcast::Sender<WatchEvent>>,
+    ) -> Self {
+        let io_thread = Arc::clone(&self.session.io_thread);
+        Self { session: Session::open(io_thread, self.shard_count(), watch_events), ..self.clone() }
+    }
+
+    pub(crate) fn call_io_thread<T>(
+        &self,
+        build_command: impl FnOnce(oneshot::Sender<T>) -> Command,
+    ) -> impl Future<Output = Result<T>> {
+        let (sender, receiver) = oneshot::channel();
+        self.session.io_thread.send_command(self.session.id, build_command(sender));
+        self.session.io_thread.receive_reply(receiver)
+    }
+}
+
+/// Converts `time`, saturating outside the years 1678 to 2262.
+pub fn to_file_time(time: SystemTime) -> FileTime {
+    FileTime(match time.duration_since(UNIX_EPOCH) {
+        Ok(elapsed) => elapsed.as_nanos().try_into().unwrap_or(i64::MAX),
+        Err(error) => -error.duration().as_nanos().try_into().unwrap_or(i64::MAX),
+    })
+}
+
+/// Cuts each oversized argument to one element above its limit. The request then fits in a frame,
+/// and the server still returns the errno that the order of its checks demands.
+fn truncate_arguments(call: &mut Call) {
+    call.caller.groups.truncate(MAX_GROUP_COUNT + 1);
+    match &mut call.operation {
+        Operation::Symlink { target, .. } => target.truncate(MAX_SYMLINK_BYTES + 1),
+        Operation::Getxattr { name, .. } | Operation::Removexattr { name, .. } => {
+            name.truncate(MAX_XATTR_NAME_BYTES + 1);
+        }
+        Operation::Setxattr { name, value, .. } => {
+            name.truncate(MAX_XATTR_NAME_BYTES + 1);
+            value.truncate(MAX_XATTR_BYTES + 1);
+        }
+        _ => {}
+    }
+}

@@ -1,0 +1,185 @@
+//! A [`ClientCore`] on sockets and the real clock, for one thread.
+
+use std::collections::hash_map::Entry;
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use flushline_client_core::{ClientCore, Config, ConnectionGroup, Output, Route};
+use flushline_protocol::codec::{self, DecodeError};
+use flushline_protocol::{ClientId, ClientMessage, ConnectionId, ReplicaId, Timestamp};
+use flushline_transport::{
+    CloseReason, ClusterDirectory, Connector, Endpoint, Event, FileError, Identity, Topology,
+    Waker, read_clock,
+};
+use rustc_hash::FxHashMap;
+
+/// The addresses of a cluster and the credentials of its clients.
+#[derive(Clone)]
+pub struct Cluster {
+    pub topology: Topology,
+    pub connector: Connector,
+}
+
+impl Cluster {
+    /// Reads the files that `flushline cluster up` wrote to `directory`.
+    pub fn load(directory: impl AsRef<Path>) -> Result<Self, FileError> {
+        let directory = ClusterDirectory::new(directory.as_ref());
+        let topology = directory.load_topology()?;
+        Ok(Self { topology, connector: directory.load_connector(Identity::Client)? })
+    }
+
+    /// Returns the default configuration of a new core.
+    pub fn create_config(&self) -> Config {
+        Config::new(
+            self.topology.shard_count(),
+            self.topology.replica_count(),
+            generate_client_id(),
+        )
+    }
+}
+
+/// Returns 64 random bits from the operating system.
+pub fn generate_client_id() -> ClientId {
+    ClientId(getrandom::u64().expect("the operating system provides random numbers"))
+}
+
+/// A failure that a retry cannot repair.
+#[derive(Debug, thiserror::Error)]
+pub enum DriverError {
+    #[error("cannot wait for sockets: {0}")]
+    Io(#[from] io::Error),
+    #[error("replica {replica}: {reason}")]
+    Rejected { replica: ReplicaId, reason: CloseReason },
+    #[error("replica {replica} sent an invalid message: {error}")]
+    InvalidMessage { replica: ReplicaId, error: DecodeError },
+}
+
+/// The event loop under [`Client`](crate::Client), for programs that generate load on their own
+/// thread. Submit operations through [`core_mut`](Self::core_mut) and call [`poll`](Self::poll) in
+/// a loop.
+pub struct Driver<T> {
+    core: ClientCore<T>,
+    cluster: Cluster,
+    endpoint: Endpoint,
+    connections: FxHashMap<Route, ConnectionId>,
+    routes: FxHashMap<ConnectionId, Route>,
+}
+
+impl<T> Driver<T> {
+    pub fn new(config: Config, cluster: Cluster) -> io::Result<Self> {
+        let topology = &cluster.topology;
+        assert_eq!(
+            (config.shard_count, config.replica_count),
+            (topology.shard_count(), topology.replica_count()),
+            "config must match the topology"
+        );
+        Ok(Self {
+            core: ClientCore::new(config),
+            cluster,
+            endpoint: Endpoint::new()?,
+            connections: FxHashMap::default(),
+            routes: FxHashMap::default(),
+        })
+    }
+
+    pub fn core(&self) -> &ClientCore<T> {
+        &self.core
+    }
+
+    pub fn core_mut(&mut self) -> &mut ClientCore<T> {
+        &mut self.core
+    }
+
+    /// Ends a blocked [`poll`](Self::poll) from another thread.
+    pub fn waker(&self) -> Waker {
+        self.endpoint.waker()
+    }
+
+    /// Sends queued requests, waits for input for at most `timeout`, and passes every output other
+    /// than [`Output::Send`] to `handler`, which may submit more operations.
+    ///
+    /// The timestamp given to `handler` is after the arrival of all input so far and before the
+    /// departure of any request that follows the output, as a history requires.
+    pub fn poll(
+        &mut self,
+        timeout: Option<Duration>,
+        mut handler: impl FnMut(&mut ClientCore<T>, Timestamp, Output<T>),
+    ) -> Result<(), DriverError> {
+        let has_results = self.dispatch_outputs(&mut handler);
+        let core_timeout = self.core.next_deadline().map(|deadline| deadline - read_clock());
+        let timeouts = [timeout, core_timeout, has_results.then_some(Duration::ZERO)];
+        self.endpoint.wait(timeouts.into_iter().flatten().min())?;
+        self.receive_messages()?;
+        self.dispatch_outputs(&mut handler);
+        Ok(())
+    }
+
+    /// Closes the connections of `group`, whose sessions were abandoned.
+    pub fn close_group(&mut self, group: ConnectionGroup) {
+        for (replica, _) in self.cluster.topology.list_replicas() {
+            if let Some(connection) = self.connections.remove(&Route { group, replica }) {
+                self.routes.remove(&connection);
+                self.endpoint.close(connection);
+            }
+        }
+    }
+
+    fn receive_messages(&mut self) -> Result<(), DriverError> {
+        let now = read_clock();
+        while let Some(event) = self.endpoint.next_event() {
+            match event {
+                Event::Frame { connection, payload, .. } => {
+                    let route @ Route { replica, .. } = self.routes[&connection];
+                    let message = codec::decode(payload)
+                        .map_err(|error| DriverError::InvalidMessage { replica, error })?;
+                    self.core.handle_message(now, route, message);
+                }
+                Event::Closed { connection, reason, .. } => {
+                    let route = self.routes.remove(&connection).expect("a connection has a route");
+                    self.connections.remove(&route);
+                    self.core.handle_disconnect(now, route);
+                    tracing::debug!(replica = %route.replica, %reason, "connection closed");
+                    if matches!(reason, CloseReason::Rejected(_) | CloseReason::Tls(_)) {
+                        return Err(DriverError::Rejected { replica: route.replica, reason });
+                    }
+                }
+                Event::Accepted { .. } => unreachable!("a client has no listener"),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `handler` got anything but records.
+    fn dispatch_outputs(
+        &mut self,
+        handler: &mut impl FnMut(&mut ClientCore<T>, Timestamp, Output<T>),
+    ) -> bool {
+        let now = read_clock();
+        self.core.advance(now);
+        let mut has_results = false;
+        while let Some(output) = self.core.poll_output() {
+            if let Output::Send { route, message } = output {
+                self.send_message(route, &message);
+            } else {
+                has_results |= !matches!(output, Output::Record(_));
+                handler(&mut self.core, now, output);
+            }
+        }
+        has_results
+    }
+
+    fn send_message(&mut self, route: Route, message: &ClientMessage) {
+        let connection = match self.connections.entry(route) {
+            Entry::Occupied(entry) => *entry.get(),
+            Entry::Vacant(entry) => {
+                let address = self.cluster.topology.get_address(route.replica);
+                let address = address.expect("the core routes only to replicas of the topology");
+                let connection = self.endpoint.connect(address, &self.cluster.connector);
+                self.routes.insert(connection, route);
+                *entry.insert(connection)
+            }
+        };
+        self.endpoint.send(connection, message);
+    }
+}

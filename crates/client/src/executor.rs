@@ -1,0 +1,25 @@
+//! Runs a chain of operations without a thread switch between them.
+
+use tokio::sync::oneshot;
+
+/// Polls `future` now, and afterwards on whichever thread wakes it, which for client operations is
+/// the I/O thread. That saves two thread wakeups per operation, so `future` must never block.
+///
+/// It runs to its end even if the returned future is dropped.
+pub fn spawn_inline<F>(future: F) -> impl Future<Output = F::Output>
+where
+    F: Future<Output: Send> + Send + 'static,
+{
+    let (sender, receiver) = oneshot::channel();
+    spawn_detached(async move { drop(sender.send(future.await)) });
+    async { receiver.await.expect("the task runs to its end unless it panics") }
+}
+
+/// Like [`spawn_inline`], for a future whose result is not needed.
+pub fn spawn_detached(future: impl Future<Output: Send> + Send + 'static) {
+    let (runnable, task) = async_task::spawn(future, |runnable: async_task::Runnable| {
+        runnable.run();
+    });
+    task.detach();
+    runnable.run();
+}

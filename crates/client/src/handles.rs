@@ -1,0 +1,96 @@
+//! Server state that is released on drop: open files and subscriptions.
+
+use flushline_client_core::WatchEvent;
+use flushline_protocol::{InodeId, Operation, Sequence, Success};
+use tokio::sync::broadcast;
+use tokio::sync::broadcast::error::RecvError;
+
+use crate::operations::execute_typed;
+use crate::{Client, Mutation, Result, spawn_detached, spawn_inline};
+
+/// A watcher that falls further behind gets [`WatchEvent::Gap`] instead of the oldest events.
+pub const MAX_QUEUED_WATCH_EVENTS: usize = 16_384;
+
+/// Keeps an inode alive after its last link is removed, across failovers too. Dropping it closes
+/// it in the background.
+pub struct OpenFile {
+    /// `None` once the file is closed.
+    client: Option<Client>,
+    inode: InodeId,
+    handle: Sequence,
+}
+
+/// A subscription to the saved changes of one directory. It is renewed after a failover.
+pub struct Watcher {
+    client: Client,
+    directory: InodeId,
+    events: broadcast::Receiver<WatchEvent>,
+}
+
+/// Open files and subscriptions.
+impl Client {
+    /// `access` is a mask of 4 (read), 2 (write) and 1 (execute).
+    pub async fn open(&self, inode: InodeId, access: u8) -> Result<Mutation<OpenFile>> {
+        let client = self.clone();
+        // A task of its own closes the handle if the caller drops this future.
+        spawn_inline(async move {
+            let operation = Operation::Open { inode, access };
+            Ok(execute_typed!(client, operation, Success::Opened { handle } => {
+                OpenFile { client: Some(client), inode, handle }
+            }))
+        })
+        .await
+    }
+
+    /// Subscribes to `directory`. Each change after the return gives an event or is part of a gap.
+    pub async fn watch(&self, directory: InodeId) -> Result<Watcher> {
+        let (sender, events) = broadcast::channel(MAX_QUEUED_WATCH_EVENTS);
+        // A session has one subscription per directory, so each watcher gets its own.
+        let client = self.open_session_with_events(Some(sender));
+        let watcher = Watcher { client, directory, events };
+        watcher.client.execute(Operation::Watch { directory }).await?;
+        Ok(watcher)
+    }
+}
+
+impl OpenFile {
+    pub fn inode(&self) -> InodeId {
+        self.inode
+    }
+
+    pub async fn close(mut self) -> Result<Mutation<()>> {
+        let client = self.client.take().expect("only close and drop take the client");
+        Ok(execute_typed!(client, self.build_close(), Success::Done => ()))
+    }
+
+    fn build_close(&self) -> Operation {
+        Operation::Close { inode: self.inode, handle: self.handle }
+    }
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        if let Some(client) = self.client.take() {
+            let operation = self.build_close();
+            spawn_detached(async move { client.execute(operation).await });
+        }
+    }
+}
+
+impl Watcher {
+    /// Returns `None` if the client has stopped. Nothing follows [`WatchEvent::Ended`].
+    pub async fn receive_event(&mut self) -> Option<WatchEvent> {
+        match self.events.recv().await {
+            Ok(event) => Some(event),
+            Err(RecvError::Lagged(_)) => Some(WatchEvent::Gap),
+            Err(RecvError::Closed) => None,
+        }
+    }
+}
+
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        let (client, directory) = (self.client.clone(), self.directory);
+        spawn_detached(async move { client.execute(Operation::Unwatch { directory }).await });
+    }
+}

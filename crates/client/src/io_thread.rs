@@ -1,0 +1,180 @@
+//! The thread that runs a [`Driver`] for every handle of one [`Client`](crate::Client).
+//!
+//! It ends when its last session has closed, or on a [`DriverError`].
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock, mpsc};
+use std::time::Duration;
+
+use flushline_client_core::{
+    ClientCore, ConnectionGroup, Failure, Output, Response, UnsavedOperation, WatchEvent,
+};
+use flushline_protocol::{Call, ClientId, Durability, InodeId};
+use flushline_transport::{Waker, read_clock};
+use rustc_hash::FxHashMap;
+use tokio::sync::{broadcast, oneshot};
+
+use crate::provisional_directories::{DirectoryKey, ProvisionalDirectories};
+use crate::{Driver, DriverError, Error, Result};
+
+type ResultSender = oneshot::Sender<Result<Response, Failure>>;
+
+pub(crate) enum Command {
+    OpenSession {
+        watch_events: Option<broadcast::Sender<WatchEvent>>,
+    },
+    /// Takes effect once the session's provisional mutations are settled.
+    CloseSession,
+    PrefetchIds,
+    Submit(Call, Durability, ResultSender),
+    Fsync(oneshot::Sender<Vec<UnsavedOperation>>),
+    FindProvisionalDirectory(DirectoryKey, oneshot::Sender<Option<InodeId>>),
+}
+
+pub(crate) enum Context {
+    /// The key is present for an asynchronous mkdir.
+    Operation(ResultSender, Option<Box<DirectoryKey>>),
+    Fsync(oneshot::Sender<Vec<UnsavedOperation>>),
+    CloseSession,
+}
+
+/// The sending side. Its queue holds at most one command per pending future or open session.
+pub(crate) struct IoThread {
+    commands: mpsc::Sender<(ClientId, Command)>,
+    waker: Waker,
+    /// False while the thread is certain to read the queue again before it blocks.
+    needs_wakeup: AtomicBool,
+    error: OnceLock<Arc<DriverError>>,
+}
+
+impl IoThread {
+    pub(crate) fn spawn(driver: Driver<Context>) -> io::Result<Arc<Self>> {
+        let (commands, receiver) = mpsc::channel();
+        let (waker, needs_wakeup) = (driver.waker(), AtomicBool::new(true));
+        let handle = Arc::new(Self { commands, waker, needs_wakeup, error: OnceLock::new() });
+        let thread_handle = Arc::clone(&handle);
+        std::thread::Builder::new()
+            .name("flushline-client".to_owned())
+            .spawn(move || thread_handle.run_loop(driver, &receiver))?;
+        Ok(handle)
+    }
+
+    pub(crate) fn send_command(&self, client: ClientId, command: Command) {
+        // If the thread has ended, this drops the command's reply sender, which reports the error.
+        if self.commands.send((client, command)).is_ok()
+            && self.needs_wakeup.swap(false, Ordering::AcqRel)
+        {
+            self.waker.wake();
+        }
+    }
+
+    pub(crate) async fn receive_reply<T>(&self, receiver: oneshot::Receiver<T>) -> Result<T> {
+        receiver.await.map_err(|_| {
+            Error::Stopped(Arc::clone(self.error.get().expect("the I/O thread panicked")))
+        })
+    }
+
+    fn run_loop(
+        &self,
+        mut driver: Driver<Context>,
+        commands: &mpsc::Receiver<(ClientId, Command)>,
+    ) {
+        let mut sessions = Sessions::default();
+        let mut first_command = commands.recv().ok();
+        loop {
+            self.needs_wakeup.swap(true, Ordering::AcqRel);
+            let mut batch_size = 0;
+            let batch = first_command.take().into_iter().chain(commands.try_iter());
+            for (client, command) in batch.take(MAX_COMMANDS_PER_POLL) {
+                sessions.handle_command(driver.core_mut(), client, command);
+                batch_size += 1;
+            }
+            if sessions.0.is_empty() {
+                return;
+            }
+            let timeout = (batch_size == MAX_COMMANDS_PER_POLL).then_some(Duration::ZERO);
+            let result = driver.poll(timeout, |core, _, output| {
+                // `poll` does not block after an output.
+                self.needs_wakeup.store(false, Ordering::Release);
+                sessions.handle_output(core, output);
+            });
+            if let Err(error) = result {
+                self.error.get_or_init(|| Arc::new(error));
+                return;
+            }
+        }
+    }
+}
+
+/// Keeps a stream of submissions from starving the sockets.
+const MAX_COMMANDS_PER_POLL: usize = 1024;
+
+#[derive(Default)]
+struct Sessions(FxHashMap<ClientId, SessionState>);
+
+struct SessionState {
+    watch_events: Option<broadcast::Sender<WatchEvent>>,
+    directories: ProvisionalDirectories,
+}
+
+impl Sessions {
+    fn handle_command(
+        &mut self,
+        core: &mut ClientCore<Context>,
+        client: ClientId,
+        command: Command,
+    ) {
+        let now = read_clock();
+        match command {
+            Command::OpenSession { watch_events } => {
+                core.open_session(client, ConnectionGroup::default());
+                let directories = ProvisionalDirectories::default();
+                self.0.insert(client, SessionState { watch_events, directories });
+            }
+            Command::CloseSession => _ = core.submit_fsync(now, client, Context::CloseSession),
+            Command::PrefetchIds => core.prefetch_ids(now),
+            Command::Submit(call, durability, sender) => {
+                let key = DirectoryKey::from_call(&call, durability).map(Box::new);
+                core.submit(now, client, call, durability, Context::Operation(sender, key));
+            }
+            Command::Fsync(sender) => _ = core.submit_fsync(now, client, Context::Fsync(sender)),
+            Command::FindProvisionalDirectory(key, sender) => {
+                _ = sender.send(self.0[&client].directories.find_directory(&key));
+            }
+        }
+    }
+
+    /// A failed send means that the application dropped the future.
+    fn handle_output(&mut self, core: &mut ClientCore<Context>, output: Output<Context>) {
+        match output {
+            Output::Returned { id, context: Context::Operation(sender, key), result } => {
+                if let Some(session) = self.0.get_mut(&id.client) {
+                    session.directories.handle_result(key.map(|key| *key), &result);
+                }
+                _ = sender.send(result);
+            }
+            Output::Settled { id, operation, .. } => {
+                if let Some(session) = self.0.get_mut(&id.client) {
+                    session.directories.handle_settlement(&operation);
+                }
+            }
+            Output::FsyncReturned { context: Context::Fsync(sender), unsaved, .. } => {
+                _ = sender.send(unsaved);
+            }
+            Output::FsyncReturned { id, context: Context::CloseSession, unsaved } => {
+                for UnsavedOperation { operation, failure, .. } in unsaved {
+                    tracing::warn!(?operation, %failure, "no fsync reported this unsaved mutation");
+                }
+                core.abandon_session(id.client);
+                self.0.remove(&id.client);
+            }
+            Output::Watch { client, event, .. } => {
+                if let Some(SessionState { watch_events: Some(sender), .. }) = self.0.get(&client) {
+                    _ = sender.send(event);
+                }
+            }
+            _ => unreachable!("recording is off, and each context matches its operation"),
+        }
+    }
+}

@@ -1,0 +1,292 @@
+//! Operations by inode id. They have their POSIX names; `docs/semantics.md` specifies each one.
+
+use bytes::Bytes;
+use flushline_client_core::{AUTOMATIC_ID, select_shard};
+use flushline_protocol::{
+    AttributeChanges, Attributes, Child, DirectoryEntry, Errno, FileKind, InodeId,
+    MAX_PAGE_ENTRIES, Name, Operation, ShardId, Success, XattrMode,
+};
+
+use crate::{Client, Error, Failure, Result};
+
+/// The result of a successful mutation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mutation<T> {
+    pub value: T,
+    /// False for a provisional reply, which only a handle with async durability can get.
+    pub is_saved: bool,
+}
+
+/// Consecutive entries of a directory, read atomically.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    pub entries: Vec<DirectoryEntry>,
+    pub is_last: bool,
+}
+
+/// The sum over all shards, for one replica of each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    pub inode_count: u64,
+    pub capacity_bytes: u64,
+    pub used_bytes: u64,
+}
+
+/// Executes `$operation`, whose success must match `$pattern`, and evaluates to a [`Mutation`].
+macro_rules! execute_typed {
+    ($client:expr, $operation:expr, $pattern:pat => $value:expr) => {{
+        let operation = $operation;
+        let kind = operation.kind();
+        let response = $client.execute(operation).await?;
+        match response.success {
+            $pattern => $crate::Mutation { value: $value, is_saved: response.is_saved },
+            _ => return Err($crate::Error::UnexpectedReply(kind)),
+        }
+    }};
+}
+pub(crate) use execute_typed;
+
+/// Reads by id.
+impl Client {
+    /// Returns what `name` refers to.
+    pub async fn lookup(&self, parent: InodeId, name: Name) -> Result<Child> {
+        Ok(self.lookup_entry(parent, name).await?.0)
+    }
+
+    /// Returns the attributes of what `name` refers to, in one request if the reply has them.
+    pub async fn lookup_attributes(&self, parent: InodeId, name: Name) -> Result<Attributes> {
+        self.fetch_attributes(|| self.lookup_entry(parent, name.clone())).await
+    }
+
+    /// The root is its own parent.
+    pub async fn lookup_parent(&self, directory: InodeId) -> Result<InodeId> {
+        let operation = Operation::LookupParent { directory };
+        Ok(execute_typed!(self, operation, Success::Found { child, .. } => child.id).value)
+    }
+
+    pub async fn getattr(&self, inode: InodeId) -> Result<Attributes> {
+        Ok(self.execute_for_attributes(Operation::Getattr { inode }).await?.value)
+    }
+
+    /// Lists up to `limit` names greater than `after`, in byte order.
+    pub async fn readdir(
+        &self,
+        directory: InodeId,
+        after: Option<Name>,
+        limit: u32,
+    ) -> Result<Page> {
+        let operation = Operation::Readdir { directory, after, limit };
+        let page = execute_typed!(self, operation, Success::Page { entries, is_last } => {
+            Page { entries, is_last }
+        });
+        Ok(page.value)
+    }
+
+    /// Lists a whole directory page by page. A name that exists throughout appears exactly once.
+    pub fn list_directory(&self, directory: InodeId) -> Listing {
+        Listing { client: self.clone(), directory, after: None, is_finished: false }
+    }
+
+    pub async fn readlink(&self, inode: InodeId) -> Result<Bytes> {
+        let operation = Operation::Readlink { inode };
+        Ok(execute_typed!(self, operation, Success::Bytes(target) => target).value)
+    }
+
+    pub async fn getxattr(&self, inode: InodeId, name: impl Into<Bytes>) -> Result<Bytes> {
+        let operation = Operation::Getxattr { inode, name: name.into() };
+        Ok(execute_typed!(self, operation, Success::Bytes(value) => value).value)
+    }
+
+    pub async fn listxattr(&self, inode: InodeId) -> Result<Vec<Bytes>> {
+        let operation = Operation::Listxattr { inode };
+        Ok(execute_typed!(self, operation, Success::XattrNames(names) => names).value)
+    }
+
+    /// Asks the shards one after another, so the sum is not atomic.
+    pub async fn statfs(&self) -> Result<Usage> {
+        let mut total = Usage::default();
+        for shard in (0..self.shard_count()).map(ShardId) {
+            execute_typed!(
+                self,
+                Operation::Statfs { shard },
+                Success::Usage { inode_count, capacity_bytes, used_bytes } => {
+                    total.inode_count += inode_count;
+                    total.capacity_bytes += capacity_bytes;
+                    total.used_bytes += used_bytes;
+                }
+            );
+        }
+        Ok(total)
+    }
+
+    pub(crate) async fn lookup_entry(
+        &self,
+        parent: InodeId,
+        name: Name,
+    ) -> Result<(Child, Option<Attributes>)> {
+        let operation = Operation::Lookup { parent, name };
+        let found = execute_typed!(self, operation, Success::Found { child, attributes } => {
+            (child, attributes)
+        });
+        Ok(found.value)
+    }
+
+    /// Returns the attributes of the inode that `lookup` finds.
+    pub(crate) async fn fetch_attributes<F>(&self, lookup: impl Fn() -> F) -> Result<Attributes>
+    where
+        F: Future<Output = Result<(Child, Option<Attributes>)>>,
+    {
+        let mut missing_inode = None;
+        loop {
+            let child = match lookup().await? {
+                (_, Some(attributes)) => return Ok(attributes),
+                (child, None) => child,
+            };
+            match self.getattr(child.id).await {
+                // A rename may have replaced the inode, so that the name never stopped existing.
+                Err(Error::Errno(Errno::ENOENT)) if missing_inode != Some(child.id) => {
+                    missing_inode = Some(child.id);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn execute_for_attributes(&self, operation: Operation) -> Result<Mutation<Attributes>> {
+        Ok(execute_typed!(self, operation, Success::Attributes(attributes) => attributes))
+    }
+}
+
+/// Mutations by id. No umask applies to `mode`.
+impl Client {
+    pub async fn setattr(
+        &self,
+        inode: InodeId,
+        changes: AttributeChanges,
+    ) -> Result<Mutation<Attributes>> {
+        self.execute_for_attributes(Operation::Setattr { inode, changes }).await
+    }
+
+    /// Creates a regular file. Fails with `EEXIST` if `name` exists.
+    pub async fn create(
+        &self,
+        parent: InodeId,
+        name: Name,
+        mode: u16,
+    ) -> Result<Mutation<Attributes>> {
+        self.mknod(parent, name, FileKind::File, mode, 0).await
+    }
+
+    /// Creates a regular or special file.
+    pub async fn mknod(
+        &self,
+        parent: InodeId,
+        name: Name,
+        kind: FileKind,
+        mode: u16,
+        device: u32,
+    ) -> Result<Mutation<Attributes>> {
+        let operation = Operation::Create { parent, name, id: AUTOMATIC_ID, kind, mode, device };
+        self.execute_for_attributes(operation).await
+    }
+
+    /// Creates a directory on `shard`, or by default on a shard chosen by a hash.
+    pub async fn mkdir(
+        &self,
+        parent: InodeId,
+        name: Name,
+        mode: u16,
+        shard: Option<ShardId>,
+    ) -> Result<Mutation<Attributes>> {
+        if shard.is_some_and(|shard| shard.0 >= self.shard_count()) {
+            return Err(Failure::NoSuchShard.into());
+        }
+        let id = shard.map_or(AUTOMATIC_ID, select_shard);
+        self.execute_for_attributes(Operation::Mkdir { parent, name, id, mode }).await
+    }
+
+    pub async fn symlink(
+        &self,
+        parent: InodeId,
+        name: Name,
+        target: impl Into<Bytes>,
+    ) -> Result<Mutation<Attributes>> {
+        let operation =
+            Operation::Symlink { parent, name, id: AUTOMATIC_ID, target: target.into() };
+        self.execute_for_attributes(operation).await
+    }
+
+    /// Adds `name` as a hard link to `inode`.
+    pub async fn link(
+        &self,
+        parent: InodeId,
+        name: Name,
+        inode: InodeId,
+    ) -> Result<Mutation<Attributes>> {
+        self.execute_for_attributes(Operation::Link { parent, name, inode }).await
+    }
+
+    /// Returns the inode that `name` referred to.
+    pub async fn unlink(&self, parent: InodeId, name: Name) -> Result<Mutation<InodeId>> {
+        Ok(execute_typed!(self, Operation::Unlink { parent, name }, Success::Removed(id) => id))
+    }
+
+    /// Returns the removed directory.
+    pub async fn rmdir(&self, parent: InodeId, name: Name) -> Result<Mutation<InodeId>> {
+        Ok(execute_typed!(self, Operation::Rmdir { parent, name }, Success::Removed(id) => id))
+    }
+
+    /// Returns the moved inode. With `no_replace`, an existing `new_name` gives `EEXIST`.
+    pub async fn rename(
+        &self,
+        parent: InodeId,
+        name: Name,
+        new_parent: InodeId,
+        new_name: Name,
+        no_replace: bool,
+    ) -> Result<Mutation<InodeId>> {
+        let operation = Operation::Rename { parent, name, new_parent, new_name, no_replace };
+        Ok(execute_typed!(self, operation, Success::Renamed { moved, .. } => moved))
+    }
+
+    pub async fn setxattr(
+        &self,
+        inode: InodeId,
+        name: impl Into<Bytes>,
+        value: impl Into<Bytes>,
+        mode: XattrMode,
+    ) -> Result<Mutation<Attributes>> {
+        let operation = Operation::Setxattr { inode, name: name.into(), value: value.into(), mode };
+        self.execute_for_attributes(operation).await
+    }
+
+    pub async fn removexattr(
+        &self,
+        inode: InodeId,
+        name: impl Into<Bytes>,
+    ) -> Result<Mutation<Attributes>> {
+        self.execute_for_attributes(Operation::Removexattr { inode, name: name.into() }).await
+    }
+}
+
+/// A cursor over a directory, from [`Client::list_directory`].
+pub struct Listing {
+    client: Client,
+    directory: InodeId,
+    after: Option<Name>,
+    is_finished: bool,
+}
+
+impl Listing {
+    /// Returns the next entries in byte order, or `None` after the last page.
+    pub async fn read_page(&mut self) -> Result<Option<Vec<DirectoryEntry>>> {
+        if self.is_finished {
+            return Ok(None);
+        }
+        let page =
+            self.client.readdir(self.directory, self.after.clone(), MAX_PAGE_ENTRIES).await?;
+        self.after = page.entries.last().map(|entry| entry.name.clone());
+        self.is_finished = page.is_last;
+        Ok(Some(page.entries))
+    }
+}
