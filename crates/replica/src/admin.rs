@@ -26,6 +26,7 @@ impl Replica {
                 refuse("this server was not started for testing")
             }
             AdminRequest::InjectFault(fault) => self.inject_fault(fault),
+            AdminRequest::GetCounters => refuse("this driver has no counters"),
             _ if host.gate.outbox.is_frozen() => refuse("this replica is frozen"),
             AdminRequest::Scan { after, limit } => {
                 let start = after
