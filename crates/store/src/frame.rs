@@ -20,7 +20,7 @@ const TRAILER_BYTES: usize = 24;
 pub const FRAME_ALIGNMENT_BYTES: usize = 8;
 pub const FRAME_OVERHEAD_BYTES: usize = HEADER_BYTES + TRAILER_BYTES + 2 * FRAME_ALIGNMENT_BYTES;
 pub const MAX_CHANGE_BYTES: usize = MAX_ENTRY_BYTES + LogChange::OVERHEAD_BYTES;
-const MAX_FRAME_BYTES: usize = FRAME_OVERHEAD_BYTES + MAX_CHANGE_BYTES;
+pub const MAX_FRAME_BYTES: usize = FRAME_OVERHEAD_BYTES + MAX_CHANGE_BYTES;
 
 /// The parameters of the log that formatting fixes.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

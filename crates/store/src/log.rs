@@ -6,6 +6,7 @@ use bytes::Bytes;
 use flushline_protocol::{LogPosition, Lsn, Term};
 use serde::{Deserialize, Serialize};
 
+use crate::space::Extent;
 use crate::{HardState, LogEntry};
 
 /// The unit of a frame's body. Recovery applies the same changes as the running store did.
@@ -16,6 +17,8 @@ pub(crate) enum LogChange {
     Truncate(LogPosition),
     HardState(HardState),
     ConsensusState(Bytes),
+    /// Replaces the tree and the log with those of the flushed manifest in this extent.
+    Install(Extent),
 }
 
 impl LogChange {
@@ -27,7 +30,7 @@ impl LogChange {
             Self::Append(LogEntry { payload, .. }) | Self::ConsensusState(payload) => {
                 Self::OVERHEAD_BYTES + payload.len()
             }
-            Self::Truncate(_) | Self::HardState(_) => Self::OVERHEAD_BYTES,
+            _ => Self::OVERHEAD_BYTES,
         }
     }
 
@@ -36,7 +39,7 @@ impl LogChange {
         match self {
             Self::Append(entry) => Some(Lsn(entry.position.lsn.0.wrapping_sub(1))),
             Self::Truncate(position) => Some(position.lsn),
-            Self::HardState(_) | Self::ConsensusState(_) => None,
+            _ => None,
         }
     }
 }
@@ -101,7 +104,7 @@ impl Log {
         }
         match change {
             LogChange::Append(entry) => self.entries.push_back(entry),
-            LogChange::Truncate(_) => {}
+            LogChange::Truncate(_) | LogChange::Install(_) => {}
             LogChange::HardState(hard_state) => self.hard_state = hard_state,
             LogChange::ConsensusState(state) => self.consensus_state = state,
         }

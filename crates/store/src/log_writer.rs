@@ -11,13 +11,19 @@ use flushline_faults::CrashPoint;
 use flushline_protocol::{LogPosition, Lsn};
 
 use crate::frame::{
-    FRAME_OVERHEAD_BYTES, FrameHeader, FrameLink, MAX_CHANGE_BYTES, Ring, append_frame,
+    FRAME_OVERHEAD_BYTES, FrameHeader, FrameLink, MAX_CHANGE_BYTES, MAX_FRAME_BYTES, Ring,
+    append_frame,
 };
 use crate::io::{IoQueue, Purpose};
 use crate::log::{Log, LogChange};
 use crate::manifest::LogStart;
-use crate::space::ALIGNMENT_BYTES;
+use crate::space::{ALIGNMENT_BYTES, Extent};
 use crate::{FlushedState, LogVersion};
+
+/// Ring space for a wrap, the frame of a snapshot install and its sector padding.
+const INSTALL_RESERVE_BYTES: u64 = MAX_FRAME_BYTES as u64 + 2 * ALIGNMENT_BYTES;
+/// Ring space for the first frames of recoveries that find the log full.
+const RECOVERY_RESERVE_BYTES: u64 = 128 << 10;
 
 /// A point from which recovery can replay the log.
 #[derive(Clone, Copy, Default)]
@@ -70,8 +76,8 @@ pub struct LogPrefix {
     pub end_offset: u64,
 }
 
-/// A frame must not state the position of a snapshot before the snapshot's manifest is durable, so
-/// writing is suspended during a reset.
+/// A frame must not state the position of a snapshot before the snapshot's manifest is flushed, nor
+/// overwrite the old log before that manifest is committed. So a reset suspends the queue.
 #[derive(PartialEq, Eq)]
 enum Reset {
     Requested,
@@ -91,8 +97,6 @@ pub struct LogWriter {
     /// The state after all changes that have left `queue`.
     header: FrameHeader,
     consensus_state: Bytes,
-    /// Forces a frame even without changes, to state the log's end after a recovery or a reset.
-    needs_frame: bool,
     reset: Option<Reset>,
     in_flight: Option<LogPrefix>,
     pub written: LogPrefix,
@@ -116,7 +120,7 @@ impl LogWriter {
             tail,
             header: FrameHeader { incarnation, frame_number: 0, hard_state, last },
             consensus_state: log.consensus_state().clone(),
-            needs_frame: true,
+
             flushed: LogPrefix { end_offset: flushed_offset, ..LogPrefix::default() },
             ..Self::default()
         }
@@ -164,28 +168,32 @@ impl LogWriter {
     }
 
     /// Writes queued changes as one frame, if no write is in flight and the ring has space.
-    pub fn submit_frame(&mut self, io: &mut IoQueue) {
-        let link = self.index.end_link();
+    pub fn submit_changes(&mut self, io: &mut IoQueue) {
+        // The first frame of an incarnation has no changes; it states what recovery found.
+        let is_first = self.header.frame_number == 0;
         let max_length = FRAME_OVERHEAD_BYTES + self.queued_bytes.min(MAX_CHANGE_BYTES);
-        // The margin keeps the write's padding out of the log's first sector.
-        let required_bytes =
-            link.offset + max_length as u64 + ALIGNMENT_BYTES - self.start_offset();
-        let is_blocked = self.in_flight.is_some()
-            || self.reset.is_some()
-            || required_bytes > self.ring.size_bytes;
-        if is_blocked || self.queue.is_empty() && !self.needs_frame {
-            return;
+        let reserved_bytes =
+            INSTALL_RESERVE_BYTES + if is_first { 0 } else { RECOVERY_RESERVE_BYTES };
+        let used_bytes = self.index.end_link().offset - self.start_offset();
+        let has_space = used_bytes + max_length as u64 + reserved_bytes <= self.ring.size_bytes;
+        let is_ready = self.in_flight.is_none() && self.reset.is_none() && has_space;
+        if is_ready && (is_first || !self.queue.is_empty()) {
+            let (mut changes, mut free_bytes) = (Vec::new(), MAX_CHANGE_BYTES);
+            while let Some(change) =
+                self.pop_change_if(|next| next.max_encoded_bytes() <= free_bytes)
+            {
+                free_bytes -= change.max_encoded_bytes();
+                changes.push(change);
+            }
+            self.write_frame(io, &changes, max_length);
         }
-        let (mut changes, mut free_bytes) = (Vec::new(), MAX_CHANGE_BYTES);
-        while let Some(change) =
-            self.pop_change_if(|change| change.max_encoded_bytes() <= free_bytes)
-        {
-            free_bytes -= change.max_encoded_bytes();
-            changes.push(change);
-        }
+    }
 
+    fn write_frame(&mut self, io: &mut IoQueue, changes: &[LogChange], capacity_bytes: usize) {
+        assert!(self.in_flight.is_none(), "a log write is in flight");
+        let link = self.index.end_link();
         let write_offset = link.offset - self.tail.len() as u64;
-        let mut data = Vec::with_capacity((self.tail.len() + max_length).next_multiple_of(512));
+        let mut data = Vec::with_capacity((self.tail.len() + capacity_bytes).next_multiple_of(512));
         data.append(&mut self.tail);
         let checksum = append_frame(
             &mut data,
@@ -193,7 +201,7 @@ impl LogWriter {
             link,
             &self.header,
             self.flushed.end_offset,
-            &changes,
+            changes,
         );
         let end_offset = self.ring.get_next_offset(write_offset + data.len() as u64);
         let tail_length = (end_offset - io.round_down_to_sector(end_offset)) as usize;
@@ -203,12 +211,11 @@ impl LogWriter {
 
         let FrameHeader { hard_state, last, .. } = self.header;
         let next_link = FrameLink { offset: end_offset, previous_checksum: checksum };
-        self.index.push_frame(&changes, last.lsn, next_link);
+        self.index.push_frame(changes, last.lsn, next_link);
         let version = LogVersion(self.version.0 - self.queue.len() as u64);
         self.in_flight =
             Some(LogPrefix { state: FlushedState { version, hard_state, last }, end_offset });
         self.header.frame_number += 1;
-        self.needs_frame = false;
     }
 
     pub fn complete_write(&mut self) {
@@ -221,7 +228,10 @@ impl LogWriter {
         self.header.last = position;
         self.version.0 += 1;
         self.reset = Some(Reset::Requested);
-        self.needs_frame = true;
+    }
+
+    pub fn is_resetting(&self) -> bool {
+        self.reset.is_some()
     }
 
     /// Chooses the start of the log for a manifest whose tree holds the entries up to `checkpoint`.
@@ -242,6 +252,15 @@ impl LogWriter {
             hard_state: self.header.hard_state,
             consensus_state: self.consensus_state.clone(),
         }
+    }
+
+    /// Returns false if a reset was requested after `prepare_start`, which makes the manifest
+    /// obsolete. If the manifest is that of a reset, writes the frame that refers to it.
+    pub fn handle_manifest_flushed(&mut self, io: &mut IoQueue, manifest: Extent) -> bool {
+        if self.reset == Some(Reset::Committing) {
+            self.write_frame(io, &[LogChange::Install(manifest)], FRAME_OVERHEAD_BYTES);
+        }
+        self.reset != Some(Reset::Requested)
     }
 
     /// Releases the space before `start`, whose manifest is durable.

@@ -6,6 +6,8 @@
 //! | intact frames follow that were written before the gap was flushed | a power loss; ignored |
 //! | a following frame or the manifest states that the gap was flushed | corruption |
 
+use std::sync::Arc;
+
 use flushline_faults::Mutant;
 use flushline_protocol::LogPosition;
 
@@ -14,6 +16,7 @@ use crate::io::{IoQueue, Purpose};
 use crate::log::Log;
 use crate::log_writer::FrameIndex;
 use crate::manifest::{Manifest, SUPERBLOCK_BYTES, Superblock};
+use crate::space::Extent;
 use crate::{StoreConfig, StoreError};
 
 #[derive(Default)]
@@ -57,6 +60,8 @@ pub struct Recovery {
     stage: Stage,
     pub superblock: Superblock,
     pub manifest: Manifest,
+    /// The manifest of a snapshot that the log names and the superblock does not yet.
+    installed_manifest: Option<Extent>,
     pub log: Log,
     pub index: FrameIndex,
     /// The end of the log according to the last frame's header.
@@ -88,10 +93,7 @@ impl Recovery {
         match (&self.stage, &self.superblock.manifest) {
             (Stage::Superblock, _) => {
                 self.superblock = Superblock::decode(data)?;
-                if let Some(extent) = &self.superblock.manifest {
-                    self.stage = Stage::Manifest;
-                    let end = extent.offset.saturating_add(extent.length.into());
-                    io.submit_read(extent.offset..end, Purpose::RecoveryRead);
+                if self.read_manifest(io) {
                     return Ok(false);
                 }
             }
@@ -109,8 +111,23 @@ impl Recovery {
         self.replay_log(config, io)
     }
 
+    /// Returns false if the superblock has no manifest.
+    fn read_manifest(&mut self, io: &mut IoQueue) -> bool {
+        let Some(extent) = &self.superblock.manifest else { return false };
+        self.stage = Stage::Manifest;
+        let end = extent.offset.saturating_add(extent.length.into());
+        io.submit_read(extent.offset..end, Purpose::RecoveryRead);
+        true
+    }
+
     fn replay_log(&mut self, config: &StoreConfig, io: &mut IoQueue) -> Result<bool, StoreError> {
-        while self.replay_frame(self.index.end_link())? {}
+        while self.replay_frame(self.index.end_link())? {
+            if let Some(extent) = self.installed_manifest {
+                let manifest = Some(Arc::new(extent));
+                *self = Self::from_superblock(Superblock { manifest, ..self.superblock });
+                return Ok(!self.read_manifest(io));
+            }
+        }
         let end_offset = self.index.end_link().offset;
         let durable_offset = io.round_down_to_sector(self.flushed_offset.min(end_offset));
         self.buffer.discard_before(durable_offset);
@@ -169,6 +186,12 @@ impl Recovery {
         self.index.push_frame(&changes, frame.last.lsn, next_link);
         self.last = frame.last;
         self.flushed_offset = self.flushed_offset.max(frame.flushed_offset);
+        if let [LogChange::Install(extent)] = changes[..]
+            && link.offset >= self.manifest.log_start.min_end_offset
+            && self.superblock.manifest.as_deref() != Some(&extent)
+        {
+            self.installed_manifest = Some(extent);
+        }
         for change in changes {
             // The first frames can hold entries that do not adjoin the base; a later frame
             // truncates those.

@@ -15,7 +15,7 @@ use crate::StoreError;
 /// The alignment of every region and extent: the largest supported sector.
 pub const ALIGNMENT_BYTES: u64 = 4096;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     /// Random, so that it differs from that of all earlier content of the range. Seeds the
     /// checksums of the content.

@@ -108,7 +108,7 @@ impl Store {
             return;
         }
         self.submit_flush();
-        self.log_writer.submit_frame(&mut self.volume.io);
+        self.log_writer.submit_changes(&mut self.volume.io);
         if self.is_open()
             && let Err(error) = self.run_background_step()
         {

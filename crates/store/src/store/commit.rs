@@ -113,10 +113,11 @@ impl Store {
         let (extent, data) = manifest.encode(&mut self.volume.allocator)?;
         let superblock = Superblock { manifest: Some(extent.clone()), ..self.committer.superblock };
         let id = self.volume.io.submit_write(extent.offset, data, Purpose::ExtentWrite(extent));
-        let unflushed_write = (!Mutant::ManifestBeforeData.is_active()).then_some(id);
+        let skips_flush = Mutant::ManifestBeforeData.is_active() && !self.log_writer.is_resetting();
+        let unflushed_write = (!skips_flush).then_some(id);
         self.committer.commit =
             Some(Commit { superblock, manifest, unflushed_write, crash_points });
-        if unflushed_write.is_none() {
+        if skips_flush {
             self.write_superblock();
         }
         Ok(())
@@ -124,6 +125,11 @@ impl Store {
 
     fn write_superblock(&mut self) {
         let commit = self.committer.commit.as_ref().expect("no commit is in progress");
+        let extent = commit.superblock.manifest.as_deref().expect("the commit has no manifest");
+        if !self.log_writer.handle_manifest_flushed(&mut self.volume.io, *extent) {
+            self.committer.commit = None;
+            return;
+        }
         self.volume.io.submit_write(0, commit.superblock.encode(), Purpose::SuperblockWrite);
         commit.crash_points.iter().for_each(|point| self.volume.io.mark_crash_point(*point));
     }
