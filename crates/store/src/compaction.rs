@@ -90,7 +90,7 @@ impl Compactor {
         let (kind, inputs) = if !prefers_checkpoint
             && let Some(output_index) = self.select_compaction(config, tree, volume)
         {
-            (JobKind::Compaction { output_index }, get_input_range(&tree.runs, output_index))
+            (JobKind::Compaction { output_index }, tree.get_input_range(output_index))
         } else if can_checkpoint {
             (JobKind::Checkpoint, 0..0)
         } else {
@@ -165,7 +165,7 @@ impl Compactor {
                 return Ok(Some(CrashPoint::CheckpointManifestWritten));
             }
             JobKind::Compaction { output_index } if is_exhausted || !job.tables.is_empty() => {
-                let table_count = job.extend_output(&mut tree.runs, output_index, is_exhausted);
+                let table_count = job.extend_output(tree, output_index, is_exhausted);
                 if is_exhausted || table_count.is_multiple_of(TABLES_PER_COMMIT) {
                     volume.io.mark_crash_point(CrashPoint::CompactionTablesWritten);
                     return Ok(Some(CrashPoint::CompactionManifestWritten));
@@ -186,9 +186,7 @@ impl Job {
     ) -> Result<ControlFlow<()>, CacheMiss> {
         let (memtable, inputs) = match self.kind {
             JobKind::Checkpoint => (tree.immutable_memtables.back(), 0..0),
-            JobKind::Compaction { output_index } => {
-                (None, get_input_range(&tree.runs, output_index))
-            }
+            JobKind::Compaction { output_index } => (None, tree.get_input_range(output_index)),
         };
         let merge = Merge {
             memtables: Vec::from_iter(memtable.map(Arc::as_ref)),
@@ -212,8 +210,8 @@ impl Job {
     }
 
     /// Moves the merged key range from the inputs to the output. Returns the output's table count.
-    fn extend_output(self, runs: &mut Vec<Arc<Run>>, output_index: usize, is_last: bool) -> usize {
-        let inputs = get_input_range(runs, output_index);
+    fn extend_output(self, tree: &mut Tree, output_index: usize, is_last: bool) -> usize {
+        let (inputs, runs) = (tree.get_input_range(output_index), &mut tree.runs);
         let output = Arc::make_mut(&mut runs[output_index]);
         output.tables.extend(self.tables);
         let table_count = output.tables.len();
@@ -229,10 +227,6 @@ impl Job {
         }
         table_count
     }
-}
-
-fn get_input_range(runs: &[Arc<Run>], output_index: usize) -> Range<usize> {
-    output_index + 1..output_index + 1 + runs[output_index].input_count
 }
 
 fn exceeds_space_limit(config: &StoreConfig, sizes: &[u64]) -> bool {

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use flushline_protocol::{LogPosition, Lsn, Term};
 use serde::{Deserialize, Serialize};
 
@@ -13,10 +12,8 @@ use crate::{HardState, LogEntry};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum LogChange {
     Append(LogEntry),
-    /// Makes this position the end of the log.
-    Truncate(LogPosition),
     HardState(HardState),
-    ConsensusState(Bytes),
+
     /// Replaces the tree and the log with those of the flushed manifest in this extent.
     Install(Extent),
 }
@@ -27,9 +24,7 @@ impl LogChange {
 
     pub fn max_encoded_bytes(&self) -> usize {
         match self {
-            Self::Append(LogEntry { payload, .. }) | Self::ConsensusState(payload) => {
-                Self::OVERHEAD_BYTES + payload.len()
-            }
+            Self::Append(entry) => Self::OVERHEAD_BYTES + entry.payload.len(),
             _ => Self::OVERHEAD_BYTES,
         }
     }
@@ -38,24 +33,23 @@ impl LogChange {
     pub fn kept_lsn(&self) -> Option<Lsn> {
         match self {
             Self::Append(entry) => Some(Lsn(entry.position.lsn.0.wrapping_sub(1))),
-            Self::Truncate(position) => Some(position.lsn),
+
             _ => None,
         }
     }
 }
 
-/// Consecutive entries, the hard state and the opaque state of the consensus layer.
+/// Consecutive entries and the hard state.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Log {
     base: LogPosition,
     entries: VecDeque<LogEntry>,
     hard_state: HardState,
-    consensus_state: Bytes,
 }
 
 impl Log {
-    pub(crate) fn new(base: LogPosition, hard_state: HardState, consensus_state: Bytes) -> Self {
-        Self { base, entries: VecDeque::new(), hard_state, consensus_state }
+    pub(crate) fn new(base: LogPosition, hard_state: HardState) -> Self {
+        Self { base, entries: VecDeque::new(), hard_state }
     }
 
     /// The position before the first retained entry.
@@ -69,10 +63,6 @@ impl Log {
 
     pub fn hard_state(&self) -> HardState {
         self.hard_state
-    }
-
-    pub fn consensus_state(&self) -> &Bytes {
-        &self.consensus_state
     }
 
     pub fn get_entry(&self, lsn: Lsn) -> Option<&LogEntry> {
@@ -104,9 +94,8 @@ impl Log {
         }
         match change {
             LogChange::Append(entry) => self.entries.push_back(entry),
-            LogChange::Truncate(_) | LogChange::Install(_) => {}
+            LogChange::Install(_) => {}
             LogChange::HardState(hard_state) => self.hard_state = hard_state,
-            LogChange::ConsensusState(state) => self.consensus_state = state,
         }
         true
     }

@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use flushline_faults::CrashPoint;
 use flushline_protocol::{LogPosition, Lsn};
 
@@ -96,7 +95,7 @@ pub struct LogWriter {
     queued_bytes: usize,
     /// The state after all changes that have left `queue`.
     header: FrameHeader,
-    consensus_state: Bytes,
+
     reset: Option<Reset>,
     in_flight: Option<LogPrefix>,
     pub written: LogPrefix,
@@ -119,7 +118,6 @@ impl LogWriter {
             index,
             tail,
             header: FrameHeader { incarnation, frame_number: 0, hard_state, last },
-            consensus_state: log.consensus_state().clone(),
 
             flushed: LogPrefix { end_offset: flushed_offset, ..LogPrefix::default() },
             ..Self::default()
@@ -160,9 +158,9 @@ impl LogWriter {
         self.queued_bytes -= change.max_encoded_bytes();
         match &change {
             LogChange::Append(entry) => self.header.last = entry.position,
-            LogChange::Truncate(position) => self.header.last = *position,
+
             LogChange::HardState(hard_state) => self.header.hard_state = *hard_state,
-            LogChange::ConsensusState(state) => self.consensus_state = state.clone(),
+            LogChange::Install(_) => unreachable!("an install is never queued"),
         }
         Some(change)
     }
@@ -250,7 +248,6 @@ impl LogWriter {
             base: LogPosition { term, lsn },
             min_end_offset: end_link.offset,
             hard_state: self.header.hard_state,
-            consensus_state: self.consensus_state.clone(),
         }
     }
 

@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use flushline_protocol::LogPosition;
 use flushline_random::derive_seed;
 use serde::{Deserialize, Serialize};
@@ -76,9 +75,8 @@ pub struct LogStart {
     pub base: LogPosition,
     /// The frames up to this offset are flushed before the manifest is committed.
     pub min_end_offset: u64,
-    /// As of `min_end_offset`, like `consensus_state`.
+    /// As of `min_end_offset`.
     pub hard_state: HardState,
-    pub consensus_state: Bytes,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use flushline_protocol::LogPosition;
 
 use crate::frame::{FRAME_ALIGNMENT_BYTES, Frame, FrameLink};
 use crate::io::{IoQueue, Purpose};
-use crate::log::Log;
+use crate::log::{Log, LogChange};
 use crate::log_writer::FrameIndex;
 use crate::manifest::{Manifest, SUPERBLOCK_BYTES, Superblock};
 use crate::space::Extent;
@@ -100,7 +100,7 @@ impl Recovery {
             (Stage::Manifest, Some(extent)) => {
                 self.manifest = Manifest::decode(data, extent)?;
                 let start = &self.manifest.log_start;
-                self.log = Log::new(start.base, start.hard_state, start.consensus_state.clone());
+                self.log = Log::new(start.base, start.hard_state);
                 self.index = FrameIndex::new(start.link, start.base.lsn);
                 (self.last, self.flushed_offset) = (start.base, start.min_end_offset);
                 self.buffer.offset = io.round_down_to_sector(start.link.offset);

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use flushline_disk::IoCompletion;
 use flushline_faults::Mutant;
-use flushline_protocol::{LogPosition, Lsn};
+use flushline_protocol::LogPosition;
 
 use self::commit::Committer;
 use self::opening::Phase;
@@ -161,19 +161,9 @@ impl Store {
         self.change_log(LogChange::Append(entry));
     }
 
-    /// Removes the entries above `lsn`.
-    pub fn truncate_after(&mut self, lsn: Lsn) {
-        let term = self.log.get_term(lsn).expect("lsn is outside the retained log");
-        self.change_log(LogChange::Truncate(LogPosition { term, lsn }));
-    }
-
     /// Call it before appending entries of the new term: a crash keeps a prefix of the changes.
     pub fn set_hard_state(&mut self, hard_state: HardState) {
         self.change_log(LogChange::HardState(hard_state));
-    }
-
-    pub fn set_consensus_state(&mut self, consensus_state: Bytes) {
-        self.change_log(LogChange::ConsensusState(consensus_state));
     }
 
     fn change_log(&mut self, change: LogChange) {
@@ -249,6 +239,11 @@ impl Store {
     ) -> Result<(), CacheMiss> {
         self.assert_open();
         self.tree.scan(&mut self.volume, start, end, visit)
+    }
+
+    /// The bytes that due checkpoints and started compactions have yet to read.
+    pub fn compaction_backlog_bytes(&self) -> u64 {
+        self.tree.compaction_backlog_bytes()
     }
 
     /// The bytes that tables, the manifest and the log occupy.

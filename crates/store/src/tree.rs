@@ -1,7 +1,7 @@
 //! The LSM tree in memory: memtables above sorted runs. It may be ahead of the durable manifest.
 
 use std::collections::VecDeque;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -39,6 +39,17 @@ impl Tree {
     pub fn rotate_memtable(&mut self) {
         let empty = Memtable::new(self.memtable.position);
         self.immutable_memtables.push_front(Arc::new(std::mem::replace(&mut self.memtable, empty)));
+    }
+
+    pub fn compaction_backlog_bytes(&self) -> u64 {
+        let inputs = (0..self.runs.len()).flat_map(|index| &self.runs[self.get_input_range(index)]);
+        let memtable_sizes = self.immutable_memtables.iter().map(|memtable| memtable.size_bytes);
+        inputs.map(|run| run.size_bytes()).chain(memtable_sizes).sum()
+    }
+
+    /// Returns the indexes of the runs that are being compacted into the run at `output_index`.
+    pub fn get_input_range(&self, output_index: usize) -> Range<usize> {
+        output_index + 1..output_index + 1 + self.runs[output_index].input_count
     }
 
     fn iter_memtables(&self) -> impl Iterator<Item = &Memtable> {

@@ -165,8 +165,8 @@ impl Store {
     }
 
     /// Replaces the tree and empties the log at `position`, at once in memory and atomically on
-    /// disk. It is a log change: durable when `Flushed` reaches `log_version()`. Hard state and
-    /// consensus state that were set since the last `advance` become durable atomically with it.
+    /// disk. It is a log change: durable when `Flushed` reaches `log_version()`. A hard state
+    /// that is set before the next `advance` becomes durable atomically with it.
     pub fn finish_install(&mut self, position: LogPosition) {
         self.assert_open();
         assert!(position.lsn >= self.applied_position().lsn, "snapshot {position} is outdated");
@@ -174,7 +174,7 @@ impl Store {
         install.write_table(&mut self.volume);
         self.tree = Tree::new(vec![Arc::new(install.run)], position);
         self.compactor = Compactor::default();
-        self.log = Log::new(position, self.log.hard_state(), self.log.consensus_state().clone());
+        self.log = Log::new(position, self.log.hard_state());
         self.log_writer.reset_to(position);
         self.memtable_offset = self.log_writer.queued_end_offset();
         self.committer.request_commit(None);

@@ -1,0 +1,34 @@
+//! The store against a `BTreeMap`, under power losses, kills and I/O errors.
+
+use std::collections::BTreeSet;
+
+use flushline_faults::{CrashPoint, Mutant};
+
+use crate::simulation::Simulation;
+
+const STEP_COUNT: usize = 2000;
+
+#[test]
+fn store_matches_the_oracle_and_crashes_at_every_crash_point() {
+    let mut fired_crash_points = BTreeSet::new();
+    for seed in 0..200 {
+        let mut simulation = Simulation::new(seed, None);
+        assert_eq!(simulation.run(STEP_COUNT), Ok(()), "seed {seed}");
+        fired_crash_points.extend(simulation.fired_crash_points);
+    }
+    let patterns = ["log.*", "checkpoint.*", "compaction.*", "recovery.*"];
+    assert_eq!(
+        fired_crash_points,
+        patterns.into_iter().flat_map(CrashPoint::find_matches).collect()
+    );
+}
+
+#[test]
+#[cfg_attr(not(feature = "mutants"), ignore = "requires --features mutants")]
+fn simulation_detects_every_store_mutant() {
+    for mutant in crate::simulation::STORE_MUTANTS {
+        let is_detected =
+            || (0..500).any(|seed| Simulation::new(seed, None).run(STEP_COUNT).is_err());
+        assert!(Mutant::activate_during(mutant, is_detected).unwrap(), "{mutant} survived");
+    }
+}
