@@ -55,7 +55,12 @@ impl Replica {
         match fault {
             ServerFault::Freeze => outbox.freeze(None),
             ServerFault::Thaw => outbox.thaw(),
-            ServerFault::ArmCrashPoints(crash_points) => outbox.arm_crash_points(crash_points),
+            ServerFault::ArmCrashPoints(crash_points) => {
+                outbox.arm_crash_points(crash_points, None)
+            }
+            ServerFault::ArmTransactionCrashPoints { crash_points, participant } => {
+                outbox.arm_crash_points(crash_points, Some(participant))
+            }
             _ => return AdminReply::Refused("this driver does not implement the fault".into()),
         }
         AdminReply::Done

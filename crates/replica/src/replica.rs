@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 
 use crate::admin::Scans;
 use crate::deferred::{DeferredInputs, get_fsync_requester};
-use crate::gate::{Gate, Requester};
+use crate::gate::{CrashScope, Gate, Requester};
 use crate::host::Host;
 use crate::leader::Leader;
 use crate::{Input, Output, ReplicaConfig};
@@ -247,7 +247,7 @@ impl Replica {
                     }
                 }
                 NodeOutput::CrashPoint(crash_point) => {
-                    host.gate.outbox.reach_crash_point(crash_point)
+                    host.gate.outbox.reach_crash_point(crash_point, CrashScope::default())
                 }
                 NodeOutput::Fatal(error) => host.gate.report_fatal_error(error),
             }

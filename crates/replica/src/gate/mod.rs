@@ -21,6 +21,7 @@ use flushline_protocol::{
     Timestamp, TransactionMessage,
 };
 
+pub use self::outbox::CrashScope;
 use self::outbox::Outbox;
 use crate::leader::IndependenceProof;
 use crate::{Output, WAITER_TIMEOUT};
@@ -40,7 +41,7 @@ pub enum Message {
     Notice(ConnectionId, Notice),
     Transaction(ReplicaId, Box<TransactionMessage>),
     AdminDone(ConnectionId),
-    CrashPoint(CrashPoint),
+    CrashPoint(CrashPoint, CrashScope),
 }
 
 impl Message {
@@ -48,7 +49,7 @@ impl Message {
         match self {
             Self::Reply { to, .. } | Self::EvictionRefusal(to) => Some(to.connection),
             Self::Notice(connection, _) | Self::AdminDone(connection) => Some(*connection),
-            Self::Transaction(..) | Self::CrashPoint(_) => None,
+            Self::Transaction(..) | Self::CrashPoint(..) => None,
         }
     }
 }
@@ -135,7 +136,9 @@ impl Gate {
                 Output::Peer { to, message: PeerMessage::Transaction(message) }
             }
             Message::AdminDone(connection) => Output::Admin { connection, reply: AdminReply::Done },
-            Message::CrashPoint(crash_point) => return self.outbox.reach_crash_point(crash_point),
+            Message::CrashPoint(point, scope) => {
+                return self.outbox.reach_crash_point(point, scope);
+            }
         };
         self.outbox.push(output);
     }
@@ -169,7 +172,7 @@ impl Gate {
                 }
                 Message::AdminDone(connection) => self.interrupt_admin_request(connection),
                 // Subscribers detect the gap, and transaction messages are repeated.
-                Message::Notice(..) | Message::Transaction(..) | Message::CrashPoint(_) => {}
+                Message::Notice(..) | Message::Transaction(..) | Message::CrashPoint(..) => {}
             }
         }
     }

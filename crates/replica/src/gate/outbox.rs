@@ -6,8 +6,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use flushline_faults::CrashPoint;
 use flushline_history::ServerEvent;
+use flushline_protocol::{Proposal, ShardId};
 
 use crate::Output;
+
+/// Which transactions a crash point belongs to, as far as the armed fault distinguishes them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CrashScope {
+    participant: Option<ShardId>,
+}
 
 #[derive(Default)]
 pub struct Outbox {
@@ -15,6 +22,7 @@ pub struct Outbox {
     /// Present while frozen: the outputs that follow the cut. A thaw releases them.
     withheld: Option<Vec<Output>>,
     armed_crash_points: Vec<CrashPoint>,
+    armed_scope: CrashScope,
     crash_point_counts: BTreeMap<CrashPoint, u64>,
 }
 
@@ -54,13 +62,25 @@ impl Outbox {
         }
     }
 
-    pub fn arm_crash_points(&mut self, crash_points: Vec<CrashPoint>) {
+    /// With `participant`, only transactions that involve that shard cause the freeze.
+    pub fn arm_crash_points(
+        &mut self,
+        crash_points: Vec<CrashPoint>,
+        participant: Option<ShardId>,
+    ) {
+        self.armed_scope = CrashScope { participant };
         self.armed_crash_points = crash_points;
     }
 
-    pub fn reach_crash_point(&mut self, crash_point: CrashPoint) {
+    pub fn get_crash_scope(&self, proposal: &Proposal) -> CrashScope {
+        let is_involved =
+            |shard: &ShardId| proposal.locks.iter().any(|lock| lock.object.shard() == *shard);
+        CrashScope { participant: self.armed_scope.participant.filter(is_involved) }
+    }
+
+    pub fn reach_crash_point(&mut self, crash_point: CrashPoint, scope: CrashScope) {
         *self.crash_point_counts.entry(crash_point).or_default() += 1;
-        if self.armed_crash_points.contains(&crash_point) {
+        if self.armed_crash_points.contains(&crash_point) && scope == self.armed_scope {
             self.freeze(Some(crash_point));
         }
     }

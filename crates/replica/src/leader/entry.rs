@@ -129,6 +129,12 @@ impl Leader {
         let batch = draft.batch.finish();
         let position = host.node.propose(&codec::encode(label), &batch);
         assert_eq!(position, draft.position, "another entry was appended after the draft");
+        if let EntryLabel::Executed(_)
+        | EntryLabel::Decided { is_executed: true, .. }
+        | EntryLabel::Resolved { is_executed: true, .. } = label
+        {
+            self.first_mutation.get_or_insert(position.lsn);
+        }
         self.overlay.push_entry(position.lsn, batch, draft.changed_objects, draft.replaying_client);
 
         let dependency = if Mutant::EarlyNotice.is_active() { Lsn(0) } else { position.lsn };

@@ -67,6 +67,8 @@ pub struct Leader {
     /// Whether the stored prepares hold their locks again. Nothing executes before that.
     is_loaded: bool,
     is_reclaiming: bool,
+    /// The first entry in which this leader executed a client's mutation.
+    first_mutation: Option<Lsn>,
     tick_deadline: Timestamp,
     cleanup_deadline: Timestamp,
 }
@@ -92,6 +94,7 @@ impl Leader {
             active_proposals: FxHashSet::default(),
             is_loaded: false,
             is_reclaiming: false,
+            first_mutation: None,
             tick_deadline: host.now,
             cleanup_deadline: host.now + CLEANUP_INTERVAL,
         }
@@ -279,6 +282,8 @@ impl Leader {
 
     pub fn fill_status(&self, status: &mut ReplicaStatus, now: Timestamp, with_details: bool) {
         status.waiter_count += self.tasks.parked_count() as u64 - u64::from(self.is_reclaiming);
+        status.has_saved_mutation =
+            self.first_mutation.is_some_and(|lsn| lsn <= status.log.frontier.lsn);
         status.lock_count = self.locks.object_count() as u64;
         status.in_doubt_count = self.transactions.prepared.len() as u64;
         if with_details {

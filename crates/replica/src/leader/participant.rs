@@ -7,7 +7,12 @@
 //! - An operation executes only on values that are locked on their shard, or read in the same step.
 
 use bytes::Bytes;
-use flushline_faults::{CrashPoint, Mutant};
+use flushline_faults::CrashPoint::{
+    TransactionApplyExecuted, TransactionApplySaved, TransactionDecisionExecuted,
+    TransactionDecisionSaved, TransactionDecisionSent, TransactionPrepareExecuted,
+    TransactionPrepareSaved, TransactionVoteSent,
+};
+use flushline_faults::Mutant;
 use flushline_history::{EntryLabel, ServerEvent};
 use flushline_protocol::{
     Decision, Fact, Lock, Lsn, Object, Prepare, Proposal, TransactionId, TransactionMessage,
@@ -101,7 +106,8 @@ impl Leader {
         self.transactions.record_prepare(&mut draft, transaction, vote, task_id, host.now);
         self.append_entry(host, &EntryLabel::Prepared { transaction, request }, draft);
         self.hold_locks_and_vote(host, transaction);
-        host.gate.outbox.reach_crash_point(CrashPoint::TransactionPrepareExecuted);
+        let scope = host.gate.outbox.get_crash_scope(proposal);
+        host.gate.outbox.reach_crash_point(TransactionPrepareExecuted, scope);
         Ok(())
     }
 
@@ -125,7 +131,8 @@ impl Leader {
             Mutant::HopChecksExecutedLsn
         };
         let dependency = if mutant.is_active() { Lsn(0) } else { lsn };
-        host.gate.send_when_saved(lsn, Message::CrashPoint(CrashPoint::TransactionPrepareSaved));
+        let scope = host.gate.outbox.get_crash_scope(proposal);
+        host.gate.send_when_saved(lsn, Message::CrashPoint(TransactionPrepareSaved, scope));
         self.router.send_until_answered(
             host,
             Exchange::Vote(id),
@@ -133,7 +140,7 @@ impl Leader {
             dependency,
             TransactionMessage::Vote(proposal.clone()),
         );
-        host.gate.send_when_saved(dependency, Message::CrashPoint(CrashPoint::TransactionVoteSent));
+        host.gate.send_when_saved(dependency, Message::CrashPoint(TransactionVoteSent, scope));
     }
 
     fn decide_transaction(
@@ -184,7 +191,8 @@ impl Leader {
         };
         let lsn = self.append_entry(host, &label, draft).lsn;
 
-        host.gate.send_when_saved(lsn, Message::CrashPoint(CrashPoint::TransactionDecisionSaved));
+        let scope = host.gate.outbox.get_crash_scope(proposal);
+        host.gate.send_when_saved(lsn, Message::CrashPoint(TransactionDecisionSaved, scope));
         let dependency = if Mutant::EarlyDecision.is_active() { Lsn(0) } else { lsn };
         for prepare in prepares {
             self.router.send_once(
@@ -193,12 +201,10 @@ impl Leader {
                 dependency,
                 TransactionMessage::Decision(decision.clone()),
             );
-            host.gate.send_when_saved(
-                dependency,
-                Message::CrashPoint(CrashPoint::TransactionDecisionSent),
-            );
+            host.gate
+                .send_when_saved(dependency, Message::CrashPoint(TransactionDecisionSent, scope));
         }
-        host.gate.outbox.reach_crash_point(CrashPoint::TransactionDecisionExecuted);
+        host.gate.outbox.reach_crash_point(TransactionDecisionExecuted, scope);
         self.resume_request(request.id);
         Ok(())
     }
@@ -251,6 +257,7 @@ impl Leader {
     ) -> TaskResult {
         let proposal = &self.transactions.prepared[&transaction].proposal;
         let (request, is_origin) = (proposal.request.id, is_origin(host, proposal));
+        let scope = host.gate.outbox.get_crash_scope(proposal);
         let outcome = decision.and_then(|decision| decision.outcome.as_ref());
         let mut draft =
             self.draft_entry(host, decision.map_or(&[], |decision| &decision.effects))?;
@@ -261,7 +268,7 @@ impl Leader {
         let prepared = self.transactions.record_resolution(&mut draft, transaction);
         let label = EntryLabel::Resolved { transaction, is_executed: outcome.is_some() };
         let lsn = self.append_entry(host, &label, draft).lsn;
-        host.gate.outbox.reach_crash_point(CrashPoint::TransactionApplyExecuted);
+        host.gate.outbox.reach_crash_point(TransactionApplyExecuted, scope);
 
         // The locks are free at once. Whatever observes the effects depends on this entry, so the
         // gate holds back its reply or vote.
@@ -270,7 +277,7 @@ impl Leader {
         self.router.end_exchange(Exchange::Vote(transaction));
         self.active_proposals.remove(&ProposalKey::new(&prepared.proposal, host.config.shard));
         if is_origin {
-            host.gate.send_when_saved(lsn, Message::CrashPoint(CrashPoint::TransactionApplySaved));
+            host.gate.send_when_saved(lsn, Message::CrashPoint(TransactionApplySaved, scope));
             self.resume_request(request);
         }
         Ok(())

@@ -16,7 +16,7 @@ use super::origin::Prediction;
 use super::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use super::view::Evaluation;
 use crate::WAITER_TIMEOUT;
-use crate::gate::{Message, Requester};
+use crate::gate::{CrashScope, Message, Requester};
 use crate::host::Host;
 
 pub struct RequestTask {
@@ -254,11 +254,14 @@ impl Leader {
         let mutant = if is_grant { Mutant::EarlyIdGrant } else { Mutant::EarlySyncReply };
         let dependency = if mutant.is_active() { Lsn(0) } else { position.lsn };
         if is_grant {
-            host.gate.send_when_saved(position.lsn, Message::CrashPoint(CrashPoint::GrantSaved));
+            host.gate.send_when_saved(
+                position.lsn,
+                Message::CrashPoint(CrashPoint::GrantSaved, CrashScope::default()),
+            );
         }
         host.gate.send_when_saved(dependency, task.build_reply(position, outcome));
         if is_grant {
-            host.gate.outbox.reach_crash_point(CrashPoint::GrantExecuted);
+            host.gate.outbox.reach_crash_point(CrashPoint::GrantExecuted, CrashScope::default());
         }
         Ok(())
     }
