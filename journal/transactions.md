@@ -1,0 +1,49 @@
+# Cross-shard transactions roll forward only
+
+## Problem
+
+A rename can involve four shards, any of which can lose power at any step, and messages are lost, repeated and
+reordered. Every client must see all of it or none, with no coordinator and no global lock.
+
+## Options
+
+**Participants ask for the outcome, and the decider aborts what it does not know.** This was the starting design. The
+question is sent on a timeout, and a transaction deep in a lock chain is slow for good reasons, so it would be aborted
+again and again. Rejected on paper.
+
+**Participants repeat their vote.** The prepare record holds the whole proposal, so a new leader can send it on. There
+is one message instead of two, no timeout decides anything, and a slow transaction is only slow. Chosen.
+
+## Naming a transaction
+
+Repeated votes make the id matter: a middle participant that has already resolved will prepare again when a late vote
+arrives. Three ids were tried on paper.
+
+1. *An id from the origin.* After the decision retires, a repeated begin prepares afresh under the old id. The decider
+   cannot tell that vote from a stale one.
+2. *The position of the previous hop's prepare.* The middle participant's second prepare has a new position, so the
+   decider executes a second time with the first participant's old values.
+3. *The position of the first participant's prepare.* Only saved prepares are voted, so it is unique. A repeated begin
+   is simply another transaction, which the lock on the reply record aborts. One number per shard ("all my prepares
+   below this LSN are resolved") both acknowledges decisions and rejects late votes. Chosen.
+
+## Correcting the lock set
+
+The origin predicts the locks from unlocked reads. If the target of a rename changes meanwhile, the decider finds a
+lock missing and aborts, which costs three flushes. So each participant runs the operation again and adds what is
+missing. A first version also let it add shards. That is unsafe: a repeated vote could take a different route and
+reach a second decider. Participants now add locks only on shards that are already on the route.
+
+What remains: a rename can abort repeatedly while other renames keep replacing its target with inodes of an earlier or
+uninvolved shard. Each such abort means that another rename succeeded.
+
+## Locks
+
+Only prepared transactions hold locks; everything else executes in one step. Strict FIFO queues would let one
+`getattr` of a directory, waiting for one in-doubt entry, block every create in that directory. So one-step operations
+ignore waiters (they cannot delay them), and a waiter behind a prepare that is 100 ms overdue gives up its other queue
+positions.
+
+A directory move locks the parent pointers from the destination up to the source's parent or the root. The starting
+design locked both chains up to their common ancestor. The source's chain is not needed: the locked path alone proves
+that the destination is not below the moved directory, and it saves one round trip per level.
