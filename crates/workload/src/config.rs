@@ -28,7 +28,7 @@ pub struct LoadConfig {
     pub cross_shard_percent: f64,
     /// Of rename.
     pub directory_rename_percent: f64,
-    /// Of lookup: the name is one that does not exist, or is being created or removed.
+    /// Of lookup: the name does not exist.
     pub negative_lookup_percent: f64,
     /// Of operations on a name: the name is one of a few per directory that all clients use.
     pub conflict_percent: f64,

@@ -1,5 +1,17 @@
-//! Open-loop load as a state machine.
+//! Open-loop load as a state machine, shared by the simulator and the load process.
+//!
+//! A [`Workload`] submits operations to a client core that its driver owns. It measures nothing but
+//! the offered load: each operation carries its scheduled time into the history, from which the
+//! checker computes latency.
 
 mod config;
+mod generator;
+mod patterns;
+mod pool;
+mod sampling;
+mod schedule;
+mod targets;
+mod workload;
 
 pub use config::*;
+pub use workload::{Context, LoadCounts, LoadShare, Workload};

@@ -1,0 +1,237 @@
+//! Chooses the directories, names and inodes that operations address.
+//!
+//! Workloads share no state, so each relies on three kinds of targets:
+//!
+//! - Initial files, which all workloads know. Few are ever removed.
+//! - Tracked entries, which a client of this workload created and any of its clients may use. One
+//!   leaves its pool before it is renamed or removed, so these operations succeed.
+//! - Contended names, which all workloads use without coordination, so these operations conflict.
+
+use std::sync::Arc;
+
+use flushline_dataset::{Dataset, LeafDirectory, Owner};
+use flushline_protocol::{FileKind, InodeId, Name, ShardId};
+use flushline_random::Random;
+
+use crate::pool::Pool;
+use crate::sampling::Zipf;
+use crate::{LoadConfig, LoadShare};
+
+/// The limit on the tracked entries of each kind, over all shards.
+const MAX_TRACKED_ENTRIES: usize = 1 << 16;
+const CONTENDED_NAMES: [&str; 2] = ["restart.lock", "latest.nc"];
+/// One in this many initial files may be renamed or removed.
+const REMOVABLE_FILE_INTERVAL: u64 = 8;
+/// The share of renames and removals that take an initial file, if their directory has one.
+const INITIAL_REMOVAL_PERCENT: f64 = 10.0;
+/// The share of reads and attribute changes that address a tracked file.
+const TRACKED_ACCESS_PERCENT: f64 = 25.0;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct OwnedInode {
+    pub id: InodeId,
+    pub owner: Owner,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct EntryKey {
+    pub parent: OwnedInode,
+    pub name: Name,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Entry {
+    pub key: EntryKey,
+    pub inode: OwnedInode,
+    pub kind: FileKind,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Directory {
+    pub inode: OwnedInode,
+    /// Present if the directory has initial files.
+    leaf: Option<LeafDirectory>,
+}
+
+impl Directory {
+    pub fn shard(&self) -> ShardId {
+        self.inode.id.shard()
+    }
+}
+
+impl From<OwnedInode> for Directory {
+    fn from(inode: OwnedInode) -> Self {
+        Self { inode, leaf: None }
+    }
+}
+
+pub(crate) struct Targets {
+    pub random: Random,
+    pub config: Arc<LoadConfig>,
+    pub shard_count: u64,
+    dataset: Arc<Dataset>,
+    zipf: Zipf,
+    /// The tracked files, directories and symlinks, by the shard of their entry.
+    pools: Vec<[Pool<Entry>; 3]>,
+    share: LoadShare,
+    unique_name_count: u64,
+}
+
+impl Targets {
+    pub fn new(
+        config: Arc<LoadConfig>,
+        dataset: Arc<Dataset>,
+        share: LoadShare,
+        seed: u64,
+    ) -> Self {
+        let shard_count = u64::from(dataset.shard_count());
+        let create_pool = |_| Pool::new(MAX_TRACKED_ENTRIES / shard_count as usize);
+        Self {
+            random: Random::new(seed),
+            zipf: build_zipf(&config, &dataset),
+            pools: (0..shard_count).map(|_| std::array::from_fn(create_pool)).collect(),
+            config,
+            shard_count,
+            dataset,
+            share,
+            unique_name_count: 0,
+        }
+    }
+
+    pub fn set_config(&mut self, config: Arc<LoadConfig>) {
+        self.zipf = build_zipf(&config, &self.dataset);
+        self.config = config;
+    }
+
+    pub fn sample_percent(&mut self, percent: f64) -> bool {
+        self.random.sample_bool(percent / 100.0)
+    }
+
+    pub fn sample_conflict(&mut self) -> bool {
+        self.sample_percent(self.config.conflict_percent)
+    }
+
+    /// Samples a hot directory, or a Zipf rank. Consecutive ranks are on consecutive shards.
+    pub fn sample_directory(&mut self) -> Directory {
+        let (shard, index) = self.sample_leaf();
+        self.get_directory(shard, index)
+    }
+
+    /// Samples a directory of `shard` with the same skew.
+    pub fn sample_directory_on(&mut self, shard: ShardId) -> Directory {
+        let (_, index) = self.sample_leaf();
+        self.get_directory(shard, index)
+    }
+
+    /// Returns `shard` only if there is no other.
+    pub fn sample_other_shard(&mut self, shard: ShardId) -> ShardId {
+        let distance = 1 + self.random.sample_below((self.shard_count - 1).max(1));
+        ShardId(((u64::from(shard.0) + distance) % self.shard_count) as u16)
+    }
+
+    /// Returns the second shard of an operation on `shard`, as `cross_shard_percent` demands.
+    pub fn sample_second_shard(&mut self, shard: ShardId) -> ShardId {
+        if self.sample_percent(self.config.cross_shard_percent) {
+            self.sample_other_shard(shard)
+        } else {
+            shard
+        }
+    }
+
+    /// Returns a name that no workload has used. It resembles a random initial name of `directory`,
+    /// so new keys have the configured lengths and are scattered among the stored ones.
+    pub fn create_unique_key(&mut self, directory: Directory) -> EntryKey {
+        let suffix = format!("~{:x}", self.share.to_unique_number(self.unique_name_count));
+        self.unique_name_count += 1;
+        let model = self.sample_initial_file(directory, 1);
+        let stem = model.as_ref().map_or(&[][..], |entry| entry.key.name.as_bytes());
+        let name = [&stem[..stem.len().saturating_sub(suffix.len())], suffix.as_bytes()].concat();
+        EntryKey { parent: directory.inode, name: Name::new(name).expect("the name is valid") }
+    }
+
+    pub fn sample_contended_key(&mut self, directory: Directory) -> EntryKey {
+        let name = CONTENDED_NAMES[self.random.sample_index(CONTENDED_NAMES.len())];
+        EntryKey { parent: directory.inode, name: Name::new(name).expect("the name is valid") }
+    }
+
+    /// Samples a file that probably exists, in `directory` or on its shard.
+    pub fn sample_file(&mut self, directory: Directory) -> Option<Entry> {
+        let is_tracked = directory.leaf.is_none() || self.sample_percent(TRACKED_ACCESS_PERCENT);
+        let tracked = is_tracked.then(|| self.sample_tracked(directory.shard(), FileKind::File));
+        tracked.flatten().or_else(|| self.sample_initial_file(directory, 1))
+    }
+
+    pub fn sample_tracked(&mut self, shard: ShardId, kind: FileKind) -> Option<Entry> {
+        self.pools[usize::from(shard.0)][kind as usize].sample_element(&mut self.random).cloned()
+    }
+
+    pub fn take_tracked(&mut self, shard: ShardId, kind: FileKind) -> Option<Entry> {
+        self.pools[usize::from(shard.0)][kind as usize].take_element(&mut self.random)
+    }
+
+    /// Takes a file or a symlink of `shard`, to rename or remove it.
+    pub fn take_non_directory(&mut self, shard: ShardId) -> Option<Entry> {
+        if self.sample_percent(INITIAL_REMOVAL_PERCENT) {
+            // Uniform, because a skewed choice would soon exhaust the popular directories.
+            let index = self.random.next_u64();
+            let directory = self.get_directory(shard, index);
+            if let Some(entry) = self.sample_initial_file(directory, REMOVABLE_FILE_INTERVAL) {
+                return Some(entry);
+            }
+        }
+        let [files, _, symlinks] = &self.pools[usize::from(shard.0)];
+        let is_file = self.random.sample_index((files.len() + symlinks.len()).max(1)) < files.len();
+        self.take_tracked(shard, if is_file { FileKind::File } else { FileKind::Symlink })
+    }
+
+    pub fn track_entry(&mut self, entry: Entry) {
+        let pools = &mut self.pools[usize::from(entry.key.parent.id.shard().0)];
+        if let Some(pool) = pools.get_mut(entry.kind as usize) {
+            pool.insert(entry, &mut self.random);
+        }
+    }
+
+    fn sample_leaf(&mut self) -> (ShardId, u64) {
+        let mut shards: &[u16] = &[];
+        let rank = match &self.config.hot_directories {
+            Some(hot) if self.random.sample_bool(hot.percent / 100.0) => {
+                shards = &hot.shards;
+                self.random.sample_below(hot.count.into())
+            }
+            _ => self.zipf.sample_rank(&mut self.random),
+        };
+        match shards.len() as u64 {
+            0 => (ShardId((rank % self.shard_count) as u16), rank / self.shard_count),
+            count => (ShardId(shards[(rank % count) as usize]), rank / count),
+        }
+    }
+
+    /// Wraps `index` around. A namespace without files has only its root to offer.
+    fn get_directory(&self, shard: ShardId, index: u64) -> Directory {
+        let Some(index) = index.checked_rem(self.dataset.leaves_per_shard()) else {
+            return OwnedInode { id: InodeId::ROOT, owner: Owner::default() }.into();
+        };
+        let leaf = self.dataset.get_leaf(shard, index);
+        let inode = OwnedInode { id: leaf.id, owner: leaf.owner() };
+        Directory { inode, leaf: (leaf.file_count() > 0).then_some(leaf) }
+    }
+
+    /// Samples among the last files of each run of `interval` initial files.
+    fn sample_initial_file(&mut self, directory: Directory, interval: u64) -> Option<Entry> {
+        let leaf = directory.leaf.filter(|leaf| leaf.file_count() >= interval)?;
+        let index = (self.random.sample_below(leaf.file_count() / interval) + 1) * interval - 1;
+        Some(Entry {
+            key: EntryKey {
+                parent: directory.inode,
+                name: self.dataset.get_file_name(&leaf, index),
+            },
+            inode: OwnedInode { id: leaf.get_file_id(index), owner: leaf.owner() },
+            kind: FileKind::File,
+        })
+    }
+}
+
+fn build_zipf(config: &LoadConfig, dataset: &Dataset) -> Zipf {
+    let leaf_count = dataset.leaves_per_shard() * u64::from(dataset.shard_count());
+    Zipf::new(leaf_count.max(1), config.zipf_exponent)
+}

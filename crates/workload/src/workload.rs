@@ -1,0 +1,326 @@
+//! The clients of one driver, and the submission of their operations.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flushline_client_core::{ClientCore, Config, ConnectionGroup, Failure, Output, WatchEvent};
+use flushline_dataset::Dataset;
+use flushline_protocol::{
+    Call, ClientId, Durability, FileKind, FileTime, Operation, ShardId, Timestamp,
+};
+use flushline_random::{Random, derive_seed};
+use serde::{Deserialize, Serialize};
+
+use crate::generator::{Effect, Generator, Submission, build_fsync};
+use crate::schedule::{Schedule, Step};
+use crate::targets::Targets;
+use crate::{ConnectionMode, LoadConfig, PhaseConfig};
+
+/// While the client core has this many unresolved operations, arrivals are dropped and counted.
+const MAX_PENDING_OPERATIONS: usize = 1 << 18;
+/// Bounds one call of `advance`, so that a driver that is behind still handles replies.
+const MAX_STEPS_PER_ADVANCE: usize = 1024;
+
+/// One of `count` workloads that divide the clients and the rate among themselves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadShare {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl LoadShare {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Returns this share of `total`. The shares add up to `total`.
+    pub fn divide_total(self, total: u32) -> u32 {
+        total.saturating_sub(self.index).div_ceil(self.count)
+    }
+
+    /// Maps `local_number` to a number that no other share produces.
+    pub(crate) fn to_unique_number(self, local_number: u64) -> u64 {
+        local_number * u64::from(self.count) + u64::from(self.index)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadCounts {
+    /// Operations that were due.
+    pub scheduled: u64,
+    /// Those that were submitted to the client. The rest were dropped by an overloaded workload.
+    pub offered: u64,
+    /// Those that returned, with any result.
+    pub returned: u64,
+    pub succeeded: u64,
+}
+
+impl std::iter::Sum for LoadCounts {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), |sum, next| Self {
+            scheduled: sum.scheduled + next.scheduled,
+            offered: sum.offered + next.offered,
+            returned: sum.returned + next.returned,
+            succeeded: sum.succeeded + next.succeeded,
+        })
+    }
+}
+
+/// What the workload attaches to each operation in the client core.
+#[derive(Debug)]
+pub struct Context {
+    effect: Effect,
+    is_watch: bool,
+}
+
+/// Generates the load of one [`LoadShare`].
+///
+/// A driver creates a core from [`Self::build_client_config`], then calls [`Self::open_sessions`]
+/// and [`Self::start_load`]. From then on it calls [`Self::advance`] at [`Self::next_deadline`], and
+/// passes the core's outputs to [`Self::handle_output`]. After [`Self::stop_load`], the load has
+/// drained once the core has no pending operation.
+pub struct Workload {
+    share: LoadShare,
+    schedule: Schedule,
+    generator: Generator,
+    /// The live clients, the watchers first.
+    clients: Vec<ClientId>,
+    session_count: u64,
+    /// The origin of the schedule, while the load runs.
+    start_time: Option<Timestamp>,
+    start_wall_time: FileTime,
+    clock_offset_ms: i64,
+    unsubscribed_watchers: Vec<ClientId>,
+    evicted_clients: Vec<ClientId>,
+    counts: LoadCounts,
+}
+
+impl Workload {
+    /// `config` and `phases` must be valid. All shares take the same `seed`.
+    pub fn new(
+        config: &LoadConfig,
+        phases: &[PhaseConfig],
+        dataset: Arc<Dataset>,
+        share: LoadShare,
+        seed: u64,
+    ) -> Self {
+        let (config, seed) = (Arc::new(config.clone()), derive_seed(seed, share.index.into()));
+        let rate_fraction =
+            f64::from(share.divide_total(config.clients)) / f64::from(config.clients);
+        Self {
+            share,
+            schedule: Schedule::new(config.clone(), phases, rate_fraction, derive_seed(seed, 0)),
+            generator: Generator::new(Targets::new(config, dataset, share, derive_seed(seed, 1))),
+            clients: Vec::new(),
+            session_count: 0,
+            start_time: None,
+            start_wall_time: FileTime(0),
+            clock_offset_ms: 0,
+            unsubscribed_watchers: Vec::new(),
+            evicted_clients: Vec::new(),
+            counts: LoadCounts::default(),
+        }
+    }
+
+    pub fn build_client_config(&self, replica_count: u8) -> Config {
+        let shard_count = self.generator.targets.shard_count as u16;
+        Config {
+            operation_timeout: Duration::from_secs_f64(self.config().operation_deadline_s),
+            // The margin is for the core's own id grants.
+            max_pending_operations: 2 * MAX_PENDING_OPERATIONS,
+            is_recording: true,
+            ..Config::new(shard_count, replica_count, self.get_client_id(0))
+        }
+    }
+
+    pub fn open_sessions(&mut self, now: Timestamp, core: &mut ClientCore<Context>) {
+        let client_count = self.share.divide_total(self.config().clients) as usize;
+        self.clients = (0..client_count).map(|index| self.open_session(index, core)).collect();
+        core.prefetch_ids(now);
+    }
+
+    /// `wall_time` is the clients' wall clock at `now`.
+    pub fn start_load(&mut self, now: Timestamp, wall_time: FileTime) {
+        (self.start_time, self.start_wall_time) = (Some(now), wall_time);
+    }
+
+    /// Overdue arrivals count as scheduled but not offered.
+    pub fn stop_load(&mut self, now: Timestamp) {
+        if let Some(start_time) = self.start_time.take() {
+            self.counts.scheduled += self.schedule.estimate_backlog(now - start_time);
+        }
+    }
+
+    /// Abandons `count` clients, chosen by `seed`, and replaces them with clients that have new ids.
+    pub fn kill_clients(&mut self, count: u32, seed: u64, core: &mut ClientCore<Context>) {
+        let mut victims = self.clients.clone();
+        Random::new(seed).shuffle(&mut victims);
+        victims
+            .into_iter()
+            .take(count as usize)
+            .for_each(|client| self.replace_client(client, core));
+    }
+
+    /// Offsets the wall clock of every second client, so that the clients disagree by `offset_ms`.
+    pub fn skew_clocks(&mut self, offset_ms: i64) {
+        self.clock_offset_ms = offset_ms;
+    }
+
+    pub fn counts(&self) -> LoadCounts {
+        self.counts
+    }
+
+    /// A deadline in the past means that work remains.
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        let start_time = self.start_time?;
+        if self.unsubscribed_watchers.is_empty() && self.evicted_clients.is_empty() {
+            return Some(start_time + self.schedule.peek_offset()?);
+        }
+        Some(start_time)
+    }
+
+    /// Submits the operations that are due.
+    pub fn advance(&mut self, now: Timestamp, core: &mut ClientCore<Context>) {
+        if self.start_time.is_none() {
+            return;
+        }
+        while let Some(client) = self.evicted_clients.pop() {
+            self.replace_client(client, core);
+        }
+        while let Some(client) = self.unsubscribed_watchers.pop() {
+            let directory = self.generator.targets.sample_directory().inode;
+            let watch =
+                Submission::new(directory.owner, Operation::Watch { directory: directory.id });
+            self.submit_operation(now, now, client, watch, Durability::Sync, core);
+        }
+        let mut submissions = Vec::new();
+        for _ in 0..MAX_STEPS_PER_ADVANCE {
+            let Some(due) = self.next_deadline().filter(|&due| due <= now) else { break };
+            let step = self.schedule.pop_step();
+            // A burst uses the same clients for its mutations and its fsyncs.
+            let (first_index, sync_percent) = match step {
+                Step::Arrival => (
+                    self.generator.targets.random.sample_index(self.clients.len()),
+                    self.config().sync_percent,
+                ),
+                _ => (0, 0.0),
+            };
+            self.expand_step(step, &mut submissions);
+            for (index, submission) in (first_index..).zip(submissions.drain(..)) {
+                let client = submission.client.unwrap_or(self.clients[index % self.clients.len()]);
+                let is_async = submission.operation.is_mutation()
+                    && !self.generator.targets.sample_percent(sync_percent);
+                let durability = if is_async { Durability::Async } else { Durability::Sync };
+                self.submit_operation(now, due, client, submission, durability, core);
+            }
+        }
+    }
+
+    /// Ignores the outputs that are for the driver: messages and records.
+    pub fn handle_output(&mut self, output: Output<Context>) {
+        match output {
+            Output::Returned { id, context, result } => {
+                self.counts.returned += 1;
+                self.counts.succeeded += u64::from(result.is_ok());
+                match result {
+                    Err(Failure::Evicted) => self.evicted_clients.push(id.client),
+                    Err(_) if context.is_watch => self.unsubscribed_watchers.push(id.client),
+                    _ => {}
+                }
+                self.generator.apply_result(
+                    id,
+                    context.effect,
+                    result.map(|response| response.success),
+                );
+            }
+            Output::FsyncReturned { unsaved, .. } => {
+                self.counts.returned += 1;
+                self.counts.succeeded += u64::from(unsaved.is_empty());
+            }
+            Output::Watch { client, event: WatchEvent::Ended(_), .. } => {
+                self.unsubscribed_watchers.push(client)
+            }
+            _ => {}
+        }
+    }
+
+    fn config(&self) -> &LoadConfig {
+        &self.generator.targets.config
+    }
+
+    fn expand_step(&mut self, step: Step, submissions: &mut Vec<Submission>) {
+        let (burst_size, burst_shard) = self
+            .config()
+            .fsync_burst
+            .as_ref()
+            .map_or((0, 0), |burst| (self.share.divide_total(burst.clients), burst.shard));
+        match step {
+            Step::StartPhase(config) => self.generator.targets.set_config(config),
+            Step::Arrival => self.generator.generate_operations(submissions),
+            Step::BurstMutations => submissions.extend((0..burst_size).map(|_| {
+                let directory = self.generator.targets.sample_directory_on(ShardId(burst_shard));
+                self.generator.build_unique_creation(FileKind::File, directory)
+            })),
+            Step::BurstFsyncs => submissions.extend((0..burst_size).map(|_| build_fsync())),
+        }
+    }
+
+    fn submit_operation(
+        &mut self,
+        now: Timestamp,
+        due: Timestamp,
+        client: ClientId,
+        Submission { caller, operation, effect, .. }: Submission,
+        durability: Durability,
+        core: &mut ClientCore<Context>,
+    ) {
+        self.counts.scheduled += 1;
+        if core.pending_count() >= MAX_PENDING_OPERATIONS {
+            return;
+        }
+        self.counts.offered += 1;
+        let context = Context { effect, is_watch: matches!(operation, Operation::Watch { .. }) };
+        core.set_schedule_delay(now - due);
+        if matches!(operation, Operation::Fsync { .. }) {
+            core.submit_fsync(now, client, context);
+        } else {
+            let call = Call { caller, time: self.read_wall_clock(now, client), operation };
+            core.submit(now, client, call, durability, context);
+        }
+    }
+
+    fn read_wall_clock(&self, now: Timestamp, client: ClientId) -> FileTime {
+        let elapsed_ns = (now - self.start_time.unwrap_or(now)).as_nanos() as i64;
+        let session_number = (client.0 - 1) / u64::from(self.share.count);
+        let offset_ms = if session_number.is_multiple_of(2) { 0 } else { self.clock_offset_ms };
+        FileTime(
+            (self.start_wall_time.0 + elapsed_ns)
+                .saturating_add(offset_ms.saturating_mul(1_000_000)),
+        )
+    }
+
+    /// Session 0 is the one in which the core requests inode ids.
+    fn get_client_id(&self, session_number: u64) -> ClientId {
+        ClientId(1 + self.share.to_unique_number(session_number))
+    }
+
+    fn open_session(&mut self, index: usize, core: &mut ClientCore<Context>) -> ClientId {
+        self.session_count += 1;
+        let client = self.get_client_id(self.session_count);
+        let group = match self.config().connections {
+            ConnectionMode::PerClient => ConnectionGroup(index as u32 + 1),
+            ConnectionMode::Shared => ConnectionGroup::default(),
+        };
+        core.open_session(client, group);
+        if index < self.share.divide_total(self.config().watching_clients) as usize {
+            self.unsubscribed_watchers.push(client);
+        }
+        client
+    }
+
+    fn replace_client(&mut self, client: ClientId, core: &mut ClientCore<Context>) {
+        let Some(index) = self.clients.iter().position(|&live| live == client) else { return };
+        core.abandon_session(client);
+        self.generator.remove_handles(client);
+        self.unsubscribed_watchers.retain(|&watcher| watcher != client);
+        self.clients[index] = self.open_session(index, core);
+    }
+}
