@@ -1,0 +1,101 @@
+//! The event loop of a load process. A second thread only waits for its parent's requests.
+
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context as _;
+use flushline_client::Driver;
+use flushline_client_core::Output;
+use flushline_dataset::Dataset;
+use flushline_history::{Event, RunDirectory, Source, StreamWriter};
+use flushline_protocol::FileTime;
+use flushline_transport::{ClusterDirectory, Identity, raise_descriptor_limit, read_clock};
+use flushline_workload::{Context, Workload};
+
+use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
+
+/// Bounds the delay of a request from the parent, and the lag of the history's watermark.
+const MAX_POLL_TIMEOUT: Duration = Duration::from_millis(10);
+
+/// Runs until [`LoadRequest::Finish`], or until standard input closes.
+pub fn run_load_process(directory: &RunDirectory) -> anyhow::Result<()> {
+    let lines = spawn_input_reader();
+    let config = serde_json::from_str(&lines.recv()?).context("invalid load configuration")?;
+    let mut runner = LoadRunner::new(directory, config)?;
+    loop {
+        runner.run_iteration()?;
+        let Ok(line) = lines.try_recv() else { continue };
+        let request = serde_json::from_str(&line).context("invalid load request")?;
+        let status = serde_json::to_string(&runner.handle_request(request))?;
+        if request == LoadRequest::Finish {
+            runner.history.finish()?;
+            return Ok(writeln!(io::stdout(), "{status}")?);
+        }
+        writeln!(io::stdout(), "{status}")?;
+    }
+}
+
+fn spawn_input_reader() -> Receiver<String> {
+    let (sender, receiver) = mpsc::sync_channel(1);
+    std::thread::spawn(move || {
+        _ = io::stdin().lines().map_while(Result::ok).try_for_each(|line| sender.send(line));
+        std::process::exit(0);
+    });
+    receiver
+}
+
+struct LoadRunner {
+    workload: Workload,
+    driver: Driver<Context>,
+    history: StreamWriter,
+}
+
+impl LoadRunner {
+    fn new(directory: &RunDirectory, config: LoadProcessConfig) -> anyhow::Result<Self> {
+        let LoadProcessConfig { seed, share, namespace, load, phases, mutant } = config;
+        mutant.map(|mutant| mutant.activate_in_process()).transpose()?;
+        raise_descriptor_limit();
+        let cluster = ClusterDirectory::new(directory.path());
+        let topology = cluster.load_topology()?;
+        let dataset = Arc::new(Dataset::new(&namespace, topology.shard_count(), seed));
+        let mut workload = Workload::new(&load, &phases, dataset, share, seed);
+        let client_config = workload.build_client_config(topology.replica_count());
+        let mut driver = Driver::new(client_config, topology, cluster.load_connector(Identity::Client)?)?;
+        workload.open_sessions(read_clock(), driver.core_mut());
+        let history = StreamWriter::open(directory, Source::Clients(share.index))?;
+        Ok(Self { workload, driver, history })
+    }
+
+    fn run_iteration(&mut self) -> anyhow::Result<()> {
+        let now = read_clock();
+        self.history.advance_watermark(now);
+        self.workload.advance(now, self.driver.core_mut());
+        let timeout = self.workload.next_deadline().map_or(Duration::MAX, |deadline| deadline - now);
+        let mut history_error = None;
+        self.driver.poll(Some(timeout.min(MAX_POLL_TIMEOUT)), |output| match output {
+            Output::Record(event) => {
+                let result = self.history.append(read_clock(), &Event::Client(event));
+                history_error = history_error.take().or(result.err());
+            }
+            output => self.workload.handle_output(output),
+        })?;
+        history_error.map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    fn handle_request(&mut self, request: LoadRequest) -> LoadStatus {
+        let core = self.driver.core_mut();
+        match request {
+            LoadRequest::GetStatus => {}
+            LoadRequest::Start => {
+                let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                self.workload.start_load(read_clock(), FileTime(wall_time.as_nanos() as i64));
+            }
+            LoadRequest::KillClients { count, seed } => self.workload.kill_clients(count, seed, core),
+            LoadRequest::SkewClocks { offset_ms } => self.workload.skew_clocks(offset_ms),
+            LoadRequest::Stop | LoadRequest::Finish => self.workload.stop_load(read_clock()),
+        }
+        LoadStatus { counts: self.workload.counts(), pending_count: core.pending_count() as u64 }
+    }
+}
