@@ -62,7 +62,8 @@ impl LoadRunner {
         let dataset = Arc::new(Dataset::new(&namespace, topology.shard_count(), seed));
         let mut workload = Workload::new(&load, &phases, dataset, share, seed);
         let client_config = workload.build_client_config(topology.replica_count());
-        let mut driver = Driver::new(client_config, topology, cluster.load_connector(Identity::Client)?)?;
+        let mut driver =
+            Driver::new(client_config, topology, cluster.load_connector(Identity::Client)?)?;
         workload.open_sessions(read_clock(), driver.core_mut());
         let history = StreamWriter::open(directory, Source::Clients(share.index))?;
         Ok(Self { workload, driver, history })
@@ -72,7 +73,8 @@ impl LoadRunner {
         let now = read_clock();
         self.history.advance_watermark(now);
         self.workload.advance(now, self.driver.core_mut());
-        let timeout = self.workload.next_deadline().map_or(Duration::MAX, |deadline| deadline - now);
+        let timeout =
+            self.workload.next_deadline().map_or(Duration::MAX, |deadline| deadline - now);
         let mut history_error = None;
         self.driver.poll(Some(timeout.min(MAX_POLL_TIMEOUT)), |output| match output {
             Output::Record(event) => {
@@ -92,7 +94,9 @@ impl LoadRunner {
                 let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
                 self.workload.start_load(read_clock(), FileTime(wall_time.as_nanos() as i64));
             }
-            LoadRequest::KillClients { count, seed } => self.workload.kill_clients(count, seed, core),
+            LoadRequest::KillClients { count, seed } => {
+                self.workload.kill_clients(count, seed, core)
+            }
             LoadRequest::SkewClocks { offset_ms } => self.workload.skew_clocks(offset_ms),
             LoadRequest::Stop | LoadRequest::Finish => self.workload.stop_load(read_clock()),
         }

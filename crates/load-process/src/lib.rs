@@ -30,8 +30,13 @@ pub struct LoadProcessConfig {
 pub enum LoadRequest {
     GetStatus,
     Start,
-    KillClients { count: u32, seed: u64 },
-    SkewClocks { offset_ms: i64 },
+    KillClients {
+        count: u32,
+        seed: u64,
+    },
+    SkewClocks {
+        offset_ms: i64,
+    },
     /// Ends the arrivals. Pending operations continue.
     Stop,
     /// Ends the history stream and the process.

@@ -23,7 +23,8 @@ pub fn load_shard(
         let key = encode_record(&record, &mut value);
         loader.add_record(&key, &value)
     })?;
-    for (key, value) in encode_counters(dataset.get_next_number(shard), dataset.count_inodes(shard)) {
+    for (key, value) in encode_counters(dataset.get_next_number(shard), dataset.count_inodes(shard))
+    {
         loader.add_record(&key, &value)?;
     }
     loader.finish()

@@ -386,3 +386,6 @@ fn build_rename(source: EntryKey, destination: EntryKey, no_replace: bool) -> Su
     let (new_parent, new_name) = (destination.parent.id, destination.name);
     Submission::new(caller, Operation::Rename { parent, name, new_parent, new_name, no_replace })
 }
+
+#[cfg(test)]
+mod tests;

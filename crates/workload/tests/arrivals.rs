@@ -1,0 +1,82 @@
+//! Arrivals must follow the schedule although no server ever replies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flushline_client_core::ClientCore;
+use flushline_dataset::{Dataset, NamespaceConfig};
+use flushline_protocol::{FileTime, Timestamp};
+use flushline_workload::*;
+
+struct Fixture {
+    workload: Workload,
+    core: ClientCore<Context>,
+}
+
+impl Fixture {
+    fn new(config: &LoadConfig, phases: &[PhaseConfig], share: LoadShare) -> Self {
+        config.validate(phases, 2).unwrap();
+        let dataset = Arc::new(Dataset::new(&NamespaceConfig::with_files(100), 2, 1));
+        let mut workload = Workload::new(config, phases, dataset, share, 1);
+        let mut core = ClientCore::new(workload.build_client_config(3));
+        workload.open_sessions(Timestamp(0), &mut core);
+        workload.start_load(Timestamp(0), FileTime(0));
+        Self { workload, core }
+    }
+
+    fn advance_until(&mut self, time_s: f64) -> LoadCounts {
+        let end = Timestamp(0) + Duration::from_secs_f64(time_s);
+        while let Some(now) = self.workload.next_deadline().filter(|&deadline| deadline <= end) {
+            self.workload.advance(now, &mut self.core);
+        }
+        self.workload.counts()
+    }
+}
+
+fn build_phase(duration_s: f64, ops_per_s: f64) -> PhaseConfig {
+    PhaseConfig { duration_s, ops_per_s: Some(ops_per_s), ..PhaseConfig::default() }
+}
+
+#[test]
+fn each_phase_has_its_rate_and_each_share_its_fraction() {
+    let config = LoadConfig { clients: 5, ops_per_s: 10_000.0, ..LoadConfig::default() };
+    let phases = [build_phase(1.0, 50_000.0), build_phase(2.0, 0.0)];
+    let mut fixture = Fixture::new(&config, &phases, LoadShare { index: 1, count: 2 });
+    let first_count = fixture.advance_until(1.0).offered;
+    assert!(first_count.abs_diff(20_000) < 600, "{first_count} operations");
+    assert_eq!(fixture.advance_until(3.0).offered, first_count);
+    assert!(fixture.advance_until(4.0).offered.abs_diff(first_count + 4000) < 300);
+}
+
+#[test]
+fn a_burst_issues_its_mutations_and_later_its_fsyncs() {
+    let fsync_burst = Some(FsyncBurst { clients: 20, interval_s: 1.0, delay_s: 0.5, shard: 1 });
+    let config =
+        LoadConfig { ops_per_s: 0.0, fsync_burst, watching_clients: 3, ..LoadConfig::default() };
+    let mut fixture = Fixture::new(&config, &[], LoadShare::WHOLE);
+    assert_eq!([0.1, 0.6, 1.1].map(|time_s| fixture.advance_until(time_s).offered), [23, 43, 63]);
+
+    // The replacements of dead watchers subscribe again.
+    fixture.workload.kill_clients(config.clients, 1, &mut fixture.core);
+    assert_eq!(fixture.advance_until(1.2).offered, 66);
+}
+
+#[test]
+fn overload_drops_and_counts_arrivals() {
+    let config = LoadConfig { clients: 1000, ops_per_s: 400_000.0, ..LoadConfig::default() };
+    let mut fixture = Fixture::new(&config, &[], LoadShare::WHOLE);
+    let (counts, pending_count) = (fixture.advance_until(1.0), fixture.core.pending_count());
+    assert_eq!(fixture.advance_until(2.0).offered, counts.offered);
+    assert_eq!(fixture.core.pending_count(), pending_count);
+
+    // A driver that is a second behind when the load stops has not offered that second either.
+    fixture.workload.stop_load(Timestamp(0) + Duration::from_secs(3));
+    assert!(fixture.workload.counts().scheduled.abs_diff(1_200_000) < 5000);
+}
+
+#[test]
+fn validation_names_the_phase() {
+    let mix_percent = Some([(MixOperation::Create, 90.0)].into());
+    let phases = [build_phase(1.0, 1.0), PhaseConfig { mix_percent, ..build_phase(1.0, 1.0) }];
+    assert_eq!(LoadConfig::default().validate(&phases, 1).unwrap_err().key, "phases.1.mix_percent");
+}
