@@ -6,12 +6,12 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context as _;
-use flushline_client::Driver;
+use flushline_client::{Cluster, Driver};
 use flushline_client_core::Output;
 use flushline_dataset::Dataset;
 use flushline_history::{Event, RunDirectory, Source, StreamWriter};
 use flushline_protocol::FileTime;
-use flushline_transport::{ClusterDirectory, Identity, raise_descriptor_limit, read_clock};
+use flushline_transport::{raise_descriptor_limit, read_clock};
 use flushline_workload::{Context, Workload};
 
 use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
@@ -57,13 +57,12 @@ impl LoadRunner {
         let LoadProcessConfig { seed, share, namespace, load, phases, mutant } = config;
         mutant.map(|mutant| mutant.activate_in_process()).transpose()?;
         raise_descriptor_limit();
-        let cluster = ClusterDirectory::new(directory.path());
-        let topology = cluster.load_topology()?;
+        let cluster = Cluster::load(directory.path())?;
+        let topology = &cluster.topology;
         let dataset = Arc::new(Dataset::new(&namespace, topology.shard_count(), seed));
         let mut workload = Workload::new(&load, &phases, dataset, share, seed);
         let client_config = workload.build_client_config(topology.replica_count());
-        let mut driver =
-            Driver::new(client_config, topology, cluster.load_connector(Identity::Client)?)?;
+        let mut driver = Driver::new(client_config, cluster)?;
         workload.open_sessions(read_clock(), driver.core_mut());
         let history = StreamWriter::open(directory, Source::Clients(share.index))?;
         Ok(Self { workload, driver, history })
@@ -76,9 +75,9 @@ impl LoadRunner {
         let timeout =
             self.workload.next_deadline().map_or(Duration::MAX, |deadline| deadline - now);
         let mut history_error = None;
-        self.driver.poll(Some(timeout.min(MAX_POLL_TIMEOUT)), |output| match output {
+        self.driver.poll(Some(timeout.min(MAX_POLL_TIMEOUT)), |_, time, output| match output {
             Output::Record(event) => {
-                let result = self.history.append(read_clock(), &Event::Client(event));
+                let result = self.history.append(time, &Event::Client(event));
                 history_error = history_error.take().or(result.err());
             }
             output => self.workload.handle_output(output),

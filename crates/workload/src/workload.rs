@@ -150,13 +150,18 @@ impl Workload {
     }
 
     /// Abandons `count` clients, chosen by `seed`, and replaces them with clients that have new ids.
-    pub fn kill_clients(&mut self, count: u32, seed: u64, core: &mut ClientCore<Context>) {
-        let mut victims = self.clients.clone();
-        Random::new(seed).shuffle(&mut victims);
-        victims
-            .into_iter()
-            .take(count as usize)
-            .for_each(|client| self.replace_client(client, core));
+    /// Returns the groups whose connections the driver should close.
+    pub fn kill_clients(
+        &mut self,
+        count: u32,
+        seed: u64,
+        core: &mut ClientCore<Context>,
+    ) -> Vec<ConnectionGroup> {
+        let mut indexes: Vec<_> = (0..self.clients.len()).collect();
+        Random::new(seed).shuffle(&mut indexes);
+        indexes.truncate(count as usize);
+        indexes.iter().for_each(|&index| self.replace_client(self.clients[index], core));
+        indexes.into_iter().filter_map(|index| self.get_private_group(index)).collect()
     }
 
     /// Offsets the wall clock of every second client, so that the clients disagree by `offset_ms`.
@@ -302,14 +307,15 @@ impl Workload {
         ClientId(1 + self.share.to_unique_number(session_number))
     }
 
+    fn get_private_group(&self, index: usize) -> Option<ConnectionGroup> {
+        let is_private = self.config().connections == ConnectionMode::PerClient;
+        is_private.then_some(ConnectionGroup(index as u32 + 1))
+    }
+
     fn open_session(&mut self, index: usize, core: &mut ClientCore<Context>) -> ClientId {
         self.session_count += 1;
         let client = self.get_client_id(self.session_count);
-        let group = match self.config().connections {
-            ConnectionMode::PerClient => ConnectionGroup(index as u32 + 1),
-            ConnectionMode::Shared => ConnectionGroup::default(),
-        };
-        core.open_session(client, group);
+        core.open_session(client, self.get_private_group(index).unwrap_or_default());
         if index < self.share.divide_total(self.config().watching_clients) as usize {
             self.unsubscribed_watchers.push(client);
         }

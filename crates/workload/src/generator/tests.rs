@@ -239,7 +239,8 @@ fn run_pattern(pattern: RenamePattern) -> Vec<Vec<Executed>> {
         ..LoadConfig::default()
     };
     let mut arrivals = run_generators(config, 10_000, 16);
-    assert!(arrivals.iter().flatten().count().abs_diff(ARRIVAL_COUNT) < 9);
+    // Each of the two generators may be ahead by the rest of one chain.
+    assert!((ARRIVAL_COUNT..=ARRIVAL_COUNT + 2 * 8).contains(&arrivals.iter().flatten().count()));
     arrivals.retain(|group| {
         group.iter().any(|executed| executed.operation.kind() == OperationKind::Rename)
     });
