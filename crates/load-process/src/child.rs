@@ -86,7 +86,6 @@ impl LoadRunner {
     }
 
     fn handle_request(&mut self, request: LoadRequest) -> LoadStatus {
-        let core = self.driver.core_mut();
         match request {
             LoadRequest::GetStatus => {}
             LoadRequest::Start => {
@@ -94,11 +93,16 @@ impl LoadRunner {
                 self.workload.start_load(read_clock(), FileTime(wall_time.as_nanos() as i64));
             }
             LoadRequest::KillClients { count, seed } => {
-                self.workload.kill_clients(count, seed, core)
+                for group in self.workload.kill_clients(count, seed, self.driver.core_mut()) {
+                    self.driver.close_group(group);
+                }
             }
             LoadRequest::SkewClocks { offset_ms } => self.workload.skew_clocks(offset_ms),
             LoadRequest::Stop | LoadRequest::Finish => self.workload.stop_load(read_clock()),
         }
-        LoadStatus { counts: self.workload.counts(), pending_count: core.pending_count() as u64 }
+        LoadStatus {
+            counts: self.workload.counts(),
+            pending_count: self.driver.core().pending_count() as u64,
+        }
     }
 }
