@@ -229,7 +229,7 @@ impl Node {
             awaited_replicas,
             capacity_bytes: self.context.config.store.capacity_bytes,
             used_bytes: store.map_or(0, Store::used_bytes),
-            compaction_backlog_bytes: 0,
+            compaction_backlog_bytes: store.map_or(0, Store::compaction_backlog_bytes),
         }
     }
 

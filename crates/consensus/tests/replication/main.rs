@@ -1,0 +1,8 @@
+//! Runs whole shards of nodes on simulated disks and a simulated network, in virtual time.
+
+mod cluster;
+mod failover;
+mod malformed_input;
+mod oracle;
+mod random_faults;
+mod restart;

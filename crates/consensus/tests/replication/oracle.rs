@@ -1,0 +1,54 @@
+//! The test workload and the safety checks. Proposal `n` has the label `n` and overwrites one key.
+
+use std::collections::BTreeMap;
+
+use bytes::{Buf, Bytes};
+use flushline_protocol::{LogPosition, Lsn, Term};
+use flushline_store::{WriteBatch, WriteBatchBuilder};
+
+pub type Records = BTreeMap<Vec<u8>, Vec<u8>>;
+
+pub fn build_batch(number: u64) -> WriteBatch {
+    let mut builder = WriteBatchBuilder::default();
+    builder.put(format!("key{}", number % 500).as_bytes(), &number.to_le_bytes().repeat(8));
+    builder.finish()
+}
+
+#[derive(Default)]
+pub struct Oracle {
+    /// The expected content of a store that has applied all of `entries`.
+    pub records: Records,
+    entries: Vec<(LogPosition, Bytes)>,
+    pub serving_terms: BTreeMap<Term, usize>,
+}
+
+impl Oracle {
+    pub fn applied_lsn(&self) -> Lsn {
+        Lsn(self.entries.len() as u64)
+    }
+
+    pub fn latest_term(&self) -> Term {
+        self.entries.last().map_or(Term(0), |(position, _)| position.term)
+    }
+
+    pub fn check_applied(&mut self, position: LogPosition, label: Bytes) {
+        if let Some(expected) = self.entries.get(position.lsn.0 as usize - 1) {
+            return assert_eq!(*expected, (position, label), "safety: an applied entry changed");
+        }
+        assert_eq!(position.lsn.0, self.applied_lsn().0 + 1, "safety: an entry was skipped");
+        if let Ok(number) = label.clone().try_get_u64_le() {
+            for (key, value) in build_batch(number).iter() {
+                self.records.insert(key.to_vec(), value.unwrap().to_vec());
+            }
+        }
+        self.entries.push((position, label));
+    }
+
+    pub fn check_started_serving(&mut self, term: Term, index: usize) {
+        assert_eq!(
+            self.serving_terms.insert(term, index),
+            None,
+            "safety: term {term} served twice"
+        );
+    }
+}

@@ -1,0 +1,155 @@
+//! Seeded sequences of overlapping faults. `SEEDS=FIRST..END` selects other seeds.
+
+use std::panic::catch_unwind;
+use std::time::Duration;
+
+use flushline_drive::{DriveFault, Latency};
+use flushline_faults::CrashPoint;
+use flushline_protocol::{Lsn, ReplicaIndex, Role};
+
+use crate::cluster::{Cluster, millis};
+
+const FAULTS_PER_SEED: usize = 40;
+
+struct FaultInjector {
+    cluster: Cluster,
+    /// The replicas that have lost data, always a minority, each with the LSN that it must pass to
+    /// count as repaired. Corruption can stay undetected, so it counts until the end.
+    damaged: Vec<(usize, Lsn)>,
+}
+
+impl FaultInjector {
+    fn inject_fault(&mut self) {
+        let cluster = &mut self.cluster;
+        let [index, peer] = [(); 2].map(|()| cluster.random.sample_index(cluster.replicas.len()));
+        let targets_leader = cluster.random.sample_bool(0.4);
+        let index = cluster.find_leader().filter(|_| targets_leader).unwrap_or(index);
+        match cluster.random.sample_below(24) {
+            0..=2 => cluster.power_off(index),
+            3 => cluster.kill_process(index),
+            4 => (0..cluster.replicas.len()).for_each(|index| cluster.power_off(index)),
+            5 => cluster.isolate_replica(index),
+            6 => drop(cluster.network.blocked_links.insert((index, peer))),
+            7 => {
+                let pause = millis(cluster.random.sample_below(1000));
+                cluster.replicas[index].paused_until = cluster.now + pause;
+            }
+            8 => cluster.apply_disk_fault(index, DriveFault::StallFlushes),
+            9 => cluster.apply_disk_fault(index, DriveFault::SaveImage),
+            10 | 11 => {
+                let groups = ["log.*", "checkpoint.*", "compaction.*", "snapshot.*", "recovery.*"];
+                let points = groups.map(CrashPoint::find_matches).concat();
+                cluster.replicas[index].armed_point =
+                    Some(points[cluster.random.sample_index(points.len())]);
+            }
+            12 => {
+                if let Some(node) = &mut cluster.replicas[index].node {
+                    let _ = node.transfer_leadership(cluster.now, ReplicaIndex(peer as u8));
+                }
+            }
+            13..=15 => self.damage_disk(index),
+            16..=18 => cluster.start_all(),
+            19 => cluster.start_replica(index),
+            _ => end_faults(cluster),
+        }
+    }
+
+    fn damage_disk(&mut self, index: usize) {
+        let cluster = &mut self.cluster;
+        self.damaged.retain(|&(index, lsn)| {
+            let status = cluster.replicas[index].node.as_ref().map(|node| node.get_status());
+            status.is_none_or(|status| {
+                status.role == Role::Learner || status.flushed.min(status.frontier.lsn) <= lsn
+            })
+        });
+        let is_damaged = |candidate| {
+            candidate == index || self.damaged.iter().any(|(index, _)| *index == candidate)
+        };
+        let replica_count = cluster.replicas.len();
+        if (0..replica_count).filter(|&candidate| is_damaged(candidate)).count() > replica_count / 2
+        {
+            return;
+        }
+        let (fault, repaired_lsn) = match cluster.random.sample_below(7) {
+            0 => (DriveFault::CorruptSector { seed: cluster.random.next_u64() }, Lsn(u64::MAX)),
+            1..=3 => (DriveFault::Erase, cluster.oracle.applied_lsn()),
+            _ => (DriveFault::RestoreSavedImage, cluster.oracle.applied_lsn()),
+        };
+        self.damaged.push((index, repaired_lsn));
+        cluster.kill_process(index);
+        cluster.apply_disk_fault(index, fault);
+        cluster.start_replica(index);
+    }
+}
+
+fn end_faults(cluster: &mut Cluster) {
+    cluster.network.blocked_links.clear();
+    for index in 0..cluster.replicas.len() {
+        cluster.apply_disk_fault(index, DriveFault::ResumeFlushes);
+    }
+    cluster.start_all();
+}
+
+fn run_seed(seed: u64) -> Cluster {
+    let replica_count = [3, 3, 3, 3, 5, 5, 1][seed as usize % 7];
+    let mut cluster = Cluster::new(seed, replica_count, if seed % 5 == 4 { 0 } else { 100 });
+    let random = &mut cluster.random;
+    cluster.network.latency = Latency::from_millis(0.3, [0.3, 3.0, 30.0][random.sample_index(3)]);
+    cluster.network.loss_probability = [0.0, 0.02, 0.2][random.sample_index(3)];
+    cluster.network.duplicate_probability = [0.0, 0.02, 0.2][random.sample_index(3)];
+    // A replica that has never received an entry cannot be told from one whose disk was erased.
+    let damaged = (0..cluster.replicas.len()).map(|index| (index, Lsn(0))).collect();
+    let mut injector = FaultInjector { cluster, damaged };
+    for _ in 0..FAULTS_PER_SEED {
+        injector.inject_fault();
+        let interval =
+            Latency::from_millis(60.0, 2500.0).sample_duration(&mut injector.cluster.random);
+        injector.cluster.run_for(interval.min(Duration::from_secs(3)));
+    }
+    let mut cluster = injector.cluster;
+    cluster.network.loss_probability = 0.0;
+    for replica in &mut cluster.replicas {
+        replica.armed_point = None;
+        assert_eq!(replica.fatal_error, None);
+    }
+    end_faults(&mut cluster);
+    cluster.check_convergence();
+    cluster
+}
+
+#[test]
+#[expect(clippy::disallowed_methods, reason = "the environment only selects the seeds")]
+fn applied_entries_survive_and_progress_resumes() {
+    let range = std::env::var("SEEDS").unwrap_or("0..300".into());
+    let (first, end) = range.split_once("..").expect("SEEDS has the form FIRST..END");
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    let failed: Vec<u64> = seeds.filter(|&seed| catch_unwind(|| run_seed(seed)).is_err()).collect();
+    assert!(failed.is_empty(), "failed seeds: {failed:?}");
+}
+
+#[test]
+fn seed_determines_the_run() {
+    let summarize =
+        |cluster: Cluster| (cluster.now, cluster.network.sent_counts, cluster.oracle.records);
+    for seed in 0..10 {
+        assert!(summarize(run_seed(seed)) == summarize(run_seed(seed)), "seed {seed}");
+    }
+}
+
+#[test]
+#[cfg(feature = "mutants")]
+fn each_mutant_violates_safety() {
+    use flushline_faults::Mutant;
+
+    for mutant in [Mutant::AcknowledgeBeforeFlush, Mutant::UnflushedVote, Mutant::OldDiskVotes] {
+        let violates_safety = |seed| {
+            let panic = mutant.activate_during(|| catch_unwind(|| run_seed(seed))).unwrap().err();
+            panic
+                .and_then(|panic| panic.downcast::<String>().ok())
+                .is_some_and(|text| text.contains("safety:"))
+        };
+        let seed = (0..2000).find(|&seed| violates_safety(seed));
+        println!("{mutant}: first detected by seed {seed:?}");
+        assert!(seed.is_some(), "{mutant} was not detected");
+    }
+}

@@ -1,0 +1,158 @@
+//! The restart rule, and the rebuilding of old, empty and corrupt disks.
+
+use flushline_consensus::NodeError;
+use flushline_drive::{DriveFault, Latency};
+use flushline_faults::CrashPoint;
+use flushline_protocol::{ReplicaIndex, Role};
+use flushline_store::StoreError;
+
+use crate::cluster::{Cluster, millis};
+
+/// Leaves entries whose only copy is on the powered-off replica 0, although replica 1 had acknowledged them.
+fn lose_acknowledged_entries(disk_fault: DriveFault) -> Cluster {
+    let mut cluster = Cluster::start_serving(1, 3);
+    cluster.apply_disk_fault(1, DriveFault::SaveImage);
+    cluster.isolate_replica(2);
+    cluster.run_for(millis(200));
+    cluster.power_off(0);
+    cluster.power_off(1);
+    cluster.apply_disk_fault(1, disk_fault);
+    cluster.network.blocked_links.clear();
+    cluster.start_replica(1);
+    cluster.run_for(millis(3000));
+    cluster
+}
+
+#[test]
+fn replica_with_an_old_or_empty_disk_waits_for_the_only_copy() {
+    for disk_fault in [DriveFault::RestoreSavedImage, DriveFault::Erase] {
+        let mut cluster = lose_acknowledged_entries(disk_fault);
+        assert_eq!(cluster.find_leader(), None);
+        let status = cluster.get_node(1).get_status();
+        assert_eq!(
+            (status.role, status.awaited_replicas),
+            (Role::Restarting, vec![ReplicaIndex(0)])
+        );
+        cluster.start_all();
+        cluster.check_convergence();
+    }
+}
+
+#[test]
+#[cfg(feature = "mutants")]
+#[should_panic(expected = "safety: an applied entry changed")]
+fn old_disk_loses_entries_without_the_restart_rule() {
+    let scenario = || lose_acknowledged_entries(DriveFault::RestoreSavedImage);
+    flushline_faults::Mutant::OldDiskVotes.activate_during(scenario).unwrap();
+}
+
+fn restart_with_override(cluster: &mut Cluster, index: usize) {
+    cluster.kill_process(index);
+    cluster.replicas[index].config.override_restart_rule = true;
+    cluster.start_replica(index);
+}
+
+#[test]
+fn override_replaces_the_answer_of_a_missing_peer() {
+    let mut cluster = Cluster::start_serving(2, 3);
+    cluster.power_off(0);
+    restart_with_override(&mut cluster, 1);
+    cluster.wait_for_leader();
+    cluster.start_all();
+    cluster.check_convergence();
+}
+
+#[test]
+fn shard_with_two_empty_disks_waits_for_the_override() {
+    let mut cluster = Cluster::start_serving(3, 3);
+    cluster.load_interval = None;
+    cluster.run_for(millis(100));
+    (0..3).for_each(|index| cluster.power_off(index));
+    (0..2).for_each(|index| cluster.apply_disk_fault(index, DriveFault::Erase));
+    cluster.start_all();
+    cluster.run_for(millis(3000));
+    assert_eq!(cluster.find_leader(), None);
+    assert_eq!(cluster.get_node(0).get_status().role, Role::Learner);
+    restart_with_override(&mut cluster, 0);
+    cluster.check_convergence();
+}
+
+#[test]
+fn rebuild_survives_a_power_loss_at_each_snapshot_step() {
+    for (index, point) in [
+        (0, CrashPoint::SnapshotChunkSent),
+        (1, CrashPoint::SnapshotChunkReceived),
+        (1, CrashPoint::SnapshotInstalled),
+    ] {
+        let mut cluster = Cluster::start_serving(4, 3);
+        cluster.network.loss_probability = 0.1;
+        cluster.network.duplicate_probability = 0.1;
+        cluster.power_off(1);
+        cluster.apply_disk_fault(1, DriveFault::Erase);
+        cluster.replicas[index].armed_point = Some(point);
+        cluster.start_all();
+        cluster
+            .wait_until("the crash point fires", |cluster| cluster.replicas[index].node.is_none());
+        cluster.start_all();
+        cluster.check_convergence();
+    }
+}
+
+#[test]
+fn snapshot_that_outlasts_the_log_retention_is_followed_by_appends() {
+    let mut cluster = Cluster::new(5, 3, 10_000);
+    let follower = (cluster.wait_for_leader() + 1) % 3;
+    cluster.load_interval = Some(millis(1));
+    cluster.network.latency = Latency::from_millis(15.0, 15.0);
+    cluster.power_off(follower);
+    cluster.apply_disk_fault(follower, DriveFault::Erase);
+    cluster.start_all();
+    cluster.run_for(millis(200));
+    cluster.wait_until("the follower catches up under load", |cluster| {
+        cluster.get_node(follower).frontier().lsn.0 + 50 > cluster.oracle.applied_lsn().0
+    });
+    assert!(cluster.get_sent_count("snapshot-chunk") > 100);
+    cluster.check_convergence();
+}
+
+fn corrupt_disk(cluster: &mut Cluster, index: usize) {
+    cluster.run_for(millis(3000));
+    for seed in 0..1000 {
+        cluster.apply_disk_fault(index, DriveFault::CorruptSector { seed });
+    }
+}
+
+#[test]
+fn corrupt_leader_rebuilds_itself_while_running() {
+    let mut cluster = Cluster::start_serving(6, 3);
+    corrupt_disk(&mut cluster, 0);
+    cluster.check_convergence();
+    assert!(cluster.get_sent_count("snapshot-chunk") > 0);
+}
+
+#[test]
+fn corrupt_disk_is_not_formatted_while_a_peer_is_missing() {
+    let mut cluster = Cluster::start_serving(7, 3);
+    corrupt_disk(&mut cluster, 1);
+    cluster.power_off(2);
+    cluster.kill_process(1);
+    cluster.start_replica(1);
+    cluster.run_for(millis(3000));
+    assert!(!cluster.get_node(1).is_store_open());
+    assert_eq!(cluster.get_node(1).get_status().awaited_replicas, [ReplicaIndex(2)]);
+    cluster.start_all();
+    cluster.check_convergence();
+}
+
+#[test]
+fn sole_replica_with_a_corrupt_disk_fails_at_every_start() {
+    let mut cluster = Cluster::start_serving(8, 1);
+    corrupt_disk(&mut cluster, 0);
+    cluster.kill_process(0);
+    for _ in 0..2 {
+        cluster.start_all();
+        cluster.run_for(millis(3000));
+        let error = cluster.replicas[0].fatal_error.take();
+        assert!(matches!(error, Some(NodeError::Store(StoreError::Corrupt { .. }))), "{error:?}");
+    }
+}
