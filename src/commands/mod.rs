@@ -1,5 +1,8 @@
 //! One module per subcommand.
 
+mod client_options;
+mod fs;
+mod fsck;
 mod load;
 mod mutants;
 
@@ -8,6 +11,8 @@ use crate::exit::Exit;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Load(load::Arguments),
+    Fs(fs::Arguments),
+    Fsck(fsck::Arguments),
     Mutants(mutants::Arguments),
 }
 
@@ -15,6 +20,8 @@ impl Command {
     pub fn run(self) -> anyhow::Result<Exit> {
         match self {
             Self::Load(arguments) => arguments.run(),
+            Self::Fs(arguments) => arguments.run(),
+            Self::Fsck(arguments) => arguments.run(),
             Self::Mutants(arguments) => arguments.run(),
         }
     }

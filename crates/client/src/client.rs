@@ -128,6 +128,10 @@ impl Client {
         Self { session: Session::open(io_thread, self.shard_count(), watch_events), ..self.clone() }
     }
 
+    pub(crate) fn get_stop_error(&self) -> Error {
+        self.session.io_thread.get_stop_error()
+    }
+
     pub(crate) fn call_io_thread<T>(
         &self,
         build_command: impl FnOnce(oneshot::Sender<T>) -> Command,

@@ -17,6 +17,8 @@ where
 
 /// Like [`spawn_inline`], for a future whose result is not needed.
 pub fn spawn_detached(future: impl Future<Output: Send> + Send + 'static) {
+    // A tokio task that is out of budget would make `future` wake itself, and so recurse.
+    let future = tokio::task::unconstrained(future);
     let (runnable, task) = async_task::spawn(future, |runnable: async_task::Runnable| {
         runnable.run();
     });

@@ -78,12 +78,12 @@ impl Drop for OpenFile {
 }
 
 impl Watcher {
-    /// Returns `None` if the client has stopped. Nothing follows [`WatchEvent::Ended`].
-    pub async fn receive_event(&mut self) -> Option<WatchEvent> {
+    /// Waits for the next event. Nothing follows [`WatchEvent::Ended`].
+    pub async fn receive_event(&mut self) -> Result<WatchEvent> {
         match self.events.recv().await {
-            Ok(event) => Some(event),
-            Err(RecvError::Lagged(_)) => Some(WatchEvent::Gap),
-            Err(RecvError::Closed) => None,
+            Ok(event) => Ok(event),
+            Err(RecvError::Lagged(_)) => Ok(WatchEvent::Gap),
+            Err(RecvError::Closed) => Err(self.client.get_stop_error()),
         }
     }
 }

@@ -70,9 +70,11 @@ impl IoThread {
     }
 
     pub(crate) async fn receive_reply<T>(&self, receiver: oneshot::Receiver<T>) -> Result<T> {
-        receiver.await.map_err(|_| {
-            Error::Stopped(Arc::clone(self.error.get().expect("the I/O thread panicked")))
-        })
+        receiver.await.map_err(|_| self.get_stop_error())
+    }
+
+    pub(crate) fn get_stop_error(&self) -> Error {
+        Error::Stopped(Arc::clone(self.error.get().expect("the I/O thread panicked")))
     }
 
     fn run_loop(

@@ -22,6 +22,12 @@ pub enum FinalSymlink {
     NoFollow,
 }
 
+impl FinalSymlink {
+    pub fn follow_if(condition: bool) -> Self {
+        if condition { Self::Follow } else { Self::NoFollow }
+    }
+}
+
 /// Operations by path.
 impl Client {
     pub async fn resolve_path(
@@ -113,6 +119,29 @@ impl Client {
             Child { id, kind: FileKind::Directory } => Ok(id),
             _ => Err(Errno::EEXIST.into()),
         }
+    }
+
+    pub async fn create_symlink(
+        &self,
+        target: impl Into<Bytes>,
+        path: impl AsRef<Path>,
+    ) -> Result<Mutation<Attributes>> {
+        let (parent, name) = self.resolve_parent(path).await?;
+        self.symlink(parent, name, target).await
+    }
+
+    pub async fn read_symlink(&self, path: impl AsRef<Path>) -> Result<Bytes> {
+        self.readlink(self.resolve_path(path, FinalSymlink::NoFollow).await?.id).await
+    }
+
+    pub async fn create_hard_link(
+        &self,
+        path: impl AsRef<Path>,
+        new_path: impl AsRef<Path>,
+    ) -> Result<Mutation<Attributes>> {
+        let inode = self.resolve_path(path, FinalSymlink::NoFollow).await?.id;
+        let (parent, name) = self.resolve_parent(new_path).await?;
+        self.link(parent, name, inode).await
     }
 
     pub async fn remove_file(&self, path: impl AsRef<Path>) -> Result<Mutation<InodeId>> {

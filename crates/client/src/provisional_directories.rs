@@ -53,11 +53,9 @@ impl ProvisionalDirectories {
             Err(_) => return *self = Self::default(),
         };
         match (&response.success, key) {
-            (Success::Attributes(attributes), Some(key)) => {
-                if !response.is_saved {
-                    self.ids.insert(key.clone(), attributes.id);
-                    self.keys.insert(attributes.id, key);
-                }
+            (Success::Attributes(attributes), Some(key)) if !response.is_saved => {
+                self.ids.insert(key.clone(), attributes.id);
+                self.keys.insert(attributes.id, key);
             }
             // It may have been a change of permissions.
             (Success::Attributes(attributes), None) if attributes.kind == FileKind::Directory => {

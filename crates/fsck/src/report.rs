@@ -1,0 +1,76 @@
+use std::fmt;
+
+use flushline_protocol::{FileKind, InodeId, Name, ShardId};
+
+/// A report lists at most this many problems.
+pub const MAX_PROBLEMS: usize = 100;
+
+#[derive(Debug, Default)]
+pub struct Report {
+    pub directory_count: u64,
+    /// Inodes of every other kind.
+    pub file_count: u64,
+    pub entry_count: u64,
+    pub problems: Vec<Problem>,
+    /// Whether more problems exist.
+    pub is_truncated: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Problem {
+    pub inode: InodeId,
+    pub defect: Defect,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Defect {
+    #[error("does not exist, but the entry {name:?} of directory {parent} refers to it")]
+    DanglingEntry { parent: InodeId, name: Name },
+    #[error("is an orphan: no entry refers to it")]
+    Orphan,
+    #[error("is the root, but is not a linked directory")]
+    MissingRoot,
+    #[error("is a {stored}, but an entry calls it a {referenced}")]
+    Kind { stored: FileKind, referenced: FileKind },
+    #[error("has link count {stored}; expected {expected}")]
+    LinkCount { stored: u64, expected: u64 },
+    #[error("has size {stored}; expected {expected}")]
+    Size { stored: u64, expected: u64 },
+    #[error("is a directory with {0} names")]
+    DirectoryHardLink(u64),
+    #[error("is not a linked directory, but has {0} entries")]
+    StrayEntries(u64),
+    #[error("has parent pointer {}; expected {}", format_pointer(*stored), format_pointer(*expected))]
+    ParentPointer { stored: Option<InodeId>, expected: Option<InodeId> },
+    #[error("is its own ancestor, so it is unreachable from the root")]
+    Cycle,
+    #[error("has a record on shard {0}, which is not its home shard")]
+    WrongShard(ShardId),
+}
+
+fn format_pointer(parent: Option<InodeId>) -> String {
+    parent.map_or("none".to_owned(), |parent| parent.to_string())
+}
+
+impl Report {
+    pub fn is_clean(&self) -> bool {
+        self.problems.is_empty()
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Problem { inode, defect } in &self.problems {
+            writeln!(formatter, "inode {inode} (shard {}) {defect}", inode.shard())?;
+        }
+        if self.is_truncated {
+            writeln!(formatter, "only the first {MAX_PROBLEMS} problems are listed")?;
+        }
+        let Self { directory_count, file_count, entry_count, .. } = self;
+        let verdict = if self.is_clean() { "clean" } else { "damaged" };
+        writeln!(
+            formatter,
+            "{verdict}: {directory_count} directories, {file_count} files, {entry_count} entries"
+        )
+    }
+}

@@ -1,0 +1,203 @@
+//! `fs batch`: one session, and exactly one reply line for each request line.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, Read, Write, stdin, stdout};
+use std::time::Duration;
+
+use flushline_client::{
+    Attributes, Client, Errno, Error, FinalSymlink, MAX_QUEUED_WATCH_EVENTS, Mutation, OpenFile,
+    Watcher, XattrMode, spawn_inline,
+};
+use futures_util::FutureExt;
+use serde_json::{Value, json};
+
+use super::batch_request::{BytePath, Line, Mode, Request, parse_line};
+use super::format::{
+    encode_attributes, encode_bytes, encode_error, encode_usage, encode_watch_event,
+};
+use super::{DEFAULT_DIRECTORY_MODE, DEFAULT_FILE_MODE, resolve_inode};
+use crate::exit::Exit;
+
+const MAX_LINE_BYTES: usize = 1 << 20;
+
+#[derive(serde::Serialize)]
+struct Reply {
+    ok: bool,
+    #[serde(flatten)]
+    fields: Value,
+}
+
+/// The replies carry the errors. The exit code is 1 only if the implicit fsync at the end fails.
+pub async fn run_batch(client: &Client) -> anyhow::Result<Exit> {
+    client.prefetch_ids();
+    let mut input = stdin().lock();
+    let mut handles = Handles::default();
+    for line_number in 1u64.. {
+        let mut text = Vec::new();
+        if (&mut input).take(MAX_LINE_BYTES as u64).read_until(b'\n', &mut text)? == 0 {
+            break;
+        }
+        let line = if text.len() == MAX_LINE_BYTES && !text.ends_with(b"\n") {
+            input.skip_until(b'\n')?;
+            Err(format!("expected at most {MAX_LINE_BYTES} bytes"))
+        } else {
+            match text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&text).trim_ascii() {
+                b"" => continue,
+                text => parse_line(text),
+            }
+        };
+        let result = match line {
+            Ok(Line { request, durability, caller }) => {
+                let caller = caller.unwrap_or_else(|| client.caller().clone());
+                let client = client.with_caller(caller).with_durability(durability);
+                let result;
+                (result, handles) = spawn_inline(async move {
+                    (handles.execute_request(&client, request).await, handles)
+                })
+                .await;
+                result.map_err(|error| encode_error(&error))
+            }
+            Err(message) => {
+                Err(json!({"error": "EINVAL", "message": format!("line {line_number}: {message}")}))
+            }
+        };
+        let reply = Reply { ok: result.is_ok(), fields: result.unwrap_or_else(|fields| fields) };
+        stdout().write_all((serde_json::to_string(&reply)? + "\n").as_bytes())?;
+    }
+    if let Err(error) = handles.finish_session(client).await {
+        eprintln!("error: at the end of the input: {}", encode_error(&error));
+        return Ok(Exit::Failure);
+    }
+    Ok(Exit::Success)
+}
+
+#[derive(Default)]
+struct Handles {
+    last_handle: u64,
+    files: BTreeMap<u64, OpenFile>,
+    watchers: BTreeMap<u64, Watcher>,
+}
+
+impl Handles {
+    async fn execute_request(&mut self, client: &Client, request: Request) -> Result<Value, Error> {
+        Ok(match request {
+            Request::Open { path } => {
+                let file = client.open(resolve_inode(client, path.as_ref()).await?, 0).await?;
+                self.last_handle += 1;
+                self.files.insert(self.last_handle, file.value);
+                json!({"handle": self.last_handle, "saved": file.is_saved})
+            }
+            Request::Fstat { handle } => {
+                let inode = self.files.get(&handle).ok_or(Errno::EBADF)?.inode();
+                encode_attributes(&client.getattr(inode).await?)
+            }
+            Request::Watch { path } => {
+                let watcher = client.watch(resolve_inode(client, path.as_ref()).await?).await?;
+                self.last_handle += 1;
+                self.watchers.insert(self.last_handle, watcher);
+                json!({"handle": self.last_handle})
+            }
+            Request::Events { handle, timeout_ms } => {
+                let watcher = self.watchers.get_mut(&handle).ok_or(Errno::EBADF)?;
+                let timeout = Duration::from_millis(timeout_ms.unwrap_or(0).into());
+                json!({"events": collect_events(watcher, timeout).await?})
+            }
+            Request::Close { handle } => match self.files.remove(&handle) {
+                Some(file) => encode_mutation(file.close().await?),
+                None => self.watchers.remove(&handle).map(|_| json!({})).ok_or(Errno::EBADF)?,
+            },
+            request => execute_path_request(client, request).await?,
+        })
+    }
+
+    async fn finish_session(self, client: &Client) -> Result<(), Error> {
+        futures_util::future::join_all(self.files.into_values().map(OpenFile::close)).await;
+        client.fsync().await
+    }
+}
+
+/// Waits up to `timeout` for one event, then takes those that are queued.
+async fn collect_events(watcher: &mut Watcher, timeout: Duration) -> Result<Vec<Value>, Error> {
+    let first = tokio::time::timeout(timeout, watcher.receive_event()).await.ok();
+    let queued =
+        std::iter::from_fn(|| tokio::task::unconstrained(watcher.receive_event()).now_or_never());
+    let events = first.into_iter().chain(queued).take(MAX_QUEUED_WATCH_EVENTS);
+    events.map(|event| Ok(encode_watch_event(&event?))).collect()
+}
+
+async fn execute_path_request(client: &Client, request: Request) -> Result<Value, Error> {
+    let resolve = |path: BytePath| async move { resolve_inode(client, path.as_ref()).await };
+    Ok(match request {
+        Request::Stat { path, follow } => encode_attributes(
+            &client.stat_path(path, FinalSymlink::follow_if(follow == Some(true))).await?,
+        ),
+        Request::Readdir { path } => {
+            let mut listing = client.list_directory(resolve(path).await?);
+            let mut names = Vec::new();
+            while let Some(entries) = listing.read_page().await? {
+                names.extend(entries.iter().map(|entry| encode_bytes(entry.name.as_bytes())));
+            }
+            Value::from_iter([("names", names)])
+        }
+        Request::Readlink { path } => {
+            json!({"target": encode_bytes(&client.read_symlink(path).await?)})
+        }
+        Request::Statfs {} => encode_usage(&client.statfs().await?),
+        Request::Getxattr { path, name } => {
+            json!({"value": encode_bytes(&client.getxattr(resolve(path).await?, name).await?)})
+        }
+        Request::Listxattr { path } => {
+            let names = client.listxattr(resolve(path).await?).await?;
+            json!({"names": Value::from_iter(names.iter().map(|name| encode_bytes(name)))})
+        }
+        Request::Setattr(request) => {
+            let changes = request.to_changes();
+            encode_mutation(client.setattr(resolve(request.path).await?, changes).await?)
+        }
+        Request::Setxattr { path, name, value } => {
+            let inode = resolve(path).await?;
+            encode_mutation(client.setxattr(inode, name, value, XattrMode::CreateOrReplace).await?)
+        }
+        Request::Removexattr { path, name } => {
+            encode_mutation(client.removexattr(resolve(path).await?, name).await?)
+        }
+        Request::Fsync {} => client.fsync().await.map(|()| json!({}))?,
+        request => execute_entry_mutation(client, request).await?,
+    })
+}
+
+async fn execute_entry_mutation(client: &Client, request: Request) -> Result<Value, Error> {
+    let get_file_mode = |mode: Option<Mode>| mode.map_or(DEFAULT_FILE_MODE, |mode| mode.0);
+    Ok(match request {
+        Request::Create { path, mode } => {
+            encode_creation(client.create_file(path, get_file_mode(mode)).await?)
+        }
+        Request::Mkdir { path, mode, shard } => {
+            let mode = mode.map_or(DEFAULT_DIRECTORY_MODE, |mode| mode.0);
+            encode_creation(client.create_directory(path, mode, shard).await?)
+        }
+        Request::Mknod { path, kind, mode, device } => {
+            let (parent, name) = client.resolve_parent(path).await?;
+            let (mode, device) = (get_file_mode(mode), device.unwrap_or(0));
+            encode_creation(client.mknod(parent, name, kind, mode, device).await?)
+        }
+        Request::Symlink { path, target } => {
+            encode_creation(client.create_symlink(target, path).await?)
+        }
+        Request::Link { path, to } => encode_creation(client.create_hard_link(path, to).await?),
+        Request::Rename { path, to, no_replace } => {
+            encode_mutation(client.rename_path(path, to, no_replace == Some(true)).await?)
+        }
+        Request::Unlink { path } => encode_mutation(client.remove_file(path).await?),
+        Request::Rmdir { path } => encode_mutation(client.remove_directory(path).await?),
+        _ => unreachable!("the callers execute every other request"),
+    })
+}
+
+fn encode_creation(mutation: Mutation<Attributes>) -> Value {
+    json!({"id": mutation.value.id, "saved": mutation.is_saved})
+}
+
+fn encode_mutation<T>(mutation: Mutation<T>) -> Value {
+    json!({"saved": mutation.is_saved})
+}

@@ -1,0 +1,208 @@
+//! The input lines of `fs batch`.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use bytes::Bytes;
+use flushline_client::{
+    AttributeChanges, Credentials, Durability, FileKind, FileTime, ShardId, TimeChange,
+};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::{Map, Value};
+
+pub const HELP: &str = r#"Requests ("op", then required and [optional] fields):
+  stat path [follow]           readdir path           readlink path        statfs
+  create path [mode]           mkdir path [mode shard]                     mknod path kind [mode device]
+  symlink path target          link path to           rename path to [no_replace]
+  unlink path                  rmdir path             fsync
+  setattr path [mode uid gid size atime_ns mtime_ns]
+  getxattr path name           listxattr path         setxattr path name value    removexattr path name
+  open path                    fstat handle           close handle
+  watch path                   events handle [timeout_ms]
+
+Any request may have "durability" ("sync" or "async") and "caller" ({"uid","gid","groups"}).
+A mode is an octal string or a number. Bytes that are not UTF-8 are an array of numbers.
+
+Example:
+  {"op":"mkdir","path":"/a","shard":1}
+  {"op":"create","path":"/a/f","durability":"async"}
+  {"op":"fsync"}"#;
+
+pub struct Line {
+    pub request: Request,
+    pub durability: Durability,
+    pub caller: Option<Credentials>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase", deny_unknown_fields)]
+pub enum Request {
+    #[serde(alias = "lookup", alias = "getattr")]
+    Stat {
+        path: BytePath,
+        follow: Option<bool>,
+    },
+    #[serde(alias = "ls")]
+    Readdir {
+        path: BytePath,
+    },
+    Readlink {
+        path: BytePath,
+    },
+    Statfs {},
+    Getxattr {
+        path: BytePath,
+        name: Bytes,
+    },
+    Listxattr {
+        path: BytePath,
+    },
+    Create {
+        path: BytePath,
+        mode: Option<Mode>,
+    },
+    Mkdir {
+        path: BytePath,
+        mode: Option<Mode>,
+        shard: Option<ShardId>,
+    },
+    Mknod {
+        path: BytePath,
+        kind: FileKind,
+        mode: Option<Mode>,
+        device: Option<u32>,
+    },
+    Symlink {
+        path: BytePath,
+        target: Bytes,
+    },
+    #[serde(alias = "ln")]
+    Link {
+        path: BytePath,
+        to: BytePath,
+    },
+    #[serde(alias = "mv")]
+    Rename {
+        path: BytePath,
+        to: BytePath,
+        no_replace: Option<bool>,
+    },
+    #[serde(alias = "rm")]
+    Unlink {
+        path: BytePath,
+    },
+    Rmdir {
+        path: BytePath,
+    },
+    Setattr(SetattrRequest),
+    Setxattr {
+        path: BytePath,
+        name: Bytes,
+        value: Bytes,
+    },
+    Removexattr {
+        path: BytePath,
+        name: Bytes,
+    },
+    Fsync {},
+    Open {
+        path: BytePath,
+    },
+    Fstat {
+        handle: u64,
+    },
+    Watch {
+        path: BytePath,
+    },
+    Events {
+        handle: u64,
+        timeout_ms: Option<u32>,
+    },
+    Close {
+        handle: u64,
+    },
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SetattrRequest {
+    pub path: BytePath,
+    mode: Option<Mode>,
+    uid: Option<u32>,
+    gid: Option<u32>,
+    size: Option<u64>,
+    atime_ns: Option<FileTime>,
+    mtime_ns: Option<FileTime>,
+}
+
+impl SetattrRequest {
+    pub fn to_changes(&self) -> AttributeChanges {
+        let Self { uid, gid, size, .. } = *self;
+        let (atime, mtime) = (self.atime_ns.map(TimeChange::To), self.mtime_ns.map(TimeChange::To));
+        AttributeChanges { mode: self.mode.map(|mode| mode.0), uid, gid, size, atime, mtime }
+    }
+}
+
+#[derive(Deserialize)]
+pub struct BytePath(Bytes);
+
+impl AsRef<Path> for BytePath {
+    fn as_ref(&self) -> &Path {
+        OsStr::from_bytes(&self.0).as_ref()
+    }
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(try_from = "Value")]
+pub struct Mode(pub u16);
+
+impl TryFrom<Value> for Mode {
+    type Error = &'static str;
+
+    fn try_from(value: Value) -> Result<Self, Self::Error> {
+        let number = value.as_u64().map(|number| format!("{number:o}"));
+        super::parse_mode(number.as_deref().or(value.as_str()).unwrap_or_default()).map(Self)
+    }
+}
+
+pub fn parse_line(text: &[u8]) -> Result<Line, String> {
+    let mut fields: Map<String, Value> =
+        serde_json::from_slice(text).map_err(|error| format!("expected a JSON object: {error}"))?;
+    let operation: String = take_field(&mut fields, "op")?.ok_or("missing field `op`")?;
+    let durability = take_field(&mut fields, "durability")?.unwrap_or_default();
+    let caller = take_field(&mut fields, "caller")?;
+    // With the tag outside the fields, an error can name its field.
+    let request = serde_path_to_error::deserialize(Value::from_iter([(operation, fields)]));
+    Ok(Line { request: request.map_err(|error| error.to_string())?, durability, caller })
+}
+
+fn take_field<T: DeserializeOwned>(
+    fields: &mut Map<String, Value>,
+    key: &str,
+) -> Result<Option<T>, String> {
+    let value = fields.remove(key).map(serde_json::from_value);
+    value.transpose().map_err(|error| format!("{key}: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn error_names_the_field_and_the_accepted_values() {
+        for (line, expected) in [
+            ("[1]", "expected a JSON object"),
+            (r#"{"path":"/"}"#, "missing field `op`"),
+            (r#"{"op":"stst"}"#, "unknown variant `stst`, expected one of"),
+            (r#"{"op":"fsync","path":"/"}"#, "unknown field `path`"),
+            (r#"{"op":"mkdir","path":"/a","shard":-1}"#, "mkdir.shard: "),
+            (r#"{"op":"create","path":"/a","mode":"9"}"#, "create.mode: expected an octal mode"),
+            (r#"{"op":"fsync","durability":"x"}"#, "expected `sync` or `async`"),
+        ] {
+            let error = parse_line(line.as_bytes()).err().expect(line);
+            assert!(error.contains(expected), "{line} gave {error}");
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Text and JSON forms of results. Names are arbitrary bytes, and both forms preserve them.
+
+use std::fmt::Write;
+
+use flushline_client::{
+    Attributes, Error, FileKind, Operation, UnsavedOperation, Usage, WatchEvent,
+};
+use serde_json::{Value, json};
+
+pub fn parse_mode(text: &str) -> Result<u16, &'static str> {
+    let mode = u16::from_str_radix(text, 8).ok().filter(|mode| *mode <= 0o7777);
+    mode.ok_or("expected an octal mode from 0 to 7777")
+}
+
+/// Escapes backslashes, control characters and invalid UTF-8, so that a name is one line.
+pub fn escape_bytes(bytes: &[u8]) -> String {
+    let mut text = String::with_capacity(bytes.len());
+    for chunk in bytes.utf8_chunks() {
+        for character in chunk.valid().chars() {
+            if character == '\\' || character.is_control() {
+                text.extend(character.escape_default());
+            } else {
+                text.push(character);
+            }
+        }
+        write!(text, "{}", chunk.invalid().escape_ascii())
+            .expect("writing to a string cannot fail");
+    }
+    text
+}
+
+/// Returns the columns of `ls -l`.
+pub fn format_attributes(attributes: &Attributes) -> String {
+    let Attributes { id, kind, mode, uid, gid, link_count, size, .. } = attributes;
+    let kind = match kind {
+        FileKind::File => '-',
+        FileKind::Directory => 'd',
+        FileKind::Symlink => 'l',
+        FileKind::Fifo => 'p',
+        FileKind::Socket => 's',
+        FileKind::CharacterDevice => 'c',
+        FileKind::BlockDevice => 'b',
+    };
+    format!("{kind}{mode:04o} {link_count:3} {uid:5} {gid:5} {size:12} s{:<3}", id.shard())
+}
+
+/// Returns a string, or an array of byte values if `bytes` is not UTF-8.
+pub fn encode_bytes(bytes: &[u8]) -> Value {
+    str::from_utf8(bytes).map_or_else(|_| bytes.into(), Value::from)
+}
+
+pub fn encode_attributes(attributes: &Attributes) -> Value {
+    json!({
+        "id": attributes.id,
+        "shard": attributes.id.shard(),
+        "kind": attributes.kind,
+        "mode": format!("{:04o}", attributes.mode),
+        "uid": attributes.uid,
+        "gid": attributes.gid,
+        "link_count": attributes.link_count,
+        "size": attributes.size,
+        "device": attributes.device,
+        "atime_ns": attributes.atime,
+        "mtime_ns": attributes.mtime,
+        "ctime_ns": attributes.ctime,
+    })
+}
+
+pub fn encode_usage(usage: &Usage) -> Value {
+    json!({
+        "inode_count": usage.inode_count,
+        "capacity_bytes": usage.capacity_bytes,
+        "used_bytes": usage.used_bytes,
+    })
+}
+
+pub fn encode_watch_event(event: &WatchEvent) -> Value {
+    match event {
+        WatchEvent::Changed(notice) => {
+            let name = encode_bytes(notice.name.as_bytes());
+            match notice.child {
+                Some(child) => {
+                    json!({"event": "set", "name": name, "id": child.id, "kind": child.kind})
+                }
+                None => json!({"event": "removed", "name": name}),
+            }
+        }
+        WatchEvent::Gap => json!({"event": "gap"}),
+        &WatchEvent::Ended(failure) => {
+            json!({"event": "ended", "error": Error::from(failure).to_posix().0})
+        }
+    }
+}
+
+pub fn encode_error(error: &Error) -> Value {
+    let mut fields = json!({"error": error.to_posix().0});
+    if !matches!(error, Error::Errno(_)) {
+        fields["message"] = error.to_string().into();
+    }
+    if let Error::Unsaved(operations) = error {
+        fields["unsaved"] = operations.iter().map(encode_unsaved_operation).collect();
+    }
+    fields
+}
+
+fn encode_unsaved_operation(unsaved: &UnsavedOperation) -> Value {
+    let is_lost = unsaved.failure == flushline_client::Failure::Lost;
+    let outcome = if is_lost { "lost" } else { "unknown" };
+    let mut fields = json!({"op": unsaved.operation.kind(), "outcome": outcome});
+    match &unsaved.operation {
+        Operation::Create { parent, name, .. }
+        | Operation::Mkdir { parent, name, .. }
+        | Operation::Symlink { parent, name, .. }
+        | Operation::Link { parent, name, .. }
+        | Operation::Unlink { parent, name }
+        | Operation::Rmdir { parent, name }
+        | Operation::Rename { parent, name, .. } => {
+            fields["parent"] = parent.0.into();
+            fields["name"] = encode_bytes(name.as_bytes());
+        }
+        Operation::Setattr { inode, .. }
+        | Operation::Setxattr { inode, .. }
+        | Operation::Removexattr { inode, .. }
+        | Operation::Open { inode, .. }
+        | Operation::Close { inode, .. } => fields["id"] = inode.0.into(),
+        _ => {}
+    }
+    fields
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arbitrary_bytes_are_preserved() {
+        assert_eq!(escape_bytes(b"a\n\\\xff\xc3\xa9"), r"a\n\\\xffé");
+        assert_eq!(encode_bytes(b"a\xff"), json!([97, 255]));
+        assert_eq!(encode_bytes("é\n".as_bytes()), json!("é\n"));
+    }
+}

@@ -1,0 +1,434 @@
+mod batch;
+mod batch_request;
+mod format;
+
+use std::ffi::OsString;
+use std::io::{BufWriter, Write, stdout};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use flushline_client::{
+    AttributeChanges, Client, Errno, Error, FileKind, FinalSymlink, InodeId, ShardId, TimeChange,
+    WatchEvent, XattrMode,
+};
+
+use self::format::{
+    encode_attributes, encode_usage, encode_watch_event, escape_bytes, format_attributes,
+    parse_mode,
+};
+use super::client_options::{ClientOptions, block_on};
+use crate::exit::{Exit, reject_input};
+
+const DEFAULT_FILE_MODE: u16 = 0o644;
+const DEFAULT_DIRECTORY_MODE: u16 = 0o755;
+
+/// Read and change the namespace of a cluster
+///
+/// Paths start at the root of the namespace. Every mutation returns once it is saved.
+#[derive(clap::Args)]
+#[command(after_help = r#"Examples:
+  flushline fs mkdir -p /runs/2027
+  flushline fs create /runs/2027/a.nc /runs/2027/b.nc
+  flushline fs mv /runs/2027/a.nc /runs/final.nc
+  flushline fs ls -l /runs
+  echo '{"op":"stat","path":"/runs"}' | flushline fs batch"#)]
+pub struct Arguments {
+    #[command(flatten)]
+    options: ClientOptions,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Query(Query),
+    #[command(flatten)]
+    Mutation(Mutation),
+    /// Execute one JSON request per input line, in order, and print one JSON reply per line
+    #[command(after_help = batch_request::HELP)]
+    Batch,
+}
+
+#[derive(clap::Args)]
+struct Paths {
+    #[arg(required = true, value_name = "PATH")]
+    paths: Vec<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum Query {
+    /// Print attributes as one line of JSON per path
+    Stat {
+        /// Follow a final symlink
+        #[arg(short = 'L', long)]
+        follow: bool,
+        #[command(flatten)]
+        paths: Paths,
+    },
+    /// List directories, one name per line
+    Ls {
+        /// Also print mode, link count, uid, gid, size and shard
+        #[arg(short, long)]
+        long: bool,
+        #[arg(default_value = "/", value_name = "PATH")]
+        paths: Vec<PathBuf>,
+    },
+    /// Print the targets of symlinks
+    Readlink(Paths),
+    /// Print the value of an extended attribute
+    Getxattr {
+        name: OsString,
+        #[command(flatten)]
+        paths: Paths,
+    },
+    /// List the names of extended attributes
+    Listxattr(Paths),
+    /// Print the inode count and the disk usage as JSON
+    Statfs,
+    /// Print one line of JSON for each saved change of a directory
+    Watch {
+        /// Exit after this many events
+        #[arg(long)]
+        count: Option<u64>,
+        path: PathBuf,
+    },
+}
+
+#[derive(clap::Subcommand)]
+enum Mutation {
+    /// Create directories
+    Mkdir {
+        /// Create missing parents, and accept an existing directory
+        #[arg(short, long)]
+        parents: bool,
+        /// The shard of the new directories [default: by a hash of parent and name]
+        #[arg(long)]
+        shard: Option<u16>,
+        /// In octal [default: 755]
+        #[arg(short, long, value_parser = parse_mode)]
+        mode: Option<u16>,
+        #[command(flatten)]
+        paths: Paths,
+    },
+    /// Create empty files that do not exist yet
+    Create {
+        /// In octal [default: 644]
+        #[arg(short, long, value_parser = parse_mode)]
+        mode: Option<u16>,
+        #[command(flatten)]
+        paths: Paths,
+    },
+    /// Create a special file
+    Mknod {
+        path: PathBuf,
+        #[arg(value_parser = ["fifo", "socket", "character-device", "block-device"])]
+        kind: String,
+        #[arg(default_value_t = 0)]
+        device: u32,
+    },
+    /// Rename PATH to exactly NEW_PATH, atomically
+    Mv {
+        /// Fail if NEW_PATH exists
+        #[arg(short, long)]
+        no_replace: bool,
+        path: PathBuf,
+        new_path: PathBuf,
+    },
+    /// Create PATH as a hard link or a symlink to TARGET
+    Ln {
+        /// Create a symlink
+        #[arg(short, long)]
+        symbolic: bool,
+        target: OsString,
+        path: PathBuf,
+    },
+    /// Remove files
+    Rm {
+        /// Also remove directories and everything below them
+        #[arg(short, long)]
+        recursive: bool,
+        #[command(flatten)]
+        paths: Paths,
+    },
+    /// Remove empty directories
+    Rmdir(Paths),
+    /// Set the mode
+    Chmod {
+        /// In octal
+        #[arg(value_parser = parse_mode)]
+        mode: u16,
+        #[command(flatten)]
+        paths: Paths,
+    },
+    /// Set the owner, the group or both
+    Chown {
+        /// UID, UID:GID or :GID
+        #[arg(value_parser = parse_owner)]
+        owner: AttributeChanges,
+        #[command(flatten)]
+        paths: Paths,
+    },
+    /// Set the size in bytes
+    Truncate {
+        size: u64,
+        #[command(flatten)]
+        paths: Paths,
+    },
+    /// Set atime and mtime to now, creating missing files
+    Touch(Paths),
+    /// Set an extended attribute
+    Setxattr {
+        name: OsString,
+        value: OsString,
+        #[command(flatten)]
+        paths: Paths,
+    },
+    /// Remove an extended attribute
+    Removexattr {
+        name: OsString,
+        #[command(flatten)]
+        paths: Paths,
+    },
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<Exit> {
+        let client = &self.options.connect_client()?;
+        match &self.command {
+            Command::Batch => block_on(batch::run_batch(client)),
+            Command::Query(query) => block_on(visit_paths(query.list_paths(), async |path| {
+                query.print_result(client, path).await
+            })),
+            Command::Mutation(mutation) => {
+                block_on(visit_paths(mutation.list_paths(), async |path| {
+                    mutation.apply_to_path(client, path).await
+                }))
+            }
+        }
+    }
+}
+
+/// Continues after an errno, as shell commands do, but not after a timeout.
+async fn visit_paths(
+    paths: Vec<PathBuf>,
+    visit: impl AsyncFn(&Path) -> anyhow::Result<()>,
+) -> anyhow::Result<Exit> {
+    let mut exit = Exit::Success;
+    for path in paths {
+        let Err(error) = visit(&path).await else { continue };
+        let path = escape_bytes(path.as_os_str().as_bytes());
+        match error.downcast::<Error>()? {
+            Error::Errno(errno) => {
+                let description = std::io::Error::from_raw_os_error(errno as i32);
+                eprintln!("error: {path}: {errno}: {description}");
+                exit = Exit::Failure;
+            }
+            error => {
+                eprintln!("error: {path}: {}: {error}", error.to_posix().0);
+                return Ok(Exit::Failure);
+            }
+        }
+    }
+    Ok(exit)
+}
+
+async fn resolve_inode(client: &Client, path: &Path) -> Result<InodeId, Error> {
+    Ok(client.resolve_path(path, FinalSymlink::Follow).await?.id)
+}
+
+impl Query {
+    fn list_paths(&self) -> Vec<PathBuf> {
+        match self {
+            Self::Stat { paths, .. }
+            | Self::Readlink(paths)
+            | Self::Getxattr { paths, .. }
+            | Self::Listxattr(paths) => paths.paths.clone(),
+            Self::Ls { paths, .. } => paths.clone(),
+            Self::Watch { path, .. } => vec![path.clone()],
+            Self::Statfs => vec!["/".into()],
+        }
+    }
+
+    async fn print_result(&self, client: &Client, path: &Path) -> anyhow::Result<()> {
+        let mut output = BufWriter::new(stdout());
+        match self {
+            &Self::Stat { follow, .. } => {
+                let attributes = client.stat_path(path, FinalSymlink::follow_if(follow)).await?;
+                writeln!(output, "{}", encode_attributes(&attributes))?;
+            }
+            Self::Ls { long, paths } => {
+                if paths.len() > 1 {
+                    writeln!(output, "{}:", escape_bytes(path.as_os_str().as_bytes()))?;
+                }
+                print_listing(client, path, *long, &mut output).await?;
+            }
+            Self::Readlink(_) => {
+                writeln!(output, "{}", escape_bytes(&client.read_symlink(path).await?))?
+            }
+            Self::Getxattr { name, .. } => {
+                let value =
+                    client.getxattr(resolve_inode(client, path).await?, to_vec(name)).await?;
+                writeln!(output, "{}", escape_bytes(&value))?;
+            }
+            Self::Listxattr(_) => {
+                for name in client.listxattr(resolve_inode(client, path).await?).await? {
+                    writeln!(output, "{}", escape_bytes(&name))?;
+                }
+            }
+            Self::Statfs => writeln!(output, "{}", encode_usage(&client.statfs().await?))?,
+            Self::Watch { count, .. } => {
+                let mut watcher = client.watch(resolve_inode(client, path).await?).await?;
+                eprintln!("watching {}", path.display());
+                for _ in 0..count.unwrap_or(u64::MAX) {
+                    match watcher.receive_event().await? {
+                        WatchEvent::Ended(failure) => return Err(Error::from(failure).into()),
+                        event => writeln!(stdout(), "{}", encode_watch_event(&event))?,
+                    }
+                }
+            }
+        }
+        Ok(output.flush()?)
+    }
+}
+
+async fn print_listing(
+    client: &Client,
+    path: &Path,
+    is_long: bool,
+    output: &mut impl Write,
+) -> anyhow::Result<()> {
+    let child = client.resolve_path(path, FinalSymlink::Follow).await?;
+    if child.kind != FileKind::Directory {
+        return print_entries(client, &[(child.id, path.as_os_str().as_bytes())], is_long, output)
+            .await;
+    }
+    let mut listing = client.list_directory(child.id);
+    while let Some(entries) = listing.read_page().await? {
+        let entries =
+            Vec::from_iter(entries.iter().map(|entry| (entry.child.id, entry.name.as_bytes())));
+        print_entries(client, &entries, is_long, output).await?;
+    }
+    Ok(())
+}
+
+async fn print_entries(
+    client: &Client,
+    entries: &[(InodeId, &[u8])],
+    is_long: bool,
+    output: &mut impl Write,
+) -> anyhow::Result<()> {
+    let prefixes = entries.iter().map(async |&(inode, _)| match is_long {
+        true => client.getattr(inode).await.map(|attributes| format_attributes(&attributes) + " "),
+        false => Ok(String::new()),
+    });
+    for (prefix, (_, name)) in
+        futures_util::future::join_all(prefixes).await.into_iter().zip(entries)
+    {
+        match prefix {
+            // It was removed after the page was read.
+            Err(Error::Errno(Errno::ENOENT)) => {}
+            prefix => writeln!(output, "{}{}", prefix?, escape_bytes(name))?,
+        }
+    }
+    Ok(())
+}
+
+impl Mutation {
+    fn list_paths(&self) -> Vec<PathBuf> {
+        match self {
+            Self::Mknod { path, .. } | Self::Mv { path, .. } | Self::Ln { path, .. } => {
+                vec![path.clone()]
+            }
+            Self::Mkdir { paths, .. }
+            | Self::Create { paths, .. }
+            | Self::Rm { paths, .. }
+            | Self::Rmdir(paths)
+            | Self::Chmod { paths, .. }
+            | Self::Chown { paths, .. }
+            | Self::Truncate { paths, .. }
+            | Self::Touch(paths)
+            | Self::Setxattr { paths, .. }
+            | Self::Removexattr { paths, .. } => paths.paths.clone(),
+        }
+    }
+
+    async fn apply_to_path(&self, client: &Client, path: &Path) -> anyhow::Result<()> {
+        let unchanged = AttributeChanges::default();
+        let set_attributes =
+            async |changes| client.setattr(resolve_inode(client, path).await?, changes).await;
+        match *self {
+            Self::Mkdir { shard: Some(shard), .. } if shard >= client.shard_count() => {
+                let last_shard = client.shard_count() - 1;
+                return Err(reject_input(format!("--shard {shard}: expected 0 to {last_shard}")));
+            }
+            Self::Mkdir { parents, shard, mode, .. } => {
+                let (mode, shard) = (mode.unwrap_or(DEFAULT_DIRECTORY_MODE), shard.map(ShardId));
+                match parents {
+                    true => _ = client.create_directories(path, mode, shard).await?,
+                    false => _ = client.create_directory(path, mode, shard).await?,
+                }
+            }
+            Self::Create { mode, .. } => {
+                _ = client.create_file(path, mode.unwrap_or(DEFAULT_FILE_MODE)).await?
+            }
+            Self::Mknod { ref kind, device, .. } => {
+                let (parent, name) = client.resolve_parent(path).await?;
+                let kind = serde_json::from_value(kind.as_str().into())?;
+                client.mknod(parent, name, kind, DEFAULT_FILE_MODE, device).await?;
+            }
+            Self::Mv { no_replace, ref new_path, .. } => {
+                _ = client.rename_path(path, new_path, no_replace).await?
+            }
+            Self::Ln { symbolic: true, ref target, .. } => {
+                _ = client.create_symlink(to_vec(target), path).await?
+            }
+            Self::Ln { ref target, .. } => _ = client.create_hard_link(target, path).await?,
+            Self::Rm { recursive: true, .. } => client.remove_tree(path).await?,
+            Self::Rm { .. } => _ = client.remove_file(path).await?,
+            Self::Rmdir(_) => _ = client.remove_directory(path).await?,
+            Self::Chmod { mode, .. } => {
+                _ = set_attributes(AttributeChanges { mode: Some(mode), ..unchanged }).await?
+            }
+            Self::Chown { owner, .. } => _ = set_attributes(owner).await?,
+            Self::Truncate { size, .. } => {
+                _ = set_attributes(AttributeChanges { size: Some(size), ..unchanged }).await?
+            }
+            Self::Touch(_) => {
+                let now = Some(TimeChange::Now);
+                match set_attributes(AttributeChanges { atime: now, mtime: now, ..unchanged }).await
+                {
+                    Err(Error::Errno(Errno::ENOENT)) => {
+                        client.create_file(path, DEFAULT_FILE_MODE).await?
+                    }
+                    result => result?,
+                };
+            }
+            Self::Setxattr { ref name, ref value, .. } => {
+                let inode = resolve_inode(client, path).await?;
+                client
+                    .setxattr(inode, to_vec(name), to_vec(value), XattrMode::CreateOrReplace)
+                    .await?;
+            }
+            Self::Removexattr { ref name, .. } => {
+                _ = client.removexattr(resolve_inode(client, path).await?, to_vec(name)).await?
+            }
+        }
+        Ok(())
+    }
+}
+
+fn to_vec(argument: &OsString) -> Vec<u8> {
+    argument.as_bytes().to_vec()
+}
+
+fn parse_owner(text: &str) -> Result<AttributeChanges, &'static str> {
+    let (uid, gid) = text.split_once(':').unwrap_or((text, ""));
+    let parse_id = |id: &str| (!id.is_empty()).then(|| id.parse()).transpose();
+    match (parse_id(uid), parse_id(gid)) {
+        (Ok(uid), Ok(gid)) if uid.or(gid).is_some() => {
+            Ok(AttributeChanges { uid, gid, ..AttributeChanges::default() })
+        }
+        _ => Err("expected numeric UID, UID:GID or :GID"),
+    }
+}
