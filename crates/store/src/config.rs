@@ -4,7 +4,8 @@
 pub const MAX_ENTRY_BYTES: usize = 256 << 10;
 
 /// Only `log_bytes` is fixed when a disk is formatted; the other sizes may change at any restart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct StoreConfig {
     pub capacity_bytes: u64,
     /// The device's atomic write unit: 512 or 4096.

@@ -93,6 +93,10 @@ impl Endpoint {
         self.waker.clone()
     }
 
+    pub fn is_open(&self, id: ConnectionId) -> bool {
+        self.connections.contains_key(&id)
+    }
+
     pub fn connection_count(&self) -> usize {
         self.connections.len()
     }

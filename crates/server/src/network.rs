@@ -1,0 +1,234 @@
+//! Turns frames into replica inputs and messages into frames, through the injected network faults.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flushline_protocol::codec::{self, DecodeError};
+use flushline_protocol::{
+    ClientMessage, ConnectionId, Delivery, Endpoint as Party, MessageRef, NetworkFilter,
+    PeerMessage, ReplicaId, ServerMessage, Timestamp,
+};
+use flushline_replica::Input;
+use flushline_transport::{
+    CloseReason, Connector, Endpoint, Event, Identity, Secrets, Topology, read_clock,
+};
+use rustc_hash::FxHashMap;
+
+use crate::ServerError;
+
+/// After a connection to a peer fails, messages to it are dropped for this long. A peer that
+/// restarts connects by itself, and that connection is used at once.
+const RECONNECT_DELAY: Duration = Duration::from_millis(10);
+/// Further messages that a fault delays are lost instead.
+const MAX_DELAYED_MESSAGES: usize = 1 << 16;
+
+/// A message that is subject to network faults.
+#[derive(Clone)]
+pub(crate) enum Transfer {
+    FromClient(ConnectionId, ClientMessage),
+    ToClient(ConnectionId, ServerMessage),
+    ToPeer(ReplicaId, PeerMessage),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PeerLink {
+    /// The newest connection, whichever side opened it.
+    Open(ConnectionId),
+    Closed {
+        retry_time: Timestamp,
+    },
+}
+
+pub(crate) struct Network {
+    pub endpoint: Endpoint,
+    pub filter: NetworkFilter,
+    replica: ReplicaId,
+    topology: Topology,
+    connector: Connector,
+    peer_links: FxHashMap<ReplicaId, PeerLink>,
+    outgoing_peers: FxHashMap<ConnectionId, ReplicaId>,
+    /// Keyed by delivery time and a tie-breaking sequence number.
+    delayed_transfers: BTreeMap<(Timestamp, u64), Transfer>,
+    delay_sequence: u64,
+}
+
+impl Network {
+    pub fn open(
+        replica: ReplicaId,
+        topology: Topology,
+        secrets: &Secrets,
+        seed: u64,
+    ) -> Result<Self, ServerError> {
+        let address = topology.get_address(replica).ok_or(ServerError::UnknownReplica(replica))?;
+        let mut endpoint = Endpoint::new()?;
+        endpoint
+            .listen(address, secrets.create_acceptor()?)
+            .map_err(|error| ServerError::Listen { address, error })?;
+        Ok(Self {
+            endpoint,
+            filter: NetworkFilter::new(seed),
+            replica,
+            topology,
+            connector: secrets.create_connector(Identity::Peer(replica))?,
+            peer_links: FxHashMap::default(),
+            outgoing_peers: FxHashMap::default(),
+            delayed_transfers: BTreeMap::new(),
+            delay_sequence: 0,
+        })
+    }
+
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        self.delayed_transfers.keys().next().map(|&(time, _)| time)
+    }
+
+    /// Returns the next input of this loop iteration.
+    pub fn poll_input(&mut self) -> Option<Input> {
+        while self.next_deadline().is_some_and(|time| time <= read_clock()) {
+            let (_, transfer) = self.delayed_transfers.pop_first()?;
+            if let Some(input) = self.deliver_transfer(transfer) {
+                return Some(input);
+            }
+        }
+        loop {
+            let outgoing_peers = &self.outgoing_peers;
+            let resolve_identity = |connection, identity: Option<Identity>| {
+                identity.unwrap_or_else(|| Identity::Peer(outgoing_peers[&connection]))
+            };
+            let input = match self.endpoint.next_event()? {
+                Event::Accepted { connection, identity } => {
+                    self.handle_accepted(connection, identity);
+                    None
+                }
+                Event::Frame { connection, identity, payload } => {
+                    let identity = resolve_identity(connection, identity);
+                    let result = decode_input(connection, identity, payload);
+                    self.handle_decoded(connection, result)
+                }
+                Event::Closed { connection, identity, reason } => {
+                    self.handle_closed(connection, resolve_identity(connection, identity), &reason)
+                }
+            };
+            if input.is_some() {
+                return input;
+            }
+        }
+    }
+
+    /// Returns an input if `transfer` comes from a client and no fault holds it back.
+    pub fn submit_transfer(&mut self, transfer: Transfer) -> Option<Input> {
+        let own = Party::Replica(self.replica);
+        let (from, to, message) = match &transfer {
+            Transfer::FromClient(_, message) => (Party::Client, own, MessageRef::Client(message)),
+            Transfer::ToClient(_, message) => (own, Party::Client, MessageRef::Server(message)),
+            Transfer::ToPeer(to, message) => (own, Party::Replica(*to), MessageRef::Peer(message)),
+        };
+        match self.filter.filter_message(from, to, message) {
+            Delivery::Immediate => return self.deliver_transfer(transfer),
+            Delivery::Dropped => {}
+            Delivery::Delayed(delay) => self.delay_transfer(delay, transfer),
+            Delivery::Duplicated(first_delay, second_delay) => {
+                self.delay_transfer(first_delay, transfer.clone());
+                self.delay_transfer(second_delay, transfer);
+            }
+        }
+        None
+    }
+
+    fn delay_transfer(&mut self, delay: Duration, transfer: Transfer) {
+        if self.delayed_transfers.len() < MAX_DELAYED_MESSAGES {
+            self.delay_sequence += 1;
+            self.delayed_transfers.insert((read_clock() + delay, self.delay_sequence), transfer);
+        }
+    }
+
+    fn deliver_transfer(&mut self, transfer: Transfer) -> Option<Input> {
+        match transfer {
+            Transfer::FromClient(connection, message) => {
+                // The replica must not see a request after the close of its connection.
+                let is_open = self.endpoint.is_open(connection);
+                return is_open.then_some(Input::Client { connection, message });
+            }
+            Transfer::ToClient(connection, message) => self.endpoint.send(connection, &message),
+            Transfer::ToPeer(peer, message) => {
+                let connection = self.connect_peer(peer)?;
+                self.endpoint.send(connection, &message);
+            }
+        }
+        None
+    }
+
+    fn connect_peer(&mut self, peer: ReplicaId) -> Option<ConnectionId> {
+        match self.peer_links.get(&peer) {
+            Some(&PeerLink::Open(connection)) => return Some(connection),
+            Some(&PeerLink::Closed { retry_time }) if read_clock() < retry_time => return None,
+            _ => {}
+        }
+        let connection = self.endpoint.connect(self.topology.get_address(peer)?, &self.connector);
+        self.outgoing_peers.insert(connection, peer);
+        self.peer_links.insert(peer, PeerLink::Open(connection));
+        Some(connection)
+    }
+
+    fn handle_accepted(&mut self, connection: ConnectionId, identity: Identity) {
+        let Identity::Peer(peer) = identity else { return };
+        if peer == self.replica || self.topology.get_address(peer).is_none() {
+            self.endpoint.reject(connection, format!("{peer} is not a peer of {}", self.replica));
+        } else {
+            self.peer_links.insert(peer, PeerLink::Open(connection));
+        }
+    }
+
+    fn handle_decoded(
+        &mut self,
+        connection: ConnectionId,
+        result: Result<Input, DecodeError>,
+    ) -> Option<Input> {
+        match result {
+            Ok(Input::Client { connection, message }) => {
+                self.submit_transfer(Transfer::FromClient(connection, message))
+            }
+            Ok(input) => Some(input),
+            Err(error) => {
+                self.endpoint.reject(connection, format!("invalid message: {error}"));
+                None
+            }
+        }
+    }
+
+    fn handle_closed(
+        &mut self,
+        connection: ConnectionId,
+        identity: Identity,
+        reason: &CloseReason,
+    ) -> Option<Input> {
+        let is_remote_close = matches!(reason, CloseReason::EndOfStream | CloseReason::Io(_));
+        if is_remote_close {
+            tracing::trace!(?identity, %reason, "connection closed");
+        } else {
+            tracing::warn!(?identity, %reason, "connection failed");
+        }
+        let Identity::Peer(peer) = identity else {
+            return Some(Input::ConnectionClosed(connection));
+        };
+        self.outgoing_peers.remove(&connection);
+        let link = self.peer_links.get_mut(&peer)?;
+        if *link != PeerLink::Open(connection) {
+            return None;
+        }
+        *link = PeerLink::Closed { retry_time: read_clock() + RECONNECT_DELAY };
+        is_remote_close.then_some(Input::PeerReset(peer))
+    }
+}
+
+/// The authenticated role alone selects the message type, so no role can send another's messages.
+fn decode_input(
+    connection: ConnectionId,
+    identity: Identity,
+    payload: &[u8],
+) -> Result<Input, DecodeError> {
+    Ok(match identity {
+        Identity::Client => Input::Client { connection, message: codec::decode(payload)? },
+        Identity::Admin => Input::Admin { connection, request: codec::decode(payload)? },
+        Identity::Peer(from) => Input::Peer { from, message: codec::decode(payload)? },
+    })
+}
