@@ -1,49 +1,31 @@
 //! Independent checker of recorded histories.
-#![allow(unused_variables, dead_code)]
+//!
+//! It verifies every promise of `docs/semantics.md` over every operation, and shares no code with
+//! the disk, the store or the server. `docs/checker.md` lists its rules and what it trusts.
+//!
+//! Records pass through three stages, a batch at a time. The router follows clients and faults.
+//! Each shard then audits its disks and messages in time order. Finally the committed logs are
+//! re-executed on a model, in log order. The last two stages run in parallel across shards.
 
+mod audit;
+mod checker;
+mod clients;
 pub mod crash;
+mod describe;
+mod execution;
+mod faults;
+mod final_status;
+mod measure;
+mod model;
 mod report;
+mod request;
+mod router;
+mod rule;
+mod scan;
+mod shard;
+mod tree;
+mod workers;
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use flushline_history::{InitialNamespace, Record, Source};
+pub use checker::{Checker, Config};
 pub use report::*;
-
-/// What the checker must know besides the history.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Config {
-    pub shard_count: u16,
-    pub replica_count: u8,
-    /// How much later than its effect a cause may appear in another machine's stream.
-    pub clock_uncertainty: Duration,
-}
-
-pub struct Checker;
-
-impl Checker {
-    /// Checks on the calling thread.
-    pub fn new(config: Config, initial: Arc<dyn InitialNamespace>) -> Self {
-        Self
-    }
-
-    /// Spreads the work over `thread_count` threads. The report does not depend on that count.
-    pub fn with_threads(self, thread_count: usize) -> Self {
-        self
-    }
-
-    /// Adds the next record of the history, merged by time.
-    pub fn push_record(&mut self, source: Source, record: Record) {}
-
-    /// Declares that records are missing, for example because an agent was lost.
-    pub fn mark_incomplete(&mut self, reason: String) {}
-
-    /// Returns the counts so far, which lag behind the records pushed.
-    pub fn get_progress(&self) -> Progress {
-        Progress::default()
-    }
-
-    pub fn finish(self) -> CheckReport {
-        CheckReport { gaps: vec!["the checker is not implemented".into()], ..Default::default() }
-    }
-}
+pub use rule::Rule;

@@ -7,6 +7,8 @@ use flushline_faults::Promise;
 use flushline_protocol::{ClientId, OperationKind, ReplicaId, ShardId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use crate::Rule;
+
 pub const TIMELINE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The history passes only if `violations` and `gaps` are both empty.
@@ -29,8 +31,7 @@ pub struct Progress {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Violation {
     pub promise: Promise,
-    /// A stable name, such as `early-reply`.
-    pub rule: String,
+    pub rule: Rule,
     pub message: String,
     pub time: Timestamp,
     pub shard: Option<ShardId>,
@@ -49,6 +50,16 @@ pub struct Step {
     pub actor: Actor,
     pub peer: Option<Actor>,
     pub text: String,
+}
+
+impl Step {
+    pub fn new(time: Timestamp, actor: Actor, text: impl Into<String>) -> Self {
+        Self { time, actor, peer: None, text: text.into() }
+    }
+
+    pub fn with_peer(self, peer: Actor) -> Self {
+        Self { peer: Some(peer), ..self }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -164,7 +164,7 @@ pub enum ServerEvent {
 }
 
 /// What a log entry claims to be. It carries no arguments or results: those come from the clients.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum EntryLabel {
     /// Changes nothing that a client can observe.
     Internal,

@@ -105,7 +105,7 @@ pub struct Fact {
 }
 
 /// The log entry in which a participant prepared.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Prepare {
     pub shard: ShardId,
     pub position: LogPosition,

@@ -21,6 +21,7 @@
 mod trace;
 mod verifier;
 
+pub(crate) use trace::WriteIndex;
 pub use trace::{Trace, TraceError};
 pub use verifier::{BrokenRule, Unreachable, Verifier};
 

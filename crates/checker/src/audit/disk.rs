@@ -1,0 +1,139 @@
+//! `reachability`: verifies every crash of one simulated disk against its trace.
+
+use flushline_history::{DiskEvent, SectorState};
+use flushline_protocol::{ReplicaId, Timestamp};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::flushed_log::FlushedLog;
+use crate::crash::{BrokenRule, Trace, TraceError, Unreachable};
+use crate::rule::Findings;
+use crate::{Actor, CrashSummary, Rule, Step};
+
+const PAGE_SECTORS: u64 = 32;
+
+pub(crate) struct DiskAudit {
+    replica: ReplicaId,
+    trace: Trace,
+    pub(super) log: FlushedLog,
+    /// The checksums that earlier crashes left, by page. 0 stands for an unknown one.
+    image_checksums: FxHashMap<u64, [u32; PAGE_SECTORS as usize]>,
+    /// Damaged by a labelled fault since the last power-on.
+    corrupted_sectors: FxHashSet<u64>,
+    pub crashes: Vec<CrashSummary>,
+}
+
+impl DiskAudit {
+    pub fn new(replica: ReplicaId) -> Self {
+        Self {
+            replica,
+            trace: Trace::default(),
+            log: FlushedLog::new(replica),
+            image_checksums: FxHashMap::default(),
+            corrupted_sectors: FxHashSet::default(),
+            crashes: Vec::new(),
+        }
+    }
+
+    pub fn handle_event(&mut self, time: Timestamp, event: DiskEvent, findings: &mut Findings) {
+        if let Err(error) = self.apply_event(time, event, findings) {
+            findings.report_violation(Rule::InvalidTrace, time, self.replica.shard, || {
+                let step = Step::new(time, Actor::Disk(self.replica), error.to_string());
+                (format!("the disk trace of {} is invalid: {error}", self.replica), vec![step])
+            });
+        }
+    }
+
+    fn apply_event(
+        &mut self,
+        time: Timestamp,
+        event: DiskEvent,
+        findings: &mut Findings,
+    ) -> Result<(), TraceError> {
+        match event {
+            DiskEvent::WriteSubmitted { id, sector, checksums, fua, mark } => {
+                let index = self.trace.submit_checksummed_write(id, sector, checksums, fua)?;
+                if let Some(mark) = mark {
+                    self.log.submit_frame(time, index, mark, findings);
+                }
+            }
+            DiskEvent::FlushSubmitted { id } => {
+                self.trace.submit_flush(id)?;
+                self.log.submit_flush(time, id);
+            }
+            DiskEvent::Completed { id, is_success } => {
+                self.trace.complete_command(id, is_success)?;
+                self.log.complete_command(time, id, is_success, &self.trace);
+            }
+            DiskEvent::PowerLost { crash_id, sectors } => {
+                self.verify_crash(time, crash_id, &sectors, findings);
+                self.log.abandon_pending_frames();
+            }
+            DiskEvent::Replaced => {
+                let crashes = std::mem::take(&mut self.crashes);
+                *self = Self { crashes, ..Self::new(self.replica) };
+                self.log.is_damaged = true;
+            }
+            DiskEvent::Corrupted { sector } => {
+                self.corrupted_sectors.insert(sector);
+                *self.find_image_checksum(sector) = 0;
+                self.log.is_damaged = true;
+            }
+        }
+        Ok(())
+    }
+
+    fn verify_crash(
+        &mut self,
+        time: Timestamp,
+        crash_id: u64,
+        image: &[SectorState],
+        findings: &mut Findings,
+    ) {
+        let verifier = std::mem::take(&mut self.trace).build_verifier();
+        let corrupted = std::mem::take(&mut self.corrupted_sectors);
+        let reachability = verifier.verify_image(image, |sector| corrupted.contains(&sector));
+        let result = reachability.and(self.replace_image(image));
+        let counts = verifier.count_writes(image);
+        let replica = self.replica;
+        self.crashes.push(CrashSummary {
+            crash_id,
+            replica,
+            time,
+            pending_write_count: counts.pending_write_count,
+            overwrite_count: counts.overwrite_count,
+            lost_write_count: counts.lost_write_count,
+            is_reachable: result.is_ok(),
+        });
+        if let Err(error) = result {
+            findings.report_violation(Rule::UnreachableState, time, replica.shard, || {
+                let mut evidence = self.log.explain_flushes();
+                evidence.push(Step::new(
+                    time,
+                    Actor::Disk(replica),
+                    format!("loses power; {error}"),
+                ));
+                let message =
+                    format!("no power loss can leave crash {crash_id} of {replica}: {error}");
+                (message, evidence)
+            });
+        }
+    }
+
+    /// Verifies that the sectors that lost every write fell back to what the previous crash left.
+    fn replace_image(&mut self, image: &[SectorState]) -> Result<(), Unreachable> {
+        let mut result = Ok(());
+        for &SectorState { sector, write_id, checksum: actual, .. } in image {
+            let expected = std::mem::replace(self.find_image_checksum(sector), actual);
+            if write_id == 0 && expected != 0 && expected != actual {
+                let rule = BrokenRule::WrongContent { write_id, expected, actual };
+                result = result.and(Err(Unreachable { sector, rule }));
+            }
+        }
+        result
+    }
+
+    fn find_image_checksum(&mut self, sector: u64) -> &mut u32 {
+        let page = self.image_checksums.entry(sector / PAGE_SECTORS).or_default();
+        &mut page[(sector % PAGE_SECTORS) as usize]
+    }
+}

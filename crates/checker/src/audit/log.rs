@@ -1,0 +1,134 @@
+//! Assembles the committed log of one shard from the entries that its replicas applied.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
+
+use flushline_history::EntryLabel;
+use flushline_protocol::{LogPosition, Lsn, ReplicaId, Timestamp};
+use rustc_hash::FxBuildHasher;
+
+use crate::describe::describe_label;
+use crate::rule::Findings;
+use crate::{Actor, Rule, Step};
+
+/// A replica that repeats older entries than this many is compared by their terms only.
+const MAX_FINGERPRINT_COUNT: usize = 1 << 18;
+
+/// A committed entry, with the replica that applied it first and when.
+#[derive(Clone, Debug)]
+pub(crate) struct Entry {
+    pub position: LogPosition,
+    pub label: EntryLabel,
+    pub replica: ReplicaId,
+    pub time: Timestamp,
+}
+
+impl Entry {
+    pub fn to_step(&self) -> Step {
+        let text = format!("commits {}: {}", self.position, describe_label(&self.label));
+        Step::new(self.time, Actor::Server(self.replica), text)
+    }
+
+    fn to_fingerprint(&self) -> u32 {
+        FxBuildHasher.hash_one(&self.label) as u32
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct CommittedLog {
+    /// The end of the gapless prefix.
+    pub last_lsn: Lsn,
+    /// The first and the last entry of each term in that prefix.
+    terms: Vec<(Entry, Entry)>,
+    /// Of the labels that end at `last_lsn`.
+    fingerprints: VecDeque<u32>,
+    /// Across machines, entries after a snapshot can appear before the entries that it covers.
+    after_gap: BTreeMap<Lsn, Entry>,
+    /// Two replicas disagreed, so there is no single log any more.
+    pub is_divergent: bool,
+}
+
+impl CommittedLog {
+    /// Passes the entries that extend the gapless prefix to `deliver`, in order.
+    pub fn add_entry(
+        &mut self,
+        entry: Entry,
+        findings: &mut Findings,
+        mut deliver: impl FnMut(Entry),
+    ) {
+        if self.is_divergent {
+            return;
+        }
+        if entry.position.lsn <= self.last_lsn {
+            return self.compare_entry(&entry, findings);
+        }
+        if entry.position.lsn.0 > self.last_lsn.0 + 1 {
+            self.after_gap.entry(entry.position.lsn).or_insert(entry);
+            return;
+        }
+        let mut next = Some(entry);
+        while let Some(entry) = next {
+            match self.terms.last_mut() {
+                Some((_, last)) if last.position.term == entry.position.term => {
+                    last.clone_from(&entry);
+                }
+                Some((_, last)) if last.position.term > entry.position.term => {
+                    return self.report_divergence(&entry, findings);
+                }
+                _ => self.terms.push((entry.clone(), entry.clone())),
+            }
+            if self.fingerprints.len() == MAX_FINGERPRINT_COUNT {
+                self.fingerprints.pop_front();
+            }
+            self.fingerprints.push_back(entry.to_fingerprint());
+            self.last_lsn = entry.position.lsn;
+            deliver(entry);
+            next = self.after_gap.remove(&Lsn(self.last_lsn.0 + 1));
+        }
+    }
+
+    fn compare_entry(&mut self, entry: &Entry, findings: &mut Findings) {
+        let age = (self.last_lsn.0 - entry.position.lsn.0) as usize;
+        let fingerprint = self.fingerprints.iter().nth_back(age);
+        if self.contradicts(entry.position)
+            || fingerprint.is_some_and(|&fingerprint| fingerprint != entry.to_fingerprint())
+        {
+            self.report_divergence(entry, findings);
+        }
+    }
+
+    fn report_divergence(&mut self, entry: &Entry, findings: &mut Findings) {
+        self.is_divergent = true;
+        findings.report_violation(Rule::DivergentLogs, entry.time, entry.replica.shard, || {
+            let mut evidence = vec![entry.to_step()];
+            let mut message = format!(
+                "{} applied {} at {}, which contradicts the committed log",
+                entry.replica,
+                describe_label(&entry.label),
+                entry.position
+            );
+            if let Some((first, last)) = self.find_term(entry.position.lsn) {
+                message += &format!(" from {} to {}", first.position, last.position);
+                evidence.extend([first.to_step(), last.to_step()]);
+            }
+            (message, evidence)
+        });
+    }
+
+    fn find_term(&self, lsn: Lsn) -> Option<&(Entry, Entry)> {
+        self.terms.iter().rfind(|(first, _)| first.position.lsn <= lsn)
+    }
+
+    /// Whether another entry than `position` is committed at its LSN.
+    pub fn contradicts(&self, position: LogPosition) -> bool {
+        position.lsn <= self.last_lsn
+            && !self.is_divergent
+            && self
+                .find_term(position.lsn)
+                .is_some_and(|term| term.0.position.term != position.term)
+    }
+
+    pub fn has_gap(&self) -> bool {
+        !self.after_gap.is_empty()
+    }
+}

@@ -1,0 +1,12 @@
+//! The checks that follow the history in time order and need no namespace model.
+
+mod disk;
+mod flushed_log;
+mod log;
+mod output;
+mod transactions;
+
+pub(crate) use self::disk::DiskAudit;
+pub(crate) use self::log::{CommittedLog, Entry};
+pub(crate) use self::output::{OutputAudit, ProvisionalSend};
+pub(crate) use self::transactions::TransactionAudit;

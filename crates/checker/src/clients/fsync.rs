@@ -1,0 +1,67 @@
+//! `durability`: an fsync names exactly the covered operations that are not known to be saved.
+
+use std::collections::BTreeMap;
+
+use flushline_protocol::{RequestId, Sequence, Timestamp};
+
+use super::operation::{Moment, PendingOperation};
+use crate::rule::Findings;
+use crate::{Actor, Rule, Step};
+
+struct Unsaved {
+    provisional: Moment,
+    /// When it was reported lost, or its outcome unknown.
+    failed: Option<Timestamp>,
+}
+
+/// The provisional operations of one client that are neither saved nor named by an fsync.
+#[derive(Default)]
+pub(super) struct FsyncAudit(BTreeMap<Sequence, Unsaved>);
+
+impl FsyncAudit {
+    pub fn add_provisional(&mut self, id: RequestId, provisional: Moment) {
+        self.0.insert(id.sequence, Unsaved { provisional, failed: None });
+    }
+
+    pub fn add_outcome(&mut self, id: RequestId, time: Timestamp, is_saved: bool) {
+        if is_saved {
+            self.0.remove(&id.sequence);
+        } else if let Some(unsaved) = self.0.get_mut(&id.sequence) {
+            unsaved.failed = Some(time);
+        }
+    }
+
+    pub fn check_fsync(
+        &mut self,
+        fsync: &PendingOperation,
+        time: Timestamp,
+        named: &[Sequence],
+        findings: &mut Findings,
+    ) {
+        let client = fsync.id.client;
+        let mut report_operation = |sequence, unsaved: Option<Unsaved>| {
+            findings.report_violation(Rule::WrongFsync, time, None, || {
+                let id = RequestId { client, sequence };
+                let mut evidence =
+                    vec![fsync.explain_invocation(), fsync.explain_event(time, "returns")];
+                let Some(Unsaved { provisional, failed }) = unsaved else {
+                    let reason = "was saved, was never provisional or was named before";
+                    return (format!("{fsync} names {id}, which {reason}"), evidence);
+                };
+                let to_step = |time, text| Step::new(time, Actor::Client(client), text);
+                evidence.push(to_step(provisional.time, format!("{id} returns provisionally")));
+                evidence.extend(failed.map(|time| to_step(time, format!("{id} ends unsaved"))));
+                (format!("{fsync} does not name {id}, which was not confirmed as saved"), evidence)
+            });
+        };
+        for &sequence in named {
+            if self.0.remove(&sequence).is_none() {
+                report_operation(sequence, None);
+            }
+        }
+        let is_covered = |_: &_, unsaved: &mut Unsaved| unsaved.provisional < fsync.invoked;
+        for (sequence, unsaved) in self.0.extract_if(.., is_covered) {
+            report_operation(sequence, Some(unsaved));
+        }
+    }
+}

@@ -1,0 +1,302 @@
+//! Follows each client's operations in the order of its own stream, and routes them to their shards.
+
+mod fsync;
+mod operation;
+mod order;
+
+use std::time::Duration;
+
+use flushline_history::{ClientEvent, Completion};
+use flushline_protocol::{
+    ClientId, Durability, OperationKind, RequestId, Sequence, ShardId, Term, Timestamp,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use self::fsync::FsyncAudit;
+use self::operation::{Moment, PendingOperation};
+use self::order::OrderAudit;
+use crate::faults::FaultTimeline;
+use crate::measure::LatencyRecorder;
+use crate::request::{ProvisionalResult, Request, get_reply_position};
+use crate::rule::Findings;
+use crate::shard::ShardInput;
+use crate::{OperationCounts, Rule};
+
+/// A transaction holds locks on other shards after its client has the reply, so the faulted ones
+/// are remembered, in two generations of this size.
+const FAULTED_GENERATION_SIZE: usize = 1 << 16;
+
+#[derive(Default)]
+struct Session {
+    pending: FxHashMap<Sequence, PendingOperation>,
+    order: OrderAudit,
+    fsyncs: FsyncAudit,
+    /// When the last faulted mutation ended for which later ones may have had to wait.
+    blocked_until: Option<Timestamp>,
+}
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    sessions: FxHashMap<ClientId, Session>,
+    event_count: u64,
+    faulted_mutations: [FxHashSet<RequestId>; 2],
+    pub counts: OperationCounts,
+    pub latency: LatencyRecorder,
+    pub findings: Findings,
+}
+
+impl Clients {
+    /// Returns the shard and the term of the mutation, if `event` acknowledges one as saved.
+    pub fn handle_event(
+        &mut self,
+        time: Timestamp,
+        event: ClientEvent,
+        faults: &FaultTimeline,
+        mut route: impl FnMut(ShardId, ShardInput),
+    ) -> Option<(ShardId, Term)> {
+        self.event_count += 1;
+        let now = Moment { number: self.event_count, time };
+        match event {
+            ClientEvent::Invoked { id, call, durability, schedule_delay } => {
+                let mut operation = PendingOperation::new(id, &call.operation, now, schedule_delay);
+                operation.is_async = durability == Durability::Async;
+                let shard = operation.shard;
+                self.start_operation(operation);
+                let request =
+                    Request { id, call, invoked: time, provisional: None, completion: None };
+                route(shard, ShardInput::Invoked(Box::new(request)));
+            }
+            ClientEvent::Provisional { id, position, success } => {
+                if let Some(shard) = self.accept_provisional(now, id, faults) {
+                    let result = ProvisionalResult { time, position, result: Ok(success) };
+                    route(shard, ShardInput::Provisional(id, Box::new(result)));
+                } else {
+                    self.report_unmatched(id);
+                }
+            }
+            ClientEvent::Completed { id, completion } => {
+                if let Some(operation) = self.complete_operation(now, id, &completion, faults) {
+                    let position =
+                        get_reply_position(&completion).filter(|_| operation.is_mutation);
+                    route(operation.shard, ShardInput::Completed(id, completion));
+                    return Some((operation.shard, position?.term));
+                }
+                self.report_unmatched(id);
+            }
+            ClientEvent::FsyncInvoked { id, schedule_delay } => {
+                self.start_operation(PendingOperation::new_fsync(id, now, schedule_delay));
+            }
+            ClientEvent::FsyncCompleted { id, unsaved } => {
+                if self.complete_fsync(time, id, &unsaved, faults).is_none() {
+                    self.report_unmatched(id);
+                }
+            }
+            ClientEvent::NoticeReceived(notice) => {
+                route(notice.directory.shard(), ShardInput::Notice(notice))
+            }
+            ClientEvent::Died(client) => {
+                let session = self.sessions.remove(&client).unwrap_or_default();
+                for PendingOperation { id, shard, .. } in session.pending.into_values() {
+                    route(shard, ShardInput::Completed(id, Completion::TimedOut));
+                }
+            }
+        }
+        None
+    }
+
+    fn report_unmatched(&mut self, id: RequestId) {
+        self.findings.report_gap(format!("the events of {id} are repeated or lack an invocation"));
+    }
+
+    fn start_operation(&mut self, operation: PendingOperation) {
+        self.counts.invoked += 1;
+        let session = self.sessions.entry(operation.id.client).or_default();
+        session.order.add_invocation(operation.invoked);
+        if let Some(repeated) = session.pending.insert(operation.id.sequence, operation) {
+            self.report_unmatched(repeated.id);
+        }
+    }
+
+    fn accept_provisional(
+        &mut self,
+        now: Moment,
+        id: RequestId,
+        faults: &FaultTimeline,
+    ) -> Option<ShardId> {
+        let session = self.sessions.get_mut(&id.client)?;
+        let operation = session
+            .pending
+            .get_mut(&id.sequence)
+            .filter(|operation| operation.provisional.is_none())?;
+        operation.provisional = Some(now);
+        operation.update_exposure(session.blocked_until, faults);
+        self.latency.record_result(operation.scheduled, now.time, !operation.is_faulted);
+        session.order.add_provisional(now);
+        session.fsyncs.add_provisional(id, now);
+        let is_grant = operation.kind == OperationKind::GrantIds;
+        if is_grant || !operation.is_async || !operation.is_mutation {
+            let rule = if is_grant { Rule::EarlyGrant } else { Rule::EarlyReply };
+            self.findings.report_violation(rule, now.time, operation.shard, || {
+                let reply = operation.explain_event(now.time, "returns provisionally");
+                let message =
+                    format!("{operation} must wait until it is saved, but returned provisionally");
+                (message, vec![operation.explain_invocation(), reply])
+            });
+        }
+        Some(operation.shard)
+    }
+
+    fn complete_operation(
+        &mut self,
+        now: Moment,
+        id: RequestId,
+        completion: &Completion,
+        faults: &FaultTimeline,
+    ) -> Option<PendingOperation> {
+        let session = self.sessions.get_mut(&id.client)?;
+        let mut operation = session.pending.remove(&id.sequence)?;
+        operation.update_exposure(session.blocked_until, faults);
+        session.order.add_completion(&operation, now, completion, &mut self.findings);
+        if operation.provisional.is_some() {
+            session.fsyncs.add_outcome(id, now.time, get_reply_position(completion).is_some());
+        } else if *completion != Completion::NotSent {
+            self.latency.record_result(operation.scheduled, now.time, !operation.is_faulted);
+        }
+        if operation.is_faulted && operation.is_mutation {
+            if operation.is_async || operation.kind == OperationKind::GrantIds {
+                session.blocked_until = Some(now.time);
+            }
+            if self.faulted_mutations[0].len() == FAULTED_GENERATION_SIZE {
+                self.faulted_mutations.swap(0, 1);
+                self.faulted_mutations[0].clear();
+            }
+            self.faulted_mutations[0].insert(id);
+        }
+        self.counts.completed += 1;
+        match completion {
+            Completion::Lost => {
+                self.counts.lost += 1;
+                self.counts.provisional_lost += u64::from(operation.provisional.is_some());
+            }
+            Completion::TimedOut => {
+                self.counts.timed_out += 1;
+                self.check_timeout(&operation, now.time, faults);
+            }
+            _ => {}
+        }
+        Some(operation)
+    }
+
+    fn complete_fsync(
+        &mut self,
+        time: Timestamp,
+        id: RequestId,
+        unsaved: &[Sequence],
+        faults: &FaultTimeline,
+    ) -> Option<()> {
+        let session = self.sessions.get_mut(&id.client)?;
+        let mut fsync = session.pending.remove(&id.sequence)?;
+        session.order.add_completion(
+            &fsync,
+            fsync.invoked,
+            &Completion::NotSent,
+            &mut self.findings,
+        );
+        session.fsyncs.check_fsync(&fsync, time, unsaved, &mut self.findings);
+        fsync.update_exposure(session.blocked_until, faults);
+        self.latency.record_result(fsync.scheduled, time, !fsync.is_faulted);
+        self.counts.completed += 1;
+        *self.counts.by_kind.entry(OperationKind::Fsync).or_default() += 1;
+        Some(())
+    }
+
+    /// `liveness`. Only a read that met no lock is known to have needed no shard but its own.
+    fn check_timeout(
+        &mut self,
+        operation: &PendingOperation,
+        time: Timestamp,
+        faults: &FaultTimeline,
+    ) {
+        /// An operation must finish within this long a period without faults.
+        const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
+        let is_isolated = !operation.is_mutation && !operation.has_waited_for_lock;
+        let invoked = operation.invoked.time;
+        let available =
+            faults.find_longest_availability(is_isolated.then_some(operation.shard), invoked..time);
+        if available >= MAX_SERVICE_TIME.min(time - invoked) {
+            self.findings.report_violation(Rule::UnexplainedTimeout, time, operation.shard, || {
+                let message = format!(
+                    "{operation} timed out after {:.1?}, although no fault affected it for {available:.1?}",
+                    time - invoked
+                );
+                (message, vec![operation.explain_invocation(), operation.explain_event(time, "times out")])
+            });
+        }
+    }
+
+    fn find_operation(&mut self, id: RequestId) -> Option<&mut PendingOperation> {
+        self.sessions.get_mut(&id.client)?.pending.get_mut(&id.sequence)
+    }
+
+    /// `shards` take part in the transaction of `id`.
+    pub fn add_participants(
+        &mut self,
+        id: RequestId,
+        shards: [ShardId; 2],
+        faults: &FaultTimeline,
+    ) {
+        if let Some(operation) = self.find_operation(id) {
+            let since = operation.scheduled;
+            operation.is_faulted |= shards.iter().any(|&shard| faults.was_faulted(shard, since));
+        }
+    }
+
+    /// Call it when the wait starts and when it ends, since a fault may hit `blocker` in between.
+    pub fn add_lock_wait(&mut self, waiter: RequestId, blocker: RequestId, faults: &FaultTimeline) {
+        let is_faulted = match self.find_operation(blocker) {
+            Some(blocker) => {
+                blocker.update_exposure(None, faults);
+                blocker.is_faulted
+            }
+            None => self.faulted_mutations.iter().any(|generation| generation.contains(&blocker)),
+        };
+        if let Some(waiter) = self.find_operation(waiter) {
+            waiter.has_waited_for_lock = true;
+            waiter.is_faulted |= is_faulted;
+        }
+    }
+
+    /// Ends the operations that are still pending. If the run `has_ended` in order, each is a violation.
+    pub fn abandon_operations(
+        &mut self,
+        end: Timestamp,
+        has_ended: bool,
+        mut route: impl FnMut(ShardId, ShardInput),
+    ) {
+        let sessions = self.sessions.drain().map(|(_, session)| session);
+        let mut operations: Vec<_> =
+            sessions.flat_map(|session| session.pending.into_values()).collect();
+        operations.sort_by_key(|operation| operation.invoked.number);
+        if !has_ended && !operations.is_empty() {
+            self.findings.report_gap(format!(
+                "the history ends with {} operations pending",
+                operations.len()
+            ));
+        }
+        for operation in operations {
+            route(operation.shard, ShardInput::Completed(operation.id, Completion::TimedOut));
+            if has_ended {
+                self.findings.report_violation(Rule::NoResult, end, operation.shard, || {
+                    let message = format!("{operation} of a live client never got a result");
+                    (
+                        message,
+                        vec![
+                            operation.explain_invocation(),
+                            operation.explain_event(end, "is still pending"),
+                        ],
+                    )
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The little that the client checks keep of an operation. Its call goes to its shard.
+
+use std::fmt;
+use std::time::Duration;
+
+use flushline_protocol::{Operation, OperationKind, RequestId, ShardId, Timestamp};
+
+use crate::faults::FaultTimeline;
+use crate::{Actor, Step};
+
+/// A client event. `number` orders events that have the same time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Moment {
+    pub number: u64,
+    pub time: Timestamp,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct PendingOperation {
+    pub id: RequestId,
+    pub kind: OperationKind,
+    pub is_mutation: bool,
+    pub is_async: bool,
+    /// The origin. It means nothing for an fsync.
+    pub shard: ShardId,
+    /// The other shard that the arguments name, or else `shard`.
+    other_shard: ShardId,
+    pub scheduled: Timestamp,
+    pub invoked: Moment,
+    pub provisional: Option<Moment>,
+    pub has_waited_for_lock: bool,
+    /// It needed a faulted shard: directly, through a lock wait or through client order.
+    pub is_faulted: bool,
+}
+
+impl PendingOperation {
+    pub fn new(
+        id: RequestId,
+        operation: &Operation,
+        invoked: Moment,
+        schedule_delay: Duration,
+    ) -> Self {
+        let shard = operation.origin_shard();
+        let other_shard = match operation {
+            Operation::Mkdir { id: inode, .. }
+            | Operation::Link { inode, .. }
+            | Operation::Rename { new_parent: inode, .. } => inode.shard(),
+            _ => shard,
+        };
+        Self {
+            id,
+            kind: operation.kind(),
+            is_mutation: operation.is_mutation(),
+            is_async: false,
+            shard,
+            other_shard,
+            scheduled: Timestamp(invoked.time.0.saturating_sub(schedule_delay.as_nanos() as u64)),
+            invoked,
+            provisional: None,
+            has_waited_for_lock: false,
+            is_faulted: false,
+        }
+    }
+
+    pub fn new_fsync(id: RequestId, invoked: Moment, schedule_delay: Duration) -> Self {
+        Self::new(id, &Operation::Fsync { shard: ShardId(0) }, invoked, schedule_delay)
+    }
+
+    /// `blocked_until` is when the client's last faulted predecessor ended.
+    pub fn update_exposure(&mut self, blocked_until: Option<Timestamp>, faults: &FaultTimeline) {
+        let is_fsync = self.kind == OperationKind::Fsync;
+        let was_faulted = |shard| faults.was_faulted(shard, self.scheduled);
+        self.is_faulted |= !is_fsync && (was_faulted(self.shard) || was_faulted(self.other_shard));
+        self.is_faulted |= (is_fsync || self.is_mutation) && blocked_until >= Some(self.scheduled);
+    }
+
+    pub fn explain_invocation(&self) -> Step {
+        self.explain_event(self.invoked.time, "is invoked")
+    }
+
+    pub fn explain_event(&self, time: Timestamp, predicate: &str) -> Step {
+        Step::new(time, Actor::Client(self.id.client), format!("{self} {predicate}"))
+    }
+}
+
+impl fmt::Display for PendingOperation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.kind {
+            OperationKind::Fsync => write!(formatter, "{} (fsync)", self.id),
+            kind => write!(formatter, "{} ({kind} on s{})", self.id, self.shard),
+        }
+    }
+}

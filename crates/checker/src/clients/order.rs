@@ -1,0 +1,126 @@
+//! `dependency` within one client: what follows a provisional reply takes effect after that
+//! mutation, waits for it if on another shard, and is lost with it.
+//!
+//! Outcomes arrive in any order, so the client's events are replayed once theirs are known.
+
+use std::collections::VecDeque;
+
+use flushline_history::Completion;
+use flushline_protocol::{LogPosition, OperationKind};
+
+use super::operation::{Moment, PendingOperation};
+use crate::request::get_reply_position;
+use crate::rule::Findings;
+use crate::{Rule, Step};
+
+#[derive(Clone, Copy)]
+struct Outcome {
+    operation: PendingOperation,
+    completed: Moment,
+    /// Present if it was saved.
+    position: Option<LogPosition>,
+    is_lost: bool,
+}
+
+#[derive(Default)]
+pub(super) struct OrderAudit {
+    /// Provisional replies, and the invocations while any of those was unresolved.
+    events: VecDeque<(Moment, Option<Outcome>)>,
+    /// The replayed provisional mutations that can still constrain an invocation.
+    predecessors: Vec<Outcome>,
+}
+
+impl OrderAudit {
+    /// Without an unresolved predecessor, real-time order already implies everything.
+    pub fn add_invocation(&mut self, invoked: Moment) {
+        if !self.events.is_empty() {
+            self.events.push_back((invoked, None));
+        }
+    }
+
+    pub fn add_provisional(&mut self, provisional: Moment) {
+        self.events.push_back((provisional, None));
+    }
+
+    pub fn add_completion(
+        &mut self,
+        operation: &PendingOperation,
+        completed: Moment,
+        completion: &Completion,
+        findings: &mut Findings,
+    ) {
+        for moment in [Some(operation.invoked), operation.provisional].into_iter().flatten() {
+            if let Ok(index) = self.events.binary_search_by_key(&moment, |event| event.0) {
+                let (position, is_lost) =
+                    (get_reply_position(completion), *completion == Completion::Lost);
+                self.events[index].1 =
+                    Some(Outcome { operation: *operation, completed, position, is_lost });
+            }
+        }
+        while let Some(&(moment, Some(outcome))) = self.events.front() {
+            self.events.pop_front();
+            self.predecessors.retain(|predecessor| predecessor.completed > moment);
+            if moment == outcome.operation.invoked {
+                self.predecessors.iter().for_each(|first| check_pair(first, &outcome, findings));
+            } else if outcome.position.is_some() || outcome.is_lost {
+                self.predecessors.retain(|predecessor| !outcome.implies(predecessor));
+                self.predecessors.push(outcome);
+            }
+        }
+    }
+}
+
+impl Outcome {
+    /// Whether whatever correctly follows `self` also correctly follows `other`.
+    fn implies(&self, other: &Self) -> bool {
+        (self.operation.shard, self.is_lost) == (other.operation.shard, other.is_lost)
+            && self.completed >= other.completed
+            && self.position >= other.position
+    }
+
+    fn explain_events(&self) -> impl Iterator<Item = Step> {
+        let operation = &self.operation;
+        let ending =
+            self.position.map_or("is lost".into(), |position| format!("ends at {position}"));
+        let provisional = operation
+            .provisional
+            .map(|moment| operation.explain_event(moment.time, "returns provisionally"));
+        [
+            Some(operation.explain_invocation()),
+            provisional,
+            Some(operation.explain_event(self.completed.time, &ending)),
+        ]
+        .into_iter()
+        .flatten()
+    }
+}
+
+/// `second` was invoked between the provisional reply of `first` and its outcome.
+fn check_pair(first: &Outcome, second: &Outcome, findings: &mut Findings) {
+    let PendingOperation { shard, kind, is_mutation, provisional, .. } = second.operation;
+    // A client requests ids by itself, outside the application's order.
+    if second.position.is_none() || matches!(kind, OperationKind::GrantIds | OperationKind::Fsync) {
+        return;
+    }
+    let is_same_shard = shard == first.operation.shard;
+    let reason = if is_mutation && first.is_lost {
+        "is saved although that one is lost"
+    } else if is_same_shard && second.position < first.position {
+        "precedes it in the log"
+    } else if !is_same_shard
+        && is_mutation
+        && provisional.unwrap_or(second.completed) < first.completed
+    {
+        "returned before that one was saved"
+    } else {
+        return;
+    };
+    let time = first.completed.time.max(second.completed.time);
+    findings.report_violation(Rule::ClientOrder, time, shard, || {
+        let message = format!(
+            "{} follows the provisional {}, but {reason}",
+            second.operation, first.operation
+        );
+        (message, first.explain_events().chain(second.explain_events()).collect())
+    });
+}

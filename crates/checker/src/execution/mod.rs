@@ -1,0 +1,19 @@
+//! Re-executes the committed logs on the model, and checks each read at its position.
+//!
+//! The logs and positions are a witness: they propose an order, and an order that reproduces every
+//! result and respects real time is a linearization, whoever proposed it. An entry executes once its
+//! operation has an outcome and no read can still be placed before it, so the model needs only one
+//! version of the namespace. It lags the history by the duration of the slowest operation.
+//!
+//! After a mutation that the model cannot reproduce, its state is no longer that of the servers.
+//! Re-execution then stops, because every later mismatch could be a false one.
+
+mod accesses;
+mod executor;
+mod join;
+mod notices;
+mod reads;
+mod results;
+
+pub(crate) use self::executor::Executor;
+pub(crate) use self::join::advance_executors;

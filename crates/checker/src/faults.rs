@@ -1,0 +1,113 @@
+//! When each shard was under an injected fault.
+
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use flushline_protocol::{ReplicaId, ShardId, Timestamp};
+
+use crate::{Actor, Step};
+
+/// How long after the end of a fault clients may still be retrying, and timers still firing.
+const AFTERMATH: Duration = Duration::from_secs(2);
+/// How many fault actions an explanation shows.
+const EXPLAINED_ACTION_COUNT: usize = 4;
+
+struct Fault {
+    id: u32,
+    description: String,
+    shards: Vec<ShardId>,
+    start: Timestamp,
+    end: Timestamp,
+}
+
+pub(crate) struct FaultTimeline {
+    /// In the order of their starts. A fault in progress ends at the greatest timestamp.
+    faults: Vec<Fault>,
+    /// The latest end among the faults of each shard.
+    ends: Vec<Option<Timestamp>>,
+    actions: Vec<(Timestamp, u32, ReplicaId, String)>,
+}
+
+impl FaultTimeline {
+    pub fn new(shard_count: u16) -> Self {
+        Self { faults: Vec::new(), ends: vec![None; shard_count.into()], actions: Vec::new() }
+    }
+
+    pub fn start_fault(
+        &mut self,
+        start: Timestamp,
+        id: u32,
+        description: String,
+        shards: Vec<ShardId>,
+    ) {
+        self.faults.push(Fault { id, description, shards, start, end: Timestamp(u64::MAX) });
+        self.update_ends(self.faults.len() - 1);
+    }
+
+    pub fn end_fault(&mut self, end: Timestamp, id: u32) {
+        if let Some(index) = self.faults.iter().rposition(|fault| fault.id == id) {
+            self.faults[index].end = end;
+            self.update_ends(index);
+        }
+    }
+
+    fn update_ends(&mut self, fault_index: usize) {
+        for shard in &self.faults[fault_index].shards {
+            let faults = self.faults.iter().filter(|fault| fault.shards.contains(shard));
+            if let Some(end) = self.ends.get_mut(usize::from(shard.0)) {
+                *end = faults.map(|fault| fault.end).max();
+            }
+        }
+    }
+
+    pub fn add_action(
+        &mut self,
+        time: Timestamp,
+        fault_id: u32,
+        replica: ReplicaId,
+        action: String,
+    ) {
+        self.actions.push((time, fault_id, replica, action));
+    }
+
+    /// Whether `shard` was under a fault at any time from `since` until now.
+    pub fn was_faulted(&self, shard: ShardId, since: Timestamp) -> bool {
+        self.ends.get(usize::from(shard.0)).is_some_and(|&end| end >= Some(since))
+    }
+
+    /// Returns the latest fault that can explain an election on `shard` at `time`, which is now.
+    pub fn find_cause(&self, shard: ShardId, time: Timestamp) -> Option<u32> {
+        let is_cause = |fault: &&Fault| fault.shards.contains(&shard) && fault.end >= time;
+        self.faults.iter().rfind(is_cause).map(|fault| fault.id)
+    }
+
+    /// Returns the longest part of `period` that no fault of `shard`, or of any shard, disturbed.
+    pub fn find_longest_availability(
+        &self,
+        shard: Option<ShardId>,
+        period: Range<Timestamp>,
+    ) -> Duration {
+        let is_relevant = |fault: &&Fault| shard.is_none_or(|shard| fault.shards.contains(&shard));
+        let (mut longest, mut available_since) = (Duration::ZERO, period.start);
+        for fault in self.faults.iter().filter(is_relevant) {
+            longest = longest.max(fault.start - available_since);
+            available_since = available_since.max(fault.end + AFTERMATH);
+        }
+        longest.max(period.end - available_since)
+    }
+
+    /// Shows the last actions on `shard` of the faults that overlap `period`.
+    pub fn explain_actions(&self, shard: ShardId, period: RangeInclusive<Timestamp>) -> Vec<Step> {
+        let steps = self.actions.iter().rev().filter_map(|(time, fault_id, replica, action)| {
+            let is_relevant = replica.shard == shard && time <= period.end();
+            let mut faults = self.faults.iter().filter(|_| is_relevant);
+            let fault =
+                faults.rfind(|fault| fault.id == *fault_id && fault.end >= *period.start())?;
+            let text = format!("{action} (fault {fault_id}: {})", fault.description);
+            Some(Step::new(*time, Actor::Harness, text).with_peer(Actor::Server(*replica)))
+        });
+        let mut steps: Vec<_> = steps.take(EXPLAINED_ACTION_COUNT).collect();
+        steps.reverse();
+        steps
+    }
+}

@@ -1,0 +1,100 @@
+//! `liveness`: after faults and load have ended, every shard serves and nothing is left waiting.
+
+use std::collections::BTreeMap;
+
+use flushline_protocol::{ReplicaId, ReplicaIndex, ReplicaStatus, ShardId, Timestamp};
+
+use crate::rule::Findings;
+use crate::{Actor, Rule, Step};
+
+/// How many lock waits, and how many in-doubt transactions, an explanation shows.
+const EXPLAINED_ITEM_COUNT: usize = 4;
+
+pub(crate) struct FinalStatuses {
+    replica_count: u8,
+    statuses: BTreeMap<ReplicaId, (Timestamp, ReplicaStatus)>,
+}
+
+impl FinalStatuses {
+    pub fn new(replica_count: u8) -> Self {
+        Self { replica_count, statuses: BTreeMap::new() }
+    }
+
+    pub fn add_status(&mut self, time: Timestamp, replica: ReplicaId, status: ReplicaStatus) {
+        self.statuses.insert(replica, (time, status));
+    }
+
+    pub fn has_run_ended(&self) -> bool {
+        !self.statuses.is_empty()
+    }
+
+    /// Returns the status of every replica of `shard`, or the first replica that lacks one.
+    fn list_statuses(
+        &self,
+        shard: ShardId,
+    ) -> Result<Vec<(Timestamp, ReplicaId, &ReplicaStatus)>, ReplicaId> {
+        let replicas =
+            (0..self.replica_count).map(|index| ReplicaId { shard, index: ReplicaIndex(index) });
+        let find_status = |replica| {
+            let (time, status) = self.statuses.get(&replica).ok_or(replica)?;
+            Ok((*time, replica, status))
+        };
+        replicas.map(find_status).collect()
+    }
+
+    /// Whether the leader of `shard` reported that no transaction is in doubt.
+    pub fn claims_nothing_in_doubt(&self, shard: ShardId) -> bool {
+        let statuses = self.list_statuses(shard).unwrap_or_default();
+        statuses.iter().any(|(_, _, status)| status.is_serving && status.in_doubt_count == 0)
+    }
+
+    pub fn check_shard(&self, shard: ShardId, findings: &mut Findings) {
+        let statuses = match self.list_statuses(shard) {
+            Ok(statuses) => statuses,
+            Err(replica) => return findings.report_gap(format!("{replica} has no final status")),
+        };
+        for &(time, replica, status) in &statuses {
+            check_status(time, replica, status, findings);
+        }
+        if let Some(&(time, ..)) = statuses.last()
+            && !statuses.iter().any(|(_, _, status)| status.is_serving && !status.is_frozen)
+        {
+            findings.report_violation(Rule::NotIdle, time, shard, || {
+                let evidence = statuses.iter().map(|&(time, replica, status)| {
+                    let text = format!("ends as {} in term {}", status.log.role, status.log.term);
+                    Step::new(time, Actor::Server(replica), text)
+                });
+                (format!("s{shard} has no leader after the last fault"), evidence.collect())
+            });
+        }
+    }
+}
+
+fn check_status(
+    time: Timestamp,
+    replica: ReplicaId,
+    status: &ReplicaStatus,
+    findings: &mut Findings,
+) {
+    let ReplicaStatus { waiter_count, parked_fsync_count, lock_count, in_doubt_count, .. } =
+        *status;
+    if [waiter_count, parked_fsync_count, lock_count, in_doubt_count] == [0; 4] {
+        return;
+    }
+    findings.report_violation(Rule::NotIdle, time, replica.shard, || {
+        let counts = format!(
+            "ends with {waiter_count} waiters, {parked_fsync_count} parked fsyncs, {lock_count} \
+             locks and {in_doubt_count} transactions in doubt"
+        );
+        let waits = status.lock_waits.iter().take(EXPLAINED_ITEM_COUNT);
+        let waits = waits
+            .map(|wait| format!("{} waits for {} on {}", wait.waiter, wait.blocker, wait.object));
+        let in_doubt = status.in_doubt.iter().take(EXPLAINED_ITEM_COUNT).map(|transaction| {
+            let (id, request) = (transaction.id, transaction.request);
+            format!("{id} for {request} awaits the decision of s{}", transaction.deciding_shard)
+        });
+        let message = format!("{replica} {counts}, although faults and load have stopped");
+        let texts = waits.chain(in_doubt).chain([counts]);
+        (message, texts.map(|text| Step::new(time, Actor::Server(replica), text)).collect())
+    });
+}

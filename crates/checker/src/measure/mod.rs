@@ -1,0 +1,9 @@
+//! The figures of a report that derive from the history.
+
+mod failovers;
+mod latency;
+mod lock_chains;
+
+pub(crate) use self::failovers::FailoverTracker;
+pub(crate) use self::latency::LatencyRecorder;
+pub(crate) use self::lock_chains::WaitGraph;

@@ -1,0 +1,131 @@
+//! Setattr and extended attributes.
+
+use bytes::Bytes;
+use flushline_protocol::Errno::*;
+use flushline_protocol::{
+    AttributeChanges, Attributes, FileKind, Inode, InodeId, MAX_FILE_BYTES, MAX_XATTR_BYTES,
+    MAX_XATTR_NAME_BYTES, Success, TimeChange, XattrMode,
+};
+
+use super::evaluation::{Checked, Evaluation, READ, SETGID, SETUID, WRITE, require_condition};
+
+const GROUP_EXECUTE: u16 = 0o010;
+const USER_PREFIX: &[u8] = b"user.";
+const TRUSTED_PREFIX: &[u8] = b"trusted.";
+const SECURITY_PREFIX: &[u8] = b"security.";
+
+impl Evaluation<'_> {
+    pub fn setattr(&mut self, id: InodeId, changes: &AttributeChanges) -> Checked {
+        let mut inode = self.read_inode(id)?;
+        let attributes = &mut inode.attributes;
+        self.check_changes(attributes, changes)?;
+
+        let changes_owner = changes.uid.is_some() || changes.gid.is_some();
+        if (changes_owner && attributes.kind != FileKind::Directory)
+            || (changes.size.is_some() && !self.is_root())
+        {
+            attributes.mode &= !SETUID;
+            if attributes.mode & GROUP_EXECUTE != 0 {
+                attributes.mode &= !SETGID;
+            }
+        }
+        attributes.uid = changes.uid.unwrap_or(attributes.uid);
+        attributes.gid = changes.gid.unwrap_or(attributes.gid);
+        if let Some(size) = changes.size {
+            (attributes.size, attributes.mtime) = (size, self.time);
+        }
+        if let Some(mode) = changes.mode {
+            attributes.mode = mode & 0o7777;
+            if !self.is_root_or_member(attributes.gid) {
+                attributes.mode &= !SETGID;
+            }
+        }
+        let resolve_time = |change| match change {
+            TimeChange::Now => self.time,
+            TimeChange::To(time) => time,
+        };
+        attributes.atime = changes.atime.map_or(attributes.atime, resolve_time);
+        attributes.mtime = changes.mtime.map_or(attributes.mtime, resolve_time);
+        Ok(self.touch_inode(inode))
+    }
+
+    fn check_changes(&self, attributes: &Attributes, changes: &AttributeChanges) -> Checked<()> {
+        let is_owner = self.is_root() || self.caller.uid == attributes.uid;
+        if let Some(size) = changes.size {
+            require_condition(attributes.kind != FileKind::Directory, EISDIR)?;
+            require_condition(attributes.kind == FileKind::File, EINVAL)?;
+            require_condition(size <= MAX_FILE_BYTES, EFBIG)?;
+            self.check_access(attributes, WRITE)?;
+        }
+        if let Some(uid) = changes.uid {
+            require_condition(self.is_root() || (is_owner && uid == attributes.uid), EPERM)?;
+        }
+        if let Some(gid) = changes.gid {
+            let is_permitted_group = gid == attributes.gid || self.is_root_or_member(gid);
+            require_condition(is_owner && is_permitted_group, EPERM)?;
+        }
+        if changes.mode.is_some() {
+            require_condition(is_owner, EPERM)?;
+            require_condition(attributes.kind != FileKind::Symlink, EOPNOTSUPP)?;
+        }
+        let times = [changes.atime, changes.mtime];
+        if !is_owner && times != [None, None] {
+            let is_explicit = times.iter().any(|time| matches!(time, Some(TimeChange::To(_))));
+            require_condition(!is_explicit, EPERM)?;
+            self.check_access(attributes, WRITE)?;
+        }
+        Ok(())
+    }
+
+    pub fn getxattr(&mut self, id: InodeId, name: &Bytes) -> Checked {
+        let mut inode = self.read_xattr_inode(id, name)?;
+        if name.starts_with(USER_PREFIX) {
+            self.check_access(&inode.attributes, READ)?;
+        }
+        require_condition(self.is_root() || !name.starts_with(TRUSTED_PREFIX), ENODATA)?;
+        Ok(Success::Bytes(inode.xattrs.remove(name).ok_or(ENODATA)?))
+    }
+
+    pub fn setxattr(
+        &mut self,
+        id: InodeId,
+        name: &Bytes,
+        value: &Bytes,
+        mode: XattrMode,
+    ) -> Checked {
+        let mut inode = self.read_writable_xattr_inode(id, name)?;
+        require_condition(value.len() <= MAX_XATTR_BYTES, E2BIG)?;
+        let previous = inode.xattrs.insert(name.clone(), value.clone());
+        require_condition(mode != XattrMode::Create || previous.is_none(), EEXIST)?;
+        require_condition(mode != XattrMode::Replace || previous.is_some(), ENODATA)?;
+        let sizes = inode.xattrs.iter().map(|(name, value)| name.len() + value.len());
+        require_condition(sizes.sum::<usize>() <= MAX_XATTR_BYTES, ENOSPC)?;
+        Ok(self.touch_inode(inode))
+    }
+
+    pub fn removexattr(&mut self, id: InodeId, name: &Bytes) -> Checked {
+        let mut inode = self.read_writable_xattr_inode(id, name)?;
+        inode.xattrs.remove(name).ok_or(ENODATA)?;
+        Ok(self.touch_inode(inode))
+    }
+
+    fn read_xattr_inode(&mut self, id: InodeId, name: &[u8]) -> Checked<Inode> {
+        require_condition((1..=MAX_XATTR_NAME_BYTES).contains(&name.len()), ERANGE)?;
+        let prefixes = [USER_PREFIX, TRUSTED_PREFIX, SECURITY_PREFIX];
+        require_condition(prefixes.iter().any(|prefix| name.starts_with(prefix)), EOPNOTSUPP)?;
+        require_condition(!name.contains(&0), EINVAL)?;
+        self.read_inode(id)
+    }
+
+    fn read_writable_xattr_inode(&mut self, id: InodeId, name: &[u8]) -> Checked<Inode> {
+        let inode = self.read_xattr_inode(id, name)?;
+        if name.starts_with(USER_PREFIX) {
+            let kind = inode.attributes.kind;
+            require_condition(matches!(kind, FileKind::File | FileKind::Directory), EPERM)?;
+            self.check_access(&inode.attributes, WRITE)?;
+        } else {
+            require_condition(self.is_root(), EPERM)?;
+        }
+        Ok(inode)
+    }
+}

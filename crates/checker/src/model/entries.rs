@@ -1,0 +1,236 @@
+//! The operations that add, remove or move directory entries.
+
+use bytes::Bytes;
+use flushline_protocol::Errno::*;
+use flushline_protocol::{
+    Attributes, Child, FileKind, Inode, InodeId, MAX_DIRECTORY_DEPTH, MAX_LINK_COUNT,
+    MAX_SYMLINK_BYTES, Name, Success,
+};
+
+use super::Effect;
+use super::evaluation::{Checked, EXECUTE, Evaluation, SETGID, STICKY, WRITE, require_condition};
+
+fn is_directory(child: Child) -> bool {
+    child.kind == FileKind::Directory
+}
+
+impl Evaluation<'_> {
+    pub fn create(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        child: Child,
+        mode: u16,
+        device: u32,
+    ) -> Checked {
+        require_condition(!matches!(child.kind, FileKind::Directory | FileKind::Symlink), EINVAL)?;
+        require_condition(child.id.shard() == parent.shard(), EINVAL)?;
+        let mut inode = self.add_child(parent, name, child, mode)?;
+        if matches!(child.kind, FileKind::CharacterDevice | FileKind::BlockDevice) {
+            inode.attributes.device = device;
+        }
+        Ok(self.touch_inode(inode))
+    }
+
+    pub fn symlink(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        id: InodeId,
+        target: &Bytes,
+    ) -> Checked {
+        require_condition(!target.is_empty(), ENOENT)?;
+        require_condition(target.len() <= MAX_SYMLINK_BYTES, ENAMETOOLONG)?;
+        require_condition(!target.contains(&0) && id.shard() == parent.shard(), EINVAL)?;
+        let mut inode =
+            self.add_child(parent, name, Child { id, kind: FileKind::Symlink }, 0o777)?;
+        inode.attributes.size = target.len() as u64;
+        inode.symlink_target = target.clone();
+        Ok(self.touch_inode(inode))
+    }
+
+    pub fn mkdir(&mut self, parent: InodeId, name: &Name, id: InodeId, mode: u16) -> Checked {
+        let inode = self.add_child(parent, name, Child { id, kind: FileKind::Directory }, mode)?;
+        self.footprint.effects.push(Effect::SetParent { directory: id, parent: Some(parent) });
+        Ok(self.touch_inode(inode))
+    }
+
+    pub fn link(&mut self, parent: InodeId, name: &Name, id: InodeId) -> Checked {
+        self.check_absent(parent, name)?;
+        let mut inode = self.read_inode(id)?;
+        let child = Child { id, kind: inode.attributes.kind };
+        require_condition(!is_directory(child), EPERM)?;
+        require_condition(inode.attributes.link_count > 0, ENOENT)?;
+        require_condition(inode.attributes.link_count < MAX_LINK_COUNT, EMLINK)?;
+        inode.attributes.link_count += 1;
+        self.replace_entry(parent, name, None, Some(child));
+        Ok(self.touch_inode(inode))
+    }
+
+    pub fn unlink(&mut self, parent: InodeId, name: &Name) -> Checked {
+        let child = self.find_removable(parent, name)?;
+        require_condition(!is_directory(child), EISDIR)?;
+        self.remove_child(parent, name, child)
+    }
+
+    pub fn rmdir(&mut self, parent: InodeId, name: &Name) -> Checked {
+        let child = self.find_removable(parent, name)?;
+        require_condition(is_directory(child), ENOTDIR)?;
+        self.remove_child(parent, name, child)
+    }
+
+    pub fn rename(
+        &mut self,
+        (parent, name): (InodeId, &Name),
+        (new_parent, new_name): (InodeId, &Name),
+        no_replace: bool,
+    ) -> Checked {
+        let directory = self.read_directory(parent, EXECUTE)?;
+        let new_directory = self.read_directory(new_parent, EXECUTE)?;
+        let source = self.read_entry(parent, name)?.ok_or(ENOENT)?;
+        let target = self.read_entry(new_parent, new_name)?;
+        require_condition(!(no_replace && target.is_some()), EEXIST)?;
+        if target == Some(source) {
+            return Ok(Success::Renamed { moved: source.id, replaced: None });
+        }
+        let is_directory_move = is_directory(source) && parent != new_parent;
+        if is_directory_move {
+            self.check_ancestors(source.id, parent, new_parent)?;
+        }
+        self.check_removable(&directory, source)?;
+        self.check_access(&new_directory, WRITE)?;
+        if let Some(target) = target {
+            self.check_removable(&new_directory, target)?;
+            require_condition(is_directory(target) || !is_directory(source), ENOTDIR)?;
+            require_condition(is_directory(source) || !is_directory(target), EISDIR)?;
+        }
+        if is_directory_move {
+            self.get_state(source.id.shard())?;
+            if !self.is_root() {
+                let moved = self.read_inode(source.id)?;
+                self.check_access(&moved.attributes, WRITE)?;
+            }
+            let effect = Effect::SetParent { directory: source.id, parent: Some(new_parent) };
+            self.footprint.effects.push(effect);
+        }
+        if let Some(target) = target {
+            self.release_child(target)?;
+        }
+        self.replace_entry(parent, name, Some(source), None);
+        self.replace_entry(new_parent, new_name, target, Some(source));
+        Ok(Success::Renamed { moved: source.id, replaced: target.map(|target| target.id) })
+    }
+
+    fn check_ancestors(
+        &mut self,
+        source: InodeId,
+        parent: InodeId,
+        new_parent: InodeId,
+    ) -> Checked<()> {
+        let (mut ancestor, mut step_count) = (new_parent, 0);
+        while ancestor != parent && ancestor != InodeId::ROOT {
+            require_condition(ancestor != source, EINVAL)?;
+            require_condition(step_count < MAX_DIRECTORY_DEPTH, ELOOP)?;
+            ancestor = self.read_parent(ancestor)?;
+            step_count += 1;
+        }
+        Ok(())
+    }
+
+    /// Returns the attributes of `parent`.
+    fn check_absent(&mut self, parent: InodeId, name: &Name) -> Checked<Attributes> {
+        let directory = self.read_directory(parent, EXECUTE)?;
+        require_condition(self.read_entry(parent, name)?.is_none(), EEXIST)?;
+        self.check_access(&directory, WRITE)?;
+        Ok(directory)
+    }
+
+    fn find_removable(&mut self, parent: InodeId, name: &Name) -> Checked<Child> {
+        let directory = self.read_directory(parent, EXECUTE)?;
+        let child = self.read_entry(parent, name)?.ok_or(ENOENT)?;
+        self.check_removable(&directory, child)?;
+        Ok(child)
+    }
+
+    fn check_removable(&mut self, directory: &Attributes, child: Child) -> Checked<()> {
+        self.check_access(directory, WRITE)?;
+        if directory.mode & STICKY == 0 || self.is_root() || self.caller.uid == directory.uid {
+            return Ok(());
+        }
+        require_condition(self.caller.uid == self.read_inode(child.id)?.attributes.uid, EPERM)
+    }
+
+    /// Adds the entry, and returns the new inode for the caller to complete and write.
+    fn add_child(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        child: Child,
+        mode: u16,
+    ) -> Checked<Inode> {
+        let directory = self.check_absent(parent, name)?;
+        let state = self.get_state(child.id.shard())?;
+        let is_granted = (1..state.next_number).contains(&child.id.number());
+        require_condition(is_granted && state.get_inode(child.id).is_none(), EINVAL)?;
+        self.replace_entry(parent, name, None, Some(child));
+        let gid = if directory.mode & SETGID == 0 { self.caller.gid } else { directory.gid };
+        let mut mode = mode & 0o7777;
+        if is_directory(child) {
+            mode |= directory.mode & SETGID;
+        } else if !self.is_root_or_member(gid) {
+            mode &= !SETGID;
+        }
+        Ok(Inode::from(Attributes {
+            id: child.id,
+            kind: child.kind,
+            mode,
+            uid: self.caller.uid,
+            gid,
+            link_count: 1 + u32::from(is_directory(child)),
+            size: 0,
+            device: 0,
+            atime: self.time,
+            mtime: self.time,
+            ctime: self.time,
+        }))
+    }
+
+    fn remove_child(&mut self, parent: InodeId, name: &Name, child: Child) -> Checked {
+        self.release_child(child)?;
+        self.replace_entry(parent, name, Some(child), None);
+        Ok(Success::Removed(child.id))
+    }
+
+    fn release_child(&mut self, child: Child) -> Checked<()> {
+        let mut inode = self.read_inode(child.id)?;
+        if is_directory(child) {
+            self.read_contents(&inode.attributes);
+            require_condition(inode.attributes.size == 0, ENOTEMPTY)?;
+            inode.attributes.link_count = 0;
+            self.footprint.effects.push(Effect::SetParent { directory: child.id, parent: None });
+        } else {
+            inode.attributes.link_count = inode.attributes.link_count.saturating_sub(1);
+        }
+        self.touch_inode(inode);
+        Ok(())
+    }
+
+    fn replace_entry(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        previous: Option<Child>,
+        child: Option<Child>,
+    ) {
+        let count_links = |child: Option<Child>| i32::from(child.is_some_and(is_directory));
+        self.footprint.effects.extend([
+            Effect::SetEntry { parent, name: name.clone(), child },
+            Effect::UpdateContents {
+                directory: parent,
+                time: self.time,
+                size_change: i64::from(child.is_some()) - i64::from(previous.is_some()),
+                link_change: count_links(child) - count_links(previous),
+            },
+        ]);
+    }
+}

@@ -1,0 +1,254 @@
+//! The steps that operations share, and the operations that need no module of their own.
+
+use flushline_protocol::Errno::{self, *};
+use flushline_protocol::{
+    Attributes, Call, Child, Credentials, FileKind, FileTime, Inode, InodeId, LogPosition,
+    MAX_GRANT_IDS, MAX_GROUP_COUNT, MAX_PAGE_ENTRIES, Name, Operation, OperationResult, RequestId,
+    Sequence, ShardId, Success,
+};
+
+use super::{Effect, Footprint, Object, ShardState};
+
+pub(super) const READ: u16 = 4;
+pub(super) const WRITE: u16 = 2;
+pub(super) const EXECUTE: u16 = 1;
+pub(super) const SETUID: u16 = 0o4000;
+pub(super) const SETGID: u16 = 0o2000;
+pub(super) const STICKY: u16 = 0o1000;
+
+/// The result depends on a shard that did not take part in the operation.
+#[derive(Debug)]
+pub(crate) struct ForeignShard(pub ShardId);
+
+pub(super) enum Failure {
+    Errno(Errno),
+    ForeignShard(ShardId),
+}
+
+impl From<Errno> for Failure {
+    fn from(errno: Errno) -> Self {
+        Self::Errno(errno)
+    }
+}
+
+pub(super) type Checked<T = Success> = Result<T, Failure>;
+
+pub(super) fn require_condition(condition: bool, errno: Errno) -> Checked<()> {
+    if condition { Ok(()) } else { Err(errno.into()) }
+}
+
+/// Evaluates `call` on the states of its participants, and overwrites `footprint`.
+///
+/// The fields of a result that do not follow from the namespace are zero.
+pub(crate) fn evaluate_call(
+    states: &[&ShardState],
+    id: RequestId,
+    call: &Call,
+    footprint: &mut Footprint,
+) -> Result<OperationResult, ForeignShard> {
+    footprint.reads.clear();
+    footprint.effects.clear();
+    let mut evaluation =
+        Evaluation { states, id, caller: &call.caller, time: call.time, footprint };
+    match evaluation.run_operation(&call.operation) {
+        Ok(success) => Ok(Ok(success)),
+        Err(Failure::Errno(errno)) => {
+            footprint.effects.clear();
+            Ok(Err(errno))
+        }
+        Err(Failure::ForeignShard(shard)) => Err(ForeignShard(shard)),
+    }
+}
+
+pub(super) struct Evaluation<'a> {
+    states: &'a [&'a ShardState],
+    id: RequestId,
+    pub caller: &'a Credentials,
+    pub time: FileTime,
+    pub footprint: &'a mut Footprint,
+}
+
+impl<'a> Evaluation<'a> {
+    fn run_operation(&mut self, operation: &Operation) -> Checked {
+        use Operation::*;
+        require_condition(self.caller.groups.len() <= MAX_GROUP_COUNT, EINVAL)?;
+        match operation {
+            Lookup { parent, name } => self.lookup(*parent, name),
+            LookupParent { directory } => self.lookup_parent(*directory),
+            Getattr { inode } => self.getattr(*inode),
+            Readdir { directory, after, limit } => self.readdir(*directory, after.as_ref(), *limit),
+            Readlink { inode } => self.readlink(*inode),
+            Getxattr { inode, name } => self.getxattr(*inode, name),
+            Listxattr { inode } => {
+                Ok(Success::XattrNames(self.read_inode(*inode)?.xattrs.into_keys().collect()))
+            }
+            Statfs { shard } => {
+                let inode_count = self.get_state(*shard)?.inode_count;
+                Ok(Success::Usage { inode_count, capacity_bytes: 0, used_bytes: 0 })
+            }
+            Watch { directory } => {
+                self.read_directory(*directory, READ)?;
+                Ok(Success::Watching { since: LogPosition::default(), notice_count: 0 })
+            }
+            Unwatch { .. } | Fsync { .. } => Ok(Success::Done),
+            Setattr { inode, changes } => self.setattr(*inode, changes),
+            Create { parent, name, id, kind, mode, device } => {
+                self.create(*parent, name, Child { id: *id, kind: *kind }, *mode, *device)
+            }
+            Mkdir { parent, name, id, mode } => self.mkdir(*parent, name, *id, *mode),
+            Symlink { parent, name, id, target } => self.symlink(*parent, name, *id, target),
+            Link { parent, name, inode } => self.link(*parent, name, *inode),
+            Unlink { parent, name } => self.unlink(*parent, name),
+            Rmdir { parent, name } => self.rmdir(*parent, name),
+            Rename { parent, name, new_parent, new_name, no_replace } => {
+                self.rename((*parent, name), (*new_parent, new_name), *no_replace)
+            }
+            Setxattr { inode, name, value, mode } => self.setxattr(*inode, name, value, *mode),
+            Removexattr { inode, name } => self.removexattr(*inode, name),
+            Open { inode, access } => self.open(*inode, *access),
+            Close { inode, handle } => self.close(*inode, *handle),
+            GrantIds { shard, count } => self.grant_ids(*shard, *count),
+        }
+    }
+
+    pub fn get_state(&self, shard: ShardId) -> Checked<&'a ShardState> {
+        let state = self.states.iter().find(|state| state.shard == shard);
+        state.copied().ok_or(Failure::ForeignShard(shard))
+    }
+
+    /// Records the read, and returns the state that holds `object`.
+    fn read_object(&mut self, object: Object) -> Checked<&'a ShardState> {
+        self.footprint.reads.push(object);
+        self.get_state(object.shard())
+    }
+
+    pub fn read_inode(&mut self, id: InodeId) -> Checked<Inode> {
+        Ok(self.read_object(Object::Inode(id))?.get_inode(id).ok_or(ENOENT)?)
+    }
+
+    pub fn read_entry(&mut self, parent: InodeId, name: &Name) -> Checked<Option<Child>> {
+        Ok(self.read_object(Object::from_entry(parent, name))?.get_entry(parent, name))
+    }
+
+    pub fn read_parent(&mut self, directory: InodeId) -> Checked<InodeId> {
+        Ok(self.read_object(Object::Parent(directory))?.get_parent(directory).ok_or(ENOENT)?)
+    }
+
+    /// Records that the result reveals the size, link count or times in `attributes`.
+    pub fn read_contents(&mut self, attributes: &Attributes) {
+        if attributes.kind == FileKind::Directory {
+            self.footprint.reads.push(Object::Contents(attributes.id));
+        }
+    }
+
+    pub fn read_directory(&mut self, id: InodeId, bits: u16) -> Checked<Attributes> {
+        let attributes = self.read_inode(id)?.attributes;
+        require_condition(attributes.kind == FileKind::Directory, ENOTDIR)?;
+        require_condition(attributes.link_count > 0, ENOENT)?;
+        self.check_access(&attributes, bits)?;
+        Ok(attributes)
+    }
+
+    pub fn is_root(&self) -> bool {
+        self.caller.uid == 0
+    }
+
+    pub fn is_root_or_member(&self, gid: u32) -> bool {
+        self.is_root() || self.caller.gid == gid || self.caller.groups.contains(&gid)
+    }
+
+    pub fn check_access(&self, attributes: &Attributes, bits: u16) -> Checked<()> {
+        let class_shift = if self.caller.uid == attributes.uid {
+            6
+        } else if self.is_root_or_member(attributes.gid) {
+            3
+        } else {
+            0
+        };
+        require_condition(self.is_root() || (attributes.mode >> class_shift) & bits == bits, EACCES)
+    }
+
+    pub fn write_inode(&mut self, inode: Inode) {
+        let exists = inode.attributes.link_count > 0 || inode.open_count > 0;
+        let id = inode.attributes.id;
+        self.footprint.effects.push(Effect::SetInode { id, inode: exists.then_some(inode) });
+    }
+
+    /// Writes `inode` with a new ctime, and returns its attributes as a result.
+    pub fn touch_inode(&mut self, mut inode: Inode) -> Success {
+        inode.attributes.ctime = inode.attributes.ctime.max(self.time);
+        let attributes = inode.attributes;
+        self.read_contents(&attributes);
+        self.write_inode(inode);
+        Success::Attributes(attributes)
+    }
+
+    fn lookup(&mut self, parent: InodeId, name: &Name) -> Checked {
+        self.read_directory(parent, EXECUTE)?;
+        let child = self.read_entry(parent, name)?.ok_or(ENOENT)?;
+        let is_local_file = child.kind != FileKind::Directory && child.id.shard() == parent.shard();
+        let inode = is_local_file.then(|| self.read_inode(child.id)).transpose()?;
+        Ok(Success::Found { child, attributes: inode.map(|inode| inode.attributes) })
+    }
+
+    fn lookup_parent(&mut self, directory: InodeId) -> Checked {
+        self.read_directory(directory, EXECUTE)?;
+        let child = Child { id: self.read_parent(directory)?, kind: FileKind::Directory };
+        Ok(Success::Found { child, attributes: None })
+    }
+
+    fn getattr(&mut self, id: InodeId) -> Checked {
+        let attributes = self.read_inode(id)?.attributes;
+        self.read_contents(&attributes);
+        Ok(Success::Attributes(attributes))
+    }
+
+    fn readdir(&mut self, directory: InodeId, after: Option<&Name>, limit: u32) -> Checked {
+        require_condition((1..=MAX_PAGE_ENTRIES).contains(&limit), EINVAL)?;
+        self.read_directory(directory, READ)?;
+        let limit = limit as usize;
+        let state = self.read_object(Object::Contents(directory))?;
+        let mut entries = state.list_entries(directory, after, limit + 1);
+        let is_last = entries.len() <= limit;
+        entries.truncate(limit);
+        Ok(Success::Page { entries, is_last })
+    }
+
+    fn readlink(&mut self, id: InodeId) -> Checked {
+        let inode = self.read_inode(id)?;
+        require_condition(inode.attributes.kind == FileKind::Symlink, EINVAL)?;
+        Ok(Success::Bytes(inode.symlink_target))
+    }
+
+    fn open(&mut self, id: InodeId, access: u8) -> Checked {
+        let mut inode = self.read_inode(id)?;
+        self.check_access(&inode.attributes, u16::from(access & 7))?;
+        inode.open_count += 1;
+        self.write_inode(inode);
+        self.footprint.effects.push(Effect::SetHandle {
+            inode: id,
+            handle: self.id,
+            is_open: true,
+        });
+        Ok(Success::Opened { handle: self.id.sequence })
+    }
+
+    fn close(&mut self, id: InodeId, sequence: Sequence) -> Checked {
+        let handle = RequestId { client: self.id.client, sequence };
+        require_condition(self.get_state(id.shard())?.handles.contains(&(id, handle)), EBADF)?;
+        let mut inode = self.read_inode(id)?;
+        inode.open_count -= 1;
+        self.write_inode(inode);
+        self.footprint.effects.push(Effect::SetHandle { inode: id, handle, is_open: false });
+        Ok(Success::Done)
+    }
+
+    fn grant_ids(&mut self, shard: ShardId, count: u32) -> Checked {
+        require_condition((1..=MAX_GRANT_IDS).contains(&count), EINVAL)?;
+        let first = self.get_state(shard)?.next_number;
+        let number = first + u64::from(count);
+        require_condition(number < 1 << InodeId::NUMBER_BITS, ENOSPC)?;
+        self.footprint.effects.push(Effect::SetNextNumber { shard, number });
+        Ok(Success::Granted { first: InodeId::new(shard, first), count })
+    }
+}

@@ -1,0 +1,114 @@
+//! The sequential namespace model, written from `docs/semantics.md` alone.
+//!
+//! Evaluating a call changes nothing. It returns the result and a [`Footprint`], from which the
+//! checker derives dependencies and conflicts. An evaluation reads an object only if the result
+//! depends on it, so a correct server observes at least the same objects.
+
+mod attributes;
+mod entries;
+mod evaluation;
+mod state;
+
+use std::fmt;
+
+use flushline_protocol::{Child, FileTime, Inode, InodeId, Name, RequestId, ShardId};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub(crate) use self::evaluation::{ForeignShard, evaluate_call};
+pub(crate) use self::state::ShardState;
+
+/// A unit of dependency and conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Object {
+    Entry {
+        parent: InodeId,
+        name_hash: u64,
+    },
+    Inode(InodeId),
+    /// The names in a directory, with its size, link count, mtime and ctime. Whoever accesses them
+    /// also reads the directory's `Inode`.
+    Contents(InodeId),
+    Parent(InodeId),
+}
+
+impl Object {
+    pub fn from_entry(parent: InodeId, name: &Name) -> Self {
+        Self::Entry { parent, name_hash: xxh3_64(name.as_bytes()) }
+    }
+
+    pub fn shard(self) -> ShardId {
+        let (Self::Entry { parent: id, .. }
+        | Self::Inode(id)
+        | Self::Contents(id)
+        | Self::Parent(id)) = self;
+        id.shard()
+    }
+}
+
+impl fmt::Display for Object {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (prefix, id) = match *self {
+            Self::Entry { parent, .. } => ("an entry of", parent),
+            Self::Inode(id) => ("inode", id),
+            Self::Contents(id) => ("the contents of", id),
+            Self::Parent(id) => ("the parent pointer of", id),
+        };
+        write!(formatter, "{prefix} {}", crate::describe::describe_inode(id))
+    }
+}
+
+/// One change to one shard. A value of `None` deletes.
+#[derive(Clone, Debug)]
+pub(crate) enum Effect {
+    SetEntry { parent: InodeId, name: Name, child: Option<Child> },
+    SetInode { id: InodeId, inode: Option<Inode> },
+    UpdateContents { directory: InodeId, time: FileTime, size_change: i64, link_change: i32 },
+    SetParent { directory: InodeId, parent: Option<InodeId> },
+    SetHandle { inode: InodeId, handle: RequestId, is_open: bool },
+    SetNextNumber { shard: ShardId, number: u64 },
+}
+
+impl Effect {
+    /// A handle changes together with its inode, and only saved replies reveal the next number.
+    pub fn to_object(&self) -> Option<Object> {
+        match self {
+            Self::SetEntry { parent, name, .. } => Some(Object::from_entry(*parent, name)),
+            Self::SetInode { id, .. } => Some(Object::Inode(*id)),
+            Self::UpdateContents { directory, .. } => Some(Object::Contents(*directory)),
+            Self::SetParent { directory, .. } => Some(Object::Parent(*directory)),
+            Self::SetHandle { .. } | Self::SetNextNumber { .. } => None,
+        }
+    }
+
+    fn shard(&self) -> ShardId {
+        match self {
+            Self::SetEntry { parent: id, .. }
+            | Self::SetInode { id, .. }
+            | Self::UpdateContents { directory: id, .. }
+            | Self::SetParent { directory: id, .. }
+            | Self::SetHandle { inode: id, .. } => id.shard(),
+            Self::SetNextNumber { shard, .. } => *shard,
+        }
+    }
+}
+
+/// What an operation read and what it changes.
+#[derive(Debug, Default)]
+pub(crate) struct Footprint {
+    pub reads: Vec<Object>,
+    pub effects: Vec<Effect>,
+}
+
+impl Footprint {
+    /// Removes and returns the part that belongs to `shard`.
+    pub fn take_part(&mut self, shard: ShardId) -> Self {
+        Self {
+            reads: self.reads.extract_if(.., |object| object.shard() == shard).collect(),
+            effects: self.effects.extract_if(.., |effect| effect.shard() == shard).collect(),
+        }
+    }
+
+    pub fn list_writes(&self) -> impl Iterator<Item = Object> {
+        self.effects.iter().filter_map(Effect::to_object)
+    }
+}

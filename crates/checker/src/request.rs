@@ -1,0 +1,72 @@
+//! What a client recorded about one operation.
+
+use flushline_history::Completion;
+use flushline_protocol::{Call, LogPosition, OperationResult, RequestId, Timestamp};
+
+use crate::describe::{describe_completion, describe_operation, describe_result};
+use crate::{Actor, Step};
+
+#[derive(Clone)]
+pub(crate) struct Request {
+    pub id: RequestId,
+    pub call: Call,
+    pub invoked: Timestamp,
+    pub provisional: Option<Box<ProvisionalResult>>,
+    /// A client that dies or never finishes counts as having timed out.
+    pub completion: Option<(Timestamp, Completion)>,
+}
+
+#[derive(Clone)]
+pub(crate) struct ProvisionalResult {
+    pub time: Timestamp,
+    pub position: LogPosition,
+    pub result: OperationResult,
+}
+
+/// Returns the position of the reply, if the operation got a result.
+pub(crate) fn get_reply_position(completion: &Completion) -> Option<LogPosition> {
+    match completion {
+        Completion::Finished { position, .. } | Completion::Listed { position, .. } => {
+            Some(*position)
+        }
+        _ => None,
+    }
+}
+
+impl Request {
+    /// Returns when the client received a saved result, and its position.
+    pub fn get_acknowledgement(&self) -> Option<(Timestamp, LogPosition)> {
+        let (time, completion) = self.completion.as_ref()?;
+        Some((*time, get_reply_position(completion)?))
+    }
+
+    pub fn describe_call(&self) -> String {
+        format!("{} ({})", self.id, describe_operation(&self.call.operation))
+    }
+
+    pub fn explain_invocation(&self) -> Step {
+        Step::new(self.invoked, Actor::Client(self.id.client), self.describe_call())
+            .with_peer(Actor::Shard(self.call.operation.origin_shard()))
+    }
+
+    /// Shows the invocation and every reply.
+    pub fn explain_exchange(&self) -> Vec<Step> {
+        let (id, client) = (self.id, Actor::Client(self.id.client));
+        let shard = Actor::Shard(self.call.operation.origin_shard());
+        let provisional = self.provisional.as_deref().map(|provisional| {
+            let ProvisionalResult { time, position, result } = provisional;
+            let text = format!("{id} provisionally at {position}: {}", describe_result(result));
+            Step::new(*time, shard, text).with_peer(client)
+        });
+        let completion = self.completion.as_ref().map(|(time, completion)| {
+            let text = describe_completion(completion);
+            match get_reply_position(completion) {
+                Some(position) => {
+                    Step::new(*time, shard, format!("{id} at {position}: {text}")).with_peer(client)
+                }
+                None => Step::new(*time, client, format!("{id}: {text}")),
+            }
+        });
+        [Some(self.explain_invocation()), provisional, completion].into_iter().flatten().collect()
+    }
+}

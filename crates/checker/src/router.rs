@@ -1,0 +1,163 @@
+//! The sequential stage: follows what spans shards, and passes each record on to its shard.
+
+use flushline_history::{Event, HarnessEvent, Record, Sent, ServerEvent, Source};
+use flushline_protocol::{ReplicaId, ShardId, Timestamp};
+
+use crate::clients::Clients;
+use crate::faults::FaultTimeline;
+use crate::final_status::FinalStatuses;
+use crate::measure::{FailoverTracker, WaitGraph};
+use crate::shard::ShardInput;
+use crate::{Config, Measurements};
+
+pub(crate) type Inbox = Vec<(Timestamp, ShardInput)>;
+
+pub(crate) struct Router {
+    replica_count: u8,
+    /// Indexed by shard.
+    pub inboxes: Vec<Inbox>,
+    pub clients: Clients,
+    pub faults: FaultTimeline,
+    pub final_statuses: FinalStatuses,
+    failovers: Vec<FailoverTracker>,
+    waits: WaitGraph,
+}
+
+/// Drops the input if an operation names a shard that does not exist. No server can execute it.
+fn route_input(inboxes: &mut [Inbox], time: Timestamp, shard: ShardId, input: ShardInput) {
+    if let Some(inbox) = inboxes.get_mut(usize::from(shard.0)) {
+        inbox.push((time, input));
+    }
+}
+
+impl Router {
+    pub fn new(config: &Config) -> Self {
+        let shards = 0..config.shard_count;
+        Self {
+            replica_count: config.replica_count,
+            inboxes: shards.clone().map(|_| Inbox::new()).collect(),
+            clients: Clients::default(),
+            faults: FaultTimeline::new(config.shard_count),
+            final_statuses: FinalStatuses::new(config.replica_count),
+            failovers: shards.map(|_| FailoverTracker::new(config.replica_count)).collect(),
+            waits: WaitGraph::default(),
+        }
+    }
+
+    pub fn route_record(&mut self, source: Source, Record { time, event }: Record) {
+        let (replica, input) = match (source, event) {
+            (Source::Server(replica), Event::Server(event)) if self.contains(replica) => {
+                self.observe_server_event(time, replica, &event);
+                (replica, ShardInput::Server(replica.index, event))
+            }
+            (Source::Clients(_), Event::Client(event)) => {
+                let route = |shard, input| route_input(&mut self.inboxes, time, shard, input);
+                let acknowledged = self.clients.handle_event(time, event, &self.faults, route);
+                if let Some((shard, term)) = acknowledged
+                    && let Some(failovers) = self.failovers.get_mut(usize::from(shard.0))
+                {
+                    failovers.acknowledge_mutation(time, term);
+                }
+                return;
+            }
+            (Source::Disk(replica), Event::Disk(event)) if self.contains(replica) => {
+                (replica, ShardInput::Disk(replica.index, event))
+            }
+            (Source::Scan(replica), Event::Scan(event)) if self.contains(replica) => {
+                (replica, ShardInput::Scan(replica.index, event))
+            }
+            (Source::Harness, Event::Harness(event)) => {
+                return self.handle_harness_event(time, event);
+            }
+            _ => {
+                let reason = format!(
+                    "stream {source:?} is outside the topology or holds another stream's records"
+                );
+                return self.clients.findings.report_gap(reason);
+            }
+        };
+        route_input(&mut self.inboxes, time, replica.shard, input);
+    }
+
+    fn contains(&self, replica: ReplicaId) -> bool {
+        usize::from(replica.shard.0) < self.inboxes.len() && replica.index.0 < self.replica_count
+    }
+
+    fn observe_server_event(&mut self, time: Timestamp, replica: ReplicaId, event: &ServerEvent) {
+        let failovers = &mut self.failovers[usize::from(replica.shard.0)];
+        match *event {
+            ServerEvent::Sent(
+                Sent::Vote { to, request, .. } | Sent::Decision { to, request, .. },
+            ) => {
+                self.clients.add_participants(request, [replica.shard, to], &self.faults);
+            }
+            ServerEvent::LockWaitStarted { waiter, blocker } => {
+                let previous = self.waits.add_wait(replica, waiter, blocker);
+                for blocker in previous.into_iter().chain([blocker]) {
+                    self.clients.add_lock_wait(waiter, blocker, &self.faults);
+                }
+            }
+            ServerEvent::LockWaitEnded { waiter } => {
+                if let Some(blocker) = self.waits.remove_wait(replica, waiter) {
+                    self.clients.add_lock_wait(waiter, blocker, &self.faults);
+                }
+            }
+            // Stopping the cluster at the end can cause elections.
+            ServerEvent::StartedLeading { term } if !self.final_statuses.has_run_ended() => {
+                failovers.start_leadership(
+                    time,
+                    replica,
+                    term,
+                    self.faults.find_cause(replica.shard, time),
+                );
+                self.waits.remove_waits(|other| other.shard == replica.shard);
+            }
+            ServerEvent::StoppedLeading => self.waits.remove_waits(|other| other == replica),
+            ServerEvent::Frozen { .. } => drop(failovers.stop_replica(time, replica)),
+            ServerEvent::Started | ServerEvent::Thawed => failovers.resume_replica(replica),
+            _ => {}
+        }
+    }
+
+    fn handle_harness_event(&mut self, time: Timestamp, event: HarnessEvent) {
+        match event {
+            HarnessEvent::FaultStarted { fault_id, description, shards } => {
+                self.faults.start_fault(time, fault_id, description, shards);
+            }
+            HarnessEvent::ActionApplied { fault_id, replica, action } => {
+                if let Some(failovers) = self.failovers.get_mut(usize::from(replica.shard.0)) {
+                    failovers.apply_action(time, fault_id, replica, &action);
+                }
+                if matches!(action.as_str(), "power-off" | "kill") {
+                    self.waits.remove_waits(|other| other == replica);
+                }
+                self.faults.add_action(time, fault_id, replica, action);
+            }
+            HarnessEvent::FaultEnded { fault_id } => self.faults.end_fault(time, fault_id),
+            HarnessEvent::FinalStatus { replica, status } => {
+                self.final_statuses.add_status(time, replica, *status)
+            }
+        }
+    }
+
+    pub fn abandon_operations(&mut self, end: Timestamp) {
+        let route = |shard, input| route_input(&mut self.inboxes, end, shard, input);
+        self.clients.abandon_operations(end, self.final_statuses.has_run_ended(), route);
+    }
+
+    pub fn take_measurements(&mut self) -> Measurements {
+        let mut measurements = Measurements {
+            operations: std::mem::take(&mut self.clients.counts),
+            lock_chain_depth: self.waits.measure_max_depth(),
+            ..Measurements::default()
+        };
+        std::mem::take(&mut self.clients.latency).fill_measurements(&mut measurements);
+        for failovers in &mut self.failovers {
+            measurements.stalls.append(&mut failovers.stalls);
+            measurements.leader_changes.append(&mut failovers.leader_changes);
+        }
+        measurements.stalls.sort_by_key(|stall| stall.start);
+        measurements.leader_changes.sort_by_key(|change| change.time);
+        measurements
+    }
+}

@@ -1,0 +1,182 @@
+//! The rules that make up each promise, and the collection of their violations.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use flushline_faults::Promise;
+use flushline_protocol::{ShardId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{Step, Violation};
+
+/// The most reasons for incompleteness that a report lists.
+const MAX_GAP_COUNT: usize = 16;
+
+/// One check. `docs/checker.md` states each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[derive(strum::Display, strum::EnumIter)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Rule {
+    EarlyReply,
+    UnflushedClaim,
+    WrongRecovery,
+    TwoLeaders,
+    DivergentLogs,
+    MissingOperation,
+    LostOperationExecuted,
+    WrongFsync,
+    WrongScan,
+
+    EarlyResult,
+    EarlyProvisionalReply,
+    EarlyNotice,
+    EarlyTransactionMessage,
+    UnsavedPosition,
+    ClientOrder,
+
+    InconsistentOutcome,
+    ForgottenPrepare,
+    InDoubtConflict,
+    MissingParticipant,
+
+    UnreachableState,
+    InvalidTrace,
+
+    OutputWhileFrozen,
+
+    WrongResult,
+    StaleRead,
+    RealTimeOrder,
+    WrongNotice,
+    SkippedNotice,
+
+    RepeatedExecution,
+    UnexpectedExecution,
+
+    EarlyGrant,
+    WrongGrant,
+
+    TreeShape,
+    LinkCount,
+
+    UnexplainedTimeout,
+    NoResult,
+    NotIdle,
+}
+
+impl Rule {
+    pub fn promise(self) -> Promise {
+        use Rule::*;
+        match self {
+            EarlyReply
+            | UnflushedClaim
+            | WrongRecovery
+            | TwoLeaders
+            | DivergentLogs
+            | MissingOperation
+            | LostOperationExecuted
+            | WrongFsync
+            | WrongScan => Promise::Durability,
+            EarlyResult
+            | EarlyProvisionalReply
+            | EarlyNotice
+            | EarlyTransactionMessage
+            | UnsavedPosition
+            | ClientOrder => Promise::Dependency,
+            InconsistentOutcome | ForgottenPrepare | InDoubtConflict | MissingParticipant => {
+                Promise::Atomicity
+            }
+            UnreachableState | InvalidTrace => Promise::Reachability,
+            OutputWhileFrozen => Promise::Barrier,
+            WrongResult | StaleRead | RealTimeOrder | WrongNotice | SkippedNotice => {
+                Promise::Linearizability
+            }
+            RepeatedExecution | UnexpectedExecution => Promise::ExactlyOnce,
+            EarlyGrant | WrongGrant => Promise::UniqueIds,
+            TreeShape | LinkCount => Promise::Namespace,
+            UnexplainedTimeout | NoResult | NotIdle => Promise::Liveness,
+        }
+    }
+
+    /// Whether a stream that is missing altogether could make a correct run break the rule.
+    pub(crate) fn needs_every_stream(self) -> bool {
+        use Rule::*;
+        matches!(
+            self,
+            MissingOperation
+                | UnsavedPosition
+                | InconsistentOutcome
+                | ForgottenPrepare
+                | UnexpectedExecution
+        ) || self.promise() == Promise::Liveness
+    }
+}
+
+/// Keeps the earliest occurrence of each rule and counts the others, so its size is bounded.
+#[derive(Default)]
+pub(crate) struct Findings {
+    violations: BTreeMap<Rule, Violation>,
+    pub gaps: Vec<String>,
+}
+
+impl Findings {
+    /// `explain` returns the message and the evidence. It runs only for the first occurrence.
+    pub fn report_violation(
+        &mut self,
+        rule: Rule,
+        time: Timestamp,
+        shard: impl Into<Option<ShardId>>,
+        explain: impl FnOnce() -> (String, Vec<Step>),
+    ) {
+        let violation = self.violations.entry(rule).or_insert_with(|| {
+            let (message, mut evidence) = explain();
+            evidence.sort_by_key(|step| step.time);
+            evidence.dedup();
+            Violation {
+                promise: rule.promise(),
+                rule,
+                message,
+                time,
+                shard: shard.into(),
+                occurrence_count: 0,
+                evidence,
+                crash: None,
+            }
+        });
+        violation.occurrence_count += 1;
+    }
+
+    pub fn report_gap(&mut self, reason: String) {
+        if self.gaps.len() < MAX_GAP_COUNT && !self.gaps.contains(&reason) {
+            self.gaps.push(reason);
+        }
+    }
+
+    pub fn count_occurrences(&self) -> u64 {
+        self.violations.values().map(|violation| violation.occurrence_count).sum()
+    }
+
+    pub fn merge_findings(&mut self, other: Self) {
+        for (rule, mut violation) in other.violations {
+            match self.violations.entry(rule) {
+                Entry::Vacant(slot) => drop(slot.insert(violation)),
+                Entry::Occupied(slot) => {
+                    let earliest = slot.into_mut();
+                    if violation.time < earliest.time {
+                        std::mem::swap(earliest, &mut violation);
+                    }
+                    earliest.occurrence_count += violation.occurrence_count;
+                }
+            }
+        }
+        other.gaps.into_iter().for_each(|reason| self.report_gap(reason));
+    }
+
+    /// Returns the violations, earliest first.
+    pub fn take_violations(&mut self) -> Vec<Violation> {
+        let mut violations: Vec<_> = std::mem::take(&mut self.violations).into_values().collect();
+        violations.sort_by_key(|violation| violation.time);
+        violations
+    }
+}

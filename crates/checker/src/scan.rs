@@ -1,0 +1,136 @@
+//! Compares the final scan of one replica with the model.
+
+use flushline_history::ScanEvent;
+use flushline_protocol::{Lsn, NamespaceRecord, RecordKey, ReplicaId, Timestamp};
+use rustc_hash::FxHashSet;
+
+use crate::describe::{describe_key, describe_record, remove_equal_fields};
+use crate::execution::Executor;
+use crate::model::{Object, ShardState};
+use crate::rule::Findings;
+use crate::{Actor, Rule, Step};
+
+#[derive(Default)]
+pub(crate) struct ScanAudit {
+    replica: ReplicaId,
+    /// Events that wait for the model to catch up with the log.
+    queue: Vec<ScanEvent>,
+    time: Timestamp,
+    reported: FxHashSet<Object>,
+    /// The last change of the model when the comparison began.
+    compared_at: Option<Lsn>,
+    finished_at: Option<Lsn>,
+    /// These count only if the replica turns out to have been idle and up to date.
+    findings: Findings,
+}
+
+fn to_object(key: &RecordKey) -> Object {
+    match key {
+        RecordKey::Entry(parent, name) => Object::from_entry(*parent, name),
+        RecordKey::Inode(id) => Object::Inode(*id),
+        RecordKey::Parent(id) => Object::Parent(*id),
+    }
+}
+
+impl ScanAudit {
+    pub fn new(replica: ReplicaId) -> Self {
+        Self { replica, ..Self::default() }
+    }
+
+    pub fn add_event(&mut self, time: Timestamp, event: ScanEvent) {
+        self.time = time;
+        self.queue.push(event);
+    }
+
+    pub fn compare_events(&mut self, executor: &Executor) {
+        if executor.is_stopped {
+            self.queue.clear();
+        }
+        if self.queue.is_empty() || !executor.is_drained() {
+            return;
+        }
+        self.compared_at.get_or_insert(executor.last_change);
+        for event in std::mem::take(&mut self.queue) {
+            match event {
+                ScanEvent::Changed(record) => {
+                    self.compare_record(executor, &record.to_key(), Some(&record))
+                }
+                ScanEvent::Missing(key) => self.compare_record(executor, &key, None),
+                ScanEvent::Finished { applied, .. } => self.finished_at = Some(applied),
+            }
+        }
+    }
+
+    fn compare_record(
+        &mut self,
+        executor: &Executor,
+        key: &RecordKey,
+        actual: Option<&NamespaceRecord>,
+    ) {
+        let (object, replica) = (to_object(key), self.replica);
+        self.reported.insert(object);
+        let expected = executor.state.get_record(key).filter(|_| object.shard() == replica.shard);
+        let rule = match (expected.as_ref(), actual) {
+            (expected, actual) if expected == actual => return,
+            (Some(NamespaceRecord::Inode(expected)), Some(NamespaceRecord::Inode(actual)))
+                if expected.attributes.link_count != actual.attributes.link_count
+                    && expected.attributes.ctime == actual.attributes.ctime =>
+            {
+                Rule::LinkCount
+            }
+            _ => Rule::WrongScan,
+        };
+        self.findings.report_violation(rule, self.time, replica.shard, || {
+            let key = describe_key(key);
+            let (expected, actual) = (describe_record(expected.as_ref()), describe_record(actual));
+            let message = format!(
+                "the final scan of {replica} has {} as {key}, but the model has {}",
+                remove_equal_fields(&actual, &expected),
+                remove_equal_fields(&expected, &actual)
+            );
+            let mut evidence = executor.explain_writers(&[object]);
+            let text = format!("scan: {key} is {actual}");
+            evidence.push(Step::new(self.time, Actor::Server(replica), text));
+            (message, evidence)
+        });
+    }
+
+    /// Returns why the scan cannot be compared with the model, if it cannot.
+    fn find_gap(&self, executor: &Executor, last_lsn: Lsn) -> Option<String> {
+        let (replica, last_change) = (self.replica, executor.last_change);
+        let Some(applied) = self.finished_at else {
+            return Some(format!("{replica} has no final scan"));
+        };
+        let is_idle =
+            (last_change..=last_lsn).contains(&applied) && self.compared_at == Some(last_change);
+        (!is_idle).then(|| {
+            format!(
+                "{replica} was not idle during its final scan: it ended at LSN {applied}, the last \
+                 change is at {last_change}, and the recorded log ends at {last_lsn}"
+            )
+        })
+    }
+}
+
+/// Ends the scans of one shard. A record that a scan did not report has its initial value there.
+pub(crate) fn finish_scans(
+    mut scans: Vec<ScanAudit>,
+    executor: &Executor,
+    last_lsn: Lsn,
+) -> Findings {
+    let mut findings = Findings::default();
+    scans.retain_mut(|scan| {
+        scan.compare_events(executor);
+        scan.find_gap(executor, last_lsn).map(|reason| findings.report_gap(reason)).is_none()
+    });
+    let initial = ShardState::new(executor.state.shard, executor.state.initial.clone());
+    for key in executor.state.list_written_keys() {
+        let (object, mut record) = (to_object(&key), None);
+        for scan in scans.iter_mut().filter(|scan| !scan.reported.contains(&object)) {
+            let record = record.get_or_insert_with(|| initial.get_record(&key));
+            scan.compare_record(executor, &key, record.as_ref());
+        }
+    }
+    scans.into_iter().for_each(|scan| findings.merge_findings(scan.findings));
+    findings
+}
