@@ -1,10 +1,12 @@
 //! One module per subcommand.
 
+mod agent;
 mod client_options;
 mod fs;
 mod fsck;
 mod load;
 mod mutants;
+mod server;
 
 use crate::exit::Exit;
 
@@ -13,6 +15,8 @@ pub enum Command {
     Load(load::Arguments),
     Fs(fs::Arguments),
     Fsck(fsck::Arguments),
+    Agent(agent::Arguments),
+    Server(server::Arguments),
     Mutants(mutants::Arguments),
 }
 
@@ -22,6 +26,8 @@ impl Command {
             Self::Load(arguments) => arguments.run(),
             Self::Fs(arguments) => arguments.run(),
             Self::Fsck(arguments) => arguments.run(),
+            Self::Agent(arguments) => arguments.run(),
+            Self::Server(arguments) => arguments.run(),
             Self::Mutants(arguments) => arguments.run(),
         }
     }

@@ -45,9 +45,13 @@ impl RunDirectory {
         self.0.join(format!("disks/{replica}.disk"))
     }
 
+    pub fn log_directory(&self) -> PathBuf {
+        self.0.join("logs")
+    }
+
     /// The standard error of the processes that record `source`.
     pub fn log_path(&self, source: Source) -> PathBuf {
-        self.0.join("logs").join(format_file_stem(source)).with_extension("log")
+        self.log_directory().join(format_file_stem(source)).with_extension("log")
     }
 
     pub fn history_directory(&self) -> PathBuf {

@@ -1,0 +1,130 @@
+//! Routes the steps of a fault to the agents.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use anyhow::Context;
+use flushline_campaign::{Action, ActionResult, Trigger};
+use flushline_disk::{CrashSummary, Strategy};
+use flushline_protocol::{ReplicaId, Timestamp};
+use flushline_random::derive_seed;
+use flushline_transport::read_clock;
+
+use super::Deployment;
+use crate::AgentError;
+use crate::message::{CrashTarget, WorkRequest};
+
+#[derive(Clone, Debug)]
+pub struct ActionOutcome {
+    pub result: ActionResult,
+    /// When the action took effect, on the controller's clock. For a power loss, the cut.
+    pub time: Timestamp,
+    /// One for each disk that lost power.
+    pub crashes: Vec<CrashSummary>,
+}
+
+impl Deployment {
+    /// Applies any action other than those on clients, which are load requests.
+    pub fn apply_action(&self, action: &Action) -> Result<ActionOutcome, AgentError> {
+        let request = WorkRequest::ApplyAction(action.clone());
+        let (result, time) = match (action, action.replicas()) {
+            (&Action::PowerOff { trigger, strategy, seed, .. }, replicas) => {
+                return self.power_off(replicas, trigger, strategy, seed);
+            }
+            (_, &[replica]) => {
+                let agent = self.find_agent(replica)?;
+                let (result, time) = self.call_agent(agent, request)?;
+                (result, self.get_clock(agent).to_local_time(time))
+            }
+            _ => {
+                let time = read_clock();
+                self.call_all::<(ActionResult, Timestamp)>(&request.into())?;
+                (ActionResult::Applied, time)
+            }
+        };
+        Ok(ActionOutcome { result, time, crashes: Vec::new() })
+    }
+
+    fn power_off(
+        &self,
+        replicas: &[ReplicaId],
+        trigger: Trigger,
+        strategy: Option<Strategy>,
+        seed: u64,
+    ) -> Result<ActionOutcome, AgentError> {
+        let agents = replicas.iter().map(|&replica| self.find_agent(replica));
+        let agents = agents.collect::<Result<Vec<_>, _>>()?;
+        let mut outcome = ActionOutcome {
+            result: ActionResult::Skipped,
+            time: Timestamp(u64::MAX),
+            crashes: Vec::new(),
+        };
+        if self.withhold_completions(&agents, replicas, trigger)? == ActionResult::Applied {
+            let first_crash_id = self.allocate_crash_ids(replicas.len() as u64)?;
+            let targets = replicas.iter().zip(0..).map(|(&replica, index)| CrashTarget {
+                replica,
+                crash_id: first_crash_id + index,
+                seed: derive_seed(seed, index),
+            });
+            let groups = group_by_agent(&agents, targets);
+            let calls = groups.iter().map(|(&agent, targets)| {
+                (agent, WorkRequest::CutPower { targets: targets.clone(), strategy }.into())
+            });
+            let replies: Vec<(Timestamp, Vec<CrashSummary>)> = self.call_many(calls)?;
+            for (&agent, (time, crashes)) in groups.keys().zip(replies) {
+                outcome.time = outcome.time.min(self.get_clock(agent).to_local_time(time));
+                outcome.crashes.extend(crashes);
+            }
+        }
+        outcome.time = outcome.time.min(read_clock());
+        if !outcome.crashes.is_empty() {
+            outcome.result = ActionResult::Applied;
+        }
+        Ok(outcome)
+    }
+
+    /// Waits for `trigger` on the first replica's agent, and then involves the other agents.
+    fn withhold_completions(
+        &self,
+        agents: &[usize],
+        replicas: &[ReplicaId],
+        trigger: Trigger,
+    ) -> Result<ActionResult, AgentError> {
+        let mut groups = group_by_agent(agents, replicas.iter().copied());
+        let Some((agent, replicas)) = agents.first().and_then(|agent| groups.remove_entry(agent))
+        else {
+            return Ok(ActionResult::Skipped);
+        };
+        let result =
+            self.call_agent(agent, WorkRequest::WithholdCompletions { replicas, trigger })?;
+        if result == ActionResult::Applied {
+            self.call_many::<ActionResult>(groups.into_iter().map(|(agent, replicas)| {
+                (agent, WorkRequest::WithholdCompletions { replicas, trigger: Trigger::Now }.into())
+            }))?;
+        }
+        Ok(result)
+    }
+
+    /// Returns the first of `count` unused ids.
+    fn allocate_crash_ids(&self, count: u64) -> Result<u64, AgentError> {
+        let allocate = || {
+            let path = self.directory.path().join("crash-count");
+            let mut file =
+                File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+            // Several `flushline fault` commands may run at once.
+            file.lock()?;
+            let text = std::io::read_to_string(&mut file)?;
+            let used_count: u64 = if text.is_empty() { 0 } else { text.trim().parse()? };
+            file.write_all_at((used_count + count).to_string().as_bytes(), 0)?;
+            anyhow::Ok(used_count + 1)
+        };
+        allocate().context("cannot update the crash-count file").map_err(AgentError::from_failure)
+    }
+}
+
+fn group_by_agent<T>(agents: &[usize], items: impl Iterator<Item = T>) -> BTreeMap<usize, Vec<T>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    agents.iter().zip(items).for_each(|(&agent, item)| groups.entry(agent).or_default().push(item));
+    groups
+}

@@ -1,0 +1,100 @@
+//! Copies what other machines record into the controller's run directory.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::{self, File};
+use std::io::Write;
+
+use bytes::Bytes;
+use flushline_history::{StreamCursor, StreamWriter};
+
+use super::Deployment;
+use crate::AgentError;
+use crate::message::{FileGroup, HistoryChunk, WorkRequest};
+use crate::service::get_file_path;
+
+/// The local copy of a stream.
+pub struct Mirror {
+    agent: usize,
+    cursor: StreamCursor,
+    writer: StreamWriter,
+}
+
+impl Deployment {
+    /// Appends new records of the agents' streams to local copies, on the controller's clock, and
+    /// returns their number. Call it repeatedly during a run. On one machine it does nothing.
+    pub fn download_history(&self) -> Result<usize, AgentError> {
+        if self.manifest.has_private_agent {
+            return Ok(0);
+        }
+        self.measure_clocks()?;
+        self.download_records().map_err(AgentError::from_failure)
+    }
+
+    pub(super) fn download_run_files(&self) -> Result<(), AgentError> {
+        if self.manifest.has_private_agent {
+            return Ok(());
+        }
+        let download = || {
+            while self.download_history()? > 0 {}
+            for mirror in std::mem::take(&mut *self.mirrors.lock()).into_values() {
+                mirror.writer.finish()?;
+            }
+            for group in [FileGroup::Logs, FileGroup::Crashes] {
+                let listings: Vec<Vec<String>> =
+                    self.call_all(&WorkRequest::ListFiles(group).into())?;
+                for (agent, names) in listings.iter().enumerate() {
+                    names.iter().try_for_each(|name| self.download_file(agent, group, name))?;
+                }
+            }
+            anyhow::Ok(())
+        };
+        download().map_err(AgentError::from_failure)
+    }
+
+    fn download_records(&self) -> anyhow::Result<usize> {
+        let mut mirrors = self.mirrors.lock();
+        let mut cursors = vec![BTreeMap::new(); self.manifest.agents.len()];
+        for (&source, mirror) in mirrors.iter() {
+            cursors[mirror.agent].insert(source, mirror.cursor);
+        }
+        let requests =
+            cursors.into_iter().map(|cursors| WorkRequest::ReadHistory { cursors }.into());
+        let mut record_count = 0;
+        for (agent, reply) in self.start_calls(requests.enumerate()).into_iter().enumerate() {
+            let clock = self.get_clock(agent);
+            for HistoryChunk { source, records, cursor, watermark } in reply.wait::<Vec<_>>()? {
+                let mirror = match mirrors.entry(source) {
+                    Entry::Occupied(entry) => entry.into_mut(),
+                    Entry::Vacant(entry) => {
+                        let writer = StreamWriter::open(&self.directory, source)?;
+                        entry.insert(Mirror { agent, cursor, writer })
+                    }
+                };
+                for record in &records {
+                    mirror.writer.append(clock.to_local_time(record.time), &record.event)?;
+                }
+                mirror.writer.advance_watermark(clock.to_local_time(watermark));
+                mirror.cursor = cursor;
+                record_count += records.len();
+            }
+        }
+        Ok(record_count)
+    }
+
+    fn download_file(&self, agent: usize, group: FileGroup, name: &str) -> anyhow::Result<()> {
+        let path = get_file_path(&self.directory, group, name)?;
+        fs::create_dir_all(path.parent().expect("a group has a directory"))?;
+        let mut file = File::create(path)?;
+        let mut offset = 0;
+        loop {
+            let request = WorkRequest::ReadFile { group, name: name.to_owned(), offset };
+            let bytes: Bytes = self.call_agent(agent, request)?;
+            if bytes.is_empty() {
+                return Ok(());
+            }
+            file.write_all(&bytes)?;
+            offset += bytes.len() as u64;
+        }
+    }
+}

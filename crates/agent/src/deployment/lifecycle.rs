@@ -1,0 +1,166 @@
+//! Starts, finds and stops a deployment.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::net::SocketAddr;
+
+use flushline_history::RunDirectory;
+use flushline_protocol::ReplicaId;
+use flushline_transport::{ClusterDirectory, FileError, Identity, Secrets, Topology};
+use parking_lot::Mutex;
+
+use super::Deployment;
+use super::clocks::ClockEstimate;
+use super::links::AgentLinks;
+use super::manifest::Manifest;
+use crate::message::{AgentRequest, WorkRequest};
+use crate::process::ChildProcess;
+use crate::service::lock_directory;
+use crate::{AgentError, DeploymentConfig, Inventory};
+
+impl Deployment {
+    /// Creates a cluster in `directory`, loads its disks and starts its servers. Without an
+    /// `inventory` it starts an agent on this machine. The servers have not yet elected leaders.
+    pub fn start(
+        directory: &RunDirectory,
+        config: DeploymentConfig,
+        inventory: Option<&Inventory>,
+    ) -> Result<Self, AgentError> {
+        if Self::load_config(directory)?.is_some() {
+            let message = format!("{} already holds a cluster", directory.path().display());
+            return Err(AgentError::InvalidRequest(message));
+        }
+        let manifest = Manifest::new(config, inventory)?;
+        let cluster = ClusterDirectory::new(directory.path());
+        match inventory {
+            Some(inventory) => cluster.store_secrets(&inventory.secrets)?,
+            None if cluster.has_secrets() => {}
+            None => cluster.store_secrets(&Secrets::generate(None))?,
+        }
+        Self::open(directory, manifest).map_err(AgentError::from_failure)
+    }
+
+    /// Starts whatever is not running of the cluster in `directory`, on its existing disks.
+    /// `allows_faults` has no effect on agents that still run the cluster.
+    pub fn resume(directory: &RunDirectory, allows_faults: bool) -> Result<Self, AgentError> {
+        let mut manifest = Manifest::load(directory)?.ok_or(AgentError::NotRunning)?;
+        manifest.config.allows_faults = allows_faults;
+        manifest.config.records_history = false;
+        Self::open(directory, manifest).map_err(AgentError::from_failure)
+    }
+
+    /// Connects to the running cluster of `directory`. Calls to an unreachable agent fail.
+    pub fn attach(directory: &RunDirectory) -> Result<Self, AgentError> {
+        let manifest = Manifest::load(directory)?.ok_or(AgentError::NotRunning)?;
+        let attach = || {
+            anyhow::ensure!(!needs_private_agent(directory, &manifest)?, AgentError::NotRunning);
+            let mut deployment = Self::connect(directory, manifest, None)?;
+            deployment.is_detached = true;
+            Ok(deployment)
+        };
+        attach().map_err(AgentError::from_failure)
+    }
+
+    /// Returns `None` if `directory` has never held a cluster.
+    pub fn load_config(directory: &RunDirectory) -> Result<Option<DeploymentConfig>, FileError> {
+        Ok(Manifest::load(directory)?.map(|manifest| manifest.config))
+    }
+
+    /// Leaves the cluster running after this handle is dropped, supervised by its agents.
+    pub fn detach(&mut self) -> Result<(), AgentError> {
+        self.call_all::<()>(&AgentRequest::Detach)?;
+        self.is_detached = true;
+        Ok(())
+    }
+
+    /// Ends all processes and finishes the history. For a run on other machines, it also downloads
+    /// the history, the logs and the crash records. Agents that are reachable stop even on an error.
+    pub fn stop(&self) -> Result<(), AgentError> {
+        let stop_results = self.call_each::<()>(&WorkRequest::StopServers.into());
+        let download_result = if self.is_detached { Ok(()) } else { self.download_run_files() };
+        let close_results = self.call_each::<()>(&AgentRequest::Close);
+        // A private agent exits after its reply, and then a further call fails.
+        while self.manifest.has_private_agent && self.measure_clocks().is_ok() {}
+        let results = stop_results.into_iter().chain([download_result]).chain(close_results);
+        results
+            .filter(|result| !self.is_detached || *result != Err(AgentError::NotRunning))
+            .collect()
+    }
+
+    fn open(directory: &RunDirectory, mut manifest: Manifest) -> anyhow::Result<Self> {
+        let mut private_agent = None;
+        if needs_private_agent(directory, &manifest)? {
+            let mut command = ChildProcess::build_command("agent");
+            command.arg("--directory").arg(std::path::absolute(directory.path())?);
+            command.args(["--listen", "127.0.0.1:0", "--private"]);
+            let log_path = directory.log_directory().join("agent.log");
+            let (process, address) = ChildProcess::spawn(command, &log_path)?;
+            manifest.agents[0].address = address.parse()?;
+            private_agent = Some(process);
+        }
+        let deployment = Self::connect(directory, manifest, private_agent)?;
+        let topology = deployment.reserve_ports()?;
+        deployment.manifest.store(directory)?;
+        deployment.call_all::<()>(&WorkRequest::PrepareDisks.into())?;
+        deployment.call_all::<()>(&WorkRequest::StartServers(topology.clone()).into())?;
+        ClusterDirectory::new(directory.path()).store_topology(&topology)?;
+        deployment.calibrate_clocks()?;
+        Ok(deployment)
+    }
+
+    fn connect(
+        directory: &RunDirectory,
+        manifest: Manifest,
+        private_agent: Option<ChildProcess>,
+    ) -> anyhow::Result<Self> {
+        flushline_transport::raise_descriptor_limit();
+        let connector = ClusterDirectory::new(directory.path()).load_connector(Identity::Admin)?;
+        let addresses = manifest.agents.iter().map(|agent| agent.address);
+        Ok(Self {
+            directory: directory.clone(),
+            links: AgentLinks::connect(manifest.id, addresses, &connector)?,
+            connector,
+            private_agent,
+            is_detached: false,
+            clocks: Mutex::new(vec![ClockEstimate::default(); manifest.agents.len()]),
+            mirrors: Mutex::default(),
+            manifest,
+        })
+    }
+
+    /// Prefers the previous ports, so that clients which outlived the cluster can reconnect.
+    fn reserve_ports(&self) -> Result<Topology, AgentError> {
+        let previous = ClusterDirectory::new(self.directory.path()).load_topology().ok();
+        let cluster = self.config().cluster;
+        let mut requested = vec![Vec::new(); self.manifest.agents.len()];
+        for (replica, &agent) in cluster.list_replicas().zip(&self.manifest.assignment) {
+            let previous_address =
+                previous.as_ref().and_then(|previous| previous.get_address(replica));
+            let port = previous_address.map_or(0, |address| address.port());
+            requested[agent]
+                .push((replica, (self.manifest.agents[agent].address.ip(), port).into()));
+        }
+        let build_request =
+            |replicas| AgentRequest::Open { config: Box::new(self.config().clone()), replicas };
+        let replies: Vec<Vec<(ReplicaId, SocketAddr)>> =
+            self.call_many(requested.into_iter().map(build_request).enumerate())?;
+        let addresses: BTreeMap<_, _> = replies.into_iter().flatten().collect();
+        let addresses: Vec<_> = addresses.into_values().collect();
+        Ok(Topology { shards: addresses.chunks(cluster.replicas.into()).map(Vec::from).collect() })
+    }
+}
+
+impl Drop for Deployment {
+    /// Unless the deployment is detached, each agent ends its processes when its connection closes.
+    fn drop(&mut self) {
+        self.links.close_connections();
+        if let Some(agent) = self.private_agent.as_mut().filter(|_| !self.is_detached) {
+            agent.wait_or_kill();
+        }
+    }
+}
+
+fn needs_private_agent(directory: &RunDirectory, manifest: &Manifest) -> anyhow::Result<bool> {
+    Ok(manifest.has_private_agent
+        && lock_directory(directory.path(), File::try_lock_shared)?.is_some())
+}

@@ -1,0 +1,205 @@
+//! One thread that holds the connections to all agents and matches replies to calls.
+//!
+//! A connection is never reopened: an agent that is lost has ended its processes, or soon will.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flushline_campaign::Observation;
+use flushline_protocol::{ConnectionId, Timestamp, codec};
+use flushline_transport::{Connector, Endpoint, Event, Waker, read_clock};
+use serde::de::DeserializeOwned;
+
+use crate::AgentError;
+use crate::message::{AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL};
+
+/// An agent that sends nothing for this long, not even a heartbeat, is unreachable.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The result of a call and the time at which it arrived.
+type ReplySender = Sender<Result<(Bytes, Timestamp), AgentError>>;
+
+enum Command {
+    Call { agent: usize, request: AgentRequest, sender: ReplySender },
+    Subscribe(Sender<Observation>),
+    Exit,
+}
+
+#[must_use]
+pub struct PendingReply(Receiver<Result<(Bytes, Timestamp), AgentError>>);
+
+impl PendingReply {
+    pub fn wait<T: DeserializeOwned>(self) -> Result<T, AgentError> {
+        self.wait_with_arrival_time().map(|(reply, _)| reply)
+    }
+
+    pub fn wait_with_arrival_time<T: DeserializeOwned>(self) -> Result<(T, Timestamp), AgentError> {
+        let (bytes, time) = self.0.recv().map_err(AgentError::from_failure)??;
+        Ok((codec::decode(&bytes).map_err(AgentError::from_failure)?, time))
+    }
+}
+
+pub struct AgentLinks {
+    commands: Sender<Command>,
+    waker: Waker,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl AgentLinks {
+    pub fn connect(
+        deployment: DeploymentId,
+        addresses: impl Iterator<Item = SocketAddr>,
+        connector: &Connector,
+    ) -> io::Result<Self> {
+        let mut endpoint = Endpoint::new()?;
+        let open_link = |address| Link {
+            address,
+            connection: Ok(endpoint.connect(address, connector)),
+            last_input_time: read_clock(),
+            pending_calls: HashMap::new(),
+        };
+        let links: Vec<_> = addresses.map(open_link).collect();
+        let connections = links.iter().flat_map(|link| link.connection.clone());
+        let link_indexes = connections.zip(0..).collect();
+        let (commands, receiver) = mpsc::channel();
+        let waker = endpoint.waker();
+        let worker =
+            Worker { deployment, endpoint, links, link_indexes, last_call_id: 0, subscriber: None };
+        let builder = std::thread::Builder::new().name("agent-links".into());
+        Ok(Self { commands, waker, thread: Some(builder.spawn(move || worker.run(&receiver))?) })
+    }
+
+    pub fn start_call(&self, agent: usize, request: AgentRequest) -> PendingReply {
+        let (sender, receiver) = mpsc::channel();
+        self.send_command(Command::Call { agent, request, sender });
+        PendingReply(receiver)
+    }
+
+    /// The receiver disconnects when any agent becomes unreachable.
+    pub fn subscribe(&self) -> Receiver<Observation> {
+        let (sender, receiver) = mpsc::channel();
+        self.send_command(Command::Subscribe(sender));
+        receiver
+    }
+
+    pub fn close_connections(&mut self) {
+        self.send_command(Command::Exit);
+        // A panic of the thread has been printed, and has failed every call.
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+
+    fn send_command(&self, command: Command) {
+        if self.commands.send(command).is_ok() {
+            self.waker.wake();
+        }
+    }
+}
+
+struct Link {
+    address: SocketAddr,
+    connection: Result<ConnectionId, AgentError>,
+    last_input_time: Timestamp,
+    pending_calls: HashMap<u64, ReplySender>,
+}
+
+struct Worker {
+    deployment: DeploymentId,
+    endpoint: Endpoint,
+    links: Vec<Link>,
+    link_indexes: HashMap<ConnectionId, usize>,
+    last_call_id: u64,
+    subscriber: Option<Sender<Observation>>,
+}
+
+impl Worker {
+    fn run(mut self, commands: &Receiver<Command>) {
+        let mut check_time = read_clock();
+        loop {
+            // Read before the wait, so that a suspended controller first receives the heartbeats.
+            let start_time = read_clock();
+            self.endpoint.wait(Some(HEARTBEAT_INTERVAL)).expect("the epoll descriptor is valid");
+            self.handle_events();
+            for command in commands.try_iter() {
+                match command {
+                    Command::Call { agent, request, sender } => {
+                        self.send_call(agent, request, sender)
+                    }
+                    Command::Subscribe(sender) => self.subscriber = Some(sender),
+                    Command::Exit => return,
+                }
+            }
+            if start_time >= check_time {
+                check_time = start_time + HEARTBEAT_INTERVAL;
+                for agent in 0..self.links.len() {
+                    if start_time - self.links[agent].last_input_time > SILENCE_TIMEOUT {
+                        self.fail_link(agent, format!("no heartbeat for {SILENCE_TIMEOUT:?}"));
+                    }
+                }
+            }
+        }
+    }
+
+    fn handle_events(&mut self) {
+        while let Some(event) = self.endpoint.next_event() {
+            let (connection, result) = match event {
+                Event::Accepted { .. } => unreachable!("the endpoint has no listener"),
+                Event::Frame { connection, payload, .. } => {
+                    (connection, codec::decode(payload).map_err(|error| error.to_string()))
+                }
+                Event::Closed { connection, reason, .. } => (connection, Err(reason.to_string())),
+            };
+            match result {
+                Ok(message) => self.handle_message(self.link_indexes[&connection], message),
+                Err(reason) => self.fail_link(self.link_indexes[&connection], reason),
+            }
+        }
+    }
+
+    /// Here and below, a send fails only if the caller has stopped waiting.
+    fn handle_message(&mut self, agent: usize, message: AgentMessage) {
+        let link = &mut self.links[agent];
+        link.last_input_time = read_clock();
+        match message {
+            AgentMessage::Reply { call_id, result } => {
+                if let Some(sender) = link.pending_calls.remove(&call_id) {
+                    let _ = sender.send(result.map(|bytes| (bytes, link.last_input_time)));
+                }
+            }
+            AgentMessage::Observation(observation) => {
+                self.subscriber.take_if(|sender| sender.send(observation).is_err());
+            }
+            AgentMessage::Heartbeat => {}
+        }
+    }
+
+    fn send_call(&mut self, agent: usize, request: AgentRequest, sender: ReplySender) {
+        let link = &mut self.links[agent];
+        match &link.connection {
+            Err(error) => drop(sender.send(Err(error.clone()))),
+            Ok(connection) => {
+                self.last_call_id += 1;
+                let call =
+                    AgentCall { call_id: self.last_call_id, deployment: self.deployment, request };
+                self.endpoint.send(*connection, &call);
+                link.pending_calls.insert(call.call_id, sender);
+            }
+        }
+    }
+
+    fn fail_link(&mut self, agent: usize, reason: String) {
+        let link = &mut self.links[agent];
+        let Ok(connection) = link.connection else { return };
+        self.endpoint.close(connection);
+        let error = AgentError::Unreachable { address: link.address, reason };
+        for (_, sender) in link.pending_calls.drain() {
+            let _ = sender.send(Err(error.clone()));
+        }
+        link.connection = Err(error);
+        self.subscriber = None;
+    }
+}

@@ -1,0 +1,82 @@
+//! `deployment.toml`, through which a later command finds a deployment.
+
+use std::hash::{BuildHasher, RandomState};
+use std::path::PathBuf;
+
+use flushline_history::RunDirectory;
+use flushline_transport::{FileError, read_toml, write_toml};
+use serde::{Deserialize, Serialize};
+
+use crate::inventory::{AgentEntry, assign_replicas};
+use crate::message::DeploymentId;
+use crate::{AgentError, DeploymentConfig, Inventory};
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    format_version: u32,
+    pub id: DeploymentId,
+    /// Whether the only agent is started on demand, on this machine and in this directory.
+    pub has_private_agent: bool,
+    /// The index in `agents` of each replica, in the cluster's flat order.
+    pub assignment: Vec<usize>,
+    pub agents: Vec<AgentEntry>,
+    pub config: DeploymentConfig,
+}
+
+impl Manifest {
+    pub fn new(
+        config: DeploymentConfig,
+        inventory: Option<&Inventory>,
+    ) -> Result<Self, AgentError> {
+        let (agents, assignment) = match inventory {
+            Some(Inventory { agents, .. }) => {
+                (agents.clone(), assign_replicas(agents, config.cluster)?)
+            }
+            None => {
+                let agent = AgentEntry::new(([127, 0, 0, 1], 0).into());
+                (vec![agent], config.cluster.list_replicas().map(|_| 0).collect())
+            }
+        };
+        Ok(Self {
+            format_version: FORMAT_VERSION,
+            // A TOML integer has 63 bits and a sign.
+            id: DeploymentId(RandomState::new().hash_one(()) >> 1),
+            has_private_agent: inventory.is_none(),
+            assignment,
+            agents,
+            config,
+        })
+    }
+
+    /// Returns `None` if `directory` has never held a deployment.
+    pub fn load(directory: &RunDirectory) -> Result<Option<Self>, FileError> {
+        let path = get_path(directory);
+        if !path.exists() {
+            return Ok(None);
+        }
+        let manifest: Self = read_toml(&path)?;
+        if manifest.format_version != FORMAT_VERSION {
+            return Err(FileError::new(
+                &path,
+                format!("`format_version` must be {FORMAT_VERSION}"),
+            ));
+        }
+        if manifest.assignment.len() != manifest.config.cluster.list_replicas().count()
+            || manifest.assignment.iter().max().is_none_or(|&agent| agent >= manifest.agents.len())
+        {
+            return Err(FileError::new(&path, "`assignment` must name an agent for each replica"));
+        }
+        Ok(Some(manifest))
+    }
+
+    pub fn store(&self, directory: &RunDirectory) -> Result<(), FileError> {
+        write_toml(&get_path(directory), self)
+    }
+}
+
+fn get_path(directory: &RunDirectory) -> PathBuf {
+    directory.path().join("deployment.toml")
+}

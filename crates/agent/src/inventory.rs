@@ -1,0 +1,171 @@
+//! The machines of a deployment, and the assignment of replicas to them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+
+use flushline_campaign::ClusterConfig;
+use flushline_transport::{ClusterDirectory, FileError, Secrets, read_toml};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::AgentError;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum AgentRole {
+    Server,
+    Load,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct AgentEntry {
+    /// The agent's servers listen on the same IP address.
+    #[serde(deserialize_with = "resolve_address")]
+    pub address: SocketAddr,
+    #[serde(default = "list_all_roles")]
+    pub roles: Vec<AgentRole>,
+    /// Without one, the machine is its own failure domain.
+    pub domain: Option<String>,
+}
+
+impl AgentEntry {
+    pub fn new(address: SocketAddr) -> Self {
+        Self { address, roles: list_all_roles(), domain: None }
+    }
+
+    pub fn get_domain(&self) -> String {
+        self.domain.clone().unwrap_or_else(|| self.address.to_string())
+    }
+}
+
+fn list_all_roles() -> Vec<AgentRole> {
+    vec![AgentRole::Server, AgentRole::Load]
+}
+
+fn resolve_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SocketAddr, D::Error> {
+    let text = String::deserialize(deserializer)?;
+    let address = text.to_socket_addrs().ok().and_then(Iterator::min);
+    address.ok_or_else(|| serde::de::Error::custom("expected a resolvable HOST:PORT"))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct InventoryFile {
+    secrets: PathBuf,
+    agents: Vec<AgentEntry>,
+}
+
+/// Agents that the user has started, and the secrets that they share.
+#[derive(Clone)]
+pub struct Inventory {
+    pub(crate) secrets: Secrets,
+    pub(crate) agents: Vec<AgentEntry>,
+}
+
+impl Inventory {
+    pub fn read_file(path: &Path) -> Result<Self, FileError> {
+        let InventoryFile { secrets, agents } = read_toml(path)?;
+        let mut addresses = BTreeSet::new();
+        if let Some(agent) = agents.iter().find(|agent| !addresses.insert(agent.address)) {
+            return Err(FileError::new(path, format!("`agents` lists {} twice", agent.address)));
+        }
+        let secrets =
+            ClusterDirectory::new(path.with_file_name("").join(secrets)).load_secrets()?;
+        Ok(Self { secrets, agents })
+    }
+
+    pub fn count_load_agents(&self) -> usize {
+        self.agents.iter().filter(|agent| agent.roles.contains(&AgentRole::Load)).count()
+    }
+}
+
+#[derive(Default)]
+struct Domain {
+    agent_indexes: Vec<usize>,
+    replica_count: usize,
+}
+
+/// Returns the index in `agents` of each replica of `cluster`, in its flat order. The replicas of a
+/// shard go to the least loaded domains, and its preferred leader to the agent with the fewest.
+pub(crate) fn assign_replicas(
+    agents: &[AgentEntry],
+    cluster: ClusterConfig,
+) -> Result<Vec<usize>, AgentError> {
+    let mut domains = BTreeMap::<_, Domain>::new();
+    for (index, agent) in agents.iter().enumerate() {
+        if agent.roles.contains(&AgentRole::Server) {
+            domains.entry(agent.get_domain()).or_default().agent_indexes.push(index);
+        }
+    }
+    let mut domains: Vec<_> = domains.into_values().collect();
+    let replica_count = usize::from(cluster.replicas);
+    if domains.len() < replica_count {
+        return Err(AgentError::InvalidRequest(format!(
+            "{replica_count} replicas need as many failure domains with the role `server`; the \
+             inventory has {}",
+            domains.len()
+        )));
+    }
+    let mut leader_counts = vec![0; agents.len()];
+    let mut assignment = Vec::new();
+    for shard in cluster.list_shards() {
+        domains.sort_by_key(|domain| (domain.replica_count << 16) / domain.agent_indexes.len());
+        let take_agent = |domain: &mut Domain| {
+            domain.replica_count += 1;
+            domain.agent_indexes[(domain.replica_count - 1) % domain.agent_indexes.len()]
+        };
+        let mut selected: Vec<_> = domains[..replica_count].iter_mut().map(take_agent).collect();
+        selected.sort_by_key(|&agent| leader_counts[agent]);
+        leader_counts[selected[0]] += 1;
+        selected
+            .rotate_right(flushline_server::get_preferred_leader(shard, cluster.replicas).0.into());
+        assignment.extend(selected);
+    }
+    Ok(assignment)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_agents(agent_count: u16, domain_count: u16) -> Vec<AgentEntry> {
+        let create_agent = |index: u16| AgentEntry {
+            domain: Some((index % domain_count).to_string()),
+            ..AgentEntry::new(([127, 0, 0, 1], index).into())
+        };
+        (0..agent_count).map(create_agent).collect()
+    }
+
+    #[test]
+    fn replicas_use_distinct_domains_and_agents_share_the_load() {
+        for (agent_count, domain_count, shards) in
+            [(3, 3, 16), (8, 4, 16), (48, 3, 16), (768, 12, 256)]
+        {
+            let agents = create_agents(agent_count, domain_count);
+            let assignment =
+                assign_replicas(&agents, ClusterConfig { shards, replicas: 3 }).unwrap();
+            let mut replica_counts = vec![0; agents.len()];
+            let mut leader_counts = replica_counts.clone();
+            for (shard, indexes) in assignment.chunks(3).enumerate() {
+                let domains: BTreeSet<_> =
+                    indexes.iter().map(|&index| agents[index].get_domain()).collect();
+                assert_eq!(domains.len(), 3);
+                indexes.iter().for_each(|&index| replica_counts[index] += 1);
+                leader_counts[indexes[shard % 3]] += 1;
+            }
+            for counts in [replica_counts, leader_counts] {
+                assert!(
+                    counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 1,
+                    "{counts:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn too_few_domains_are_rejected() {
+        let result = assign_replicas(&create_agents(6, 2), ClusterConfig::default());
+        assert!(matches!(result, Err(AgentError::InvalidRequest(_))));
+    }
+}

@@ -1,0 +1,170 @@
+//! Child processes that cannot outlive their parent.
+//!
+//! A child sets its own parent-death signal and then announces that it is ready. Setting the signal
+//! between `fork` and `exec` would rule out `posix_spawn`, and a fork of the agent would copy the
+//! page tables of all its simulated disks. Nothing stops a child before its announcement.
+
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::LazyLock;
+use std::sync::mpsc::{self, Sender};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
+use serde::{Deserialize, Serialize};
+
+const PANIC_EXIT_CODE: i32 = 101;
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Makes the kernel kill this process, even while it is stopped, when `parent_pid` ends.
+pub fn exit_with_parent(parent_pid: u32) -> io::Result<()> {
+    process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    if std::os::unix::process::parent_id() != parent_pid {
+        return Err(io::Error::other(format!("the parent process {parent_pid} has exited")));
+    }
+    Ok(())
+}
+
+/// Prints the one line for which the parent waits.
+pub fn announce_ready(line: impl Display) {
+    println!("{line}");
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessStatistics {
+    /// User and system time.
+    pub cpu_time: Duration,
+    pub rss_bytes: u64,
+    pub max_rss_bytes: u64,
+    /// The largest sampled count.
+    pub max_thread_count: u64,
+    pub descriptor_count: u64,
+}
+
+impl ProcessStatistics {
+    /// A process that has exited and is not yet reaped has only a CPU time.
+    pub fn read(pid: u32) -> io::Result<Self> {
+        let read_files = || {
+            let process = procfs::process::Process::new(pid as i32)?;
+            let (stat, status) = (process.stat()?, process.status()?);
+            procfs::ProcResult::Ok(Self {
+                cpu_time: Duration::from_secs(stat.utime + stat.stime)
+                    / procfs::ticks_per_second() as u32,
+                rss_bytes: status.vmrss.unwrap_or(0) << 10,
+                max_rss_bytes: status.vmhwm.unwrap_or(0) << 10,
+                max_thread_count: status.threads,
+                descriptor_count: process.fd_count().unwrap_or(0) as u64,
+            })
+        };
+        read_files().map_err(io::Error::other)
+    }
+}
+
+/// A process of this executable. Dropping the handle does not end it.
+pub(crate) struct ChildProcess {
+    child: Child,
+    log_path: PathBuf,
+    /// Where the output of this process starts in its log.
+    log_offset: usize,
+}
+
+impl ChildProcess {
+    pub fn build_command(subcommand: &str) -> Command {
+        // After an upgrade replaces the file, the kernel appends a suffix to the old path.
+        static EXECUTABLE: LazyLock<PathBuf> =
+            LazyLock::new(|| std::env::current_exe().expect("/proc is mounted"));
+        let mut command = Command::new(&*EXECUTABLE);
+        command.arg(subcommand);
+        command
+    }
+
+    /// Returns the process once it is ready, and the line that it announced.
+    pub fn spawn(mut command: Command, log_path: &Path) -> anyhow::Result<(Self, String)> {
+        fs::create_dir_all(log_path.parent().expect("a log path has a directory"))?;
+        let log = File::options().create(true).append(true).open(log_path)?;
+        let log_offset = log.metadata()?.len() as usize;
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
+        let mut child = spawn_from_permanent_thread(command).context("cannot start a process")?;
+        let output = BufReader::new(child.stdout.take().expect("stdout is piped"));
+        let mut process = Self { child, log_path: log_path.to_owned(), log_offset };
+        let Some(Ok(line)) = output.lines().next() else {
+            let status = process.wait()?;
+            bail!("a process failed to start: {}", process.describe_exit(status));
+        };
+        Ok((process, line))
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub fn send_signal(&self, signal: Signal) -> io::Result<()> {
+        Ok(process::kill_process(Pid::from_child(&self.child), signal)?)
+    }
+
+    /// Returns once every thread has stopped, or the process has exited.
+    pub fn wait_until_stopped(&self) -> io::Result<()> {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        let pid = Pid::from_child(&self.child);
+        rustix::io::retry_on_intr(|| process::waitid(WaitId::Pid(pid), options))?;
+        Ok(())
+    }
+
+    pub fn wait(&mut self) -> io::Result<ExitStatus> {
+        self.child.wait()
+    }
+
+    /// Reaps a process that is about to exit, and kills it if it has not within `EXIT_TIMEOUT`.
+    pub fn wait_or_kill(&mut self) {
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        while let Ok(None) = self.child.try_wait() {
+            if Instant::now() >= deadline && self.child.kill().is_err() {
+                return;
+            }
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+
+    /// Reaps the process if it has ended, and returns the reason.
+    pub fn poll_exit(&mut self) -> Option<String> {
+        let status = self.child.try_wait().expect("only this handle reaps the process")?;
+        Some(self.describe_exit(status))
+    }
+
+    /// The description of a panic starts with `panic`.
+    pub fn describe_exit(&self, status: ExitStatus) -> String {
+        let log = fs::read(&self.log_path).unwrap_or_default();
+        let log = String::from_utf8_lossy(log.get(self.log_offset..).unwrap_or_default());
+        let is_cause = |line: &str| line.starts_with("error: ") || line.contains("panicked at");
+        let lines = log.lines().skip_while(|line| !is_cause(line)).take(2);
+        let cause: String = lines.flat_map(|line| [line, " "]).collect();
+        let prefix = if is_panic(status) { "panic: " } else { "" };
+        format!("{prefix}{cause}({status}; see {})", self.log_path.display())
+    }
+}
+
+pub(crate) fn is_panic(status: ExitStatus) -> bool {
+    status.code() == Some(PANIC_EXIT_CODE) || status.signal() == Some(Signal::ABORT.as_raw())
+}
+
+/// The kernel sends the parent-death signal when the spawning thread ends, not its process.
+fn spawn_from_permanent_thread(command: Command) -> io::Result<Child> {
+    type SpawnRequest = (Command, Sender<io::Result<Child>>);
+    static REQUESTS: LazyLock<Sender<SpawnRequest>> = LazyLock::new(|| {
+        let (sender, receiver) = mpsc::channel::<SpawnRequest>();
+        std::thread::spawn(move || {
+            for (mut command, result_sender) in receiver {
+                result_sender.send(command.spawn()).expect("the caller waits for the result");
+            }
+        });
+        sender
+    });
+    let (sender, receiver) = mpsc::channel();
+    REQUESTS.send((command, sender)).expect("the spawning thread never ends");
+    receiver.recv().expect("the spawning thread never ends")
+}

@@ -1,0 +1,339 @@
+//! The agent's event loop. It never blocks on a request, so it always notices a lost controller.
+
+mod actions;
+mod disks;
+mod files;
+mod machine;
+mod monitor;
+mod scan;
+mod server;
+
+use std::collections::BTreeSet;
+use std::fs::{File, TryLockError};
+use std::net::SocketAddr;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use bytes::Bytes;
+use flushline_campaign::Observation;
+use flushline_history::RunDirectory;
+use flushline_protocol::{ConnectionId, ReplicaId, codec};
+use flushline_transport::{
+    ClusterDirectory, Endpoint, Event, Identity, Secrets, Waker, read_clock,
+};
+use serde::Serialize;
+
+pub(crate) use self::files::get_file_path;
+use self::machine::Machine;
+use crate::message::{
+    AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL, WorkRequest,
+};
+use crate::{AgentError, DeploymentConfig};
+
+/// Further requests fail.
+const MAX_RUNNING_REQUESTS: usize = 1024;
+/// A private agent exits if its controller has not opened a deployment by then.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct AgentConfig {
+    /// Holds the secrets, and each deployment in a subdirectory.
+    pub directory: PathBuf,
+    pub address: SocketAddr,
+    /// Started by a controller on the same machine: the agent serves one deployment, in `directory`
+    /// itself, and exits with it.
+    pub is_private: bool,
+}
+
+enum Notification {
+    Finished { connection: ConnectionId, call_id: u64, result: anyhow::Result<Bytes> },
+    Observation(Observation),
+}
+
+/// Passes notifications from other threads to the event loop, in order.
+#[derive(Clone)]
+struct Notifier {
+    sender: Sender<Notification>,
+    waker: Waker,
+}
+
+impl Notifier {
+    fn notify(&self, notification: Notification) {
+        if self.sender.send(notification).is_ok() {
+            self.waker.wake();
+        }
+    }
+}
+
+struct ActiveDeployment {
+    id: DeploymentId,
+    machine: Arc<Machine>,
+    /// `None` once detached.
+    owner: Option<ConnectionId>,
+    subscriber: Option<ConnectionId>,
+}
+
+pub struct Agent {
+    /// First, so that the lock is free by the time a controller sees its connection close.
+    _directory_lock: File,
+    config: AgentConfig,
+    secrets: Secrets,
+    endpoint: Endpoint,
+    connections: BTreeSet<ConnectionId>,
+    notifier: Notifier,
+    notifications: Receiver<Notification>,
+    running_request_count: usize,
+    deployment: Option<ActiveDeployment>,
+    has_ended_deployment: bool,
+}
+
+/// Returns `None` if an agent holds the lock on `directory`.
+pub(crate) fn lock_directory(
+    directory: &Path,
+    lock: fn(&File) -> Result<(), TryLockError>,
+) -> anyhow::Result<Option<File>> {
+    let file = File::open(directory).with_context(|| directory.display().to_string())?;
+    match lock(&file) {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+impl Agent {
+    pub fn open(mut config: AgentConfig) -> anyhow::Result<Self> {
+        if config.is_private {
+            // Signals from the terminal then reach only the controller.
+            rustix::process::setsid()?;
+        }
+        config.directory = std::path::absolute(&config.directory)?;
+        let secrets = ClusterDirectory::new(&config.directory).load_secrets()?;
+        let directory_lock = lock_directory(&config.directory, File::try_lock)?
+            .with_context(|| format!("another agent uses {}", config.directory.display()))?;
+        let mut endpoint = Endpoint::new()?;
+        config.address = endpoint
+            .listen(config.address, secrets.create_acceptor()?)
+            .with_context(|| format!("cannot listen on {}", config.address))?;
+        let (sender, notifications) = mpsc::channel();
+        Ok(Self {
+            _directory_lock: directory_lock,
+            config,
+            secrets,
+            notifier: Notifier { sender, waker: endpoint.waker() },
+            endpoint,
+            connections: BTreeSet::new(),
+            notifications,
+            running_request_count: 0,
+            deployment: None,
+            has_ended_deployment: false,
+        })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.config.address
+    }
+
+    /// Returns only on an error, or when a private agent has no deployment left.
+    pub fn run(mut self) -> anyhow::Result<()> {
+        let open_deadline = read_clock() + OPEN_TIMEOUT;
+        let mut heartbeat_time = read_clock();
+        loop {
+            self.endpoint.wait(Some(heartbeat_time - read_clock()))?;
+            self.handle_events();
+            while let Ok(notification) = self.notifications.try_recv() {
+                self.handle_notification(notification);
+            }
+            let now = read_clock();
+            if now >= heartbeat_time {
+                heartbeat_time = now + HEARTBEAT_INTERVAL;
+                for &connection in &self.connections {
+                    self.endpoint.send(connection, &AgentMessage::Heartbeat);
+                }
+            }
+            let is_unused = self.has_ended_deployment || now >= open_deadline;
+            if self.config.is_private && self.deployment.is_none() && is_unused {
+                self.endpoint.flush();
+                return Ok(());
+            }
+        }
+    }
+
+    fn handle_events(&mut self) {
+        while let Some(event) = self.endpoint.next_event() {
+            match event {
+                Event::Accepted { connection, identity: Identity::Admin } => {
+                    self.connections.insert(connection);
+                }
+                Event::Accepted { connection, .. } => {
+                    self.endpoint.reject(connection, "an agent requires the admin token".into());
+                }
+                Event::Frame { connection, payload, .. } => match codec::decode(payload) {
+                    Ok(call) => self.handle_call(connection, call),
+                    Err(error) => {
+                        self.endpoint.reject(connection, format!("invalid call: {error}"))
+                    }
+                },
+                Event::Closed { connection, .. } => {
+                    self.connections.remove(&connection);
+                    if self
+                        .deployment
+                        .as_ref()
+                        .is_some_and(|active| active.owner == Some(connection))
+                    {
+                        self.end_deployment();
+                    }
+                }
+            }
+        }
+    }
+
+    fn handle_notification(&mut self, notification: Notification) {
+        match notification {
+            Notification::Finished { connection, call_id, result } => {
+                self.running_request_count -= 1;
+                self.send_reply(connection, call_id, result);
+            }
+            Notification::Observation(observation) => {
+                if let Some(subscriber) =
+                    self.deployment.as_ref().and_then(|active| active.subscriber)
+                {
+                    self.endpoint.send(subscriber, &AgentMessage::Observation(observation));
+                }
+            }
+        }
+    }
+
+    fn handle_call(&mut self, connection: ConnectionId, call: AgentCall) {
+        let call_id = call.call_id;
+        if let Some(result) = self.start_call(connection, call).transpose() {
+            self.send_reply(connection, call_id, result);
+        }
+    }
+
+    /// Returns `None` if the reply follows as a notification.
+    fn start_call(
+        &mut self,
+        connection: ConnectionId,
+        call: AgentCall,
+    ) -> anyhow::Result<Option<Bytes>> {
+        let active = self.deployment.as_mut().filter(|active| active.id == call.deployment);
+        match (call.request, active) {
+            (AgentRequest::ReadClock, _) => return Ok(Some(encode_reply(read_clock()))),
+            (AgentRequest::Open { .. }, Some(active)) => {
+                return Ok(Some(encode_reply(active.machine.list_addresses())));
+            }
+            (AgentRequest::Open { config, replicas }, None) => {
+                let machine = self.open_machine(call.deployment, *config, &replicas)?;
+                let reply = encode_reply(machine.list_addresses());
+                let (id, owner) = (call.deployment, Some(connection));
+                self.deployment = Some(ActiveDeployment { id, machine, owner, subscriber: None });
+                return Ok(Some(reply));
+            }
+            (_, None) => return Err(AgentError::NotRunning.into()),
+            (AgentRequest::Close, Some(_)) => self.end_deployment(),
+            (AgentRequest::Detach, Some(active)) => {
+                active.owner = None;
+                active.machine.context.is_detached.store(true, Ordering::Relaxed);
+            }
+            (AgentRequest::Subscribe, Some(active)) => active.subscriber = Some(connection),
+            (AgentRequest::SetPollInterval { shard, interval }, Some(active)) => {
+                let servers = active.machine.servers.values();
+                let servers = servers.filter(|server| server.replica.shard == shard);
+                servers.for_each(|server| server.set_poll_interval(interval));
+            }
+            (AgentRequest::Work(request), Some(active)) => {
+                let machine = Arc::clone(&active.machine);
+                self.start_work(connection, call.call_id, machine, request)?;
+                return Ok(None);
+            }
+        }
+        Ok(Some(encode_reply(())))
+    }
+
+    fn start_work(
+        &mut self,
+        connection: ConnectionId,
+        call_id: u64,
+        machine: Arc<Machine>,
+        request: WorkRequest,
+    ) -> anyhow::Result<()> {
+        ensure!(
+            self.running_request_count < MAX_RUNNING_REQUESTS,
+            "the agent already runs {MAX_RUNNING_REQUESTS} requests"
+        );
+        let notifier = self.notifier.clone();
+        std::thread::Builder::new().name("request".into()).spawn(move || {
+            let result = catch_unwind(AssertUnwindSafe(move || machine.execute_request(request)))
+                .unwrap_or_else(|_| Err(anyhow!("the agent panicked; see its log")));
+            notifier.notify(Notification::Finished { connection, call_id, result });
+        })?;
+        self.running_request_count += 1;
+        Ok(())
+    }
+
+    fn open_machine(
+        &self,
+        id: DeploymentId,
+        config: DeploymentConfig,
+        replicas: &[(ReplicaId, SocketAddr)],
+    ) -> anyhow::Result<Arc<Machine>> {
+        ensure!(self.deployment.is_none(), "the agent at {} runs another cluster", self.address());
+        let mut path = self.config.directory.clone();
+        if !self.config.is_private {
+            path.push(format!("deployments/{}", id.0));
+            ClusterDirectory::new(&path).store_secrets(&self.secrets)?;
+        } else if let Some(mutant) = config.mutant {
+            // A mutant cannot be deactivated, so a shared agent applies it only to its children.
+            mutant.activate_in_process()?;
+        }
+        tracing::info!(directory = %path.display(), "deployment opened");
+        let connector = self.secrets.create_connector(Identity::Admin)?;
+        Machine::open(RunDirectory::new(path), config, replicas, connector, self.notifier.clone())
+    }
+
+    fn end_deployment(&mut self) {
+        let Some(active) = self.deployment.take() else { return };
+        self.has_ended_deployment = true;
+        match active.machine.end_processes() {
+            Ok(()) => tracing::info!("deployment ended"),
+            Err(error) => tracing::error!("cannot end the deployment's processes: {error:#}"),
+        }
+    }
+
+    fn send_reply(
+        &mut self,
+        connection: ConnectionId,
+        call_id: u64,
+        result: anyhow::Result<Bytes>,
+    ) {
+        let result = result.map_err(AgentError::from_failure);
+        self.endpoint.send(connection, &AgentMessage::Reply { call_id, result });
+    }
+}
+
+fn encode_reply(reply: impl Serialize) -> Bytes {
+    codec::encode(&reply).into()
+}
+
+fn reject_request(message: impl Into<String>) -> anyhow::Error {
+    AgentError::InvalidRequest(message.into()).into()
+}
+
+/// Applies `function` to each item on its own thread, and returns the results in order.
+fn run_in_parallel<Item: Send, Output: Send>(
+    items: impl IntoIterator<Item = Item>,
+    function: impl Fn(Item) -> anyhow::Result<Output> + Sync,
+) -> anyhow::Result<Vec<Output>> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> =
+            items.into_iter().map(|item| scope.spawn(|| function(item))).collect();
+        let results = threads.into_iter().map(|thread| thread.join());
+        results
+            .map(|result| result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
+    })
+}

@@ -1,0 +1,107 @@
+//! One thread per server that reports its status and its exit, and restarts it if no controller will.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use flushline_campaign::Observation;
+use flushline_protocol::{AdminReply, AdminRequest, ReplicaStatus, Timestamp};
+use flushline_transport::{BlockingConnection, read_clock};
+
+use super::Notification;
+use super::server::{ManagedServer, ProcessSlot, StartOptions};
+use crate::ServerState;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// The delay before a restart doubles with each exit that comes within the maximum of the last one.
+const MIN_RESTART_DELAY: Duration = Duration::from_secs(1);
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
+
+pub fn start_monitor(server: &Arc<ManagedServer>) -> io::Result<()> {
+    let mut monitor = Monitor {
+        connection: server.create_connection()?,
+        sample_time: Timestamp(0),
+        restart_time: Timestamp(0),
+        restart_delay: Duration::ZERO,
+    };
+    let server = Arc::downgrade(server);
+    std::thread::Builder::new().name("monitor".into()).spawn(move || {
+        while let Some(server) = server.upgrade() {
+            server.wait_for_next_poll();
+            monitor.poll_server(&server);
+        }
+    })?;
+    Ok(())
+}
+
+/// Returns `None` if the server does not answer.
+pub fn fetch_status(connection: &mut BlockingConnection) -> Option<Box<ReplicaStatus>> {
+    match connection.call(&AdminRequest::GetStatus { with_details: false }, STATUS_TIMEOUT) {
+        Ok(AdminReply::Status(status)) => Some(status),
+        _ => None,
+    }
+}
+
+struct Monitor {
+    connection: BlockingConnection,
+    sample_time: Timestamp,
+    restart_time: Timestamp,
+    restart_delay: Duration,
+}
+
+impl Monitor {
+    fn poll_server(&mut self, server: &ManagedServer) {
+        let (replica, context, now) = (server.replica, &server.context, read_clock());
+        // Observations are sent under the lock, which orders them with the results of actions.
+        let observe = |observation| context.notifier.notify(Notification::Observation(observation));
+        let mut slot = server.slot.lock();
+        if now >= self.sample_time {
+            self.sample_time = now + SAMPLE_INTERVAL;
+            slot.sample_statistics();
+        }
+        let is_expected_to_live =
+            matches!(slot.status.state, ServerState::Running | ServerState::Paused);
+        if is_expected_to_live
+            && let Some(reason) = slot.process.as_mut().and_then(|process| process.poll_exit())
+        {
+            slot.process = None;
+            self.record_exit(&mut slot, reason.clone());
+            observe(Observation::Exited { replica, reason });
+        }
+        if let Some(reason) = slot.unreported_panic.take() {
+            slot.status.last_exit = Some(reason.clone());
+            observe(Observation::Exited { replica, reason });
+        }
+        let is_detached = context.is_detached.load(Ordering::Relaxed);
+        match slot.status.state {
+            ServerState::Exited if is_detached && now >= self.restart_time => {
+                if let Err(error) = server.start_process(&mut slot, StartOptions::default()) {
+                    self.record_exit(&mut slot, format!("{error:#}"));
+                }
+            }
+            ServerState::Running if !is_detached => {
+                let epoch = slot.epoch;
+                let status = parking_lot::MutexGuard::unlocked(&mut slot, || {
+                    fetch_status(&mut self.connection)
+                });
+                if let Some(status) = status.filter(|_| slot.epoch == epoch) {
+                    observe(Observation::Status { replica, status });
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn record_exit(&mut self, slot: &mut ProcessSlot, reason: String) {
+        tracing::error!(replica = %slot.status.replica, "server exited: {reason}");
+        slot.set_state(ServerState::Exited);
+        slot.status.last_exit = Some(reason);
+        let now = read_clock();
+        let is_repeated = now - self.restart_time < MAX_RESTART_DELAY;
+        let delay = if is_repeated { self.restart_delay * 2 } else { Duration::ZERO };
+        self.restart_delay = delay.clamp(MIN_RESTART_DELAY, MAX_RESTART_DELAY);
+        self.restart_time = now + self.restart_delay;
+    }
+}

@@ -1,0 +1,57 @@
+//! The final scan. It runs beside the servers, and only the differences leave the machine.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use flushline_dataset::{Dataset, ScanDiff};
+use flushline_history::{Event, Source, StreamWriter};
+use flushline_protocol::{AdminReply, AdminRequest, MAX_SCAN_RECORDS};
+use flushline_transport::read_clock;
+
+use super::machine::Machine;
+use super::run_in_parallel;
+use super::server::ManagedServer;
+
+const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
+
+impl Machine {
+    pub fn scan_replicas(&self) -> anyhow::Result<()> {
+        let dataset = self.context.config.build_dataset();
+        run_in_parallel(self.servers.values(), |server| {
+            scan_replica(server, &dataset)
+                .with_context(|| format!("cannot scan {}", server.replica))
+        })?;
+        Ok(())
+    }
+}
+
+fn scan_replica(server: &ManagedServer, dataset: &Dataset) -> anyhow::Result<()> {
+    anyhow::ensure!(server.is_running(), "its process is not running");
+    let mut stream = StreamWriter::open(&server.context.directory, Source::Scan(server.replica))?;
+    let mut write_result = Ok(());
+    let mut record_event = |event| {
+        if write_result.is_ok() {
+            write_result = stream.append(read_clock(), &Event::Scan(event));
+        }
+    };
+    let mut diff = ScanDiff::new(dataset, server.replica.shard);
+    let mut connection = server.create_connection()?;
+    connection.send_request(&AdminRequest::Scan { after: None, limit: MAX_SCAN_RECORDS });
+    let applied = loop {
+        let (applied, records, is_last) = match connection.receive_reply(PAGE_TIMEOUT)? {
+            AdminReply::Records { applied, records, is_last } => (applied, records, is_last),
+            reply => bail!("expected records, received {reply:?}"),
+        };
+        if !is_last {
+            // The server reads the next page while this one is compared.
+            let after = Some(records.last().context("a page before the last is empty")?.to_key());
+            connection.send_request(&AdminRequest::Scan { after, limit: MAX_SCAN_RECORDS });
+        }
+        diff.compare_page(records, &mut record_event);
+        if is_last {
+            break applied;
+        }
+    };
+    diff.finish(applied, &mut record_event);
+    Ok(write_result.and_then(|()| stream.finish())?)
+}

@@ -1,0 +1,206 @@
+//! One replica's port, disk and successive processes.
+
+use std::io;
+use std::net::SocketAddr;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use flushline_campaign::DiskContent;
+use flushline_drive::DriveHost;
+use flushline_faults::CrashPoint;
+use flushline_history::Source;
+use flushline_protocol::{ReplicaId, ServerFault};
+use flushline_transport::{BlockingConnection, PortReservation};
+use parking_lot::{Condvar, Mutex, RwLock};
+use rustix::process::Signal;
+
+use super::machine::MachineContext;
+use super::monitor::start_monitor;
+use crate::process::{ChildProcess, is_panic};
+use crate::{ProcessStatistics, RestartMode, ServerProcessStatus, ServerState};
+
+const DEFAULT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct ManagedServer {
+    pub context: Arc<MachineContext>,
+    pub replica: ReplicaId,
+    port: PortReservation,
+    /// `None` for a real file.
+    pub drive: RwLock<Option<DriveHost>>,
+    pub slot: Mutex<ProcessSlot>,
+    poll_interval: Mutex<Duration>,
+    poll_requested: Condvar,
+}
+
+#[derive(Default)]
+pub struct ProcessSlot {
+    pub process: Option<ChildProcess>,
+    pub status: ServerProcessStatus,
+    /// Changes with each action, so that a status which was read before one is not reported after it.
+    pub epoch: u64,
+    /// A panic that came too shortly before a kill or a power loss for the monitor to see it.
+    pub unreported_panic: Option<String>,
+    /// Of the processes before the current one.
+    earlier_cpu_time: Duration,
+}
+
+#[derive(Default)]
+pub struct StartOptions {
+    pub disk: DiskContent,
+    pub crash_points: Vec<CrashPoint>,
+    pub override_restart_rule: bool,
+}
+
+impl ProcessSlot {
+    pub fn set_state(&mut self, state: ServerState) {
+        self.status.state = state;
+        self.epoch += 1;
+    }
+
+    pub fn send_signal(&self, signal: Signal) -> io::Result<()> {
+        self.process.as_ref().map_or(Ok(()), |process| process.send_signal(signal))
+    }
+
+    /// Returns once the process executes nothing further. Its sockets stay open.
+    pub fn stop_process(&mut self, state: ServerState) -> io::Result<()> {
+        self.set_state(state);
+        self.send_signal(Signal::STOP)?;
+        self.process.as_ref().map_or(Ok(()), ChildProcess::wait_until_stopped)
+    }
+
+    pub fn kill_process(&mut self) -> io::Result<()> {
+        self.set_state(ServerState::Stopped);
+        self.sample_statistics();
+        self.send_signal(Signal::KILL)?;
+        let Some(mut process) = self.process.take() else { return Ok(()) };
+        let status = process.wait()?;
+        if is_panic(status) {
+            self.unreported_panic = Some(process.describe_exit(status));
+        }
+        Ok(())
+    }
+
+    pub fn sample_statistics(&mut self) {
+        self.status.pid = self.process.as_ref().map(ChildProcess::pid);
+        let previous = self.status.statistics;
+        let sample = self.status.pid.and_then(|pid| ProcessStatistics::read(pid).ok());
+        let sample = sample.unwrap_or_default();
+        self.status.statistics = ProcessStatistics {
+            cpu_time: previous.cpu_time.max(self.earlier_cpu_time + sample.cpu_time),
+            max_rss_bytes: previous.max_rss_bytes.max(sample.max_rss_bytes),
+            max_thread_count: previous.max_thread_count.max(sample.max_thread_count),
+            ..sample
+        };
+    }
+}
+
+impl ManagedServer {
+    pub fn open(
+        context: Arc<MachineContext>,
+        replica: ReplicaId,
+        preferred_address: SocketAddr,
+    ) -> anyhow::Result<Arc<Self>> {
+        let ip = preferred_address.ip();
+        let port = PortReservation::new(preferred_address)
+            .or_else(|_| PortReservation::new((ip, 0).into()))
+            .with_context(|| format!("cannot reserve a port on {ip}"))?;
+        let server = Arc::new(Self {
+            context,
+            replica,
+            port,
+            drive: RwLock::default(),
+            slot: Mutex::default(),
+            poll_interval: Mutex::new(DEFAULT_POLL_INTERVAL),
+            poll_requested: Condvar::new(),
+        });
+        server.slot.lock().status.replica = replica;
+        start_monitor(&server)?;
+        Ok(server)
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.port.address()
+    }
+
+    pub fn create_connection(&self) -> io::Result<BlockingConnection> {
+        BlockingConnection::new(self.address(), &self.context.connector)
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.slot.lock().status.state == ServerState::Running
+    }
+
+    pub fn get_process_status(&self) -> ServerProcessStatus {
+        let mut slot = self.slot.lock();
+        slot.sample_statistics();
+        slot.status.clone()
+    }
+
+    pub fn set_poll_interval(&self, interval: Duration) {
+        *self.poll_interval.lock() = interval;
+        self.poll_requested.notify_all();
+    }
+
+    pub fn wait_for_next_poll(&self) {
+        let mut guard = self.poll_interval.lock();
+        let interval = *guard;
+        self.poll_requested.wait_for(&mut guard, interval);
+    }
+
+    pub fn restart_process(&self, mode: RestartMode) -> anyhow::Result<()> {
+        let options = StartOptions {
+            disk: if mode == RestartMode::EraseDisk {
+                DiskContent::Empty
+            } else {
+                DiskContent::Same
+            },
+            crash_points: Vec::new(),
+            override_restart_rule: mode == RestartMode::OverrideRestartRule,
+        };
+        self.start_process(&mut self.slot.lock(), options)
+    }
+
+    /// Kills the previous process, powers the disk on, and returns once the new process listens.
+    pub fn start_process(
+        &self,
+        slot: &mut ProcessSlot,
+        options: StartOptions,
+    ) -> anyhow::Result<()> {
+        ensure!(!self.context.is_ending.load(Ordering::SeqCst), "the deployment has ended");
+        slot.kill_process()?;
+        self.power_on_disk(options.disk)?;
+        let log_path = self.context.directory.log_path(Source::Server(self.replica));
+        let (process, _) = ChildProcess::spawn(self.build_command(options)?, &log_path)?;
+        slot.process = Some(process);
+        slot.earlier_cpu_time = slot.status.statistics.cpu_time;
+        slot.status.start_count += 1;
+        slot.set_state(ServerState::Running);
+        Ok(())
+    }
+
+    fn build_command(&self, options: StartOptions) -> anyhow::Result<Command> {
+        let MachineContext { directory, config, network_rules, .. } = &*self.context;
+        let mut command = ChildProcess::build_command("server");
+        command.arg("--cluster").arg(directory.path());
+        command.args(["--shard", &self.replica.shard.to_string()]);
+        command.args(["--replica", &self.replica.index.to_string()]);
+        command.args(["--parent-pid", &std::process::id().to_string()]);
+        if config.drive.is_some() {
+            command.arg("--drive-socket").arg(self.get_drive_socket_path());
+        }
+        command.args(config.mutant.map(|mutant| format!("--mutant={mutant}")));
+        command.args(config.records_history.then_some("--record-history"));
+        command.args(options.override_restart_rule.then_some("--override-restart-rule"));
+        if config.allows_faults {
+            let faults = [
+                ServerFault::ArmCrashPoints(options.crash_points),
+                ServerFault::SetNetworkRules(network_rules.lock().clone()),
+            ];
+            command.args(["--allow-faults", "--initial-faults", &serde_json::to_string(&faults)?]);
+        }
+        Ok(command)
+    }
+}
