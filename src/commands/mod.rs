@@ -7,6 +7,10 @@ mod fsck;
 mod load;
 mod mutants;
 mod server;
+mod campaign_arguments;
+mod load;
+mod mutants;
+mod sim;
 
 use crate::exit::Exit;
 
@@ -17,6 +21,7 @@ pub enum Command {
     Fsck(fsck::Arguments),
     Agent(agent::Arguments),
     Server(server::Arguments),
+    Sim(sim::Arguments),
     Mutants(mutants::Arguments),
 }
 
@@ -28,6 +33,7 @@ impl Command {
             Self::Fsck(arguments) => arguments.run(),
             Self::Agent(arguments) => arguments.run(),
             Self::Server(arguments) => arguments.run(),
+            Self::Sim(arguments) => arguments.run(),
             Self::Mutants(arguments) => arguments.run(),
         }
     }

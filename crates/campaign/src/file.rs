@@ -1,5 +1,6 @@
 //! Reads campaign files, applies `--set` overrides and `[vary]` choices, and locates errors.
 
+use std::fmt;
 use std::path::Path;
 use std::str::FromStr;
 
@@ -34,6 +35,12 @@ impl FromStr for Override {
             argument.split_once('=').ok_or("expected KEY=VALUE, such as load.ops_per_s=5000")?;
         let value = text.trim().parse().unwrap_or_else(|_| text.trim().into());
         Ok(Self { key: key.trim().replace('[', ".").replace(']', ""), value })
+    }
+}
+
+impl fmt::Display for Override {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}={}", self.key, self.value)
     }
 }
 

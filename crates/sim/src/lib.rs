@@ -1,1 +1,26 @@
-//! Deterministic driver for a whole cluster.
+//! Runs a whole cluster on virtual time, in one thread, as a function of a seed.
+//!
+//! [`Cluster`] connects the real replicas, client cores, drives and checker. [`run_seed`] drives it
+//! with the workload and the fault scheduler of a campaign.
+
+mod campaign;
+mod cluster;
+mod panics;
+mod queue;
+mod recorder;
+mod sweep;
+
+pub use campaign::{EMBEDDED_CAMPAIGN, RunOptions, run_seed};
+pub use cluster::{Cluster, ClusterEvent};
+pub use sweep::{SweepReport, run_seeds};
+
+/// A failure of the simulator or of the machine, as opposed to one of the simulated system.
+#[derive(Debug, thiserror::Error)]
+pub enum SimulationError {
+    #[error("cannot write the run directory: {0}")]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Stream(#[from] flushline_history::StreamError),
+    #[error("cannot load the initial namespace: {0}")]
+    Load(#[from] flushline_store::StoreError),
+}

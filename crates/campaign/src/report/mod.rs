@@ -224,6 +224,12 @@ impl Report {
         report
     }
 
+    /// Records a failure of the harness or the machine.
+    pub fn add_error(&mut self, error: String) {
+        self.errors.push(error);
+        self.verdict = self.decide_verdict();
+    }
+
     pub fn write_file(&self, directory: &RunDirectory) -> io::Result<()> {
         std::fs::write(directory.report_path(), serde_json::to_string_pretty(self)? + "\n")
     }

@@ -71,6 +71,11 @@ impl Report {
             ("storage", files, storage.file_count > 0),
             ("servers", servers, coverage.server_threads > 0),
             ("cpu", cpu, cpu_s.total > 0.0),
+            (
+                "trace digest",
+                self.trace_digest.clone().unwrap_or_default(),
+                self.trace_digest.is_some(),
+            ),
         ];
         rows.into_iter()
             .filter_map(|(label, text, is_shown)| is_shown.then_some((label, text)))

@@ -1,0 +1,239 @@
+//! Applies the scheduler's actions to simulated machines.
+
+use flushline_campaign::{Action, ActionId, ActionResult, DiskContent, Observation, Trigger};
+use flushline_disk::Strategy;
+use flushline_drive::DriveFault;
+use flushline_faults::CrashPoint;
+use flushline_history::ServerEvent;
+use flushline_protocol::{AdminRequest, ReplicaId, ServerFault};
+use flushline_random::derive_seed;
+use flushline_replica::Input;
+
+use super::machine::Process;
+use super::network::Packet;
+use super::{Cluster, ClusterEvent, Event};
+
+const IN_MEMORY: &str = "an image in memory cannot fail";
+
+/// A power loss that waits for its trigger.
+pub struct PendingPowerLoss {
+    id: ActionId,
+    fault_id: u32,
+    action: Action,
+    trigger: Trigger,
+}
+
+impl<T> Cluster<T> {
+    /// Starts `action`; [`Self::run_until`] returns its result as an observation. `KillClients` and
+    /// `SkewClientClocks` are skipped, because the caller owns the sessions and their clocks.
+    pub fn apply_action(&mut self, id: ActionId, fault_id: u32, action: Action) {
+        match action {
+            Action::PowerOff {
+                trigger:
+                    trigger @ (Trigger::PendingWrites { timeout, .. } | Trigger::Frozen { timeout }),
+                ref replicas,
+                ..
+            } => {
+                let first_replica = replicas[0];
+                self.queue.push_event(self.now() + timeout, Event::TriggerTimeout(id));
+                self.pending_power_losses.push(PendingPowerLoss { id, fault_id, action, trigger });
+                self.fire_triggers(first_replica);
+            }
+            _ => self.execute_action(id, fault_id, action),
+        }
+    }
+
+    /// Executes a power loss whose trigger `replica` now meets.
+    pub(super) fn fire_triggers(&mut self, replica: ReplicaId) {
+        let machine = self.get_machine(replica);
+        let is_met = |trigger| match trigger {
+            Trigger::Now => true,
+            Trigger::PendingWrites { count, .. } => {
+                machine.drive.get_status().pending_write_count >= count
+            }
+            Trigger::Frozen { .. } => {
+                machine.process.as_ref().is_some_and(|process| process.is_frozen)
+            }
+        };
+        let mut pending = self.pending_power_losses.iter();
+        if let Some(index) =
+            pending.position(|it| it.action.replicas()[0] == replica && is_met(it.trigger))
+        {
+            let PendingPowerLoss { id, fault_id, action, .. } =
+                self.pending_power_losses.remove(index);
+            self.execute_action(id, fault_id, action);
+        }
+    }
+
+    pub(super) fn handle_trigger_timeout(&mut self, id: ActionId) {
+        let Some(index) = self.pending_power_losses.iter().position(|it| it.id == id) else {
+            return;
+        };
+        let PendingPowerLoss { fault_id, action, trigger, .. } =
+            self.pending_power_losses.remove(index);
+        match trigger {
+            Trigger::Frozen { .. } => self.finish_action(id, ActionResult::Skipped),
+            _ => self.execute_action(id, fault_id, action),
+        }
+    }
+
+    pub(super) fn start_process(&mut self, replica: ReplicaId, crash_points: Vec<CrashPoint>) {
+        let (now, seed) = (self.now(), self.random.next_u64());
+        let machine = self.get_machine_mut(replica);
+        machine.config.node.seed = seed;
+        machine.process_number += 1;
+        machine.process = Some(Box::new(Process::new(machine.config, now)));
+        self.record_server_event(replica, ServerEvent::Started);
+        self.inject_server_fault(replica, ServerFault::ArmCrashPoints(crash_points));
+    }
+
+    pub(super) fn kill_process(&mut self, replica: ReplicaId) {
+        let machine = self.get_machine_mut(replica);
+        machine.process = None;
+        machine.drive.fence_process();
+        self.record_disk_events(replica);
+        self.reset_connections(replica);
+    }
+
+    fn is_applicable(&self, action: &Action) -> bool {
+        let mut machines = action.replicas().iter().map(|&replica| self.get_machine(replica));
+        match action {
+            Action::PowerOff { .. } => {
+                machines.any(|machine| machine.drive.get_status().is_powered)
+            }
+            Action::PowerOn { .. } => machines.all(|machine| machine.process.is_none()),
+            Action::Kill(_)
+            | Action::Pause(_)
+            | Action::Resume(_)
+            | Action::Freeze(_)
+            | Action::Thaw(_)
+            | Action::ArmCrashPoints { .. }
+            | Action::JumpClock { .. }
+            | Action::TransferLeadership { .. } => {
+                machines.all(|machine| machine.process.is_some())
+            }
+            Action::KillClients { .. } | Action::SkewClientClocks { .. } => false,
+            _ => true,
+        }
+    }
+
+    fn execute_action(&mut self, id: ActionId, fault_id: u32, action: Action) {
+        if !self.is_applicable(&action) {
+            return self.finish_action(id, ActionResult::Skipped);
+        }
+        self.recorder.trace_value(self.now(), &action);
+        action.to_events(fault_id).for_each(|event| self.record_harness_event(event));
+        match action {
+            Action::PowerOff { replicas, strategy, seed, .. } => {
+                for (index, replica) in (0..).zip(replicas) {
+                    self.power_off(replica, derive_seed(seed, index), strategy);
+                }
+            }
+            Action::PowerOn { replica, disk, crash_points } => {
+                self.power_on(replica, disk);
+                self.start_process(replica, crash_points);
+            }
+            Action::Kill(replica) => self.kill_process(replica),
+            Action::Pause(replica) => self.change_process(replica, |it| it.is_paused = true),
+            Action::Resume(replica) => self.resume_process(replica),
+            Action::JumpClock { replica, forward } => {
+                self.change_process(replica, |process| process.clock_offset += forward);
+            }
+            Action::Freeze(replica) => self.inject_server_fault(replica, ServerFault::Freeze),
+            Action::Thaw(replica) => self.inject_server_fault(replica, ServerFault::Thaw),
+            Action::ArmCrashPoints { replica, crash_points, participant } => {
+                let fault = match participant {
+                    Some(participant) => {
+                        ServerFault::ArmTransactionCrashPoints { crash_points, participant }
+                    }
+                    None => ServerFault::ArmCrashPoints(crash_points),
+                };
+                self.inject_server_fault(replica, fault);
+            }
+            Action::TransferLeadership { leader, to } => {
+                self.send_admin_request(leader, AdminRequest::TransferLeadership { to });
+            }
+            Action::StallFlush(id) => self.inject_drive_fault(id, DriveFault::StallFlushes),
+            Action::ResumeFlush(id) => self.inject_drive_fault(id, DriveFault::ResumeFlushes),
+            Action::FailFlush(id) => self.inject_drive_fault(id, DriveFault::FailNextFlush),
+            Action::SaveDisk(id) => self.inject_drive_fault(id, DriveFault::SaveImage),
+            Action::SetDiskFull { replica, is_full } => {
+                self.inject_drive_fault(replica, DriveFault::SetFull(is_full));
+            }
+            Action::CorruptBlock { replica, seed } => {
+                self.inject_drive_fault(replica, DriveFault::CorruptSector { seed });
+            }
+            Action::SetNetworkRules(rules) => self.network.filter.set_rules(rules),
+            Action::KillClients { .. } | Action::SkewClientClocks { .. } => {}
+        }
+        self.finish_action(id, ActionResult::Applied);
+    }
+
+    fn finish_action(&mut self, id: ActionId, result: ActionResult) {
+        self.events
+            .push_back(ClusterEvent::Observation(Observation::ActionFinished { id, result }));
+    }
+
+    fn power_off(&mut self, replica: ReplicaId, seed: u64, strategy: Option<Strategy>) {
+        let crash_id = self.recorder.next_crash_id();
+        let machine = self.get_machine_mut(replica);
+        if machine.drive.get_status().is_powered {
+            machine.process = None;
+            let crash = machine.drive.power_off(crash_id, seed, strategy).expect(IN_MEMORY);
+            self.recorder.record_crash(replica, crash);
+            self.record_disk_events(replica);
+        }
+    }
+
+    fn power_on(&mut self, replica: ReplicaId, disk: DiskContent) {
+        let drive = &mut self.get_machine_mut(replica).drive;
+        if !drive.get_status().is_powered {
+            drive.power_on();
+            self.reset_connections(replica);
+        }
+        match disk {
+            DiskContent::Same => {}
+            DiskContent::Empty => self.inject_drive_fault(replica, DriveFault::Erase),
+            DiskContent::Old => self.inject_drive_fault(replica, DriveFault::RestoreSavedImage),
+        }
+    }
+
+    /// A resumed process reads its sockets in an arbitrary order, each one to its end.
+    fn resume_process(&mut self, replica: ReplicaId) {
+        let seed = self.random.next_u64();
+        let rank_input = |input: &Input| match input {
+            Input::Client { connection, .. } => derive_seed(seed, connection.0),
+            Input::Peer { from, .. } | Input::PeerReset(from) => {
+                derive_seed(derive_seed(seed, from.shard.0.into()), from.index.0.into())
+            }
+            _ => seed,
+        };
+        self.change_process(replica, |process| {
+            process.inbox.sort_by_key(rank_input);
+            process.is_paused = false;
+        });
+    }
+
+    fn reset_connections(&mut self, replica: ReplicaId) {
+        for connection in self.network.list_open_connections(replica) {
+            self.send_packet(Packet::ClientReset(connection));
+        }
+        for to in self.config.list_shard_replicas(replica.shard).filter(|&peer| peer != replica) {
+            self.send_packet(Packet::PeerReset { from: replica, to });
+        }
+    }
+
+    fn change_process(&mut self, replica: ReplicaId, change: impl FnOnce(&mut Process)) {
+        change(self.get_process_mut(replica).expect("the action is applicable"));
+        self.run_machine(replica);
+    }
+
+    fn inject_server_fault(&mut self, replica: ReplicaId, fault: ServerFault) {
+        self.send_admin_request(replica, AdminRequest::InjectFault(fault));
+    }
+
+    fn inject_drive_fault(&mut self, replica: ReplicaId, fault: DriveFault) {
+        self.get_machine_mut(replica).drive.apply_fault(fault).expect(IN_MEMORY);
+        self.run_machine(replica);
+    }
+}

@@ -1,0 +1,80 @@
+//! Records the idle statuses and the scans with which a history ends.
+
+use std::time::Duration;
+
+use flushline_dataset::ScanDiff;
+use flushline_history::{Event, HarnessEvent, ScanEvent, Source};
+use flushline_protocol::{AdminReply, AdminRequest, MAX_SCAN_RECORDS, ReplicaId, Role, ShardId};
+
+use super::Cluster;
+
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Longer than any deadline of a waiter, so whatever remains afterwards has leaked.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
+/// A scan may be the first to read a corrupted block, after which the replica rebuilds itself.
+const MAX_SCAN_ATTEMPTS: usize = 3;
+
+impl<T> Cluster<T> {
+    /// Runs until every shard has a leader, equal frontiers, and no lock or waiter. Returns false
+    /// after a timeout. Events that occur meanwhile wait for [`Self::run_until`].
+    pub fn wait_until_idle(&mut self) -> bool {
+        let deadline = self.now() + IDLE_TIMEOUT;
+        while !self.config.list_shards().all(|shard| self.is_shard_idle(shard)) {
+            if self.now() >= deadline {
+                return false;
+            }
+            let poll_time = self.now() + IDLE_POLL_INTERVAL;
+            while self.run_next_event(poll_time) {}
+        }
+        true
+    }
+
+    /// Call once all faults have ended and no operation is pending.
+    pub fn record_final_state(&mut self) {
+        self.wait_until_idle();
+        for replica in self.config.list_replicas() {
+            if let Some(status) = self.get_status(replica, true).map(Box::new) {
+                self.record_harness_event(HarnessEvent::FinalStatus { replica, status });
+            }
+        }
+        for replica in self.config.list_replicas() {
+            let events = (0..MAX_SCAN_ATTEMPTS).find_map(|attempt| {
+                (attempt == 0 || self.wait_until_idle()).then(|| self.scan_replica(replica))?
+            });
+            for event in events.into_iter().flatten() {
+                self.recorder.record_event(self.now(), Source::Scan(replica), Event::Scan(event));
+            }
+        }
+    }
+
+    fn is_shard_idle(&self, shard: ShardId) -> bool {
+        let replicas = self.config.list_shard_replicas(shard);
+        let statuses: Option<Vec<_>> =
+            replicas.map(|replica| self.get_status(replica, false)).collect();
+        let Some(statuses) = statuses else { return false };
+        statuses.iter().any(|status| status.is_serving)
+            && statuses.iter().all(|status| {
+                matches!(status.log.role, Role::Leader | Role::Follower)
+                    && status.log.frontier == statuses[0].log.frontier
+                    && status.log.appended == status.log.frontier.lsn
+                    && status.waiter_count + status.lock_count + status.in_doubt_count == 0
+            })
+    }
+
+    fn scan_replica(&mut self, replica: ReplicaId) -> Option<Vec<ScanEvent>> {
+        let dataset = self.dataset.clone();
+        let mut difference = ScanDiff::new(&dataset, replica.shard);
+        let (mut events, mut after) = (Vec::new(), None);
+        loop {
+            let reply =
+                self.call_admin(replica, AdminRequest::Scan { after, limit: MAX_SCAN_RECORDS })?;
+            let AdminReply::Records { applied, records, is_last } = reply else { return None };
+            after = records.last().map(|record| record.to_key());
+            difference.compare_page(records, |event| events.push(event));
+            if is_last {
+                difference.finish(applied, |event| events.push(event));
+                return Some(events);
+            }
+        }
+    }
+}

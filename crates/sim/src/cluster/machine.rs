@@ -1,0 +1,186 @@
+//! The event loop of one simulated server: a drive and, while it runs, a process.
+
+use std::time::Duration;
+
+use flushline_campaign::Observation;
+use flushline_drive::Drive;
+use flushline_history::{Event as HistoryEvent, Sent, ServerEvent, Source};
+use flushline_protocol::{ConsensusClaim, PeerMessage, ReplicaId, Timestamp};
+use flushline_replica::{Input, Output, Replica, ReplicaConfig};
+
+use super::network::Packet;
+use super::{Cluster, ClusterEvent, Event, MIN_STEP};
+use crate::panics::catch_panic;
+use crate::queue::Timer;
+
+/// After this share of its iterations a process is busy, so that inputs accumulate into a batch.
+const BUSY_PROBABILITY: f64 = 0.1;
+const MAX_BUSY_TIME: Duration = Duration::from_millis(1);
+/// More consecutive iterations whose deadline had already passed are a busy loop.
+const MAX_OVERDUE_ITERATIONS: u32 = 1_000_000;
+
+pub struct Machine {
+    pub drive: Drive,
+    pub config: ReplicaConfig,
+    pub process: Option<Box<Process>>,
+    /// The number of the latest process, from 1.
+    pub process_number: u64,
+    pub timer: Timer,
+}
+
+pub struct Process {
+    pub replica: Replica,
+    /// Inputs that wait for the next iteration.
+    pub inbox: Vec<Input>,
+    pub is_paused: bool,
+    pub is_frozen: bool,
+    pub clock_offset: Duration,
+    pub busy_until: Timestamp,
+    overdue_iteration_count: u32,
+}
+
+impl Process {
+    pub fn new(config: ReplicaConfig, now: Timestamp) -> Self {
+        Self {
+            replica: Replica::new(config, now),
+            inbox: Vec::new(),
+            is_paused: false,
+            is_frozen: false,
+            clock_offset: Duration::ZERO,
+            busy_until: now,
+            overdue_iteration_count: 0,
+        }
+    }
+
+    fn next_deadline(&self) -> Option<Timestamp> {
+        if self.is_paused || !self.inbox.is_empty() {
+            return (!self.is_paused).then_some(self.busy_until);
+        }
+        let offset_ns = self.clock_offset.as_nanos() as u64;
+        Some(
+            Timestamp(self.replica.next_deadline().0.saturating_sub(offset_ns))
+                .max(self.busy_until),
+        )
+    }
+
+    fn run_iteration(&mut self, now: Timestamp) {
+        let local_time = now + self.clock_offset;
+        for input in self.inbox.drain(..) {
+            self.replica.handle_input(local_time, input);
+        }
+        self.replica.advance(local_time);
+        let is_overdue = self.replica.next_deadline() <= local_time;
+        self.overdue_iteration_count =
+            if is_overdue { self.overdue_iteration_count + 1 } else { 0 };
+        assert!(
+            self.overdue_iteration_count < MAX_OVERDUE_ITERATIONS,
+            "the replica is in a busy loop"
+        );
+    }
+}
+
+impl<T> Cluster<T> {
+    /// Queues `input` for the running process of `replica`.
+    pub(super) fn deliver_input(&mut self, replica: ReplicaId, input: Input) {
+        if let Input::Peer { from, message: PeerMessage::Consensus(message) } = &input
+            && let ConsensusClaim::Acknowledgement { term, lsn } = message.to_claim()
+        {
+            let event = ServerEvent::AcknowledgementReceived { from: from.index, term, lsn };
+            self.record_server_event(replica, event);
+        }
+        self.get_process_mut(replica).expect("the process runs").inbox.push(input);
+        self.run_machine(replica);
+    }
+
+    /// Completes the disk commands that are due, runs the process if it can, and rearms the timer.
+    pub(super) fn run_machine(&mut self, replica: ReplicaId) {
+        let now = self.now();
+        self.get_machine_mut(replica).drive.advance(now);
+        self.record_disk_events(replica);
+        let Machine { drive, process: Some(process), .. } = self.get_machine_mut(replica) else {
+            return;
+        };
+        process.inbox.extend(std::iter::from_fn(|| drive.poll_completion()).map(Input::Disk));
+        if process.next_deadline().is_some_and(|deadline| deadline <= now) {
+            let result = catch_panic(|| process.run_iteration(now));
+            if let Err(reason) = result.and_then(|()| self.drain_outputs(replica)) {
+                self.kill_process(replica);
+                let observation = Observation::Exited { replica, reason };
+                return self.events.push_back(ClusterEvent::Observation(observation));
+            }
+            self.fire_triggers(replica);
+        }
+        let machine = &mut self.machines[self.config.to_flat_index(replica)];
+        let process_deadline = machine.process.as_ref().and_then(|process| process.next_deadline());
+        if let Some(deadline) =
+            process_deadline.into_iter().chain(machine.drive.next_deadline()).min()
+        {
+            machine.timer.arm(
+                &mut self.queue,
+                deadline.max(now + MIN_STEP),
+                Event::MachineTimer(replica),
+            );
+        }
+    }
+
+    /// Ends an iteration. The error is the reason for which the process exits.
+    fn drain_outputs(&mut self, replica: ReplicaId) -> Result<(), String> {
+        let now = self.now();
+        let is_busy = self.random.sample_bool(BUSY_PROBABILITY);
+        let busy_fraction = if is_busy { self.random.sample_fraction() } else { 0.0 };
+        loop {
+            let process = self.get_process_mut(replica).expect("the process runs");
+            match process.replica.poll_output() {
+                None => {
+                    process.busy_until = now + MAX_BUSY_TIME.mul_f64(busy_fraction);
+                    return Ok(());
+                }
+                Some(Output::Client { connection, message }) => {
+                    let sent = Sent::from_server_message(&message);
+                    self.record_server_event(replica, ServerEvent::Sent(sent));
+                    self.send_packet(Packet::ToClient { connection, message });
+                }
+                Some(Output::Peer { to, message }) => {
+                    let sent = Sent::from_peer_message(to, &message);
+                    self.record_server_event(replica, ServerEvent::Sent(sent));
+                    self.send_packet(Packet::Peer { from: replica, to, message });
+                }
+                Some(Output::Admin { connection, reply }) => {
+                    self.admin_reply = Some((connection, reply))
+                }
+                Some(Output::Disk(request)) => {
+                    self.recorder.trace_value(now, &(replica, &request));
+                    self.get_machine_mut(replica).drive.submit(now, request);
+                    self.record_disk_events(replica);
+                }
+                Some(Output::Event(event)) => {
+                    match event {
+                        ServerEvent::Frozen { .. } => process.is_frozen = true,
+                        ServerEvent::Thawed => process.is_frozen = false,
+                        _ => {}
+                    }
+                    self.record_server_event(replica, event);
+                }
+                Some(Output::Fatal(error)) => return Err(error.to_string()),
+            }
+        }
+    }
+
+    pub(super) fn record_server_event(&mut self, replica: ReplicaId, event: ServerEvent) {
+        self.recorder.record_event(
+            self.now(),
+            Source::Server(replica),
+            HistoryEvent::Server(event),
+        );
+    }
+
+    pub(super) fn record_disk_events(&mut self, replica: ReplicaId) {
+        while let Some(event) = self.get_machine_mut(replica).drive.poll_event() {
+            self.recorder.record_event(
+                self.now(),
+                Source::Disk(replica),
+                HistoryEvent::Disk(event),
+            );
+        }
+    }
+}

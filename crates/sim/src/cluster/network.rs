@@ -1,0 +1,146 @@
+//! The simulated network. Like TCP, a link delivers in order; only injected faults lose, repeat or
+//! reorder messages.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flushline_client_core::Route;
+use flushline_drive::Latency;
+use flushline_protocol::{
+    ClientMessage, ConnectionId, Delivery, Endpoint, MessageRef, NetworkFilter, PeerMessage,
+    ReplicaId, ServerMessage, Timestamp,
+};
+use flushline_random::Random;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+use super::Event;
+use crate::queue::EventQueue;
+
+#[derive(Clone, Debug, Serialize)]
+pub enum Packet {
+    ToServer {
+        connection: ConnectionId,
+        message: ClientMessage,
+    },
+    ToClient {
+        connection: ConnectionId,
+        message: ServerMessage,
+    },
+    Peer {
+        from: ReplicaId,
+        to: ReplicaId,
+        message: PeerMessage,
+    },
+    /// Tells a client that its connection was refused or has lost its process.
+    ClientReset(ConnectionId),
+    PeerReset {
+        from: ReplicaId,
+        to: ReplicaId,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Link {
+    ToServer(ConnectionId),
+    ToClient(ConnectionId),
+    Peer(ReplicaId, ReplicaId),
+}
+
+#[derive(Clone, Copy)]
+pub struct Connection {
+    pub core_index: usize,
+    pub route: Route,
+    /// The process of the replica that can accept it. Later ones reset it.
+    pub process_number: u64,
+    /// Whether the client has yet to see it break.
+    pub is_open: bool,
+}
+
+pub struct Network {
+    pub filter: NetworkFilter,
+    latency: Latency,
+    random: Random,
+    last_arrivals: FxHashMap<Link, Timestamp>,
+    /// Indexed by id.
+    connections: Vec<Connection>,
+    open_connections: BTreeMap<(usize, Route), ConnectionId>,
+}
+
+impl Network {
+    pub fn new(latency: Latency, random: &mut Random) -> Self {
+        Self {
+            filter: NetworkFilter::new(random.next_u64()),
+            latency,
+            random: Random::new(random.next_u64()),
+            last_arrivals: FxHashMap::default(),
+            connections: Vec::new(),
+            open_connections: BTreeMap::new(),
+        }
+    }
+
+    pub fn get_connection(&self, id: ConnectionId) -> Connection {
+        self.connections[id.0 as usize]
+    }
+
+    /// Returns the open connection of `route`, or else opens one to process `process_number`.
+    pub fn connect_route(
+        &mut self,
+        core_index: usize,
+        route: Route,
+        process_number: u64,
+    ) -> ConnectionId {
+        *self.open_connections.entry((core_index, route)).or_insert_with(|| {
+            self.connections.push(Connection { core_index, route, process_number, is_open: true });
+            ConnectionId(self.connections.len() as u64 - 1)
+        })
+    }
+
+    pub fn close_connection(&mut self, id: ConnectionId) {
+        let connection = &mut self.connections[id.0 as usize];
+        connection.is_open = false;
+        self.open_connections.remove(&(connection.core_index, connection.route));
+    }
+
+    pub fn list_open_connections(&self, replica: ReplicaId) -> Vec<ConnectionId> {
+        let connections = self.open_connections.iter();
+        connections.filter(|((_, route), _)| route.replica == replica).map(|(_, &id)| id).collect()
+    }
+
+    pub(super) fn send_packet(&mut self, queue: &mut EventQueue<Event>, packet: Packet) {
+        let (link, delivery) = self.route_packet(&packet);
+        let last_arrival = self.last_arrivals.entry(link).or_default();
+        let arrival =
+            (queue.now() + self.latency.sample_duration(&mut self.random)).max(*last_arrival);
+        *last_arrival = arrival;
+        let delay = match delivery {
+            Delivery::Dropped => return,
+            Delivery::Immediate => Duration::ZERO,
+            Delivery::Delayed(delay) => delay,
+            Delivery::Duplicated(first_delay, second_delay) => {
+                queue.push_event(arrival + first_delay, Event::Arrival(packet.clone()));
+                second_delay
+            }
+        };
+        queue.push_event(arrival + delay, Event::Arrival(packet));
+    }
+
+    fn route_packet(&mut self, packet: &Packet) -> (Link, Delivery) {
+        let get_server = |id| Endpoint::Replica(self.get_connection(id).route.replica);
+        let (link, from, to, message) = match *packet {
+            Packet::ToServer { connection: id, ref message } => {
+                (Link::ToServer(id), Endpoint::Client, get_server(id), MessageRef::Client(message))
+            }
+            Packet::ToClient { connection: id, ref message } => {
+                (Link::ToClient(id), get_server(id), Endpoint::Client, MessageRef::Server(message))
+            }
+            Packet::Peer { from, to, ref message } => {
+                let [sender, receiver] = [from, to].map(Endpoint::Replica);
+                (Link::Peer(from, to), sender, receiver, MessageRef::Peer(message))
+            }
+            Packet::ClientReset(id) => return (Link::ToClient(id), Delivery::Immediate),
+            Packet::PeerReset { from, to } => return (Link::Peer(from, to), Delivery::Immediate),
+        };
+        (link, self.filter.filter_message(from, to, message))
+    }
+}

@@ -1,0 +1,116 @@
+//! Passes the history to the checker and, if there is a run directory, writes it there.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fmt::Debug;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flushline_campaign::{ClusterConfig, RunResults};
+use flushline_checker::Checker;
+use flushline_dataset::Dataset;
+use flushline_disk::{Crash, CrashWriter};
+use flushline_history::{Event, Record, RunDirectory, ServerEvent, Source, StreamWriter};
+use flushline_protocol::{ReplicaId, Timestamp, codec};
+use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::SimulationError;
+
+pub struct Recorder {
+    pub checker: Checker,
+    /// Dropped at the first write error, which goes to `results.errors`.
+    files: Option<RunFiles>,
+    results: RunResults,
+    trace_digest: u64,
+    encoding_buffer: Vec<u8>,
+}
+
+struct RunFiles {
+    directory: RunDirectory,
+    streams: BTreeMap<Source, StreamWriter>,
+    crash_writers: BTreeMap<ReplicaId, CrashWriter>,
+}
+
+impl Recorder {
+    pub fn new(
+        cluster: ClusterConfig,
+        dataset: Arc<Dataset>,
+        directory: Option<RunDirectory>,
+    ) -> Self {
+        let config = flushline_checker::Config {
+            shard_count: cluster.shards,
+            replica_count: cluster.replicas,
+            clock_uncertainty: Duration::ZERO,
+        };
+        let open_files = |directory| RunFiles {
+            directory,
+            streams: BTreeMap::new(),
+            crash_writers: BTreeMap::new(),
+        };
+        Self {
+            checker: Checker::new(config, dataset),
+            files: directory.map(open_files),
+            results: RunResults::default(),
+            trace_digest: 0,
+            encoding_buffer: Vec::new(),
+        }
+    }
+
+    pub fn record_event(&mut self, time: Timestamp, source: Source, event: Event) {
+        tracing::debug!("{:.6} {source:?} {event:?}", to_seconds(time));
+        if let Event::Server(ServerEvent::Frozen { crash_point: Some(point) }) = event {
+            *self.results.fired_crash_points.entry(point).or_default() += 1;
+        }
+        self.write_files(|files| {
+            let stream = match files.streams.entry(source) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(StreamWriter::open(&files.directory, source)?),
+            };
+            Ok(stream.append(time, &event)?)
+        });
+        self.checker.push_record(source, Record { time, event });
+    }
+
+    /// Adds a message or a disk command to the trace digest.
+    pub fn trace_value(&mut self, time: Timestamp, value: &(impl Serialize + Debug)) {
+        tracing::trace!("{:.6} {value:?}", to_seconds(time));
+        self.encoding_buffer.clear();
+        codec::encode_into(value, &mut self.encoding_buffer);
+        self.trace_digest = xxh3_64_with_seed(&self.encoding_buffer, self.trace_digest ^ time.0);
+    }
+
+    pub fn next_crash_id(&self) -> u64 {
+        self.results.crashes.len() as u64 + 1
+    }
+
+    pub fn record_crash(&mut self, replica: ReplicaId, crash: Crash) {
+        self.write_files(|files| {
+            let open_writer = || CrashWriter::new(files.directory.crash_directory());
+            files.crash_writers.entry(replica).or_insert_with(open_writer).write_crash(&crash)?;
+            Ok(())
+        });
+        self.results.crashes.push(crash.summary);
+    }
+
+    pub fn finish(mut self) -> RunResults {
+        self.write_files(|files| {
+            Ok(std::mem::take(&mut files.streams)
+                .into_values()
+                .try_for_each(StreamWriter::finish)?)
+        });
+        let trace_digest = Some(format!("{:016x}", self.trace_digest));
+        RunResults { check: self.checker.finish(), trace_digest, ..self.results }
+    }
+
+    fn write_files(&mut self, write: impl FnOnce(&mut RunFiles) -> Result<(), SimulationError>) {
+        if let Some(Err(error)) = self.files.as_mut().map(write) {
+            self.results.errors.push(error.to_string());
+            self.files = None;
+        }
+    }
+}
+
+fn to_seconds(time: Timestamp) -> f64 {
+    time.0 as f64 / 1e9
+}

@@ -1,0 +1,197 @@
+//! Runs a range of seeds in parallel and sums their reports.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::time::Instant;
+use std::{fmt, io};
+
+use flushline_campaign::{
+    Campaign, CampaignError, Coverage, Operations, Report, Verdict, divide_count,
+};
+use flushline_checker::Violation;
+use flushline_faults::{CrashPoint, Promise};
+use flushline_history::RunDirectory;
+use rayon::iter::{ParallelBridge, ParallelIterator};
+use serde::Serialize;
+use strum::IntoEnumIterator;
+
+use crate::{RunOptions, run_seed};
+
+/// A report keeps this many of the lowest failed seeds, and counts the others.
+const MAX_LISTED_SEEDS: usize = 1000;
+const MAX_PRINTED_SEEDS: usize = 10;
+
+/// The sum over a range of seeds. Apart from times, it does not depend on the number of threads.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct SweepReport {
+    /// The most severe verdict of any seed.
+    pub verdict: Verdict,
+    pub first_seed: u64,
+    pub seed_count: u64,
+    pub wall_s: f64,
+    /// The sum of the seeds' wall times.
+    pub thread_s: f64,
+    /// One for each broken rule.
+    pub violations: Vec<SweepViolation>,
+    pub failed_seed_count: u64,
+    /// The first problem of each seed that did not pass.
+    pub failed_seeds: BTreeMap<u64, String>,
+    pub failover_count: u64,
+    pub spurious_election_count: u64,
+    pub crash_count: u64,
+    /// `per_s` is per second of wall time.
+    pub operations: Operations,
+    pub coverage: Coverage,
+    /// The XOR of the seeds' trace digests.
+    pub combined_trace_digest: String,
+}
+
+/// The violation in `seed`, the lowest of the `seed_count` that break the rule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct SweepViolation {
+    #[serde(flatten)]
+    pub violation: Violation,
+    pub command: String,
+    pub seed: u64,
+    pub seed_count: u64,
+}
+
+/// Runs `seeds` on the current rayon pool, and calls `report_progress` after each one. The output
+/// directory receives the first failed seed, or else the first seed.
+pub fn run_seeds(
+    campaign: &Campaign,
+    seeds: Range<u64>,
+    options: &RunOptions,
+    report_progress: impl FnMut(&SweepReport) + Send,
+) -> Result<SweepReport, CampaignError> {
+    let unrecorded_options = RunOptions { output_directory: None, ..options.clone() };
+    let start_time = Instant::now();
+    let mut sweep = SweepReport { first_seed: seeds.start, ..SweepReport::default() };
+    sweep.coverage.crash_points = CrashPoint::iter().map(|point| (point.to_string(), 0)).collect();
+    let state = Mutex::new((sweep, report_progress));
+    seeds.par_bridge().try_for_each(|seed| {
+        let report = run_seed(campaign, seed, &unrecorded_options)?;
+        let (sweep, report_progress) = &mut *state.lock().expect("no thread panics with the lock");
+        sweep.wall_s = start_time.elapsed().as_secs_f64();
+        sweep.add_findings(&report);
+        sweep.add_measurements(report);
+        report_progress(sweep);
+        Ok(())
+    })?;
+    let (mut sweep, _) = state.into_inner().expect("no thread panics with the lock");
+    if let Some(directory) = &options.output_directory {
+        let seed = sweep.failed_seeds.keys().next().copied().unwrap_or(sweep.first_seed);
+        let recorded = run_seed(campaign, seed, options)?;
+        let recording_error = recorded.errors.first().cloned();
+        sweep.verdict = sweep.verdict.max(recorded.verdict);
+        let write_error =
+            sweep.write_file(recorded, directory).err().map(|error| error.to_string());
+        if let Some(error) = recording_error.or(write_error) {
+            sweep.verdict = Verdict::Error;
+            sweep.failed_seeds.insert(seed, format!("error: {error}"));
+        }
+    }
+    Ok(sweep)
+}
+
+impl SweepReport {
+    fn add_findings(&mut self, report: &Report) {
+        self.verdict = self.verdict.max(report.verdict);
+        if let Some((label, text)) = report.list_problems().next() {
+            self.failed_seed_count += 1;
+            self.failed_seeds.insert(report.seed, format!("{label}: {text}"));
+            if self.failed_seeds.len() > MAX_LISTED_SEEDS {
+                self.failed_seeds.pop_last();
+            }
+        }
+        let by_rule: BTreeMap<_, _> =
+            report.violations.iter().rev().map(|it| (to_rule_key(it), it)).collect();
+        for (key, violation) in by_rule {
+            let Report { seed, ref command, .. } = *report;
+            let build_entry = |seed_count| SweepViolation {
+                violation: violation.clone(),
+                command: command.clone(),
+                seed,
+                seed_count,
+            };
+            match self.violations.binary_search_by_key(&key, |it| to_rule_key(&it.violation)) {
+                Err(index) => self.violations.insert(index, build_entry(1)),
+                Ok(index) if self.violations[index].seed < seed => {
+                    self.violations[index].seed_count += 1
+                }
+                Ok(index) => {
+                    self.violations[index] = build_entry(self.violations[index].seed_count + 1)
+                }
+            }
+        }
+    }
+
+    /// Writes the report of the recorded seed, with the sums in place of its own values.
+    fn write_file(&self, recorded: Report, directory: &RunDirectory) -> io::Result<()> {
+        let mut fields = serde_json::Map::new();
+        let recorded = Report { trace_digest: None, ..recorded };
+        for value in [serde_json::to_value(recorded)?, serde_json::to_value(self)?] {
+            fields.append(&mut serde_json::from_value(value)?);
+        }
+        std::fs::write(directory.report_path(), serde_json::to_string_pretty(&fields)? + "\n")
+    }
+
+    fn add_measurements(&mut self, report: Report) {
+        self.seed_count += 1;
+        self.thread_s += report.wall_s;
+        self.failover_count += report.failover_count;
+        self.spurious_election_count += report.spurious_election_count;
+        self.crash_count += report.crashes.len() as u64;
+
+        let operations = &mut self.operations;
+        operations.scheduled += report.operations.scheduled;
+        operations.offered += report.operations.offered;
+        operations.completed += report.operations.completed;
+        operations.checked += report.operations.checked;
+        operations.provisional_lost += report.operations.provisional_lost;
+        operations.per_s = divide_count(operations.completed, self.wall_s);
+
+        let coverage = &mut self.coverage;
+        coverage.parked_waiters = coverage.parked_waiters.max(report.coverage.parked_waiters);
+        coverage.lock_chain_depth = coverage.lock_chain_depth.max(report.coverage.lock_chain_depth);
+        coverage.pending_writes = coverage.pending_writes.max(report.coverage.pending_writes);
+        for (point, count) in report.coverage.crash_points {
+            *coverage.crash_points.entry(point).or_default() += count;
+        }
+        let digests = [&self.combined_trace_digest, &report.trace_digest.unwrap_or_default()];
+        let [combined, added] = digests.map(|digest| u64::from_str_radix(digest, 16).unwrap_or(0));
+        self.combined_trace_digest = format!("{:016x}", combined ^ added);
+    }
+}
+
+fn to_rule_key(violation: &Violation) -> (Promise, &str) {
+    (violation.promise, &violation.rule)
+}
+
+impl fmt::Display for SweepReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut write_row = |label: &str, text: String| writeln!(formatter, "{label:<16} {text}");
+        for (point, count) in &self.coverage.crash_points {
+            write_row("crash point", format!("{point:<30} fired {count} times"))?;
+        }
+        let rate = divide_count(self.failover_count, self.thread_s);
+        write_row("seeds", format!("{} run, {} failed", self.seed_count, self.failed_seed_count))?;
+        write_row(
+            "failovers",
+            format!("{} verified, {rate:.0}/s per thread", self.failover_count),
+        )?;
+        write_row("elections", format!("{} spurious", self.spurious_election_count))?;
+        write_row("crashes", format!("{} disks", self.crash_count))?;
+        let Operations { checked, provisional_lost, .. } = self.operations;
+        write_row("operations", format!("{checked} checked, {provisional_lost} provisional lost"))?;
+        for (seed, problem) in self.failed_seeds.iter().take(MAX_PRINTED_SEEDS) {
+            write_row(&format!("seed {seed}"), problem.clone())?;
+        }
+        for SweepViolation { violation, command, seed_count, .. } in &self.violations {
+            let (promise, rule) = to_rule_key(violation);
+            write_row("violation", format!("{promise} ({rule}) in {seed_count} seeds: {command}"))?;
+        }
+        write_row("verdict", format!("{} after {:.1} s", self.verdict, self.wall_s))
+    }
+}

@@ -1,0 +1,72 @@
+//! The arguments that `run` and `sim` share.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use flushline_campaign::{Campaign, Override, Verdict};
+use flushline_faults::Mutant;
+use flushline_history::RunDirectory;
+use strum::VariantNames;
+
+use crate::exit::{Exit, reject_input};
+
+#[derive(clap::Args)]
+pub struct CampaignArguments {
+    /// A campaign file [default: a small embedded campaign]
+    #[arg(value_name = "CAMPAIGN.toml")]
+    path: Option<PathBuf>,
+
+    /// Replace one key of the campaign, such as `load.ops_per_s=5000` or `faults.0.count=3`
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<Override>,
+
+    /// Activate a seeded bug from `flushline mutants`; needs a build with `--features mutants`
+    #[arg(long, value_name = "NAME", hide_possible_values = true)]
+    #[arg(value_parser = PossibleValuesParser::new(Mutant::VARIANTS).try_map(|name| name.parse::<Mutant>()))]
+    pub mutant: Option<Mutant>,
+}
+
+impl CampaignArguments {
+    /// Reads the file, or else `embedded_text`. The result still needs [`Campaign::resolve`].
+    pub fn read_campaign(&self, embedded_text: &str) -> anyhow::Result<Campaign> {
+        if self.mutant.is_some() {
+            Mutant::check_available().map_err(reject_input)?;
+        }
+        let campaign = match &self.path {
+            Some(path) => Campaign::read_file(path, &self.overrides),
+            None => Campaign::parse_text("embedded campaign", embedded_text, &self.overrides),
+        };
+        campaign.map_err(reject_input)
+    }
+
+    /// Returns the shell command that passes these arguments to `subcommand`.
+    pub fn format_command(&self, subcommand: &str) -> String {
+        let mut words = vec!["flushline".to_owned(), subcommand.to_owned()];
+        words.extend(self.path.iter().map(|path| path.display().to_string()));
+        words.extend(self.overrides.iter().flat_map(|set| ["--set".to_owned(), set.to_string()]));
+        words.extend(self.mutant.iter().flat_map(|name| ["--mutant".to_owned(), name.to_string()]));
+        shlex::try_join(words.iter().map(String::as_str)).expect("arguments contain no NUL")
+    }
+}
+
+/// Creates `path`, or accepts it if it is empty. Earlier results are never overwritten.
+pub fn create_output_directory(path: &Path) -> anyhow::Result<RunDirectory> {
+    let entries = std::fs::create_dir_all(path).and_then(|()| path.read_dir());
+    let context = || format!("--output {}", path.display());
+    if entries.with_context(context).map_err(reject_input)?.next().is_some() {
+        return Err(reject_input(format!("{}: expected a new or empty directory", context())));
+    }
+    Ok(RunDirectory::new(path))
+}
+
+impl From<Verdict> for Exit {
+    fn from(verdict: Verdict) -> Self {
+        match verdict {
+            Verdict::Pass => Self::Success,
+            Verdict::Inconclusive => Self::Inconclusive,
+            Verdict::Violation => Self::Failure,
+            Verdict::Error => Self::Error,
+        }
+    }
+}
