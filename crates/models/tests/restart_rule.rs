@@ -1,0 +1,355 @@
+//! Raft with disks that can return old or empty, and the restart rule of `docs/replication.md`.
+//!
+//! Each leader appends one entry, so a log is a set of terms. A request stays deliverable forever,
+//! which covers loss, duplication and reordering. A follower flushes in the step in which it
+//! responds; a leader flushes its own entry at any later time. Only the last replica loses data.
+
+use std::collections::BTreeSet;
+
+use stateright::{Checker, HasDiscoveries, Model, Path, Property};
+
+/// Bit `t` is the entry of term `t`, so integer order is Raft's "at least as up to date".
+type Log = u8;
+/// Bit `i` is replica `i`.
+type ReplicaSet = u8;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    Correct,
+    AsksNobody,
+    /// Asks only as many peers as intersect every quorum.
+    AsksIntersectingPeers,
+    VotesInReportedTerm,
+    IgnoresFloor,
+    /// Peers discard the responses that they have counted, but not those still in the network.
+    KeepsNonce,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Shard {
+    rule: Rule,
+    replica_count: usize,
+    max_campaign_count: u8,
+    max_restart_count: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Role {
+    #[default]
+    Follower,
+    Candidate,
+    Leader,
+    Restarting,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+struct Replica {
+    term: u8,
+    has_voted: bool,
+    log: Log,
+    flushed_log: Log,
+    floor: Log,
+    incarnation: u8,
+    role: Role,
+    /// The votes, acknowledgements or restart responses that the current role has received.
+    counted: ReplicaSet,
+    /// The votes or acknowledgements in the network that carry a valid nonce.
+    in_flight: ReplicaSet,
+}
+
+/// A vote request from a candidate, or an append from a leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Request {
+    sender: u8,
+    incarnation: u8,
+    role: Role,
+    term: u8,
+    log: Log,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+struct State {
+    replicas: Vec<Replica>,
+    requests: BTreeSet<Request>,
+    /// The logs whose last entry their leader has committed.
+    committed: BTreeSet<Log>,
+    campaign_count: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Campaign,
+    Flush,
+    HandleRequest(Request),
+    CountResponse { peer: usize },
+    Restart { term: u8, log: Log },
+    QueryPeer { peer: usize },
+}
+
+impl Replica {
+    fn enter_role(&mut self, role: Role) {
+        (self.role, self.counted, self.in_flight) = (role, 0, 0);
+    }
+
+    fn build_request(&self, index: usize) -> Request {
+        let Self { incarnation, role, term, log, .. } = *self;
+        Request { sender: index as u8, incarnation, role, term, log }
+    }
+
+    /// Returns whether the replica votes or acknowledges.
+    fn handle_request(&mut self, request: Request) -> bool {
+        if request.term > self.term {
+            (self.term, self.has_voted) = (request.term, false);
+            self.enter_role(Role::Follower);
+        }
+        if request.role == Role::Leader {
+            self.log = request.log;
+            self.enter_role(Role::Follower);
+        } else if self.has_voted || request.log < self.log.max(self.floor) {
+            return false;
+        }
+        (self.has_voted, self.flushed_log) = (true, self.log);
+        true
+    }
+}
+
+impl Shard {
+    fn is_quorum(&self, replicas: ReplicaSet) -> bool {
+        replicas.count_ones() as usize > self.replica_count / 2
+    }
+
+    fn count_required_answers(&self) -> u32 {
+        match self.rule {
+            Rule::AsksNobody => 0,
+            Rule::AsksIntersectingPeers => self.replica_count as u32 / 2 + 1,
+            _ => self.replica_count as u32 - 1,
+        }
+    }
+
+    /// One step suffices: the querier does nothing while the answer is in the network.
+    fn query_peer(&self, state: &mut State, index: usize, peer_index: usize) {
+        let [replica, peer] = state.replicas.get_disjoint_mut([index, peer_index]).unwrap();
+        if peer.role != Role::Restarting {
+            peer.counted &= !(1 << index);
+        }
+        if self.rule != Rule::KeepsNonce {
+            peer.in_flight &= !(1 << index);
+        }
+        if self.rule != Rule::IgnoresFloor {
+            replica.floor = replica.floor.max(peer.flushed_log);
+        }
+        replica.term = replica.term.max(peer.term);
+        replica.counted |= 1 << peer_index;
+    }
+
+    fn act_on_responses(&self, state: &mut State, index: usize) {
+        let replica = &mut state.replicas[index];
+        let own_acknowledgement = u8::from(replica.flushed_log == replica.log) << index;
+        match replica.role {
+            Role::Candidate if self.is_quorum(replica.counted | 1 << index) => {
+                replica.log |= 1 << replica.term;
+                replica.enter_role(Role::Leader);
+                state.requests.insert(replica.build_request(index));
+            }
+            Role::Leader if self.is_quorum(replica.counted | own_acknowledgement) => {
+                state.committed.insert(replica.log);
+            }
+            Role::Restarting if replica.counted.count_ones() >= self.count_required_answers() => {
+                replica.has_voted = self.rule != Rule::VotesInReportedTerm;
+                replica.enter_role(Role::Follower);
+            }
+            _ => {}
+        }
+        if replica.log >= replica.floor {
+            replica.floor = 0;
+        }
+    }
+
+    fn list_restarts(&self, index: usize, replica: &Replica) -> Vec<Step> {
+        if index + 1 < self.replica_count {
+            return vec![Step::Restart { term: replica.term, log: replica.flushed_log }];
+        }
+        let list_old_disks = |term: u8| {
+            [0, replica.flushed_log & ((2 << term) - 1)].map(|log| Step::Restart { term, log })
+        };
+        (0..=replica.term).flat_map(list_old_disks).collect()
+    }
+}
+
+impl Model for Shard {
+    type State = State;
+    type Action = (usize, Step);
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State { replicas: vec![Replica::default(); self.replica_count], ..State::default() }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
+        let restart_count: u8 = state.replicas.iter().map(|replica| replica.incarnation).sum();
+        for (index, replica) in state.replicas.iter().enumerate() {
+            let peers = (0..self.replica_count).filter(|&peer| peer != index);
+            let mut steps = Vec::new();
+            if restart_count < self.max_restart_count {
+                steps = self.list_restarts(index, replica);
+            }
+            if replica.role == Role::Restarting {
+                let awaited = peers.filter(|peer| replica.counted & 1 << peer == 0);
+                steps.extend(awaited.map(|peer| Step::QueryPeer { peer }));
+            } else {
+                let responders = peers.filter(|peer| replica.in_flight & 1 << peer != 0);
+                steps.extend(responders.map(|peer| Step::CountResponse { peer }));
+                let requests = state.requests.iter().filter(|request| {
+                    usize::from(request.sender) != index && request.term >= replica.term
+                });
+                steps.extend(requests.copied().map(Step::HandleRequest));
+                steps.extend((replica.flushed_log != replica.log).then_some(Step::Flush));
+                // The replicas that keep their disks are interchangeable until they campaign.
+                let is_distinct =
+                    index <= state.campaign_count.into() || index + 1 == self.replica_count;
+                if state.campaign_count < self.max_campaign_count
+                    && replica.floor == 0
+                    && is_distinct
+                {
+                    steps.push(Step::Campaign);
+                }
+            }
+            actions.extend(steps.into_iter().map(|step| (index, step)));
+        }
+    }
+
+    fn next_state(&self, state: &State, (index, step): Self::Action) -> Option<State> {
+        let mut next = state.clone();
+        let replica = &mut next.replicas[index];
+        match step {
+            Step::Campaign => {
+                (replica.has_voted, replica.flushed_log) = (true, replica.log);
+                replica.term += 1;
+                replica.enter_role(Role::Candidate);
+                next.requests.insert(replica.build_request(index));
+                next.campaign_count += 1;
+            }
+            Step::Flush => replica.flushed_log = replica.log,
+            Step::HandleRequest(request) => {
+                let is_accepted = replica.handle_request(request);
+                let sender = &mut next.replicas[usize::from(request.sender)];
+                if is_accepted && sender.build_request(request.sender.into()) == request {
+                    sender.in_flight |= 1 << index;
+                }
+            }
+            Step::CountResponse { peer } => replica.counted |= 1 << peer,
+            Step::Restart { term, log } => {
+                let (incarnation, role) = (replica.incarnation + 1, Role::Restarting);
+                *replica = Replica {
+                    term,
+                    log,
+                    flushed_log: log,
+                    incarnation,
+                    role,
+                    ..Replica::default()
+                };
+            }
+            Step::QueryPeer { peer } => self.query_peer(&mut next, index, peer),
+        }
+        self.act_on_responses(&mut next, index);
+        (next != *state).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_LEADER_PER_TERM, |_, state: &State| {
+                let mut terms = BTreeSet::new();
+                iter_appends(state).all(|append| terms.insert(append.term))
+            }),
+            Property::always(LEADER_COMPLETENESS, |_, state: &State| {
+                state.committed.iter().all(|&log| {
+                    iter_appends(state).all(|append| {
+                        u32::from(append.term) < log.ilog2() || append.log & log == log
+                    })
+                })
+            }),
+            Property::sometimes("two terms commit around a restart", |_, state: &State| {
+                let last = state.replicas.last().unwrap();
+                state.committed.len() == 2 && last.incarnation > 0 && last.role == Role::Leader
+            }),
+        ]
+    }
+}
+
+const ONE_LEADER_PER_TERM: &str = "a term has at most one leader";
+const LEADER_COMPLETENESS: &str = "a leader has the committed entries of all earlier terms";
+
+fn iter_appends(state: &State) -> impl Iterator<Item = &Request> {
+    state.requests.iter().filter(|request| request.role == Role::Leader)
+}
+
+fn check_correct_rule(replica_count: usize, max_campaign_count: u8, max_restart_count: u8) {
+    let shard = Shard { rule: Rule::Correct, replica_count, max_campaign_count, max_restart_count };
+    let checker = shard.checker().threads(2).spawn_dfs().join();
+    println!("{shard:?}: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn check_refuted(rule: Rule, replica_count: usize, property: &'static str) {
+    let shard = Shard { rule, replica_count, max_campaign_count: 2, max_restart_count: 1 };
+    let goal = HasDiscoveries::AnyOf([property].into());
+    let checker = shard.checker().finish_when(goal).spawn_dfs().join();
+    println!("{rule:?}: {:?}", checker.assert_any_discovery(property).into_actions());
+}
+
+#[test]
+fn rule_is_safe_with_three_replicas() {
+    check_correct_rule(3, 2, 2);
+    check_correct_rule(3, 3, 1);
+}
+
+#[test]
+#[ignore = "explores 12 million states, for about a minute"]
+fn rule_is_safe_with_five_replicas() {
+    check_correct_rule(5, 2, 1);
+}
+
+#[test]
+fn query_floor_and_term_exclusion_are_each_necessary() {
+    check_refuted(Rule::AsksNobody, 3, LEADER_COMPLETENESS);
+    check_refuted(Rule::IgnoresFloor, 3, LEADER_COMPLETENESS);
+    check_refuted(Rule::VotesInReportedTerm, 3, ONE_LEADER_PER_TERM);
+}
+
+/// Verifies a counterexample with five replicas, for which a search takes a minute. Leader 0 commits
+/// with replica 3 and the acknowledgement that replica 4 has forgotten. Then 2 and 4 elect 1.
+fn check_forgotten_acknowledgement(rule: Rule, queried_peers: &[usize]) {
+    let handle = |sender, role, term, log| {
+        Step::HandleRequest(Request { sender, incarnation: 0, role, term, log })
+    };
+    let collect_responses = |sender, request, peers: [usize; 2]| {
+        peers.map(|peer| [(peer, request), (sender, Step::CountResponse { peer })]).concat()
+    };
+    let append = handle(0, Role::Leader, 1, 0b10);
+    let steps = [
+        vec![(0, Step::Campaign)],
+        collect_responses(0, handle(0, Role::Candidate, 1, 0), [1, 2]),
+        vec![(0, Step::Flush), (4, append), (4, Step::Restart { term: 0, log: 0 })],
+        queried_peers.iter().map(|&peer| (4, Step::QueryPeer { peer })).collect(),
+        vec![
+            (3, append),
+            (0, Step::CountResponse { peer: 3 }),
+            (0, Step::CountResponse { peer: 4 }),
+        ],
+        vec![(1, Step::Campaign)],
+        collect_responses(1, handle(1, Role::Candidate, 2, 0), [2, 4]),
+    ];
+    let shard = Shard { rule, replica_count: 5, max_campaign_count: 2, max_restart_count: 1 };
+    let path = Path::from_actions(&shard, shard.init_states().remove(0), &steps.concat());
+    let state = path.expect("every step is enabled").last_state().clone();
+    assert!(!(shard.property(LEADER_COMPLETENESS).condition)(&shard, &state));
+}
+
+#[test]
+fn answers_from_three_of_four_peers_are_insufficient() {
+    check_forgotten_acknowledgement(Rule::AsksIntersectingPeers, &[1, 2, 3]);
+}
+
+#[test]
+fn delayed_responses_must_be_invalidated() {
+    check_forgotten_acknowledgement(Rule::KeepsNonce, &[0, 1, 2, 3]);
+}

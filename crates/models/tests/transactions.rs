@@ -1,0 +1,350 @@
+//! The cross-shard transaction protocol of `docs/protocol.md`: one request, retried, on three shards.
+//!
+//! Each shard executes ahead of its saved state, and a failover loses the unsaved entries. A sent
+//! message stays deliverable forever, which covers loss, retransmission and reordering. Each shard
+//! has one lock, and its LSNs count only prepares.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+/// Shards 0 and 1 prepare.
+const DECIDING_SHARD: usize = 2;
+const MAX_PREPARES_PER_SHARD: u8 = 2;
+const MAX_UNSAVED_ENTRIES: usize = 2;
+const MAX_FAILOVERS: u8 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Variant {
+    Correct,
+    EarlyVote,
+    EarlyDecision,
+    EarlyResolutionReport,
+    AbortOnTimeout,
+    /// A decision applies to any prepare of its transaction, also to one from a repeated vote.
+    DecisionIgnoresPrepares,
+    /// A decision is deleted once the first participant has resolved it.
+    EarlyRetirement,
+    /// A retirement does not save the bound that rejects late votes.
+    VolatileRetirementBound,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Protocol {
+    variant: Variant,
+    origin_shard: usize,
+}
+
+/// The LSN of the first participant's prepare.
+type TransactionId = u8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Position {
+    term: u8,
+    lsn: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Proposal {
+    prepares: [Option<Position>; DECIDING_SHARD],
+    has_reply_record: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Decision {
+    prepares: [Position; DECIDING_SHARD],
+    is_commit: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Message {
+    /// A begin or a vote, for the first shard that has not prepared it.
+    Proposal(Proposal),
+    Decision(Decision),
+    Retired(TransactionId),
+    ResolvedBelow {
+        shard: u8,
+        lsn: u8,
+    },
+}
+
+/// The content of a shard's store after some log entry.
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+struct Records {
+    next_lsn: u8,
+    prepared: Option<Proposal>,
+    /// How often the effects were applied. On the origin shard, also the reply record.
+    execution_count: u8,
+    decisions: BTreeMap<TransactionId, Decision>,
+    retired_below: TransactionId,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+struct Shard {
+    term: u8,
+    saved: Records,
+    /// Each entry with the messages that wait for it at the output gate.
+    unsaved: Vec<(Records, BTreeSet<Message>)>,
+    /// The reports of the other shards, in the leader's memory.
+    resolved_below: [u8; DECIDING_SHARD],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+struct State {
+    shards: [Shard; DECIDING_SHARD + 1],
+    network: BTreeSet<Message>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Prepare(Proposal),
+    Decide { proposal: Proposal, has_all_locks: bool },
+    Resolve { is_commit: bool },
+    ReportResolved,
+    RecordReport { shard: u8, lsn: u8 },
+    Retire(TransactionId),
+    SaveEntry,
+    FailOver,
+}
+
+impl Shard {
+    fn executed(&self) -> &Records {
+        self.unsaved.last().map_or(&self.saved, |(records, _)| records)
+    }
+
+    /// Returns the records of a new entry, or `None` at the bound of the model.
+    fn append_entry(&mut self) -> Option<&mut Records> {
+        self.unsaved.push((self.executed().clone(), BTreeSet::new()));
+        let is_within_bound = self.unsaved.len() <= MAX_UNSAVED_ENTRIES;
+        self.unsaved.last_mut().filter(|_| is_within_bound).map(|(records, _)| records)
+    }
+}
+
+impl State {
+    fn send_message(&mut self, index: usize, message: Message, bypasses_gate: bool) {
+        match self.shards[index].unsaved.last_mut().filter(|_| !bypasses_gate) {
+            Some((_, gated)) => gated.insert(message),
+            None => self.network.insert(message),
+        };
+    }
+}
+
+impl Protocol {
+    fn list_message_steps(&self, index: usize, records: &Records, message: Message) -> Vec<Step> {
+        let prepares = records.prepared.unwrap_or_default().prepares;
+        let prepared_id = prepares[0].map(|position| position.lsn);
+        match message {
+            Message::Proposal(proposal) if proposal.prepares.iter().flatten().count() != index => {
+                vec![]
+            }
+            Message::Proposal(proposal) if index == DECIDING_SHARD => {
+                [false, true].map(|has_all_locks| Step::Decide { proposal, has_all_locks }).into()
+            }
+            Message::Proposal(proposal)
+                if prepared_id.is_none() && records.next_lsn < MAX_PREPARES_PER_SHARD =>
+            {
+                vec![Step::Prepare(proposal)]
+            }
+            Message::Decision(decision) if prepared_id == Some(decision.prepares[0].lsn) => {
+                let is_named = prepares[index] == Some(decision.prepares[index])
+                    || self.variant == Variant::DecisionIgnoresPrepares;
+                vec![Step::Resolve { is_commit: decision.is_commit && is_named }]
+            }
+            Message::Retired(id) if prepared_id == Some(id) => {
+                vec![Step::Resolve { is_commit: false }]
+            }
+            Message::ResolvedBelow { shard, lsn } if index == DECIDING_SHARD => {
+                vec![Step::RecordReport { shard, lsn }]
+            }
+            _ => vec![],
+        }
+    }
+
+    fn prepare_transaction(
+        &self,
+        state: &mut State,
+        index: usize,
+        mut proposal: Proposal,
+    ) -> Option<()> {
+        let term = state.shards[index].term;
+        let records = state.shards[index].append_entry()?;
+        proposal.prepares[index] = Some(Position { term, lsn: records.next_lsn });
+        proposal.has_reply_record |= index == self.origin_shard && records.execution_count > 0;
+        records.next_lsn += 1;
+        records.prepared = Some(proposal);
+        state.send_message(index, Message::Proposal(proposal), self.variant == Variant::EarlyVote);
+        Some(())
+    }
+
+    fn decide_transaction(
+        &self,
+        state: &mut State,
+        proposal: Proposal,
+        has_all_locks: bool,
+    ) -> Option<()> {
+        let shard = &mut state.shards[DECIDING_SHARD];
+        let prepares = proposal.prepares.map(Option::unwrap);
+        let id = prepares[0].lsn;
+        if shard.executed().decisions.contains_key(&id) {
+            return None;
+        }
+        if id < shard.resolved_below[0] {
+            state.network.insert(Message::Retired(id));
+            return Some(());
+        }
+        let records = shard.append_entry()?;
+        let has_reply_record = proposal.has_reply_record
+            || self.origin_shard == DECIDING_SHARD && records.execution_count > 0;
+        let decision = Decision { prepares, is_commit: has_all_locks && !has_reply_record };
+        records.execution_count += u8::from(decision.is_commit);
+        records.decisions.insert(id, decision);
+        let bypasses_gate = self.variant == Variant::EarlyDecision;
+        state.send_message(DECIDING_SHARD, Message::Decision(decision), bypasses_gate);
+        Some(())
+    }
+
+    fn can_retire(&self, shard: &Shard, decision: &Decision) -> bool {
+        let awaited_count =
+            if self.variant == Variant::EarlyRetirement { 1 } else { DECIDING_SHARD };
+        (0..awaited_count).all(|index| decision.prepares[index].lsn < shard.resolved_below[index])
+    }
+}
+
+impl Model for Protocol {
+    type State = State;
+    type Action = (usize, Step);
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State { network: [Message::Proposal(Proposal::default())].into(), ..State::default() }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
+        let failover_count: u8 = state.shards.iter().map(|shard| shard.term).sum();
+        for (index, shard) in state.shards.iter().enumerate() {
+            let records = shard.executed();
+            let may_abort = self.variant == Variant::AbortOnTimeout && records.prepared.is_some();
+            let local_steps = [
+                (!shard.unsaved.is_empty()).then_some(Step::SaveEntry),
+                (failover_count < MAX_FAILOVERS).then_some(Step::FailOver),
+                (index != DECIDING_SHARD).then_some(Step::ReportResolved),
+                may_abort.then_some(Step::Resolve { is_commit: false }),
+            ];
+            let retirable =
+                records.decisions.iter().filter(|(_, decision)| self.can_retire(shard, decision));
+            let steps = (state.network.iter())
+                .flat_map(|&message| self.list_message_steps(index, records, message))
+                .chain(retirable.map(|(&id, _)| Step::Retire(id)))
+                .chain(local_steps.into_iter().flatten());
+            actions.extend(steps.map(|step| (index, step)));
+        }
+    }
+
+    fn next_state(&self, state: &State, (index, step): Self::Action) -> Option<State> {
+        let mut next = state.clone();
+        let shard = &mut next.shards[index];
+        match step {
+            Step::Prepare(proposal) => self.prepare_transaction(&mut next, index, proposal)?,
+            Step::Decide { proposal, has_all_locks } => {
+                self.decide_transaction(&mut next, proposal, has_all_locks)?
+            }
+            Step::Resolve { is_commit } => {
+                let records = shard.append_entry()?;
+                records.prepared = None;
+                records.execution_count += u8::from(is_commit);
+            }
+            Step::ReportResolved => {
+                let records = shard.executed();
+                let lsn = records.next_lsn - u8::from(records.prepared.is_some());
+                let report =
+                    (lsn > 0).then_some(Message::ResolvedBelow { shard: index as u8, lsn })?;
+                next.send_message(index, report, self.variant == Variant::EarlyResolutionReport);
+            }
+            Step::RecordReport { shard: sender, lsn } => {
+                let known = &mut shard.resolved_below[usize::from(sender)];
+                *known = lsn.max(*known);
+            }
+            Step::Retire(id) => {
+                let bound = shard.resolved_below[0];
+                let records = shard.append_entry()?;
+                records.decisions.remove(&id);
+                if self.variant != Variant::VolatileRetirementBound {
+                    records.retired_below = bound;
+                }
+            }
+            Step::SaveEntry => {
+                let (records, gated) = shard.unsaved.remove(0);
+                shard.saved = records;
+                next.network.extend(gated);
+            }
+            Step::FailOver => {
+                shard.term += 1;
+                shard.unsaved.clear();
+                shard.resolved_below = [shard.saved.retired_below, 0];
+            }
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(EXACTLY_ONCE, |_, state: &State| {
+                state.shards.iter().all(|shard| shard.saved.execution_count <= 1)
+            }),
+            Property::always(ATOMICITY, |_, state| {
+                (0..DECIDING_SHARD).all(|index| is_consistent(state, index))
+            }),
+            Property::sometimes(
+                "a retry commits and leaves no record behind",
+                |_, state: &State| {
+                    let is_idle =
+                        |saved: &Records| saved.prepared.is_none() && saved.decisions.is_empty();
+                    state.shards[0].saved.next_lsn == MAX_PREPARES_PER_SHARD
+                        && state
+                            .shards
+                            .iter()
+                            .all(|shard| shard.saved.execution_count == 1 && is_idle(&shard.saved))
+                },
+            ),
+        ]
+    }
+}
+
+const EXACTLY_ONCE: &str = "no shard executes the request twice";
+const ATOMICITY: &str =
+    "a participant agrees with the deciding shard, or is locked and can still learn the commit";
+
+fn is_consistent(state: &State, index: usize) -> bool {
+    let (participant, decider) = (&state.shards[index].saved, &state.shards[DECIDING_SHARD].saved);
+    let prepare = participant.prepared.and_then(|proposal| proposal.prepares[index]);
+    let awaits_commit = (decider.decisions.values())
+        .any(|decision| decision.is_commit && Some(decision.prepares[index]) == prepare);
+    participant.execution_count + u8::from(awaits_commit) == decider.execution_count
+}
+
+#[test]
+fn protocol_is_atomic_and_executes_once_for_every_origin() {
+    for origin_shard in 0..=DECIDING_SHARD {
+        let protocol = Protocol { variant: Variant::Correct, origin_shard };
+        let checker = protocol.checker().threads(2).spawn_dfs().join();
+        println!("{protocol:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+#[test]
+fn each_broken_variant_is_refuted() {
+    for (variant, property) in [
+        (Variant::EarlyVote, ATOMICITY),
+        (Variant::EarlyDecision, ATOMICITY),
+        (Variant::EarlyResolutionReport, ATOMICITY),
+        (Variant::AbortOnTimeout, ATOMICITY),
+        (Variant::DecisionIgnoresPrepares, EXACTLY_ONCE),
+        (Variant::EarlyRetirement, ATOMICITY),
+        (Variant::VolatileRetirementBound, EXACTLY_ONCE),
+    ] {
+        let builder = Protocol { variant, origin_shard: 0 }.checker();
+        let checker =
+            builder.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
+        println!("{variant:?}: {:?}", checker.assert_any_discovery(property).into_actions());
+    }
+}
