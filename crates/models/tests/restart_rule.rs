@@ -328,14 +328,14 @@ fn check_forgotten_acknowledgement(rule: Rule, queried_peers: &[usize]) {
     let steps = [
         vec![(0, Step::Campaign)],
         collect_responses(0, handle(0, Role::Candidate, 1, 0), [1, 2]),
-        vec![(0, Step::Flush), (4, append), (4, Step::Restart { term: 0, log: 0 })],
+        vec![(4, append), (4, Step::Restart { term: 0, log: 0 })],
         queried_peers.iter().map(|&peer| (4, Step::QueryPeer { peer })).collect(),
         vec![
             (3, append),
             (0, Step::CountResponse { peer: 3 }),
             (0, Step::CountResponse { peer: 4 }),
         ],
-        vec![(1, Step::Campaign)],
+        vec![(0, Step::Flush), (1, Step::Campaign)],
         collect_responses(1, handle(1, Role::Candidate, 2, 0), [2, 4]),
     ];
     let shard = Shard { rule, replica_count: 5, max_campaign_count: 2, max_restart_count: 1 };
