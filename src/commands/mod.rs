@@ -11,6 +11,9 @@ mod campaign_arguments;
 mod load;
 mod mutants;
 mod sim;
+mod disk;
+mod mutants;
+mod replay;
 
 use crate::exit::Exit;
 
@@ -22,6 +25,8 @@ pub enum Command {
     Agent(agent::Arguments),
     Server(server::Arguments),
     Sim(sim::Arguments),
+    Replay(replay::Arguments),
+    Disk(disk::Arguments),
     Mutants(mutants::Arguments),
 }
 
@@ -34,6 +39,8 @@ impl Command {
             Self::Agent(arguments) => arguments.run(),
             Self::Server(arguments) => arguments.run(),
             Self::Sim(arguments) => arguments.run(),
+            Self::Replay(arguments) => arguments.run(),
+            Self::Disk(arguments) => arguments.run(),
             Self::Mutants(arguments) => arguments.run(),
         }
     }

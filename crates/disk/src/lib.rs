@@ -16,6 +16,7 @@ mod image;
 mod model;
 mod record;
 mod strategy;
+mod trace;
 mod tracker;
 mod window;
 
@@ -29,7 +30,10 @@ pub use device::{
 pub use file::FileDevice;
 pub use image::{Image, ImageDigest, SpillFile};
 pub use model::{DiskModel, MAX_PENDING_BYTES};
-pub use record::{CrashChain, CrashWriter, get_crash_path, list_crash_chains, read_crash};
+pub use record::{
+    CRASH_MAGIC, CrashChain, CrashWriter, get_crash_path, list_crash_chains, read_crash,
+};
 pub use strategy::{SAMPLER_VERSION, Strategy};
+pub use trace::{Trace, TraceError, TraceEvent, describe_json_error, read_lines};
 pub use tracker::CommandId;
 pub use window::{PendingWrite, State, Window};

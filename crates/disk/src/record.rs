@@ -17,7 +17,8 @@ use crate::{
     RecordErrorKind, SAMPLER_VERSION, State, Window,
 };
 
-const CRASH_MAGIC: Magic = *b"FLCRASH\n";
+/// The first bytes of a crash record.
+pub const CRASH_MAGIC: Magic = *b"FLCRASH\n";
 const IMAGE_MAGIC: Magic = *b"FLIMAGE\n";
 const CRASH_EXTENSION: &str = "crash";
 const MAX_CAPACITY_BYTES: u64 = 1 << 62;
@@ -103,10 +104,6 @@ impl CrashWriter {
 pub struct CrashChain(Vec<PathBuf>);
 
 impl CrashChain {
-    pub fn paths(&self) -> &[PathBuf] {
-        &self.0
-    }
-
     /// Rebuilds and verifies each crash, reading each record once. A record that fails makes all
     /// its successors fail.
     pub fn replay(&self) -> impl Iterator<Item = Result<Crash, RecordError>> {
@@ -200,7 +197,8 @@ fn is_valid_write(write: &PendingWrite, unit: AtomicUnit, sector_count: u64) -> 
     let PendingWrite { sectors, candidate_ranges, data, .. } = write;
     let inner_bounds = candidate_ranges.iter().flat_map(|range| [range.start, range.end]);
     [sectors.start].into_iter().chain(inner_bounds).chain([sectors.end, sector_count]).is_sorted()
-        && write.candidate_sectors().next().is_some()
+        && !candidate_ranges.is_empty()
+        && candidate_ranges.iter().all(|range| !range.is_empty())
         && data.len() as u64 == (sectors.end - sectors.start) * unit.bytes()
 }
 

@@ -116,6 +116,22 @@ impl Window {
         self.dirty_sectors.iter().copied().zip(writes)
     }
 
+    /// Yields each written sector with the write that it holds in `state`. `written_sectors` is the
+    /// result of [`DiskModel::list_written_sectors`](crate::DiskModel::list_written_sectors) at the
+    /// same point as this window.
+    pub fn list_versions(
+        &self,
+        state: &State,
+        written_sectors: impl Iterator<Item = (Range<u64>, CommandId)>,
+    ) -> impl Iterator<Item = (u64, CommandId)> {
+        let mut dirty_sectors = self.resolve_state(state).peekable();
+        let sectors = written_sectors.flat_map(|(range, id)| range.map(move |sector| (sector, id)));
+        sectors.map(move |(sector, durable_id)| {
+            let dirty = dirty_sectors.next_if(|(dirty_sector, _)| *dirty_sector == sector);
+            (sector, dirty.and_then(|(_, write)| write).map_or(durable_id, |write| write.id))
+        })
+    }
+
     /// Returns, for each pending write, the number of its sectors that hold an older version.
     pub fn count_lost_sectors(&self, state: &State) -> Vec<u32> {
         let mut counts = vec![0; self.writes.len()];

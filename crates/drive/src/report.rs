@@ -34,18 +34,20 @@ pub fn describe_crash(
     written_sectors: impl Iterator<Item = (Range<u64>, CommandId)>,
 ) -> io::Result<DiskEvent> {
     let unit = crash.atomic_unit;
-    let mut dirty_sectors = crash.window.resolve_state(&crash.state).peekable();
-    let mut sectors = Vec::new();
-    for (range, durable_id) in written_sectors {
-        for (sector, checksum) in range.clone().zip(read_checksums(&crash.image, unit, range)?) {
-            let dirty = dirty_sectors.next_if(|(dirty_sector, _)| *dirty_sector == sector);
-            let id = dirty.and_then(|(_, write)| write).map_or(durable_id, |write| write.id);
-            let mut initial_checksum = None;
-            if id == CommandId::INITIAL {
-                initial_checksum = read_checksums(power_on_image, unit, sector..sector + 1)?.pop();
-            }
-            sectors.push(SectorState { sector, write_id: id.0, checksum, initial_checksum });
+    let written_sectors: Vec<_> = written_sectors.collect();
+    let mut checksums = Vec::new();
+    for run in written_sectors.chunk_by(|(left, _), (right, _)| left.end == right.start) {
+        let range = run[0].0.start..run[run.len() - 1].0.end;
+        checksums.extend(read_checksums(&crash.image, unit, range)?);
+    }
+    let mut sectors = Vec::with_capacity(checksums.len());
+    let versions = crash.window.list_versions(&crash.state, written_sectors.into_iter());
+    for ((sector, id), checksum) in versions.zip(checksums) {
+        let mut initial_checksum = None;
+        if id == CommandId::INITIAL {
+            initial_checksum = read_checksums(power_on_image, unit, sector..sector + 1)?.pop();
         }
+        sectors.push(SectorState { sector, write_id: id.0, checksum, initial_checksum });
     }
     Ok(DiskEvent::PowerLost { crash_id: crash.summary.id, sectors })
 }

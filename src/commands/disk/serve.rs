@@ -1,0 +1,82 @@
+use std::path::PathBuf;
+
+use anyhow::Context;
+use flushline_disk::{AtomicUnit, DiskModel, Image};
+use flushline_disk_fuse::{ServedDisk, mount_disk};
+use flushline_history::RunDirectory;
+
+use crate::exit::{Exit, reject_input};
+
+/// Expose a simulated disk as the file MOUNTPOINT/disk, where fsync is a flush
+///
+/// MOUNTPOINT/control accepts `power-off [at=N] [strategy=NAME] [seed=N]` and `power-on`, and reads
+/// as the status in JSON. With at=N the power fails during the Nth write or flush from now. The
+/// command runs in the foreground until it is unmounted or interrupted.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  flushline disk serve mnt --size-mib 64 --output run &
+  echo hello | dd of=mnt/disk conv=notrunc
+  echo power-off strategy=lose-all > mnt/control
+  flushline replay run --crash 1 --image crashed.img")]
+pub struct Arguments {
+    /// An existing directory
+    mountpoint: PathBuf,
+    /// Receives the crash records, in DIR/crashes
+    #[arg(long, value_name = "DIR")]
+    output: PathBuf,
+    /// Start with this many MiB of zeros
+    #[arg(long, value_name = "N", default_value_t = 1024, value_parser = clap::value_parser!(u64).range(1..=1 << 30))]
+    size_mib: u64,
+    /// Start with this raw image, which is only read and must not change
+    #[arg(long, value_name = "FILE", conflicts_with = "size_mib")]
+    base: Option<PathBuf>,
+    /// The unit that a power loss never tears: 512 or 4096
+    #[arg(long, value_name = "N", default_value_t = 512)]
+    atomic_write_bytes: u64,
+    /// Crashes derive their seeds from this one
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    seed: u64,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<Exit> {
+        let mountpoint = self.mountpoint.display();
+        if !self.mountpoint.is_dir() {
+            return Err(reject_input(format!("mountpoint {mountpoint} is not a directory")));
+        }
+        let disk = self.create_disk().map_err(reject_input)?;
+        let mut session = mount_disk(disk, &self.mountpoint)
+            .with_context(|| format!("cannot mount {mountpoint}"))?;
+        let mut unmounter = session.unmount_callable();
+        ctrlc::set_handler(move || {
+            // Exiting ends the connection even if a loop device still has the disk open.
+            let exit = if unmounter.unmount().is_ok() { Exit::Success } else { Exit::Error };
+            std::process::exit(exit as i32);
+        })?;
+        eprintln!("serving {mountpoint}/disk");
+        session.run()?;
+        Ok(Exit::Success)
+    }
+
+    fn create_disk(&self) -> anyhow::Result<ServedDisk> {
+        let unit = AtomicUnit::try_from(self.atomic_write_bytes)?;
+        let image = match &self.base {
+            Some(path) => Image::open_base(path)?,
+            None => Image::new(self.size_mib << 20),
+        };
+        let (capacity, unit_bytes) = (image.capacity_bytes(), unit.bytes());
+        anyhow::ensure!(
+            capacity % unit_bytes == 0,
+            "--base has {capacity} bytes; expected a multiple of {unit_bytes}"
+        );
+        let directory = RunDirectory::new(&self.output).crash_directory();
+        std::fs::create_dir_all(&directory)
+            .with_context(|| format!("cannot create {}", directory.display()))?;
+        anyhow::ensure!(
+            directory.read_dir()?.next().is_none(),
+            "{} is not empty",
+            directory.display()
+        );
+        Ok(ServedDisk::new(DiskModel::new(image, unit), self.seed, &directory)?)
+    }
+}

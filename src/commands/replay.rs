@@ -1,0 +1,140 @@
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use flushline_disk::{CrashSummary, ImageDigest, get_crash_path, list_crash_chains, read_crash};
+use flushline_history::RunDirectory;
+use rayon::prelude::*;
+use serde::Deserialize;
+
+use crate::exit::{Exit, reject_input};
+
+/// Rebuild crash images from their records and compare the digests
+///
+/// Exits with 1 if a record is missing or damaged, or if an image differs from its record or from
+/// report.json.
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  flushline replay run\n  flushline replay run --crash 7 --image crashed.img"
+)]
+pub struct Arguments {
+    /// The output directory of `run`, `sim` or `disk serve`
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// Replay only this crash
+    #[arg(long, value_name = "ID")]
+    crash: Option<u64>,
+    /// Write the crashed disk as a sparse raw image
+    #[arg(long, value_name = "FILE", requires = "crash")]
+    image: Option<PathBuf>,
+}
+
+#[derive(Deserialize)]
+struct Report {
+    crashes: Vec<ReportedCrash>,
+}
+
+#[derive(Deserialize)]
+struct ReportedCrash {
+    id: u64,
+    image_digest: ImageDigest,
+}
+
+type ReplayResult = Result<CrashSummary, String>;
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<Exit> {
+        let run_directory = RunDirectory::new(&self.directory);
+        let (directory, report_path) =
+            (run_directory.crash_directory(), run_directory.report_path());
+        if !directory.is_dir() && !report_path.is_file() {
+            let path = self.directory.display();
+            return Err(reject_input(format!(
+                "{path} has neither crash records nor a report.json"
+            )));
+        }
+        let reported_digests = read_reported_digests(&report_path)
+            .with_context(|| report_path.display().to_string())
+            .map_err(reject_input)?;
+        let mut results = match self.crash {
+            Some(id) => {
+                let path = get_crash_path(&directory, id);
+                if !path.exists() && !reported_digests.contains_key(&id) {
+                    return Err(reject_input(format!(
+                        "--crash {id}: {} does not exist",
+                        path.display()
+                    )));
+                }
+                vec![replay_crash(&path, self.image.as_deref())?]
+            }
+            None => replay_directory(&directory, reported_digests.keys().copied())?,
+        };
+        results.sort_by_key(|result| result.as_ref().map_or(u64::MAX, |summary| summary.id));
+        print_results(results, &reported_digests)
+    }
+}
+
+fn read_reported_digests(path: &Path) -> anyhow::Result<BTreeMap<u64, ImageDigest>> {
+    if !path.exists() {
+        return Ok(BTreeMap::new());
+    }
+    let report: Report = serde_json::from_slice(&std::fs::read(path)?)?;
+    Ok(report.crashes.iter().map(|crash| (crash.id, crash.image_digest)).collect())
+}
+
+fn replay_crash(path: &Path, image_path: Option<&Path>) -> io::Result<ReplayResult> {
+    let result = read_crash(path);
+    if let (Ok(crash), Some(image_path)) = (&result, image_path) {
+        crash.image.export_raw(image_path)?;
+    }
+    Ok(result.map(|crash| crash.summary).map_err(|error| error.to_string()))
+}
+
+fn replay_directory(
+    directory: &Path,
+    reported_ids: impl Iterator<Item = u64>,
+) -> io::Result<Vec<ReplayResult>> {
+    let chains = if directory.is_dir() { list_crash_chains(directory)? } else { Vec::new() };
+    let mut results: Vec<ReplayResult> = (chains.par_iter())
+        .flat_map_iter(|chain| chain.replay())
+        .map(|result| result.map(|crash| crash.summary).map_err(|error| error.to_string()))
+        .collect();
+    let missing_paths =
+        reported_ids.map(|id| get_crash_path(directory, id)).filter(|path| !path.exists());
+    results.extend(missing_paths.map(|path| Err(format!("{} is missing", path.display()))));
+    Ok(results)
+}
+
+fn print_results(
+    results: Vec<ReplayResult>,
+    reported_digests: &BTreeMap<u64, ImageDigest>,
+) -> anyhow::Result<Exit> {
+    let mut output = io::stdout().lock();
+    let mut reproduced_count = 0;
+    for result in &results {
+        match result.as_ref().map(|summary| (summary, reported_digests.get(&summary.id))) {
+            Err(message) => writeln!(output, "FAILED: {message}")?,
+            Ok((CrashSummary { id, image_digest, .. }, Some(reported)))
+                if reported != image_digest =>
+            {
+                writeln!(
+                    output,
+                    "FAILED: crash {id} has digest {image_digest}; reported: {reported}"
+                )?;
+            }
+            Ok((summary, _)) => {
+                reproduced_count += 1;
+                let CrashSummary { id, strategy, image_digest, .. } = summary;
+                write!(output, "crash {id}: {image_digest} {strategy}, ")?;
+                writeln!(
+                    output,
+                    "lost {} of {} pending writes",
+                    summary.lost_write_count, summary.pending_write_count
+                )?;
+            }
+        }
+    }
+    writeln!(output, "reproduced {reproduced_count} of {} crash images", results.len())?;
+    Ok(if reproduced_count == results.len() { Exit::Success } else { Exit::Failure })
+}
