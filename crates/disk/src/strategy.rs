@@ -116,17 +116,20 @@ impl Window {
         let start_index = random.sample_index(writes.len());
         let torn_index = (start_index..writes.len())
             .chain(0..start_index)
-            .find(|index| writes[*index].sectors.end - writes[*index].sectors.start > 1)
+            .find(|index| writes[*index].candidate_sectors().nth(1).is_some())
             .unwrap_or(start_index);
-        let lost_sector = self.sample_sector(torn_index, random);
+        let sectors: Vec<u64> = writes[torn_index].candidate_sectors().collect();
+        // Every pattern keeps one of these neighbours and loses the other.
+        let position = random.sample_index(sectors.len().max(2) - 1);
+        let (lower, upper) = (sectors[position], sectors[(position + 1) % sectors.len()]);
         let (pattern, subset_seed) = (random.sample_below(4), random.next_u64());
         let keeps_later_writes = random.sample_bool(0.5);
         self.select_state(|index, sector| match pattern {
             _ if index != torn_index => index < torn_index || keeps_later_writes,
-            0 => sector < lost_sector,
-            1 => sector > lost_sector,
-            2 => sector != lost_sector,
-            _ => sector != lost_sector && derive_seed(subset_seed, sector) & 1 == 0,
+            0 => sector < upper,
+            1 => sector > lower,
+            2 => sector != upper,
+            _ => sector != lower && (sector == upper || derive_seed(subset_seed, sector) & 1 == 0),
         })
     }
 

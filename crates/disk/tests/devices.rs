@@ -1,0 +1,155 @@
+//! Every device returns what was written, and rejects the same invalid commands.
+
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+
+use flushline_disk::{
+    AsyncFileDevice, AtomicUnit, BlockDevice, DiskModel, FileDevice, Image, IoCommand, IoError,
+    IoId, IoRequest, SpillFile, Strategy,
+};
+use flushline_random::Random;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tempfile::TempDir;
+
+/// Not a multiple of the image's chunk size.
+const CAPACITY_BYTES: usize = 1001 * 512;
+
+fn build_write(offset: u64, data: Vec<u8>) -> IoCommand {
+    IoCommand::Write { offset, data: data.into(), fua: false }
+}
+
+/// Applies a random command to `device` and to `expected`, and compares the result of a read.
+fn execute_random_command(device: &mut impl BlockDevice, expected: &mut [u8], random: &mut Random) {
+    let start = random.sample_index(CAPACITY_BYTES / 512) * 512;
+    let max_sector_count = if random.sample_bool(0.2) { 300 } else { 8 };
+    let end = CAPACITY_BYTES.min(start + 512 + random.sample_index(max_sector_count) * 512);
+    let (offset, expected) = (start as u64, &mut expected[start..end]);
+    match random.sample_below(10) {
+        0 => drop(device.execute_command(IoCommand::Flush).unwrap()),
+        1..5 => {
+            let data =
+                device.execute_command(IoCommand::Read { offset, length: expected.len() as u32 });
+            assert!(data.unwrap() == *expected, "the read of {start}..{end} differs");
+        }
+        choice => {
+            expected.chunks_mut(256).for_each(|part| part.fill(random.next_u64() as u8));
+            let command =
+                IoCommand::Write { offset, data: expected.to_vec().into(), fua: choice == 5 };
+            device.execute_command(command).unwrap();
+        }
+    }
+}
+
+#[test]
+fn snapshots_keep_their_bytes_and_digests_across_writes_and_spills() {
+    let directory = TempDir::new().unwrap();
+    let (base_path, raw_path) = (directory.path().join("base"), directory.path().join("raw"));
+    let (mut expected, mut random) = (vec![0; CAPACITY_BYTES], Random::new(1));
+    let mut file = FileDevice::create(&base_path, CAPACITY_BYTES as u64).unwrap();
+    for _ in 0..30 {
+        execute_random_command(&mut file, &mut expected, &mut random);
+    }
+    let base_content = expected.clone();
+    let spill_file = SpillFile::create_in(directory.path()).unwrap();
+    let mut model = DiskModel::new(Image::open_base(&base_path).unwrap(), AtomicUnit::Bytes512);
+    let mut snapshots = Vec::new();
+    for step in 0..3000 {
+        execute_random_command(&mut model, &mut expected, &mut random);
+        model.spill_deltas(&spill_file, 128 << 10).unwrap();
+        assert!(model.durable_image().resident_bytes() <= 128 << 10);
+        if step % 50 == 0 {
+            let crash = model.sample_crash(1, 1, Some(Strategy::KeepAll)).unwrap();
+            snapshots.push((crash, expected.clone()));
+        }
+    }
+    for (crash, expected) in snapshots {
+        crash.image.export_raw(&raw_path).unwrap();
+        assert!(std::fs::read(&raw_path).unwrap() == expected);
+        let mut copy = Image::open_base(&raw_path).unwrap();
+        assert_eq!(copy.compute_digest().unwrap(), crash.summary.image_digest);
+        copy.write_at(0, &[&[expected[0] ^ 1], &expected[1..512]].concat());
+        assert_ne!(copy.compute_digest().unwrap(), crash.summary.image_digest);
+        assert!(crash.image.export_raw(&base_path).is_err());
+    }
+    assert!(std::fs::read(&base_path).unwrap() == base_content);
+}
+
+#[test]
+fn large_sparse_image_saves_and_exports_only_its_data() {
+    let directory = TempDir::new().unwrap();
+    let [base_path, saved_path] = ["base", "saved"].map(|name| directory.path().join(name));
+    let mut image = Image::new(20 << 30);
+    image.write_at(19 << 30, &[1; 512]);
+    image.export_raw(&base_path).unwrap();
+    let mut reopened = Image::open_base(&base_path).unwrap();
+    reopened.write_at(5 << 30, &[2; 512]);
+    reopened.save(&saved_path).unwrap();
+    image.write_at(5 << 30, &[2; 512]);
+    let loaded = Image::load(&saved_path).unwrap();
+    assert_eq!(loaded.compute_digest().unwrap(), image.compute_digest().unwrap());
+    assert!(base_path.metadata().unwrap().blocks() < 10_000);
+    assert!(saved_path.metadata().unwrap().len() < 512);
+}
+
+#[test]
+fn invalid_commands_are_rejected_by_every_device() {
+    let directory = TempDir::new().unwrap();
+    let devices: [&mut dyn BlockDevice; 3] = [
+        &mut Image::new(4096),
+        &mut DiskModel::new(Image::new(4096), AtomicUnit::Bytes512),
+        &mut FileDevice::create(&directory.path().join("disk"), 4096).unwrap(),
+    ];
+    for device in devices {
+        for (offset, length) in [(0, 0), (1, 512), (0, 513), (3584, 1024), (u64::MAX - 511, 1024)] {
+            for command in
+                [IoCommand::Read { offset, length }, build_write(offset, vec![1; length as usize])]
+            {
+                assert!(matches!(device.execute_command(command), Err(IoError::InvalidCommand(_))));
+            }
+        }
+    }
+}
+
+#[test]
+fn overlapping_write_is_rejected_only_while_the_other_is_in_flight() {
+    let mut model = DiskModel::new(Image::new(4096), AtomicUnit::Bytes512);
+    let first_id = model.submit(build_write(512, vec![1; 1024])).unwrap();
+    assert!(model.submit(build_write(1024, vec![2; 1024])).is_err());
+    assert!(model.submit(build_write(0, vec![3; 512])).is_ok());
+    model.complete(first_id).unwrap();
+    assert!(model.submit(build_write(1024, vec![2; 1024])).is_ok());
+}
+
+#[test]
+fn asynchronous_file_completes_every_command_and_holds_the_lock() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("disk");
+    let device = AsyncFileDevice::start(FileDevice::create(&path, 100 * 512).unwrap()).unwrap();
+    assert_eq!(FileDevice::open(&path).err().unwrap().kind(), ErrorKind::ResourceBusy);
+    assert_eq!(FileDevice::create(&path, 512).err().unwrap().kind(), ErrorKind::AlreadyExists);
+    let execute_batch = |commands: Vec<IoCommand>| {
+        let (command_count, mut completions) = (commands.len(), Vec::new());
+        (0..)
+            .zip(commands)
+            .for_each(|(id, command)| device.submit(IoRequest { id: IoId(id), command }));
+        while completions.len() < command_count {
+            let timeout = Timespec { tv_sec: 60, tv_nsec: 0 };
+            assert_eq!(poll(&mut [PollFd::new(&device, PollFlags::IN)], Some(&timeout)), Ok(1));
+            device.drain_completions(&mut completions);
+        }
+        completions.sort_by_key(|completion| completion.id);
+        completions
+            .into_iter()
+            .flat_map(|completion| completion.result.unwrap())
+            .collect::<Vec<u8>>()
+    };
+    let writes = (0..100)
+        .flat_map(|sector| [build_write(sector * 512, vec![sector as u8; 512]), IoCommand::Flush]);
+    execute_batch(writes.collect());
+    let reads = (0..100).map(|sector| IoCommand::Read { offset: sector * 512, length: 512 });
+    assert!(
+        execute_batch(reads.collect()).into_iter().eq((0..100).flat_map(|sector| [sector; 512]))
+    );
+    drop(device);
+    assert!(FileDevice::open(&path).is_ok());
+}

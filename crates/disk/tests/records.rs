@@ -1,0 +1,144 @@
+//! Crash records replay byte for byte, and refuse to replay anything else.
+
+use std::fs;
+use std::path::Path;
+
+use flushline_disk::{
+    AtomicUnit, BlockDevice, Crash, CrashWriter, DiskModel, Image, IoCommand, RecordErrorKind,
+    Strategy, get_crash_path, list_crash_chains, read_crash,
+};
+use flushline_random::Random;
+use strum::IntoEnumIterator;
+use tempfile::TempDir;
+
+const CAPACITY_BYTES: u64 = 1 << 20;
+
+/// Makes 24 overlapping writes near `first_sector`, with one flush and some FUA.
+fn write_sectors(model: &mut DiskModel, first_sector: u64, seed: u64) {
+    let mut random = Random::new(seed);
+    for index in 0..24 {
+        let offset = (first_sector + random.sample_below(24)) * 512;
+        let sectors = 0..random.sample_between(1, 4);
+        let data = sectors.flat_map(|_| random.next_u64().to_le_bytes().repeat(64)).collect();
+        model.execute_command(IoCommand::Write { offset, data, fua: index % 7 == 0 }).unwrap();
+        if index == 8 {
+            model.execute_command(IoCommand::Flush).unwrap();
+        }
+    }
+}
+
+fn read_image(image: &Image) -> Vec<u8> {
+    let mut content = vec![0; image.capacity_bytes() as usize];
+    image.read_at(0, &mut content).unwrap();
+    content
+}
+
+/// Records crashes 1 to 12 of a disk with an incompressible base. The disk returns with an old
+/// image before crash 6 and with an empty one before crash 11.
+fn record_crashes(directory: &Path) -> Vec<Crash> {
+    let mut random = Random::new(0);
+    let content = (0..CAPACITY_BYTES / 8).flat_map(|_| random.next_u64().to_le_bytes());
+    fs::create_dir_all(directory).unwrap();
+    fs::write(directory.join("base"), content.collect::<Vec<_>>()).unwrap();
+    let mut model =
+        DiskModel::new(Image::open_base(&directory.join("base")).unwrap(), AtomicUnit::Bytes512);
+    let mut writer = CrashWriter::new(directory.join("crashes"));
+    let mut crashes: Vec<Crash> = Vec::new();
+    for id in 1..=12 {
+        match id {
+            6 => model.replace_image(crashes[1].image.clone()),
+            11 => model.replace_image(Image::new(CAPACITY_BYTES)),
+            _ => {}
+        }
+        write_sectors(&mut model, id * 60, id);
+        crashes.push(model.power_off(id, id, None).unwrap());
+        writer.write_crash(crashes.last().unwrap()).unwrap();
+    }
+    assert!(writer.write_crash(&crashes[0]).is_err(), "an existing record was replaced");
+    crashes
+}
+
+/// Returns the ids that replay, and the number of records that do not.
+fn replay_directory(directory: &Path) -> (Vec<u64>, usize) {
+    let chains = list_crash_chains(directory).unwrap();
+    let results: Vec<_> = chains.iter().flat_map(|chain| chain.replay()).collect();
+    let mut ids: Vec<u64> = results.iter().flatten().map(|crash| crash.summary.id).collect();
+    ids.sort_unstable();
+    let failure_count = results.len() - ids.len();
+    (ids, failure_count)
+}
+
+#[test]
+fn moved_records_replay_byte_for_byte_and_hold_only_the_change() {
+    let root = TempDir::new().unwrap();
+    let crashes = record_crashes(&root.path().join("original"));
+    fs::rename(root.path().join("original"), root.path().join("moved")).unwrap();
+    let directory = root.path().join("moved/crashes");
+    for expected in crashes {
+        let path = get_crash_path(&directory, expected.summary.id);
+        let actual = read_crash(&path).unwrap();
+        assert_eq!(actual.summary, expected.summary);
+        assert_eq!(actual.window.writes(), expected.window.writes());
+        assert!(read_image(&actual.image) == read_image(&expected.image));
+        assert!(read_image(&actual.durable_image) == read_image(&expected.durable_image));
+        let max_length = if expected.summary.id == 6 { 3 * 27 * 512 } else { 2048 };
+        assert!(path.metadata().unwrap().len() < max_length);
+    }
+    assert_eq!(replay_directory(&directory), ((1..=12).collect(), 0));
+}
+
+#[test]
+fn every_damaged_byte_and_every_truncation_is_refused() {
+    let root = TempDir::new().unwrap();
+    record_crashes(root.path());
+    let path = root.path().join("crashes/11.crash");
+    let original = fs::read(&path).unwrap();
+    for index in 0..original.len() {
+        let mut damaged = original.clone();
+        damaged[index] ^= 1 << (index % 8);
+        for content in [&damaged, &original[..index]] {
+            fs::remove_file(&path).unwrap();
+            fs::write(&path, content).unwrap();
+            assert_eq!(read_crash(&path).unwrap_err().path, path);
+        }
+    }
+}
+
+#[test]
+fn missing_record_or_changed_base_fails_only_the_records_that_depend_on_it() {
+    let root = TempDir::new().unwrap();
+    record_crashes(root.path());
+    let directory = root.path().join("crashes");
+    fs::remove_file(directory.join("4.crash")).unwrap();
+    assert_eq!(replay_directory(&directory), (vec![1, 2, 3, 11, 12], 6));
+    assert_eq!(read_crash(&directory.join("7.crash")).unwrap_err().path, directory.join("4.crash"));
+
+    let mut base = fs::read(root.path().join("base")).unwrap();
+    base[1_000_000] ^= 1;
+    fs::write(root.path().join("base"), base).unwrap();
+    let error = read_crash(&directory.join("2.crash")).unwrap_err();
+    assert!(matches!(error.kind, RecordErrorKind::DigestMismatch { .. }), "{error}");
+    assert_eq!(replay_directory(&directory), (vec![11, 12], 9));
+}
+
+/// A failure here means that recorded seeds no longer give their states: raise `SAMPLER_VERSION` or
+/// the format version instead of editing the expected values alone.
+#[test]
+fn golden_record_pins_the_format_and_every_strategy() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden");
+    let mut model = DiskModel::new(Image::new(CAPACITY_BYTES), AtomicUnit::Bytes512);
+    write_sectors(&mut model, 120, 1);
+    let expected = model.power_off(1, 1, Some(Strategy::Uniform)).unwrap();
+    let crash = read_crash(&directory.join("1.crash")).unwrap();
+    assert_eq!(crash.summary, expected.summary);
+    let mut digests = String::new();
+    for strategy in Strategy::iter() {
+        let images =
+            (0..100).map(|seed| crash.build_image(&crash.window.sample_state(strategy, seed)));
+        let digest = images.fold(0u128, |digest, image| {
+            digest.wrapping_mul(3).wrapping_add(image.compute_digest().unwrap().0)
+        });
+        digests += &format!("{digest:032x} {strategy}\n");
+    }
+    assert_eq!(digests, fs::read_to_string(directory.join("strategies.txt")).unwrap());
+}

@@ -1,0 +1,279 @@
+//! Real ext4 and XFS on `flushline disk serve`. They are correct on a real drive, so a failure here
+//! points to a crash state that no real drive leaves. ext4 without barriers is the negative control.
+//!
+//! Needs root, FUSE, loop devices, e2fsprogs and xfsprogs. `FLUSHLINE_CRASH_COUNT` sets the number of
+//! power losses in each test.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use flushline_random::{Random, derive_seed};
+use tempfile::TempDir;
+
+const FLUSHLINE: &str = env!("CARGO_BIN_EXE_flushline");
+const WRITER_COUNT: u64 = 3;
+
+struct Filesystem {
+    name: &'static str,
+    size_mib: u64,
+    atomic_write_bytes: &'static str,
+    mkfs_command: &'static str,
+    fsck_command: &'static str,
+    mount_options: &'static str,
+    has_barriers: bool,
+}
+
+/// ext4 checksums its 1 KiB superblock and overwrites it in place, so it needs a larger atomic unit.
+const EXT4: Filesystem = Filesystem {
+    name: "ext4",
+    size_mib: 128,
+    atomic_write_bytes: "4096",
+    mkfs_command: "mkfs.ext4 -q -b 4096 -E lazy_itable_init=0,lazy_journal_init=0",
+    fsck_command: "e2fsck -f -n",
+    mount_options: "loop,errors=remount-ro",
+    has_barriers: true,
+};
+
+const XFS: Filesystem = Filesystem {
+    name: "xfs",
+    size_mib: 320,
+    atomic_write_bytes: "512",
+    mkfs_command: "mkfs.xfs -q -s size=512",
+    fsck_command: "xfs_repair -n -f",
+    mount_options: "loop,nouuid",
+    has_barriers: true,
+};
+
+/// Runs `program` in `directory` with the space-separated `arguments`.
+fn run_program(directory: &Path, program: &str, arguments: &str) -> Result<(), String> {
+    let output = Command::new(program).args(arguments.split(' ')).current_dir(directory).output();
+    let output = output.map_err(|error| format!("{program}: {error}"))?;
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    if output.status.success() { Ok(()) } else { Err(format!("{program} {arguments}: {text}")) }
+}
+
+struct Mount(PathBuf);
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        // A child that another test is spawning can briefly hold inherited descriptors.
+        for _ in 0..100 {
+            if Command::new("umount")
+                .arg(&self.0)
+                .output()
+                .is_ok_and(|output| output.status.success())
+            {
+                return;
+            }
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        assert!(std::thread::panicking(), "cannot unmount {}", self.0.display());
+    }
+}
+
+impl Filesystem {
+    fn run_tool(directory: &Path, command: &str, image_name: &str) -> Result<(), String> {
+        let (program, arguments) = command.split_once(' ').unwrap();
+        run_program(directory, program, &format!("{arguments} {image_name}"))
+    }
+
+    fn create_base(&self) -> Result<TempDir, String> {
+        let directory = TempDir::new().unwrap();
+        for name in ["files", "served"] {
+            fs::create_dir(directory.path().join(name)).unwrap();
+        }
+        File::create(directory.path().join("base")).unwrap().set_len(self.size_mib << 20).unwrap();
+        Self::run_tool(directory.path(), self.mkfs_command, "base").map(|()| directory)
+    }
+
+    fn mount_image(&self, directory: &Path, image_name: &str) -> Result<Mount, String> {
+        let arguments = format!("-t {} -o {} {image_name} files", self.name, self.mount_options);
+        run_program(directory, "mount", &arguments).map(|()| Mount(directory.join("files")))
+    }
+
+    /// Uses no Flushline code, so a defect cannot turn into a skipped test.
+    fn check_prerequisites(&self) -> Result<(), String> {
+        File::options()
+            .write(true)
+            .open("/dev/fuse")
+            .map_err(|error| format!("/dev/fuse: {error}"))?;
+        self.mount_image(self.create_base()?.path(), "base").map(drop)
+    }
+
+    /// Replays a crash record, and checks the kernel's recovery of that image.
+    fn verify_crash(
+        &self,
+        directory: &Path,
+        crash_id: u64,
+        synced_ids: &[u64],
+    ) -> Result<(), String> {
+        run_program(directory, FLUSHLINE, &format!("replay . --crash {crash_id} --image crashed"))
+            .unwrap();
+        if !self.has_barriers {
+            // The kernel is not robust against corrupt images, so they are rejected in user space.
+            Self::run_tool(directory, "e2fsck -p -E journal_only", "crashed")?;
+            Self::run_tool(directory, self.fsck_command, "crashed")?;
+        }
+        let mount = self.mount_image(directory, "crashed")?;
+        for id in synced_ids {
+            if !fs::read(mount.0.join(id.to_string()))
+                .is_ok_and(|data| data == generate_content(*id))
+            {
+                return Err(format!("fsynced file {id} is missing or differs"));
+            }
+        }
+        drop(mount);
+        Self::run_tool(directory, self.fsck_command, "crashed")
+    }
+}
+
+struct Server {
+    process: Child,
+    directory: TempDir,
+}
+
+impl Server {
+    fn start(filesystem: &Filesystem, seed: u64) -> Self {
+        let directory = filesystem.create_base().unwrap();
+        let process = Command::new(FLUSHLINE)
+            .args(["disk", "serve", "served", "--base", "base", "--output", "."])
+            .args([
+                "--seed",
+                &seed.to_string(),
+                "--atomic-write-bytes",
+                filesystem.atomic_write_bytes,
+            ])
+            .env("FLUSHLINE_LOG", "off")
+            .current_dir(&directory)
+            .stderr(Stdio::piped())
+            .spawn();
+        let mut server = Self { process: process.unwrap(), directory };
+        let mut line = String::new();
+        BufReader::new(server.process.stderr.as_mut().unwrap()).read_line(&mut line).unwrap();
+        assert!(line.starts_with("serving"), "{line}");
+        server
+    }
+
+    fn send_request(&self, request: &str) {
+        fs::write(self.directory.path().join("served/control"), request).unwrap();
+    }
+
+    fn get_status(&self) -> serde_json::Value {
+        serde_json::from_slice(&fs::read(self.directory.path().join("served/control")).unwrap())
+            .unwrap()
+    }
+
+    /// Runs the workload until the power fails, and returns the files whose fsync succeeded. One
+    /// power loss in five comes early, usually within the recovery from the previous one.
+    fn run_until_power_loss(&self, filesystem: &Filesystem, seed: u64) -> Vec<u64> {
+        let mut random = Random::new(seed);
+        let max_command_number = if random.sample_bool(0.2) { 20 } else { 600 };
+        self.send_request("power-on");
+        self.send_request(&format!(
+            "power-off at={}",
+            random.sample_between(1, max_command_number)
+        ));
+        let result = filesystem.mount_image(self.directory.path(), "served/disk").map(|mount| {
+            std::thread::scope(|scope| {
+                let root = &mount.0;
+                let start_writer =
+                    |index| scope.spawn(move || write_files(root, derive_seed(seed, index)));
+                let writers: Vec<_> = (0..WRITER_COUNT).map(start_writer).collect();
+                writers.into_iter().flat_map(|writer| writer.join().unwrap()).collect()
+            })
+        });
+        assert_eq!(self.get_status()["is_powered"], false, "I/O failed with power on: {result:?}");
+        result.unwrap_or_default()
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        let _ = run_program(self.directory.path(), "umount", "--lazy served");
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+fn generate_content(file_id: u64) -> Vec<u8> {
+    let mut random = Random::new(file_id);
+    (0..random.sample_between(1, 5000)).flat_map(|_| random.next_u64().to_le_bytes()).collect()
+}
+
+/// Saves files until an operation fails. Unsynced writes and deletions run between them.
+fn write_files(root: &Path, seed: u64) -> Vec<u64> {
+    let save_file = |id: u64| -> io::Result<()> {
+        let directory = root.join(format!("{id}.new"));
+        fs::create_dir(&directory)?;
+        fs::write(directory.join("unsynced"), generate_content(!id))?;
+        let mut file = File::create(directory.join("file"))?;
+        file.write_all(&generate_content(id))?;
+        file.sync_all()?;
+        fs::rename(directory.join("file"), root.join(id.to_string()))?;
+        if id.is_multiple_of(2) {
+            fs::remove_dir_all(directory)?;
+        }
+        File::open(root)?.sync_all()
+    };
+    (0..).map(|index| derive_seed(seed, index)).take_while(|id| save_file(*id).is_ok()).collect()
+}
+
+/// Returns the failures, or `None` if this machine cannot run the test.
+fn run_crashes(filesystem: &Filesystem, crashes_per_disk: u64) -> Option<Vec<String>> {
+    #[expect(clippy::explicit_write, reason = "the runner hides `eprintln!` of a passing test")]
+    let report = |text: String| {
+        writeln!(io::stderr(), "{} -o {}: {text}", filesystem.name, filesystem.mount_options)
+            .unwrap()
+    };
+    if let Err(reason) = filesystem.check_prerequisites() {
+        report(format!("SKIPPED (needs root, FUSE, loop devices, e2fsprogs, xfsprogs): {reason}"));
+        return None;
+    }
+    let crash_count =
+        std::env::var("FLUSHLINE_CRASH_COUNT").map_or(10u64, |text| text.parse().unwrap());
+    let (mut failures, mut file_count, mut lossy_crash_count) = (Vec::new(), 0, 0);
+    for first_seed in (0..crash_count).step_by(crashes_per_disk as usize) {
+        let server = Server::start(filesystem, first_seed);
+        let mut synced_ids = Vec::new();
+        for (crash_id, seed) in (1..=crashes_per_disk).zip(first_seed..crash_count) {
+            synced_ids.extend(server.run_until_power_loss(filesystem, seed));
+            lossy_crash_count +=
+                u64::from(server.get_status()["last_crash"]["lost_write_count"] != 0);
+            if let Err(failure) =
+                filesystem.verify_crash(server.directory.path(), crash_id, &synced_ids)
+            {
+                failures.push(format!("seed {seed}, {}: {failure}", server.get_status()));
+                break;
+            }
+        }
+        file_count += synced_ids.len();
+    }
+    report(format!(
+        "{} failures in {crash_count} crashes; {lossy_crash_count} lost writes; {file_count} fsynced files",
+        failures.len()
+    ));
+    assert!(file_count > 0 && lossy_crash_count > 0, "the workload tested nothing");
+    Some(failures)
+}
+
+#[test]
+fn ext4_keeps_every_fsynced_file() {
+    assert_eq!(run_crashes(&EXT4, 5).unwrap_or_default(), [""; 0]);
+}
+
+#[test]
+fn xfs_keeps_every_fsynced_file() {
+    assert_eq!(run_crashes(&XFS, 5).unwrap_or_default(), [""; 0]);
+}
+
+#[test]
+fn ext4_without_barriers_loses_data() {
+    let filesystem = Filesystem {
+        mount_options: "loop,errors=remount-ro,barrier=0",
+        has_barriers: false,
+        ..EXT4
+    };
+    assert!(run_crashes(&filesystem, 1).is_none_or(|failures| !failures.is_empty()));
+}
