@@ -1,10 +1,12 @@
 //! One module per subcommand.
 
 mod agent;
+mod bench;
 mod client_options;
 mod fs;
 mod fsck;
 mod load;
+mod mount;
 mod mutants;
 mod server;
 mod campaign_arguments;
@@ -27,6 +29,8 @@ pub enum Command {
     Sim(sim::Arguments),
     Replay(replay::Arguments),
     Disk(disk::Arguments),
+    Mount(mount::Arguments),
+    Bench(bench::Arguments),
     Mutants(mutants::Arguments),
 }
 
@@ -41,6 +45,8 @@ impl Command {
             Self::Sim(arguments) => arguments.run(),
             Self::Replay(arguments) => arguments.run(),
             Self::Disk(arguments) => arguments.run(),
+            Self::Mount(arguments) => arguments.run(),
+            Self::Bench(arguments) => arguments.run(),
             Self::Mutants(arguments) => arguments.run(),
         }
     }

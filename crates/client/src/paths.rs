@@ -5,7 +5,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use bytes::Bytes;
-use flushline_protocol::{Attributes, Child, Durability, Errno, FileKind, InodeId, Name, ShardId};
+use flushline_protocol::{
+    Attributes, Child, DirectoryEntry, Durability, Errno, FileKind, InodeId, Name, ShardId,
+};
+use futures_util::future::try_join_all;
 
 use crate::io_thread::Command;
 use crate::provisional_directories::DirectoryKey;
@@ -171,15 +174,10 @@ impl Client {
             stack.push((parent, name, None));
             let mut listing = self.list_directory(directory);
             while let Some(entries) = listing.read_page().await? {
-                let mut unlinks = Vec::new();
-                for entry in entries {
-                    if entry.child.kind == FileKind::Directory {
-                        stack.push((directory, entry.name, Some(entry.child.id)));
-                    } else {
-                        unlinks.push(self.unlink(directory, entry.name));
-                    }
+                let removals = entries.into_iter().map(|entry| self.remove_entry(directory, entry));
+                for entry in try_join_all(removals).await?.into_iter().flatten() {
+                    stack.push((directory, entry.name, Some(entry.child.id)));
                 }
-                futures_util::future::try_join_all(unlinks).await?;
             }
         }
         Ok(())
@@ -200,6 +198,21 @@ impl Client {
             return Err(Errno::ENOTDIR.into());
         }
         self.rename(parent, name, new_parent, new_name, no_replace).await
+    }
+
+    /// Returns `entry` if it is a directory that is not empty.
+    async fn remove_entry(
+        &self,
+        parent: InodeId,
+        entry: DirectoryEntry,
+    ) -> Result<Option<DirectoryEntry>> {
+        if entry.child.kind != FileKind::Directory {
+            return self.unlink(parent, entry.name).await.map(|_| None);
+        }
+        match self.rmdir(parent, entry.name.clone()).await {
+            Err(Error::Errno(Errno::ENOTEMPTY)) => Ok(Some(entry)),
+            result => result.map(|_| None),
+        }
     }
 
     async fn walk_components(

@@ -1,0 +1,78 @@
+//! Runs one phase on one thread per worker.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
+
+use hdrhistogram::Histogram;
+
+use crate::phase::Phase;
+use crate::tree::{Answer, Step, Tree};
+
+/// A prime above any operation count, so multiplying by it permutes the indexes.
+const PERMUTATION_FACTOR: u128 = (1 << 61) - 1;
+
+pub(crate) trait Worker: Send {
+    /// Executes steps until `queue` is empty, and returns once all of them are saved.
+    fn run_steps(&mut self, queue: &mut StepQueue) -> anyhow::Result<()>;
+}
+
+/// One worker's view of the steps that all workers share.
+pub(crate) struct StepQueue<'a> {
+    tree: &'a Tree,
+    phase: Phase,
+    step_count: usize,
+    taken_count: &'a AtomicUsize,
+    latencies_ns: Histogram<u64>,
+}
+
+impl<'a> StepQueue<'a> {
+    pub(crate) fn get_step(&self, index: usize) -> Step<'a> {
+        Step { tree: self.tree, phase: self.phase, index }
+    }
+
+    /// Existing inodes are visited out of creation order, which would favor the block cache.
+    pub(crate) fn take_step(&mut self) -> Option<Step<'a>> {
+        let number = self.taken_count.fetch_add(1, Ordering::Relaxed);
+        let factor = if self.phase.creates_inode() { 1 } else { PERMUTATION_FACTOR };
+        (number < self.step_count)
+            .then(|| self.get_step((number as u128 * factor % self.step_count as u128) as usize))
+    }
+
+    pub(crate) fn finish_step(
+        &mut self,
+        step: Step,
+        start: Instant,
+        answer: &Answer,
+    ) -> anyhow::Result<()> {
+        self.latencies_ns.record(start.elapsed().as_nanos() as u64)?;
+        step.check_answer(answer)
+    }
+}
+
+/// Returns the latencies of all `step_count` steps, in nanoseconds.
+pub(crate) fn run_workers(
+    workers: &mut [Box<dyn Worker>],
+    tree: &Tree,
+    phase: Phase,
+    step_count: usize,
+) -> anyhow::Result<Histogram<u64>> {
+    let taken_count = &AtomicUsize::new(0);
+    let mut total = Histogram::new(3)?;
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(workers.iter_mut().map(|worker| {
+            let mut queue =
+                StepQueue { tree, phase, step_count, taken_count, latencies_ns: total.clone() };
+            scope.spawn(move || worker.run_steps(&mut queue).map(|()| queue.latencies_ns))
+        }));
+        for thread in threads {
+            total.add(thread.join().expect("a worker panicked")?)?;
+        }
+        Ok(total)
+    })
+}
+
+pub(crate) fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::runtime::Builder::new_current_thread()
+        .build()?
+        .block_on(tokio::task::unconstrained(future))
+}

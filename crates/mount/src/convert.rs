@@ -1,0 +1,89 @@
+//! Conversions between the types of FUSE and those of the service.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use flushline_client::{
+    AttributeChanges, Attributes, Credentials, Errno, FileKind, FileTime, Name, TimeChange,
+    to_file_time,
+};
+use fuser::{FileAttr, FileType, INodeNo, Request, SetAttr, TimeOrNow};
+
+pub(crate) const BLOCK_BYTES: u32 = 4096;
+/// Linux's uid and gid for an identity that has no mapping.
+const OVERFLOW_ID: u32 = 65_534;
+
+const FILE_TYPES: [(FileKind, FileType); 7] = [
+    (FileKind::File, FileType::RegularFile),
+    (FileKind::Directory, FileType::Directory),
+    (FileKind::Symlink, FileType::Symlink),
+    (FileKind::Fifo, FileType::NamedPipe),
+    (FileKind::Socket, FileType::Socket),
+    (FileKind::CharacterDevice, FileType::CharDevice),
+    (FileKind::BlockDevice, FileType::BlockDevice),
+];
+
+pub(crate) fn to_file_type(kind: FileKind) -> FileType {
+    FILE_TYPES.iter().find(|pair| pair.0 == kind).expect("FILE_TYPES is complete").1
+}
+
+pub(crate) fn to_file_kind(file_type: FileType) -> FileKind {
+    FILE_TYPES.iter().find(|pair| pair.1 == file_type).expect("FILE_TYPES is complete").0
+}
+
+pub(crate) fn to_name(name: &OsStr) -> Result<Name, Errno> {
+    Name::new(name.as_bytes())
+}
+
+pub(crate) fn to_file_attr(attributes: &Attributes) -> FileAttr {
+    FileAttr {
+        ino: INodeNo(attributes.id.0),
+        size: attributes.size,
+        blocks: 0,
+        atime: to_system_time(attributes.atime),
+        mtime: to_system_time(attributes.mtime),
+        ctime: to_system_time(attributes.ctime),
+        crtime: UNIX_EPOCH,
+        kind: to_file_type(attributes.kind),
+        perm: attributes.mode,
+        nlink: attributes.link_count,
+        uid: attributes.uid,
+        gid: attributes.gid,
+        rdev: attributes.device,
+        blksize: BLOCK_BYTES,
+        flags: 0,
+    }
+}
+
+pub(crate) fn to_changes(changes: &SetAttr) -> AttributeChanges {
+    let convert_time = |time| match time {
+        TimeOrNow::Now => TimeChange::Now,
+        TimeOrNow::SpecificTime(time) => TimeChange::To(to_file_time(time)),
+    };
+    AttributeChanges {
+        mode: changes.mode.map(|mode| mode.bits()),
+        uid: changes.uid,
+        gid: changes.gid,
+        size: changes.size,
+        atime: changes.atime.map(convert_time),
+        mtime: changes.mtime.map(convert_time),
+    }
+}
+
+/// FUSE does not pass supplementary groups, so they come from the status of the calling thread.
+pub(crate) fn read_credentials(request: &Request) -> Credentials {
+    let (uid, gid) = (request.uid().unwrap_or(OVERFLOW_ID), request.gid().unwrap_or(OVERFLOW_ID));
+    if uid == 0 {
+        return Credentials { uid, gid, groups: Vec::new() };
+    }
+    let status = std::fs::read(format!("/proc/{}/status", request.pid())).unwrap_or_default();
+    let status = String::from_utf8_lossy(&status);
+    let groups = status.lines().find_map(|line| line.strip_prefix("Groups:")).unwrap_or_default();
+    Credentials { uid, gid, groups: groups.split_whitespace().flat_map(str::parse).collect() }
+}
+
+fn to_system_time(time: FileTime) -> SystemTime {
+    let offset = Duration::from_nanos(time.0.unsigned_abs());
+    if time.0 < 0 { UNIX_EPOCH - offset } else { UNIX_EPOCH + offset }
+}

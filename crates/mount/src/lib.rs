@@ -1,0 +1,41 @@
+//! The namespace as a FUSE filesystem.
+//!
+//! One thread reads requests from the kernel and starts a task for each. A task continues and
+//! replies on the client's I/O thread, so a request that waits for a failover holds no thread.
+
+mod convert;
+mod directory;
+mod filesystem;
+mod state;
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use flushline_client::Client;
+use fuser::{MountOption, Session, SessionACL};
+
+pub use self::filesystem::Filesystem;
+
+/// Mounts the namespace. Call `run` on the result to serve it until it is unmounted.
+///
+/// The kernel caches names and attributes for `cache_timeout`. Only with zero does every system
+/// call see the completed operations of other clients. A mount by root is open to all users.
+pub fn mount_namespace(
+    client: Client,
+    mountpoint: &Path,
+    cache_timeout: Duration,
+) -> io::Result<Session<Filesystem>> {
+    let mut config = fuser::Config::default();
+    config.acl = if client.caller().uid == 0 { SessionACL::All } else { SessionACL::Owner };
+    config.mount_options = vec![
+        MountOption::FSName("flushline".to_owned()),
+        // Without it nothing would check the opening of a FIFO or a socket.
+        MountOption::DefaultPermissions,
+        MountOption::NoAtime,
+        MountOption::NoDev,
+        MountOption::NoSuid,
+    ];
+    client.prefetch_ids();
+    Session::new(Filesystem::new(client, cache_timeout), mountpoint, &config)
+}

@@ -1,0 +1,50 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use flushline_client::InodeId;
+use flushline_mount::mount_namespace;
+
+use super::client_options::{ClientOptions, block_on, parse_seconds};
+use crate::exit::{Exit, reject_input};
+
+/// Serve the namespace as a FUSE filesystem, until it is unmounted or interrupted
+///
+/// Files hold no data: a write fails with EOPNOTSUPP. Every mutation returns once it is saved.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  flushline mount --cluster my-cluster /mnt/flushline")]
+pub struct Arguments {
+    mountpoint: PathBuf,
+    #[command(flatten)]
+    options: ClientOptions,
+    // It saves the lookups of each path component (journal/mount.md). It is off because it can show
+    // half of another client's rename; turn it on where one mount works alone.
+    /// Let the kernel cache names and attributes, which hides other clients' changes for this long
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    cache_timeout: Option<Duration>,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<Exit> {
+        let mountpoint = self.mountpoint.display();
+        if !self.mountpoint.is_dir() {
+            return Err(reject_input(format!("{mountpoint}: expected an existing directory")));
+        }
+        let client = self.options.connect_client()?;
+        block_on(async {
+            client.getattr(InodeId::ROOT).await.context("cannot read the root directory")
+        })?;
+        let mut session =
+            mount_namespace(client, &self.mountpoint, self.cache_timeout.unwrap_or_default())
+                .with_context(|| format!("cannot mount {mountpoint}"))?;
+        let mut unmounter = session.unmount_callable();
+        ctrlc::set_handler(move || {
+            // Exiting ends the connection even if a process still uses the mount.
+            let exit = if unmounter.unmount().is_ok() { Exit::Success } else { Exit::Error };
+            std::process::exit(exit as i32);
+        })?;
+        eprintln!("mounted {mountpoint}");
+        session.run()?;
+        Ok(Exit::Success)
+    }
+}
