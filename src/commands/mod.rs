@@ -2,20 +2,20 @@
 
 mod agent;
 mod bench;
+mod campaign_arguments;
 mod client_options;
+mod disk;
 mod fs;
 mod fsck;
 mod load;
+mod load;
 mod mount;
 mod mutants;
-mod server;
-mod campaign_arguments;
-mod load;
 mod mutants;
-mod sim;
-mod disk;
 mod mutants;
 mod replay;
+mod server;
+mod sim;
 
 use crate::exit::Exit;
 

@@ -1,0 +1,94 @@
+//! Subscriptions and open handles.
+
+use flushline_client_core::WatchEvent::{self, Changed, Ended, Gap};
+use flushline_protocol::{
+    Errno, LogPosition, Lsn, Notice, Operation, Outcome, SESSION_TIMEOUT, ServerMessage, ShardId,
+    Success, Term,
+};
+
+use crate::fixture::Observed::Watch;
+use crate::fixture::*;
+
+fn start_watch() -> Fixture {
+    let mut fixture = Fixture::new();
+    let sequence = fixture.submit_sync(Operation::Watch { directory: build_directory(0) });
+    confirm_watch(&mut fixture, 1, 0);
+    assert_eq!(fixture.take_observed(), [Observed::Saved(sequence)]);
+    fixture
+}
+
+#[track_caller]
+fn confirm_watch(fixture: &mut Fixture, since_lsn: u64, notice_count: u64) {
+    let [request] = fixture.take_requests();
+    assert_eq!(request.call.operation, Operation::Watch { directory: build_directory(0) });
+    let since = LogPosition { term: Term(1), lsn: Lsn(since_lsn) };
+    fixture.send_reply(&request, Outcome::Succeeded(Success::Watching { since, notice_count }));
+}
+
+fn send_notice(fixture: &mut Fixture, number: u64) -> WatchEvent {
+    let (position, directory) = (LogPosition::default(), build_directory(0));
+    let notice =
+        Notice { client: CLIENT, number, position, directory, name: build_name(), child: None };
+    fixture.send_message(ShardId(0), ServerMessage::Notice(notice.clone()));
+    Changed(notice)
+}
+
+#[test]
+fn duplicate_notice_is_dropped_and_a_skipped_number_is_a_gap() {
+    let mut fixture = start_watch();
+    let [first, _, third] = [1, 1, 3].map(|number| send_notice(&mut fixture, number));
+    assert_eq!(fixture.take_observed(), [first, Gap, third].map(Watch));
+}
+
+#[test]
+fn gap_is_reported_only_once_the_subscription_is_active_again() {
+    let mut fixture = start_watch();
+    fixture.core.handle_disconnect(fixture.now, fixture.get_leader_route(ShardId(0)));
+    fixture.fail_over(0);
+    assert_eq!(fixture.take_observed(), []);
+    confirm_watch(&mut fixture, 9, 0);
+    let notice = send_notice(&mut fixture, 1);
+    assert_eq!(fixture.take_observed(), [Gap, notice].map(Watch));
+}
+
+#[test]
+fn renewal_detects_lost_last_notices_a_dropped_subscription_and_a_removed_directory() {
+    let mut fixture = start_watch();
+    for (since_lsn, notice_count, has_gap) in
+        [(1, 1, false), (1, 1, true), (1, 1, false), (8, 0, true)]
+    {
+        fixture.advance_ms(1000);
+        confirm_watch(&mut fixture, since_lsn, notice_count);
+        assert_eq!(fixture.take_observed(), Vec::from_iter(has_gap.then_some(Watch(Gap))));
+    }
+    fixture.advance_ms(1000);
+    let [request] = fixture.take_requests();
+    fixture.send_reply(&request, Outcome::Failed(Errno::ENOENT));
+    assert_eq!(fixture.take_observed(), [Watch(Ended(Errno::ENOENT.into()))]);
+    fixture.advance_ms(5000);
+    let [] = fixture.take_requests();
+}
+
+#[test]
+fn open_handle_is_kept_alive_until_it_is_closed() {
+    let mut fixture = Fixture::new();
+    let (inode, session_timeout_ms) = (build_directory(1), SESSION_TIMEOUT.as_millis() as u64);
+    let handle = fixture.submit_sync(Operation::Open { inode, access: 4 });
+    let [request] = fixture.take_requests();
+    fixture.send_reply(&request, Outcome::Succeeded(Success::Opened { handle }));
+    for _ in 0..10 {
+        fixture.advance_ms(session_timeout_ms / 6);
+        let [keepalive] = fixture.take_requests();
+        assert_eq!(
+            (keepalive.id.client, keepalive.call.operation.origin_shard()),
+            (CLIENT, inode.shard())
+        );
+        fixture.send_success(&keepalive);
+    }
+    let close = fixture.submit_sync(Operation::Close { inode, handle });
+    let [request] = fixture.take_requests();
+    fixture.send_success(&request);
+    fixture.advance_ms(session_timeout_ms);
+    let [] = fixture.take_requests();
+    assert_eq!(fixture.take_observed(), [handle, close].map(Observed::Saved));
+}

@@ -1,0 +1,6 @@
+//! The core against servers whose every message the test scripts.
+
+mod fixture;
+mod leases;
+mod provisional;
+mod retries;

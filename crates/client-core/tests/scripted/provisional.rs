@@ -1,0 +1,154 @@
+//! Provisional replies, client order, replay and fsync.
+
+use flushline_client_core::Failure;
+use flushline_protocol::{
+    LogPosition, Lsn, Operation, Outcome, Refusal, Reply, ReplyMode, ServerMessage, ShardId, Term,
+};
+
+use crate::fixture::Observed::{Failed, Fsync, Settled};
+use crate::fixture::*;
+
+#[test]
+fn only_mutations_of_other_shards_wait_for_a_provisional_one() {
+    let mut fixture = Fixture::new();
+    let provisional = fixture.execute_provisional(0);
+    let waiting = fixture.submit_sync(build_mutation(1));
+    for (operation, expected_after) in
+        [(build_read(1), None), (build_read(0), Some(provisional.id.sequence))]
+    {
+        fixture.submit_sync(operation);
+        let [request] = fixture.take_requests();
+        assert_eq!(request.after, expected_after);
+    }
+    // It overlaps the waiting mutation, so it must not prolong the wait.
+    assert_eq!(fixture.execute_provisional(0).after, Some(provisional.id.sequence));
+    fixture.send_success(&provisional);
+    let [request] = fixture.take_requests();
+    assert_eq!((request.id.sequence, request.after), (waiting, None));
+}
+
+#[test]
+fn replay_follows_the_positions_and_precedes_other_requests() {
+    let mut fixture = Fixture::new();
+    let [pending, second, first] = [(); 3].map(|()| fixture.submit_async(build_mutation(0)));
+    let [_, second_request, first_request] = fixture.take_requests();
+    fixture.send_reply(&first_request, Outcome::Provisional(REMOVED));
+    fixture.send_reply(&second_request, Outcome::Provisional(REMOVED));
+    fixture.fail_over(0);
+    let replay = ReplyMode::Replay { expected: Box::new(REMOVED) };
+    assert_eq!(
+        fixture.take_requests().map(|request| (request.id.sequence, request.after, request.mode)),
+        [
+            (first, None, replay.clone()),
+            (second, Some(first), replay),
+            (pending, Some(second), ReplyMode::Provisional { term: Term(2) }),
+        ]
+    );
+}
+
+#[test]
+fn provisional_reply_of_an_earlier_term_is_ignored() {
+    let mut fixture = Fixture::new();
+    fixture.submit_async(build_mutation(0));
+    fixture.fail_over(0);
+    let [request, _] = fixture.take_requests();
+    let position = LogPosition { term: Term(1), lsn: Lsn(1) };
+    let reply = Reply { id: request.id, position, outcome: Outcome::Provisional(REMOVED) };
+    fixture.send_message(ShardId(0), ServerMessage::Reply(reply));
+    assert_eq!(fixture.take_observed(), []);
+}
+
+#[test]
+fn loss_fails_waiting_mutations_locally_and_sent_ones_through_the_server() {
+    let mut fixture = Fixture::new();
+    let [first, second] = [(); 2].map(|()| fixture.execute_provisional(0).id.sequence);
+    let waiting = fixture.submit_sync(build_mutation(1));
+    fixture.fail_over(0);
+    let [first_replay, second_replay] = fixture.take_requests();
+    fixture.send_reply(&first_replay, Outcome::Lost);
+    assert_eq!(
+        fixture.take_observed(),
+        [Settled(first, Err(Failure::Lost)), Failed(waiting, Failure::Lost)]
+    );
+
+    fixture.advance_ms(700);
+    let [retransmission] = fixture.take_requests();
+    assert_eq!((retransmission.after, retransmission.acknowledged_below), (Some(first), first));
+    fixture.send_reply(&second_replay, Outcome::Lost);
+    fixture.submit_fsync();
+    fixture.submit_fsync();
+    let unsaved = vec![(first, Failure::Lost), (second, Failure::Lost)];
+    assert_eq!(
+        fixture.take_observed(),
+        [Settled(second, Err(Failure::Lost)), Fsync(unsaved), Fsync(vec![])]
+    );
+    assert_eq!(fixture.execute_provisional(0).after, None);
+}
+
+#[test]
+fn fsync_is_sent_at_once_and_covers_only_earlier_mutations() {
+    let mut fixture = Fixture::new();
+    let covered = fixture.execute_provisional(1);
+    fixture.submit_fsync();
+    let [fsync] = fixture.take_requests();
+    assert_eq!(
+        (fsync.call.operation, fsync.after),
+        (Operation::Fsync { shard: ShardId(1) }, Some(covered.id.sequence))
+    );
+    fixture.execute_provisional(1);
+    fixture.send_success(&covered);
+    assert_eq!(fixture.take_observed(), [Settled(covered.id.sequence, Ok(())), Fsync(vec![])]);
+}
+
+#[test]
+fn unconfirmed_mutation_times_out_as_unknown_and_not_as_lost() {
+    let mut fixture = Fixture::new();
+    let sequence = fixture.execute_provisional(0).id.sequence;
+    fixture.advance_ms(TIMEOUT_MS / 2);
+    let waiting = fixture.submit_sync(build_mutation(1));
+    fixture.submit_fsync();
+    fixture.advance_ms(TIMEOUT_MS / 2);
+    assert_eq!(
+        fixture.take_observed(),
+        [
+            Settled(sequence, Err(Failure::TimedOut)),
+            Failed(waiting, Failure::Unavailable),
+            Fsync(vec![(sequence, Failure::TimedOut)]),
+        ]
+    );
+    assert!(fixture.take_all_requests().iter().all(|request| request.id.sequence != waiting));
+}
+
+#[test]
+fn missing_predecessor_causes_one_replay_before_the_retries() {
+    let mut fixture = Fixture::new();
+    let provisional = fixture.execute_provisional(0);
+    for _ in 0..2 {
+        fixture.submit_sync(build_read(0));
+        let [request] = fixture.take_requests();
+        fixture.send_refusal(&request, Refusal::PredecessorMissing);
+    }
+    fixture.advance_ms(25);
+    let [replay, _, _] = fixture.take_requests();
+    assert_eq!(replay.id, provisional.id);
+}
+
+#[test]
+fn eviction_fails_the_session_permanently() {
+    let mut fixture = Fixture::new();
+    let provisional = fixture.execute_provisional(0);
+    let waiting = fixture.submit_sync(build_mutation(1));
+    fixture.send_refusal(&provisional, Refusal::Evicted);
+    let later = fixture.submit_sync(build_read(1));
+    fixture.submit_fsync();
+    let [] = fixture.take_requests();
+    assert_eq!(
+        fixture.take_observed(),
+        [
+            Failed(waiting, Failure::Evicted),
+            Settled(provisional.id.sequence, Err(Failure::Evicted)),
+            Failed(later, Failure::Evicted),
+            Fsync(vec![(provisional.id.sequence, Failure::Evicted)]),
+        ]
+    );
+}

@@ -1,0 +1,183 @@
+//! Leader discovery, retries, limits and id grants.
+
+use flushline_client_core::{AUTOMATIC_ID, ConnectionGroup, Failure, Route, select_shard};
+use flushline_history::{ClientEvent, Completion};
+use flushline_protocol::{
+    ClientId, Durability, Errno, InodeId, MAX_UNACKNOWLEDGED_MUTATIONS, Operation, Outcome,
+    Refusal, ShardId, Success,
+};
+
+use crate::fixture::*;
+
+#[test]
+fn silent_failover_costs_the_same_probes_for_any_session_count() {
+    let [single, many] = [1, 100].map(|session_count| {
+        let mut fixture = Fixture::new();
+        for index in 0..session_count {
+            let client = ClientId(10 + u64::from(index));
+            fixture.core.open_session(client, ConnectionGroup(index));
+            fixture.submit_as(client, build_mutation(0), Durability::Sync);
+        }
+        let first_attempts = fixture.take_all_requests();
+        assert_eq!(first_attempts.len(), session_count as usize);
+        fixture.hints[0] = None;
+        fixture.advance_ms(300);
+        let [] = fixture.take_requests();
+        fixture.hints[0] = build_hint(2, 1);
+        fixture.advance_ms(10);
+        assert_eq!(fixture.take_all_requests(), first_attempts);
+        fixture.probe_count
+    });
+    assert_eq!(single, many);
+}
+
+#[test]
+fn broken_connection_resends_only_the_requests_of_its_group() {
+    let mut fixture = Fixture::new();
+    let (other_client, group) = (ClientId(2), ConnectionGroup(1));
+    fixture.core.open_session(other_client, group);
+    fixture.submit_sync(build_mutation(0));
+    fixture.submit_as(other_client, build_mutation(0), Durability::Sync);
+    let [_, request] = fixture.take_requests();
+    fixture
+        .core
+        .handle_disconnect(fixture.now, Route { group, ..fixture.get_leader_route(ShardId(0)) });
+    fixture.advance_ms(5);
+    assert_eq!(fixture.take_requests(), [request]);
+}
+
+#[test]
+fn timeout_distinguishes_unknown_outcome_from_not_sent() {
+    let mut fixture = Fixture::new();
+    fixture.hints[1] = None;
+    let [sent, unsent] = [0, 1].map(|shard| fixture.submit_sync(build_mutation(shard)));
+    fixture.advance_ms(TIMEOUT_MS - 1);
+    assert!((5..15).contains(&fixture.take_all_requests().len()));
+    assert_eq!(fixture.take_observed(), []);
+    fixture.advance_ms(1);
+    assert_eq!(
+        fixture.take_observed(),
+        [Observed::Failed(sent, Failure::TimedOut), Observed::Failed(unsent, Failure::Unavailable)]
+    );
+    assert!(matches!(
+        fixture.history[2..],
+        [
+            ClientEvent::Completed { completion: Completion::TimedOut, .. },
+            ClientEvent::Completed { completion: Completion::NotSent, .. }
+        ]
+    ));
+    fixture.advance_ms(1000);
+    assert_eq!((fixture.core.pending_count(), fixture.core.next_deadline()), (0, None));
+}
+
+#[test]
+fn persistent_refusals_are_retried_at_a_limited_rate() {
+    let not_serving = Refusal::NotLeader(build_hint(1, 0).unwrap());
+    for (reason, expected_counts) in
+        [(Refusal::Overloaded, 6..10), (Refusal::Interrupted, 6..10), (not_serving, 50..120)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.submit_sync(build_mutation(0));
+        let mut attempt_count = 0;
+        for _ in 0..1000 {
+            for request in fixture.take_all_requests() {
+                attempt_count += 1;
+                fixture.send_refusal(&request, reason);
+            }
+            fixture.advance_ms(1);
+        }
+        assert!(expected_counts.contains(&attempt_count), "{reason:?}: {attempt_count}");
+    }
+}
+
+#[test]
+fn full_queue_and_missing_shard_are_refused_locally() {
+    let mut fixture = Fixture::with_config(|config| config.max_pending_operations = 1);
+    let [_, excess, misrouted] = [0, 0, 2].map(|shard| fixture.submit_sync(build_read(shard)));
+    let [request] = fixture.take_requests();
+    assert_eq!(
+        fixture.take_observed(),
+        [
+            Observed::Failed(excess, Failure::QueueFull),
+            Observed::Failed(misrouted, Failure::NoSuchShard)
+        ]
+    );
+    fixture.send_success(&request);
+    fixture.submit_sync(build_read(0));
+    let [_] = fixture.take_requests();
+}
+
+#[test]
+fn oldest_unresolved_mutation_holds_the_acknowledgement_and_the_window() {
+    let mut fixture = Fixture::new();
+    let oldest = fixture.submit_sync(build_mutation(0));
+    let [oldest_request] = fixture.take_requests();
+    for _ in 1..MAX_UNACKNOWLEDGED_MUTATIONS {
+        fixture.submit_sync(build_mutation(0));
+        let [request] = fixture.take_requests();
+        assert_eq!(request.acknowledged_below, oldest);
+        fixture.send_success(&request);
+    }
+    let [excess, on_other_shard] = [0, 1].map(|shard| fixture.submit_sync(build_mutation(shard)));
+    let [request] = fixture.take_requests();
+    assert_eq!((request.id.sequence, request.acknowledged_below), (on_other_shard, on_other_shard));
+    fixture.take_observed();
+    fixture.send_success(&oldest_request);
+    fixture.send_success(&oldest_request);
+    assert_eq!(fixture.take_observed(), [Observed::Saved(oldest)]);
+    let [request] = fixture.take_requests();
+    assert_eq!((request.id.sequence, request.acknowledged_below), (excess, excess));
+}
+
+#[test]
+fn abandoned_session_gives_no_output() {
+    let mut fixture = Fixture::new();
+    let request = fixture.execute_provisional(0);
+    fixture.submit_fsync();
+    let [_] = fixture.take_requests();
+    fixture.core.abandon_session(CLIENT);
+    fixture.send_success(&request);
+    fixture.advance_ms(TIMEOUT_MS);
+    let [] = fixture.take_requests();
+    assert_eq!((fixture.take_observed(), fixture.core.pending_count()), (vec![], 0));
+    assert_eq!(fixture.history.last(), Some(&ClientEvent::Died(CLIENT)));
+}
+
+fn build_mkdir(id: InodeId) -> Operation {
+    Operation::Mkdir { parent: build_directory(0), name: build_name(), id, mode: 0o755 }
+}
+
+#[test]
+fn inode_ids_come_from_grants_that_are_requested_ahead() {
+    let mut fixture = Fixture::with_config(|config| config.ids_per_grant = 4);
+    let (shard, first) = (ShardId(1), InodeId::new(ShardId(1), 100));
+    fixture.submit_sync(build_mkdir(select_shard(shard)));
+    let [grant] = fixture.take_requests();
+    assert_eq!(
+        (grant.id.client, &grant.call.operation),
+        (GRANT_CLIENT, &Operation::GrantIds { shard, count: 4 })
+    );
+    fixture.send_reply(&grant, Outcome::Succeeded(Success::Granted { first, count: 4 }));
+    let [request] = fixture.take_requests();
+    assert_eq!(request.call.operation, build_mkdir(first));
+    assert!(
+        matches!(fixture.history.last(), Some(ClientEvent::Invoked { call, .. }) if *call == request.call)
+    );
+
+    fixture.submit_sync(build_mkdir(select_shard(shard)));
+    let [request, next_grant] = fixture.take_requests();
+    assert_eq!(request.call.operation, build_mkdir(InodeId(first.0 + 1)));
+    assert_eq!(next_grant.call, grant.call);
+}
+
+#[test]
+fn evicted_grant_session_is_replaced_and_a_failed_grant_fails_its_waiters() {
+    let mut fixture = Fixture::new();
+    let sequence = fixture.submit_sync(build_mkdir(AUTOMATIC_ID));
+    let [grant] = fixture.take_requests();
+    fixture.send_refusal(&grant, Refusal::Evicted);
+    let [grant] = fixture.take_requests();
+    assert_ne!(grant.id.client, GRANT_CLIENT);
+    fixture.send_reply(&grant, Outcome::Failed(Errno::ENOSPC));
+    assert_eq!(fixture.take_observed(), [Observed::Failed(sequence, Errno::ENOSPC.into())]);
+}
