@@ -132,6 +132,11 @@ impl Deployment {
         )
     }
 
+    /// Records the final scan of every replica, each on its own machine.
+    pub fn scan_replicas(&self) -> Result<(), AgentError> {
+        self.call_each(&WorkRequest::ScanReplicas.into()).into_iter().collect()
+    }
+
     fn find_agent(&self, replica: ReplicaId) -> Result<usize, AgentError> {
         let cluster = self.config().cluster;
         let agent = self.manifest.assignment.get(cluster.to_flat_index(replica));
