@@ -1,0 +1,33 @@
+//! Message orders that a random simulation reaches rarely, and the limits on waiters.
+
+mod fixture;
+mod sessions;
+mod transactions;
+mod waiters;
+
+use flushline_protocol::{FileKind, InodeId, Name, Operation, Outcome, Refusal};
+
+fn build_name(name: &str) -> Name {
+    Name::new(name).unwrap()
+}
+
+fn build_create(parent: InodeId, name: &str, number: u64) -> Operation {
+    let id = InodeId::new(parent.shard(), number);
+    Operation::Create {
+        parent,
+        name: build_name(name),
+        id,
+        kind: FileKind::File,
+        mode: 0o644,
+        device: 0,
+    }
+}
+
+fn build_lookup(parent: InodeId, name: &str) -> Operation {
+    Operation::Lookup { parent, name: build_name(name) }
+}
+
+#[track_caller]
+fn assert_succeeded(answers: &[Result<Outcome, Refusal>]) {
+    assert!(matches!(answers, [Ok(Outcome::Succeeded(_))]), "expected one success: {answers:?}");
+}

@@ -1,0 +1,91 @@
+use std::time::Duration;
+
+use flushline_protocol::*;
+
+use crate::fixture::{Cluster, build_request};
+use crate::{assert_succeeded, build_create, build_lookup, build_name};
+
+const ROOT: InodeId = InodeId::ROOT;
+
+fn build_unlink(name: &str) -> Operation {
+    Operation::Unlink { parent: ROOT, name: build_name(name) }
+}
+
+#[test]
+fn a_delayed_copy_of_a_failed_create_never_executes() {
+    let mut cluster = Cluster::start(1);
+    assert_succeeded(&cluster.call(build_request(1, 1, build_create(ROOT, "f", 10))));
+    let failed = build_request(2, 1, build_create(ROOT, "f", 11));
+    assert_eq!(cluster.call(failed.clone()), [Ok(Outcome::Failed(Errno::EEXIST))]);
+    assert_succeeded(&cluster.call(build_request(1, 2, build_unlink("f"))));
+
+    assert_eq!(cluster.call(failed.clone()), [Ok(Outcome::Failed(Errno::EEXIST))]);
+    let lookup =
+        Request { acknowledged_below: Sequence(2), ..build_request(2, 2, build_lookup(ROOT, "f")) };
+    assert_eq!(cluster.call(lookup), [Ok(Outcome::Failed(Errno::ENOENT))]);
+    assert_eq!(cluster.call(failed), [Err(Refusal::Acknowledged)]);
+}
+
+#[test]
+fn only_independent_mutations_are_answered_while_flushes_stall() {
+    let mut cluster = Cluster::start(1);
+    let mode = ReplyMode::Provisional { term: cluster.get_status(0).log.term };
+    let build_async = |client, sequence, operation| Request {
+        mode: mode.clone(),
+        ..build_request(client, sequence, operation)
+    };
+    cluster.stall_flushes(0);
+    for request in [
+        build_async(1, 1, build_create(ROOT, "f", 10)),
+        build_async(2, 1, build_create(ROOT, "g", 11)),
+        build_async(2, 2, build_unlink("g")),
+    ] {
+        assert!(matches!(cluster.call(request)[..], [Ok(Outcome::Provisional(_))]));
+    }
+    assert_eq!(cluster.call(build_async(2, 3, build_unlink("f"))), []);
+    assert_eq!(cluster.call(build_async(3, 1, build_lookup(ROOT, "g"))), []);
+    assert_eq!(
+        cluster.call(build_async(3, 2, build_lookup(ROOT, "h"))),
+        [Ok(Outcome::Failed(Errno::ENOENT))]
+    );
+    cluster.resume_flushes(0);
+    assert_eq!(cluster.run_for(Duration::from_millis(10)).len(), 5);
+}
+
+#[test]
+fn a_replay_that_would_remove_another_file_is_lost_with_its_successor() {
+    let mut cluster = Cluster::start(1);
+    assert_succeeded(&cluster.call(build_request(2, 1, build_create(ROOT, "f", 11))));
+    let mode = ReplyMode::Replay { expected: Box::new(Success::Removed(InodeId(10))) };
+    let successor =
+        Request { after: Some(Sequence(1)), ..build_request(1, 2, build_create(ROOT, "g", 12)) };
+    assert_eq!(cluster.call(successor.clone()), [Err(Refusal::PredecessorMissing)]);
+    assert_eq!(
+        cluster.call(Request { mode, ..build_request(1, 1, build_unlink("f")) }),
+        [Ok(Outcome::Lost)]
+    );
+    assert_eq!(cluster.call(successor), [Ok(Outcome::Lost)]);
+    assert_succeeded(&cluster.call(build_request(2, 2, build_lookup(ROOT, "f"))));
+}
+
+#[test]
+fn an_unlinked_file_lives_until_its_silent_client_is_evicted() {
+    let mut cluster = Cluster::start(1);
+    let inode = InodeId(10);
+    assert_succeeded(&cluster.call(build_request(1, 1, build_create(ROOT, "f", 10))));
+    assert_succeeded(&cluster.call(build_request(1, 2, Operation::Open { inode, access: 4 })));
+    assert_succeeded(&cluster.call(build_request(2, 1, build_unlink("f"))));
+    for sequence in 3..7 {
+        cluster.run_for(SESSION_TIMEOUT / 2);
+        assert_succeeded(&cluster.call(build_request(1, sequence, Operation::Getattr { inode })));
+    }
+    cluster.run_for(4 * SESSION_TIMEOUT);
+    assert_eq!(
+        cluster.call(build_request(2, 2, Operation::Getattr { inode })),
+        [Ok(Outcome::Failed(Errno::ENOENT))]
+    );
+    assert_eq!(
+        cluster.call(build_request(1, 7, Operation::Getattr { inode })),
+        [Err(Refusal::Evicted)]
+    );
+}

@@ -1,0 +1,125 @@
+use std::time::Duration;
+
+use flushline_protocol::*;
+use flushline_random::Random;
+
+use crate::fixture::{Cluster, Envelope, build_request};
+use crate::{assert_succeeded, build_create, build_lookup, build_name};
+
+const ROOT: InodeId = InodeId::ROOT;
+const MIDDLE: InodeId = InodeId::new(ShardId(1), 10);
+const LAST: InodeId = InodeId::new(ShardId(2), 10);
+const REPLACED: InodeId = InodeId::new(ShardId(1), 11);
+
+/// Returns a cluster and a rename from shard 0 to shard 2 that drops one of two links on shard 1.
+fn prepare_three_shard_rename() -> (Cluster, Request) {
+    let mut cluster = Cluster::start(3);
+    let build_mkdir =
+        |name, id| Operation::Mkdir { parent: ROOT, name: build_name(name), id, mode: 0o755 };
+    let operations = [
+        build_mkdir("middle", MIDDLE),
+        build_mkdir("last", LAST),
+        build_create(ROOT, "source", 11),
+        build_create(MIDDLE, "file", 11),
+        Operation::Link { parent: LAST, name: build_name("target"), inode: REPLACED },
+    ];
+    for (sequence, operation) in (1..).zip(operations) {
+        assert_succeeded(&cluster.call(build_request(1, sequence, operation)));
+    }
+    let rename = Operation::Rename {
+        parent: ROOT,
+        name: build_name("source"),
+        new_parent: LAST,
+        new_name: build_name("target"),
+        no_replace: false,
+    };
+    (cluster, build_request(2, 1, rename))
+}
+
+fn assert_renamed_once(cluster: &mut Cluster) {
+    assert_eq!(
+        cluster.call(build_request(9, 1, build_lookup(ROOT, "source"))),
+        [Ok(Outcome::Failed(Errno::ENOENT))]
+    );
+    for (inode, expected) in [(REPLACED, (1, 0)), (ROOT, (4, 2)), (LAST, (2, 1))] {
+        let answers = cluster.call(build_request(9, 2, Operation::Getattr { inode }));
+        let [Ok(Outcome::Succeeded(Success::Attributes(attributes)))] = answers[..] else {
+            panic!("{answers:?}")
+        };
+        assert_eq!((attributes.link_count, attributes.size), expected);
+        let status = cluster.get_status(inode.shard().0);
+        assert_eq!((status.lock_count, status.in_doubt_count, status.waiter_count), (0, 0, 0));
+    }
+}
+
+#[test]
+fn repeated_messages_change_nothing_before_or_after_the_decision_retires() {
+    let (mut cluster, rename) = prepare_three_shard_rename();
+    assert_succeeded(&cluster.call(rename));
+    let messages = cluster.transaction_messages.clone();
+    for _ in 0..2 {
+        messages.iter().for_each(|envelope| cluster.deliver(envelope.clone()));
+        cluster.run_for(Duration::from_secs(5));
+        assert_renamed_once(&mut cluster);
+    }
+    let is_retired = |envelope: &Envelope| matches!(&envelope.message, PeerMessage::Transaction(message) if matches!(**message, TransactionMessage::Retired(_)));
+    assert!(cluster.transaction_messages.iter().any(is_retired));
+}
+
+#[test]
+fn an_in_doubt_entry_blocks_only_what_observes_it() {
+    let (mut cluster, rename) = prepare_three_shard_rename();
+    cluster.is_dropped = |message| matches!(message, TransactionMessage::Decision(decision) if decision.request.client == ClientId(2));
+    assert_eq!(cluster.call(rename), []);
+    assert_eq!(cluster.call(build_request(3, 1, build_lookup(ROOT, "source"))), []);
+    assert_eq!(cluster.call(build_request(3, 2, Operation::Getattr { inode: ROOT })), []);
+    assert_succeeded(&cluster.call(build_request(4, 1, build_create(ROOT, "other", 12))));
+    cluster.send_request(build_request(
+        4,
+        2,
+        Operation::Mkdir {
+            parent: ROOT,
+            name: build_name("remote"),
+            id: InodeId::new(ShardId(1), 12),
+            mode: 0o755,
+        },
+    ));
+    assert_succeeded(&cluster.run_for(Duration::from_secs(10)));
+
+    cluster.is_dropped = |_| false;
+    assert_eq!(cluster.run_for(Duration::from_secs(3)).len(), 3);
+    assert_succeeded(&cluster.call(build_request(
+        4,
+        3,
+        Operation::Unlink { parent: ROOT, name: build_name("other") },
+    )));
+    assert_succeeded(&cluster.call(build_request(
+        4,
+        4,
+        Operation::Rmdir { parent: ROOT, name: build_name("remote") },
+    )));
+    assert_renamed_once(&mut cluster);
+}
+
+#[test]
+fn damaged_transaction_messages_never_stop_a_replica() {
+    for seed in 0..20 {
+        let (mut cluster, rename) = prepare_three_shard_rename();
+        cluster.is_dropped = |message| matches!(message, TransactionMessage::Decision(_));
+        cluster.call(rename);
+        cluster.is_dropped = |_| false;
+        let messages = cluster.transaction_messages.clone();
+        let mut random = Random::new(seed);
+        for _ in 0..2000 {
+            let envelope = &messages[random.sample_index(messages.len())];
+            let mut bytes = codec::encode(&envelope.message);
+            let index = random.sample_index(bytes.len());
+            bytes[index] ^= 1 << random.sample_below(8);
+            if let Ok(message) = codec::decode(&bytes) {
+                cluster.deliver(Envelope { message, ..*envelope });
+                cluster.run_for(Duration::from_millis(1));
+            }
+        }
+        assert!((0..3).all(|shard| cluster.get_status(shard).is_serving));
+    }
+}
