@@ -8,7 +8,7 @@ use flushline_consensus::{Node, NodeConfig, NodeOutput};
 use flushline_disk::{BlockDevice, Image, IoCompletion};
 use flushline_protocol::{ReplicaIndex, Timestamp, codec};
 use flushline_random::derive_seed;
-use flushline_store::{StoreConfig, WriteBatchBuilder};
+use flushline_store::{BulkLoader, StoreConfig, WriteBatchBuilder};
 
 const CAPACITY_BYTES: u64 = 4 << 30;
 const OPERATION_COUNT: u64 = 1 << 19;
@@ -21,10 +21,14 @@ struct Shard {
 impl Shard {
     /// Time stands still, so only the preferred replica 0 campaigns.
     fn start() -> Self {
+        let (store, mut image) =
+            (StoreConfig::new(CAPACITY_BYTES, 512), Image::new(CAPACITY_BYTES));
+        let mut loader = BulkLoader::new(&mut image, store, 1);
+        loader.add_record(b"key", b"value").unwrap();
+        loader.finish().unwrap();
         let create_replica = |index| {
-            let config =
-                NodeConfig::new(ReplicaIndex(index), 3, 1, StoreConfig::new(CAPACITY_BYTES, 512));
-            (Node::new(config, Timestamp(0)), Image::new(CAPACITY_BYTES))
+            let config = NodeConfig::new(ReplicaIndex(index), 3, 1, store);
+            (Node::new(config, Timestamp(0)), image.clone())
         };
         let mut shard = Self { replicas: (0..3).map(create_replica).collect(), message_count: 0 };
         shard.run_until(Node::is_serving);

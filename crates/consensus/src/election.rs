@@ -13,7 +13,7 @@ use flushline_protocol::{
 
 use crate::adapter::{ElectionPhase, StateRole};
 use crate::context::Context;
-use crate::restart::VoteRestriction;
+use crate::restart::{RestartQuery, VoteRestriction};
 
 /// After this many pre-votes without a result, a replica stops refusing peers of higher rank.
 const MAX_RANKED_PRE_VOTES: u32 = 4;
@@ -43,10 +43,16 @@ fn compute_stagger(context: &Context, leader: Option<ReplicaIndex>) -> Duration 
 }
 
 impl Election {
-    pub fn new(context: &Context, restriction: VoteRestriction, has_leader: bool) -> Self {
-        let delay = if has_leader { context.config.timeouts.election } else { Duration::ZERO };
-        let campaign_deadline = context.now() + delay + compute_stagger(context, None);
-        Self { restriction, campaign_deadline, ..Self::default() }
+    pub fn new(context: &mut Context, query: RestartQuery) -> Self {
+        let timeouts = context.config.timeouts;
+        let delay = if query.has_found_leader() {
+            timeouts.election
+        } else {
+            // A preferred peer may need one more retransmission to satisfy the restart rule.
+            2 * timeouts.heartbeat * query.count_preferred_peers(context)
+        };
+        let restriction = VoteRestriction::new(context, query);
+        Self { restriction, campaign_deadline: context.now() + delay, ..Self::default() }
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {

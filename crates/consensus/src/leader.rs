@@ -47,7 +47,7 @@ enum Phase {
 }
 
 /// Why a leader must step down.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StepDownReason {
     QuorumLost,
     TransferTimedOut,
@@ -225,6 +225,7 @@ impl Leader {
         if !peer.has_responded_within(context, timeout) || !peer.is_within_log(context) {
             return Err(TransferError::TargetNotReady(target));
         }
+        tracing::info!(term = self.term.0, target = target.0, "transferring the leadership");
         self.phase = Phase::Transferring { target, deadline: context.now() + timeout };
         self.heartbeat_deadline = context.now();
         context.outputs.push_back(NodeOutput::StoppedServing);

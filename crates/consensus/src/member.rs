@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::election::Election;
 use crate::follower::Follower;
 use crate::leader::{Leader, StepDownReason};
-use crate::restart::{RestartQuery, VoteRestriction};
+use crate::restart::RestartQuery;
 use crate::{NodeError, NodeOutput};
 
 /// Bounds the time for which one call of `advance` delays heartbeats.
@@ -24,14 +24,7 @@ pub struct Member {
 
 impl Member {
     pub fn new(context: &mut Context, query: RestartQuery) -> Self {
-        let has_leader = query.has_found_leader();
-        let mut restriction = VoteRestriction::new(context, query);
-        restriction.advance(context);
-        Self {
-            election: Election::new(context, restriction, has_leader),
-            leader: None,
-            follower: None,
-        }
+        Self { election: Election::new(context, query), leader: None, follower: None }
     }
 
     pub fn get_role(&self, context: &Context) -> Role {
@@ -138,7 +131,6 @@ impl Member {
         if !is_leader {
             self.stop_leading(context);
         } else if self.leader.is_none() {
-            context.has_data = true;
             self.leader = Some(Leader::new(context));
             self.election.record_leader_contact(context, context.config.index);
         }
@@ -182,6 +174,7 @@ impl Member {
         }
         if let Some(leader) = &mut self.leader {
             if let Err(reason) = leader.advance(context) {
+                tracing::warn!(term = leader.term.0, ?reason, "the leader steps down");
                 context.raft.step_down();
                 self.stop_leading(context);
                 if reason == StepDownReason::TransferTimedOut {

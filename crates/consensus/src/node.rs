@@ -41,7 +41,11 @@ enum State {
 }
 
 impl Node {
-    /// Starts the recovery of the store. An unformatted disk is formatted.
+    /// Starts the recovery of the store.
+    ///
+    /// The first disks of a shard must be bulk-loaded with the same records, at least one. A replica
+    /// without data copies it from a peer and never leads, so a shard that has lost all its disks
+    /// does not start afresh.
     pub fn new(config: NodeConfig, now: Timestamp) -> Self {
         let NodeConfig { index, replica_count, .. } = config;
         assert!(
@@ -79,7 +83,7 @@ impl Node {
                 match member.handle_message(&mut self.context, from, message) {
                     Ok(()) => {}
                     // The snapshot may fit once the outdated tree is gone.
-                    Err(_) if self.context.has_data => self.start_rebuild(),
+                    Err(error) if self.context.has_data => self.start_rebuild(&error),
                     Err(error) => self.report_fatal_error(error.into()),
                 }
             }
@@ -292,13 +296,7 @@ impl Node {
                     }
                     self.context.outputs.push_back(NodeOutput::BlockLoaded(token));
                 }
-                StoreOutput::Failed(StoreError::Unformatted) => self.format_store(),
-                StoreOutput::Failed(StoreError::Corrupt { .. })
-                    if self.context.config.replica_count > 1 =>
-                {
-                    self.start_rebuild();
-                }
-                StoreOutput::Failed(error) => self.report_fatal_error(error.into()),
+                StoreOutput::Failed(error) => self.handle_store_error(error),
             }
         }
     }
@@ -310,13 +308,23 @@ impl Node {
         self.state = State::Restarting(RestartQuery::new(&mut self.context));
     }
 
+    fn handle_store_error(&mut self, error: StoreError) {
+        let has_peers = self.context.config.replica_count > 1;
+        match error {
+            StoreError::Unformatted if has_peers => self.format_store(),
+            StoreError::Corrupt { .. } if has_peers => self.start_rebuild(&error),
+            _ => self.report_fatal_error(error.into()),
+        }
+    }
+
     fn format_store(&mut self) {
         let nonce = self.context.random.next_u64();
         self.store_mut().format(nonce);
         self.state = State::Opening;
     }
 
-    fn start_rebuild(&mut self) {
+    fn start_rebuild(&mut self, error: &StoreError) {
+        tracing::warn!(%error, "the disk will be formatted once a quorum of peers has data");
         self.leave_shard();
         self.state = State::Damaged(RestartQuery::new(&mut self.context));
     }

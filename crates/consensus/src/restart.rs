@@ -60,7 +60,7 @@ impl RestartQuery {
         {
             let kept = slot.get_or_insert(response);
             kept.position = kept.position.min(response.position);
-            kept.has_data &= response.has_data;
+            kept.has_data = response.has_data;
         }
     }
 
@@ -85,14 +85,24 @@ impl RestartQuery {
         self.iter_responses().any(|response| response.acknowledged.is_some())
     }
 
+    /// Counts the peers of lower rank whose log is at least as advanced as the local one.
+    pub fn count_preferred_peers(&self, context: &Context) -> u32 {
+        let (config, last) = (&context.config, context.raft.last_position());
+        let preferred = self.responses.iter().filter(|(peer, response)| {
+            config.get_rank(*peer) < config.get_rank(config.index)
+                && response.is_some_and(|response| response.has_data && response.position >= last)
+        });
+        preferred.count() as u32
+    }
+
     /// Whether the peers with data form a quorum by themselves, so that this disk may be erased.
     pub fn allows_format(&self, context: &Context) -> bool {
         let required = if self.is_overridden(context) { 1 } else { context.config.quorum_size() };
         self.iter_responses().filter(|response| response.has_data).count() >= required
     }
 
-    fn is_behind_floor(&self, position: LogPosition, has_data: bool) -> bool {
-        self.iter_responses().any(|peer| (position, has_data) < (peer.position, peer.has_data))
+    fn is_behind_floor(&self, position: LogPosition) -> bool {
+        self.iter_responses().any(|peer| position < peer.position)
     }
 }
 
@@ -101,7 +111,7 @@ impl RestartQuery {
 pub struct VoteRestriction {
     /// The last term in which an earlier process may have voted.
     last_excluded_term: Term,
-    /// Present until the local log reaches the floor.
+    /// Present until the replica has data and its log reaches the floor.
     query: Option<RestartQuery>,
     /// The disk is known to be old or empty, so the replica abstains until it reaches the floor. If
     /// a majority has lost data, the shard then waits for an operator instead of continuing without.
@@ -112,7 +122,6 @@ impl VoteRestriction {
     /// Also enters the highest reported term.
     pub fn new(context: &mut Context, query: RestartQuery) -> Self {
         let (own_term, last) = (context.raft.term(), context.raft.last_position().lsn);
-        let is_empty = own_term == Term(0) && !context.has_data;
         let is_old = query
             .iter_responses()
             .any(|peer| peer.term >= own_term && peer.acknowledged > Some(last));
@@ -121,13 +130,13 @@ impl VoteRestriction {
         Self {
             last_excluded_term: term,
             query: Some(query),
-            has_lost_data: (is_empty || is_old) && !context.config.override_restart_rule,
+            has_lost_data: (is_old || !context.has_data) && !context.config.override_restart_rule,
         }
     }
 
     pub fn advance(&mut self, context: &mut Context) {
         let last = context.raft.last_position();
-        self.query.take_if(|query| !query.is_behind_floor(last, context.has_data));
+        self.query.take_if(|query| context.has_data && !query.is_behind_floor(last));
         if let Some(query) = &mut self.query {
             query.send_due_queries(context);
         }
@@ -148,6 +157,6 @@ impl VoteRestriction {
     pub fn allows_vote(&self, request: &VoteRequest) -> bool {
         request.term > self.last_excluded_term
             && !self.is_learner()
-            && self.query.as_ref().is_none_or(|query| !query.is_behind_floor(request.last, true))
+            && self.query.as_ref().is_none_or(|query| !query.is_behind_floor(request.last))
     }
 }

@@ -128,6 +128,7 @@ impl SnapshotReceiver {
             self.abort_install(context);
             self.transfer_number = chunk.transfer_number;
             if is_snapshot_needed(context, chunk.position) {
+                tracing::info!(%chunk.position, chunk.size_bytes, "receiving a snapshot");
                 context.raft.store_mut().begin_install(chunk.size_bytes)?;
                 self.install = Some(Install {
                     position: chunk.position,

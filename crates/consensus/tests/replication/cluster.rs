@@ -65,18 +65,17 @@ impl Network {
 }
 
 impl Cluster {
-    /// Starts the replicas on identical disks: bulk-loaded, or unformatted without records.
+    /// Starts the replicas on identical bulk-loaded disks.
     pub fn new(seed: u64, replica_count: u8, initial_record_count: u32) -> Self {
         let store = StoreConfig::tiny(CAPACITY_BYTES, 512);
         let mut oracle = Oracle::default();
         let keys = (0..initial_record_count).map(|number| format!("initial{number}").into_bytes());
         oracle.records = keys.map(|key| (key, vec![7; 40])).collect();
         let mut image = Image::new(CAPACITY_BYTES);
-        if initial_record_count > 0 {
-            let mut loader = BulkLoader::new(&mut image, store, seed);
-            oracle.records.iter().for_each(|(key, value)| loader.add_record(key, value).unwrap());
-            loader.finish().unwrap();
-        }
+
+        let mut loader = BulkLoader::new(&mut image, store, seed);
+        oracle.records.iter().for_each(|(key, value)| loader.add_record(key, value).unwrap());
+        loader.finish().unwrap();
         let mut random = Random::new(seed);
         let create_replica = |index| Replica {
             config: NodeConfig::new(ReplicaIndex(index), replica_count, seed, store),

@@ -51,14 +51,14 @@ fn restarted_shard_serves_without_an_election_timeout() {
 #[test]
 fn preferred_replica_wins_the_first_election() {
     for seed in 0..60 {
-        let mut cluster = Cluster::new(seed, 3, 10 * (seed as u32 % 2));
+        let mut cluster = Cluster::new(seed, 3, 10);
         let preferred = ReplicaIndex(seed as u8 % 3);
         for index in 0..3 {
             cluster.power_off(index);
             cluster.replicas[index].config.preferred_leader = preferred;
         }
         cluster.start_all();
-        assert_eq!(cluster.wait_for_leader(), preferred.0.into(), "seed {seed}");
+        assert_eq!(cluster.wait_for_leader(), usize::from(preferred.0), "seed {seed}");
     }
 }
 

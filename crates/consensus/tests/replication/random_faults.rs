@@ -92,14 +92,12 @@ fn end_faults(cluster: &mut Cluster) {
 
 fn run_seed(seed: u64) -> Cluster {
     let replica_count = [3, 3, 3, 3, 5, 5, 1][seed as usize % 7];
-    let mut cluster = Cluster::new(seed, replica_count, if seed % 5 == 4 { 0 } else { 100 });
+    let mut cluster = Cluster::new(seed, replica_count, 100);
     let random = &mut cluster.random;
     cluster.network.latency = Latency::from_millis(0.3, [0.3, 3.0, 30.0][random.sample_index(3)]);
     cluster.network.loss_probability = [0.0, 0.02, 0.2][random.sample_index(3)];
     cluster.network.duplicate_probability = [0.0, 0.02, 0.2][random.sample_index(3)];
-    // A replica that has never received an entry cannot be told from one whose disk was erased.
-    let damaged = (0..cluster.replicas.len()).map(|index| (index, Lsn(0))).collect();
-    let mut injector = FaultInjector { cluster, damaged };
+    let mut injector = FaultInjector { cluster, damaged: Vec::new() };
     for _ in 0..FAULTS_PER_SEED {
         injector.inject_fault();
         let interval =

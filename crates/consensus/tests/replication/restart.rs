@@ -156,3 +156,18 @@ fn sole_replica_with_a_corrupt_disk_fails_at_every_start() {
         assert!(matches!(error, Some(NodeError::Store(StoreError::Corrupt { .. }))), "{error:?}");
     }
 }
+
+#[test]
+fn shard_that_lost_every_disk_does_not_start_afresh() {
+    for (replica_count, expected_error) in [(1, Some(StoreError::Unformatted.into())), (3, None)] {
+        let mut cluster = Cluster::start_serving(9, replica_count);
+        for index in 0..replica_count.into() {
+            cluster.power_off(index);
+            cluster.apply_disk_fault(index, DriveFault::Erase);
+        }
+        cluster.start_all();
+        cluster.run_for(millis(3000));
+        assert_eq!(cluster.find_leader(), None);
+        assert_eq!(cluster.replicas[0].fatal_error, expected_error);
+    }
+}
