@@ -1,0 +1,39 @@
+# Failure detection and elections
+
+## Problem
+
+Clients should stall for less than 400 ms after a silent power loss, and 60 ms after a process kill, with no spurious
+election on a busy machine. The time should go to detection, where it buys tolerance, and not to avoiding split votes.
+
+## Split votes
+
+Virtual time from the fault until a successor serves: three replicas, seeds 0 to 199, 250 ms election timeout, 0.2 ms
+network latency, flushes with a median of 1 ms and a p99 of 8 ms
+(`cargo test -p flushline-consensus _timeout -- --nocapture`, with `election.rs` edited for the other rows).
+
+| Policy | Power loss p50, p99 | Kill p50, p99 | Failed elections in 400 |
+|---|---|---|---|
+| Equal timeouts | 481, 551 ms | 234, 304 ms | 395 |
+| A random extra delay of up to one timeout, as usual in Raft | 328, 489 ms | 82, 244 ms | 0 |
+| A stagger of 10 ms per rank | 252, 265 ms | 6, 25 ms | 0 |
+| Equal timeouts; the pre-vote breaks ties by log, then rank | 252, 265 ms | 6, 26 ms | 0 |
+| Stagger and tie-break (chosen) | 252, 265 ms | 6, 26 ms | 0 |
+
+Either mechanism suffices in this test. Both stay: under a read load the followers hear their last message up to a
+heartbeat apart, which can cancel the stagger, and the tie-break acts only once two candidates hear each other.
+
+The same stagger at start-up was a mistake: the preferred leader lost the first election in one of 53 seeds. The
+restart rule already tells each replica its peers' positions, so now the best one campaigns at once and each other
+waits 80 ms per better peer. A whole shard serves 11 ms after power-on (p99 22 ms).
+
+## Descheduling
+
+With wall-clock timers, a pause of the whole machine ends in an election if a follower resumes before the leader. The
+node's clock therefore advances by at most one heartbeat interval between two calls. Without that bound, the test with
+a 3 s pause fails. A pause of the leader alone is indistinguishable from a failure.
+
+## Stalled disks
+
+A leader that hands over whenever a follower has flushed more than itself would also do so when all disks stall, to a
+successor that cannot flush its term. So the leader appends a probe entry one second into the stall, and hands over only
+after the probe has been committed for another second.
