@@ -7,6 +7,7 @@ mod client_options;
 mod disk;
 mod fs;
 mod fsck;
+mod explore;
 mod load;
 mod load;
 mod mount;
@@ -31,6 +32,7 @@ pub enum Command {
     Disk(disk::Arguments),
     Mount(mount::Arguments),
     Bench(bench::Arguments),
+    Explore(explore::Arguments),
     Mutants(mutants::Arguments),
 }
 
@@ -47,6 +49,7 @@ impl Command {
             Self::Disk(arguments) => arguments.run(),
             Self::Mount(arguments) => arguments.run(),
             Self::Bench(arguments) => arguments.run(),
+            Self::Explore(arguments) => arguments.run(),
             Self::Mutants(arguments) => arguments.run(),
         }
     }

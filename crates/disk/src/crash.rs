@@ -61,7 +61,12 @@ impl Crash {
     }
 }
 
-fn apply_state(unit: AtomicUnit, durable_image: &Image, window: &Window, state: &State) -> Image {
+pub(crate) fn apply_state(
+    unit: AtomicUnit,
+    durable_image: &Image,
+    window: &Window,
+    state: &State,
+) -> Image {
     let mut image = durable_image.clone();
     for (sector, write) in window.resolve_state(state) {
         if let Some(write) = write {

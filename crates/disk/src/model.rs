@@ -118,6 +118,11 @@ impl DiskModel {
         self.tracker.build_window()
     }
 
+    /// Returns the image of `state`. `window` must be the current result of `build_window`.
+    pub fn build_image(&self, window: &Window, state: &crate::State) -> Image {
+        crate::crash::apply_state(self.unit, &self.medium, window, state)
+    }
+
     /// Returns the result of a power loss now, without changing the disk. Without a `strategy`,
     /// `seed` draws one from the default mix. Fails only if a file behind the image does.
     pub fn sample_crash(

@@ -12,7 +12,9 @@ pub struct LogEntry {
     pub payload: Bytes,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct HardState {
     pub term: Term,
     pub vote: Option<ReplicaIndex>,
