@@ -63,6 +63,9 @@ pub enum Rule {
     UnexplainedTimeout,
     NoResult,
     NotIdle,
+    /// Reported by the fault scheduler, as is the next.
+    RecoveryTimeout,
+    ServerExit,
 }
 
 impl Rule {
@@ -95,7 +98,9 @@ impl Rule {
             RepeatedExecution | UnexpectedExecution => Promise::ExactlyOnce,
             EarlyGrant | WrongGrant => Promise::UniqueIds,
             TreeShape | LinkCount => Promise::Namespace,
-            UnexplainedTimeout | NoResult | NotIdle => Promise::Liveness,
+            UnexplainedTimeout | NoResult | NotIdle | RecoveryTimeout | ServerExit => {
+                Promise::Liveness
+            }
         }
     }
 

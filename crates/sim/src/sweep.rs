@@ -10,7 +10,7 @@ use flushline_campaign::{
     Campaign, CampaignError, Coverage, Operations, Report, Verdict, divide_count,
 };
 use flushline_checker::Violation;
-use flushline_faults::{CrashPoint, Promise};
+use flushline_faults::CrashPoint;
 use flushline_history::RunDirectory;
 use rayon::iter::{ParallelBridge, ParallelIterator};
 use serde::Serialize;
@@ -105,9 +105,7 @@ impl SweepReport {
                 self.failed_seeds.pop_last();
             }
         }
-        let by_rule: BTreeMap<_, _> =
-            report.violations.iter().rev().map(|it| (to_rule_key(it), it)).collect();
-        for (key, violation) in by_rule {
+        for violation in &report.violations {
             let Report { seed, ref command, .. } = *report;
             let build_entry = |seed_count| SweepViolation {
                 violation: violation.clone(),
@@ -115,7 +113,7 @@ impl SweepReport {
                 seed,
                 seed_count,
             };
-            match self.violations.binary_search_by_key(&key, |it| to_rule_key(&it.violation)) {
+            match self.violations.binary_search_by_key(&violation.rule, |it| it.violation.rule) {
                 Err(index) => self.violations.insert(index, build_entry(1)),
                 Ok(index) if self.violations[index].seed < seed => {
                     self.violations[index].seed_count += 1
@@ -165,10 +163,6 @@ impl SweepReport {
     }
 }
 
-fn to_rule_key(violation: &Violation) -> (Promise, &str) {
-    (violation.promise, &violation.rule)
-}
-
 impl fmt::Display for SweepReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut write_row = |label: &str, text: String| writeln!(formatter, "{label:<16} {text}");
@@ -189,7 +183,7 @@ impl fmt::Display for SweepReport {
             write_row(&format!("seed {seed}"), problem.clone())?;
         }
         for SweepViolation { violation, command, seed_count, .. } in &self.violations {
-            let (promise, rule) = to_rule_key(violation);
+            let Violation { promise, rule, .. } = violation;
             write_row("violation", format!("{promise} ({rule}) in {seed_count} seeds: {command}"))?;
         }
         write_row("verdict", format!("{} after {:.1} s", self.verdict, self.wall_s))

@@ -14,8 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_checker::{Actor, Step, Violation};
-use flushline_faults::Promise;
+use flushline_checker::{Actor, Rule, Step, Violation};
 use flushline_history::HarnessEvent;
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use flushline_random::{Random, derive_seed};
@@ -142,7 +141,7 @@ impl Scheduler {
                 } else {
                     monitor.status = None;
                     let message = format!("{replica} exited unexpectedly: {reason}");
-                    self.report_violation(now, replica.shard, "server-exit", message);
+                    self.report_violation(now, replica.shard, Rule::ServerExit, message);
                 }
                 self.context.monitor.get_shard_mut(replica.shard).discard_statuses(now);
             }
@@ -330,12 +329,16 @@ impl Scheduler {
                 for RunningFault { record, .. } in faults {
                     message += &format!("; fault {}: {}", record.id, record.description);
                 }
-                self.report_violation(self.now, shard, "recovery-timeout", message);
+                self.report_violation(self.now, shard, Rule::RecoveryTimeout, message);
             }
         }
     }
 
-    fn report_violation(&mut self, time: Timestamp, shard: ShardId, rule: &str, message: String) {
+    fn report_violation(&mut self, time: Timestamp, shard: ShardId, rule: Rule, message: String) {
+        if let Some(first) = self.report.violations.iter_mut().find(|it| it.rule == rule) {
+            first.occurrence_count += 1;
+            return;
+        }
         let evidence = self.context.monitor.get_shard(shard).replicas.iter().map(|replica| Step {
             time,
             actor: Actor::Server(replica.id),
@@ -343,8 +346,8 @@ impl Scheduler {
             text: replica.describe_status(),
         });
         self.report.violations.push(Violation {
-            promise: Promise::Liveness,
-            rule: rule.to_owned(),
+            promise: rule.promise(),
+            rule,
             message,
             time,
             shard: Some(shard),
