@@ -12,6 +12,7 @@ mod load;
 mod mount;
 mod mutants;
 mod replay;
+mod run;
 mod server;
 mod sim;
 
@@ -19,6 +20,7 @@ use crate::exit::Exit;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Run(run::Arguments),
     Load(load::Arguments),
     Fs(fs::Arguments),
     Fsck(fsck::Arguments),
@@ -36,6 +38,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<Exit> {
         match self {
+            Self::Run(arguments) => arguments.run(),
             Self::Load(arguments) => arguments.run(),
             Self::Fs(arguments) => arguments.run(),
             Self::Fsck(arguments) => arguments.run(),

@@ -4,6 +4,7 @@ mod action;
 mod config;
 mod fault;
 mod file;
+mod idle;
 mod report;
 mod scheduler;
 
@@ -11,5 +12,6 @@ pub use action::*;
 pub use config::*;
 pub use fault::*;
 pub use file::{CampaignError, Override};
+pub use idle::*;
 pub use report::*;
 pub use scheduler::*;

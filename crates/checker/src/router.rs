@@ -133,6 +133,7 @@ impl Router {
                 }
                 self.faults.add_action(time, fault_id, replica, action);
             }
+            HarnessEvent::ClocksCompared { .. } | HarnessEvent::RecordsLost { .. } => {}
             HarnessEvent::FaultEnded { fault_id } => self.faults.end_fault(time, fault_id),
             HarnessEvent::FinalStatus { replica, status } => {
                 self.final_statuses.add_status(time, replica, *status)

@@ -1,1 +1,17 @@
-//! Controller of campaigns on real processes.
+//! The controller of a campaign on real processes.
+//!
+//! [`run_campaign`] deploys a cluster through its agents, connects the fault scheduler to them,
+//! checks the history while it is written, and returns the report. Agents end their processes when
+//! the controller's connection closes, so no way of ending the controller leaves one behind.
+
+mod controller;
+mod live_check;
+mod load_group;
+mod progress;
+mod recorder;
+mod run;
+
+pub use run::{RunOptions, run_campaign};
+
+/// The campaign that `flushline run` runs without a file.
+pub const EMBEDDED_CAMPAIGN: &str = include_str!("../../../campaigns/smoke.toml");

@@ -253,6 +253,11 @@ pub enum HarnessEvent {
     FaultEnded { fault_id: u32 },
     /// Taken after faults and load have ended and the cluster has had time to become idle.
     FinalStatus { replica: ReplicaId, status: Box<ReplicaStatus> },
+    /// Across machines, a cause may appear up to `uncertainty` after its effect. The largest value
+    /// in the stream applies to the whole history.
+    ClocksCompared { uncertainty: Duration },
+    /// Some streams end early or are missing, for example because an agent was lost.
+    RecordsLost { reason: String },
 }
 
 /// The final scan reads every record of an idle replica, and reports how they differ from the

@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
+use flushline_campaign::{IDLE_TIMEOUT, is_shard_idle};
 use flushline_dataset::ScanDiff;
 use flushline_history::{Event, HarnessEvent, ScanEvent, Source};
-use flushline_protocol::{AdminReply, AdminRequest, MAX_SCAN_RECORDS, ReplicaId, Role, ShardId};
+use flushline_protocol::{AdminReply, AdminRequest, MAX_SCAN_RECORDS, ReplicaId, ShardId};
 
 use super::Cluster;
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Longer than any deadline of a waiter, so whatever remains afterwards has leaked.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
 /// A scan may be the first to read a corrupted block, after which the replica rebuilds itself.
 const MAX_SCAN_ATTEMPTS: usize = 3;
 
@@ -49,16 +48,7 @@ impl<T> Cluster<T> {
 
     fn is_shard_idle(&self, shard: ShardId) -> bool {
         let replicas = self.config.list_shard_replicas(shard);
-        let statuses: Option<Vec<_>> =
-            replicas.map(|replica| self.get_status(replica, false)).collect();
-        let Some(statuses) = statuses else { return false };
-        statuses.iter().any(|status| status.is_serving)
-            && statuses.iter().all(|status| {
-                matches!(status.log.role, Role::Leader | Role::Follower)
-                    && status.log.frontier == statuses[0].log.frontier
-                    && status.log.appended == status.log.frontier.lsn
-                    && status.waiter_count + status.lock_count + status.in_doubt_count == 0
-            })
+        is_shard_idle(replicas.map(|replica| self.get_status(replica, false)))
     }
 
     fn scan_replica(&mut self, replica: ReplicaId) -> Option<Vec<ScanEvent>> {

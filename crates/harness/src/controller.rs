@@ -1,0 +1,327 @@
+//! Takes a started cluster through the load, the faults and the final scan.
+//!
+//! The event loop never waits for an agent: each action runs on its own thread, so that a slow one
+//! delays no other fault.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread::{Scope, ScopedJoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use flushline_agent::{ActionOutcome, AgentError, Deployment};
+use flushline_campaign::{
+    Action, ActionId, ActionResult, Campaign, IDLE_TIMEOUT, Observation, RunResults, Scheduler,
+    SchedulerOutput, divide_count, is_shard_idle,
+};
+use flushline_history::HarnessEvent;
+use flushline_load_process::LoadRequest;
+use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, ReplicaStatus, ShardId, Timestamp};
+use flushline_transport::read_clock;
+use rayon::prelude::*;
+
+use crate::RunOptions;
+use crate::load_group::LoadGroup;
+use crate::progress::Progress;
+use crate::recorder::Recorder;
+use crate::run::join_thread;
+
+/// Bounds the delay between the end of an action and the next step of its fault.
+const MAX_STEP_INTERVAL: Duration = Duration::from_millis(5);
+const FAST_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const SLOW_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
+
+struct Controller<'scope, 'run> {
+    scope: &'scope Scope<'scope, 'run>,
+    campaign: &'run Campaign,
+    options: &'run RunOptions,
+    deployment: &'run Deployment,
+    loads: LoadGroup<'run>,
+    progress: &'run Progress,
+    recorder: &'run mut Recorder,
+    results: &'run mut RunResults,
+    observations: Receiver<Observation>,
+    /// Present from the start of the load.
+    scheduler: Option<Scheduler>,
+    actions: Vec<RunningAction<'scope>>,
+    statuses: BTreeMap<ReplicaId, ReplicaStatus>,
+    poll_intervals: BTreeMap<ShardId, Duration>,
+}
+
+struct RunningAction<'scope> {
+    id: ActionId,
+    start_time: Timestamp,
+    events: Vec<HarnessEvent>,
+    thread: ScopedJoinHandle<'scope, Result<ActionOutcome, AgentError>>,
+}
+
+/// Runs the campaign on the deployment of `loads`. On an error, `results` has what was collected.
+pub fn control_run(
+    campaign: &Campaign,
+    options: &RunOptions,
+    loads: LoadGroup,
+    progress: &Progress,
+    recorder: &mut Recorder,
+    results: &mut RunResults,
+) -> anyhow::Result<()> {
+    let deployment = loads.deployment;
+    let observations = deployment.subscribe()?;
+    std::thread::scope(|scope| {
+        let mut controller = Controller {
+            scope,
+            campaign,
+            options,
+            deployment,
+            loads,
+            progress,
+            recorder,
+            results,
+            observations,
+            scheduler: None,
+            actions: Vec::new(),
+            statuses: BTreeMap::new(),
+            poll_intervals: BTreeMap::new(),
+        };
+        let result = controller.run_stages();
+        if let Some(scheduler) = controller.scheduler {
+            controller.results.schedule = scheduler.get_report().clone();
+        }
+        result
+    })
+}
+
+impl Controller<'_, '_> {
+    fn run_stages(&mut self) -> anyhow::Result<()> {
+        let start_timeout = Duration::from_secs_f64(self.campaign.schedule.recovery_timeout_s);
+        if !self.wait_until_idle(start_timeout)? {
+            self.write_status_dump()?;
+            bail!("the cluster did not start within {start_timeout:?}");
+        }
+        self.loads.spawn_processes(self.campaign)?;
+        self.wait_until_drained()?;
+        self.run_load()?;
+        self.wait_until_drained()?;
+        self.loads.call_all(LoadRequest::Finish)?;
+        if !self.wait_until_idle(IDLE_TIMEOUT)? {
+            self.write_status_dump()?;
+        }
+        if self.has_failed_shard() {
+            let reason = "the run stopped at the failure of a shard".to_owned();
+            self.recorder.record_event(read_clock(), HarnessEvent::RecordsLost { reason });
+            return Ok(());
+        }
+        self.record_final_state()
+    }
+
+    /// Runs the load until the faults and the phases have ended.
+    fn run_load(&mut self) -> anyhow::Result<()> {
+        let Self { campaign, loads, progress, .. } = *self;
+        progress
+            .print_line(format_args!("starting {} clients and the faults", campaign.load.clients));
+        loads.call_all(LoadRequest::Start)?;
+        let start_time = read_clock();
+        self.scheduler =
+            Some(Scheduler::new(campaign, self.deployment.get_placement(), start_time));
+
+        let (stop_sender, stop_receiver) = mpsc::channel::<()>();
+        let monitor = self.scope.spawn(move || {
+            while stop_receiver.recv_timeout(PROGRESS_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                let status = loads.call_all(LoadRequest::GetStatus)?;
+                progress.print_counts(progress.update_counts(|counts| counts.load = status));
+            }
+            anyhow::Ok(())
+        });
+        self.wait_until(Duration::MAX, |controller| {
+            Ok(monitor.is_finished()
+                || controller.scheduler.as_ref().is_some_and(Scheduler::is_finished))
+        })?;
+        drop(stop_sender);
+        join_thread(monitor)?;
+
+        let counts = loads.call_all(LoadRequest::Stop)?.counts;
+        self.results.load_time = read_clock() - start_time;
+        self.results.scheduled_operation_count = counts.scheduled;
+        self.results.offered_operation_count = counts.offered;
+        Ok(())
+    }
+
+    fn record_final_state(&mut self) -> anyhow::Result<()> {
+        self.progress.print_line("scanning every replica");
+        let mut used_bytes = 0;
+        for (replica, status) in self.fetch_detailed_statuses() {
+            let status = status.with_context(|| format!("no final status of {replica}"))?;
+            used_bytes += status.log.used_bytes / u64::from(self.campaign.cluster.replicas);
+            self.recorder.record_event(read_clock(), HarnessEvent::FinalStatus { replica, status });
+        }
+        let storage = &mut self.results.storage;
+        storage.file_count = self.campaign.namespace.files;
+        storage.bytes_per_file = divide_count(used_bytes, storage.file_count as f64);
+
+        let deployment = self.deployment;
+        let scan = self.scope.spawn(move || deployment.scan_replicas());
+        self.wait_until(Duration::MAX, |_| Ok(scan.is_finished()))?;
+        join_thread(scan)
+    }
+
+    /// An operation that outlives its deadline is left for the checker to report.
+    fn wait_until_drained(&mut self) -> anyhow::Result<bool> {
+        let timeout = Duration::from_secs_f64(2.0 * self.campaign.load.operation_deadline_s + 1.0);
+        self.wait_until(timeout, |controller| {
+            Ok(controller.loads.call_all(LoadRequest::GetStatus)?.pending_count == 0)
+        })
+    }
+
+    fn wait_until_idle(&mut self, timeout: Duration) -> anyhow::Result<bool> {
+        let cluster = self.campaign.cluster;
+        self.statuses.clear();
+        self.wait_until(timeout, |controller| {
+            Ok(cluster.list_shards().all(|shard| {
+                let replicas = cluster.list_shard_replicas(shard);
+                is_shard_idle(replicas.map(|replica| controller.statuses.get(&replica).cloned()))
+            }))
+        })
+    }
+
+    /// Runs the event loop. Returns false at the timeout, or once a shard has failed.
+    fn wait_until(
+        &mut self,
+        timeout: Duration,
+        is_reached: impl Fn(&Self) -> anyhow::Result<bool>,
+    ) -> anyhow::Result<bool> {
+        let deadline = read_clock() + timeout;
+        loop {
+            if self.has_failed_shard() || read_clock() >= deadline {
+                return Ok(false);
+            }
+            if is_reached(self)? {
+                return Ok(true);
+            }
+            self.run_step()?;
+        }
+    }
+
+    fn has_failed_shard(&self) -> bool {
+        self.scheduler
+            .as_ref()
+            .is_some_and(|scheduler| !scheduler.get_report().violations.is_empty())
+    }
+
+    fn run_step(&mut self) -> anyhow::Result<()> {
+        ensure!(!self.options.is_interrupted.load(Ordering::Relaxed), "the run was interrupted");
+        match self.observations.recv_timeout(MAX_STEP_INTERVAL) {
+            Ok(observation) => self.handle_observation(observation)?,
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => {
+                self.deployment.get_status()?;
+                bail!("an agent ended its stream of statuses");
+            }
+        }
+        // The scheduler must get every status that predates an action before the action's result.
+        let finished: Vec<_> =
+            self.actions.extract_if(.., |action| action.thread.is_finished()).collect();
+        while let Ok(observation) = self.observations.try_recv() {
+            self.handle_observation(observation)?;
+        }
+        finished.into_iter().try_for_each(|action| self.finish_action(action))?;
+
+        let now = read_clock();
+        self.advance_scheduler(now);
+        self.update_poll_intervals();
+        let watermark = self.actions.first().map_or(now, |oldest| oldest.start_time);
+        Ok(self.recorder.release_events(watermark)?)
+    }
+
+    fn handle_observation(&mut self, observation: Observation) -> anyhow::Result<()> {
+        if let Observation::Status { replica, status } = &observation {
+            self.statuses.insert(*replica, (**status).clone());
+        }
+        match (&mut self.scheduler, observation) {
+            (Some(scheduler), observation) => {
+                scheduler.handle_observation(read_clock(), observation)
+            }
+            (None, Observation::Exited { replica, reason }) => {
+                bail!("{replica} exited before the load started: {reason}")
+            }
+            (None, _) => {}
+        }
+        Ok(())
+    }
+
+    fn advance_scheduler(&mut self, now: Timestamp) {
+        let Some(scheduler) = &mut self.scheduler else { return };
+        let counts = self.progress.update_counts(|counts| {
+            counts.failover_count = scheduler.get_report().failover_count;
+            counts.remaining_fault_count = scheduler.remaining_fault_count();
+        });
+        if counts.check.violation_count > 0 && !self.options.continues_after_violation {
+            scheduler.cancel_remaining_faults();
+        }
+        scheduler.advance(now);
+        while let Some(output) = scheduler.poll_output() {
+            match output {
+                SchedulerOutput::Record(event) => self.recorder.record_event(now, event),
+                SchedulerOutput::Apply { id, fault_id, action } => {
+                    let (events, loads) = (action.to_events(fault_id).collect(), self.loads);
+                    let thread = self.scope.spawn(move || apply_action(loads, &action));
+                    self.actions.push(RunningAction { id, start_time: now, events, thread });
+                }
+            }
+        }
+    }
+
+    fn finish_action(&mut self, action: RunningAction) -> anyhow::Result<()> {
+        let ActionOutcome { result, time, crashes } = join_thread(action.thread)?;
+        if result == ActionResult::Applied {
+            action.events.into_iter().for_each(|event| self.recorder.record_event(time, event));
+        }
+        self.results.crashes.extend(crashes);
+        self.handle_observation(Observation::ActionFinished { id: action.id, result })
+    }
+
+    fn update_poll_intervals(&mut self) {
+        for shard in self.campaign.cluster.list_shards() {
+            let is_awaited =
+                self.scheduler.as_ref().is_none_or(|scheduler| scheduler.is_faulted(shard));
+            let interval = if is_awaited { FAST_POLL_INTERVAL } else { SLOW_POLL_INTERVAL };
+            if self.poll_intervals.insert(shard, interval) != Some(interval) {
+                self.deployment.set_poll_interval(shard, interval);
+            }
+        }
+    }
+
+    fn fetch_detailed_statuses(&self) -> Vec<(ReplicaId, anyhow::Result<Box<ReplicaStatus>>)> {
+        let deployment = self.deployment;
+        let fetch_status = |replica| match deployment
+            .call_server(replica, AdminRequest::GetStatus { with_details: true })?
+        {
+            AdminReply::Status(status) => Ok(status),
+            reply => bail!("expected a status, received {reply:?}"),
+        };
+        let replicas: Vec<_> = self.campaign.cluster.list_replicas().collect();
+        replicas.into_par_iter().map(|replica| (replica, fetch_status(replica))).collect()
+    }
+
+    /// Saves the locks, waiters and in-doubt transactions of a cluster that does not become idle.
+    fn write_status_dump(&self) -> anyhow::Result<()> {
+        let statuses = self.fetch_detailed_statuses().into_iter();
+        let dump: BTreeMap<_, _> =
+            statuses.map(|(replica, status)| (replica.to_string(), status.ok())).collect();
+        let path = self.options.directory.path().join("status.json");
+        std::fs::write(&path, serde_json::to_string_pretty(&dump)?)?;
+        self.progress.print_line(format_args!("the cluster is not idle; see {}", path.display()));
+        Ok(())
+    }
+}
+
+fn apply_action(loads: LoadGroup, action: &Action) -> Result<ActionOutcome, AgentError> {
+    let request = match *action {
+        Action::KillClients { count, seed } => LoadRequest::KillClients { count, seed },
+        Action::SkewClientClocks { offset_ms } => LoadRequest::SkewClocks { offset_ms },
+        _ => return loads.deployment.apply_action(action),
+    };
+    let time = read_clock();
+    loads.call_all(request)?;
+    Ok(ActionOutcome { result: ActionResult::Applied, time, crashes: Vec::new() })
+}

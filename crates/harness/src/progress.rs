@@ -1,0 +1,51 @@
+//! Progress lines on standard error, from counts that several threads update.
+
+use std::fmt::Display;
+use std::io::Write;
+use std::sync::Mutex;
+use std::time::Instant;
+
+use flushline_load_process::LoadStatus;
+
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub failover_count: u64,
+    pub remaining_fault_count: usize,
+    pub load: LoadStatus,
+    pub check: flushline_checker::Progress,
+}
+
+pub struct Progress {
+    start_time: Instant,
+    counts: Mutex<Counts>,
+}
+
+impl Progress {
+    pub fn new(start_time: Instant) -> Self {
+        Self { start_time, counts: Mutex::default() }
+    }
+
+    /// Returns the counts after `update`.
+    pub fn update_counts(&self, update: impl FnOnce(&mut Counts)) -> Counts {
+        let mut counts = self.counts.lock().expect("no update panics");
+        update(&mut counts);
+        *counts
+    }
+
+    pub fn print_counts(
+        &self,
+        Counts { failover_count, remaining_fault_count, load, check }: Counts,
+    ) {
+        self.print_line(format_args!(
+            "{failover_count} failovers, {remaining_fault_count} faults left; operations: {} offered, \
+             {} pending, {} checked; {} violations",
+            load.counts.offered, load.pending_count, check.checked_count, check.violation_count
+        ));
+    }
+
+    pub fn print_line(&self, text: impl Display) {
+        let line = format!("{:6.1} s  {text}\n", self.start_time.elapsed().as_secs_f64());
+        // A closed standard error must not end the run.
+        _ = std::io::stderr().write_all(line.as_bytes());
+    }
+}

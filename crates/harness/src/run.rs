@@ -1,0 +1,181 @@
+//! The lifetime of a run: deployment, the threads beside the controller, teardown and the report.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::ScopedJoinHandle;
+use std::time::{Duration, Instant};
+
+use anyhow::anyhow;
+use flushline_agent::{Deployment, DeploymentConfig, Inventory, ProcessStatistics};
+use flushline_campaign::{Campaign, Report, RunResults};
+use flushline_disk::AtomicUnit;
+use flushline_drive::{DriveConfig, Latency};
+use flushline_faults::Mutant;
+use flushline_history::{HarnessEvent, RunDirectory};
+use flushline_transport::{raise_descriptor_limit, read_clock};
+
+use crate::controller::control_run;
+use crate::live_check::LiveCheck;
+use crate::load_group::{LoadGroup, count_load_processes};
+use crate::progress::Progress;
+use crate::recorder::Recorder;
+
+const DOWNLOAD_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct RunOptions {
+    /// Repeats the run; for [`Report::command`].
+    pub command: String,
+    pub start_time: Instant,
+    /// An existing, empty directory.
+    pub directory: RunDirectory,
+    /// Without one, everything runs on this machine.
+    pub inventory: Option<Inventory>,
+    pub mutant: Option<Mutant>,
+    /// Otherwise no fault starts after the checker's first violation.
+    pub continues_after_violation: bool,
+    /// Setting it ends the run early, with the verdict `error`.
+    pub is_interrupted: Arc<AtomicBool>,
+}
+
+/// Runs the resolved `campaign`, and writes its report. Every failure is in the report.
+pub fn run_campaign(campaign: &Campaign, options: &RunOptions) -> Report {
+    let mut results = RunResults { command: options.command.clone(), ..RunResults::default() };
+    if let Err(error) = collect_results(campaign, options, &mut results) {
+        results.errors.push(format!("{error:#}"));
+    }
+    if let Ok(controller) = ProcessStatistics::read(std::process::id()) {
+        results.cpu_s.total += controller.cpu_time.as_secs_f64();
+    }
+    results.errors.dedup();
+    results.crashes.sort_by_key(|crash| crash.id);
+    results.wall_time = options.start_time.elapsed();
+    let mut report = Report::new(campaign, results);
+    if let Err(error) = report.write_file(&options.directory) {
+        report.add_error(format!("{}: {error}", options.directory.report_path().display()));
+    }
+    report
+}
+
+fn collect_results(
+    campaign: &Campaign,
+    options: &RunOptions,
+    results: &mut RunResults,
+) -> anyhow::Result<()> {
+    let (directory, inventory) = (&options.directory, options.inventory.as_ref());
+    let progress = &Progress::new(options.start_time);
+    progress.print_line(format_args!(
+        "loading {} files and starting {} servers in {}",
+        campaign.namespace.files,
+        campaign.cluster.list_replicas().count(),
+        directory.path().display()
+    ));
+    std::fs::write(directory.campaign_path(), campaign.to_toml())?;
+    let recorder = Recorder::open(directory)?;
+    let config = build_deployment_config(campaign, options.mutant);
+    let deployment = &Deployment::start(directory, config, inventory)?;
+    let agent_count = inventory.map_or(1, Inventory::count_load_agents);
+    let process_count = count_load_processes(campaign, agent_count, raise_descriptor_limit());
+    let loads = LoadGroup { deployment, process_count };
+
+    let check = LiveCheck { campaign, directory, load_process_count: process_count, progress };
+    let clock_uncertainty = deployment.get_clock_uncertainty();
+    std::thread::scope(|scope| {
+        let (end_sender, end_receiver) = mpsc::channel();
+        let checker = scope.spawn(|| check.check_history(clock_uncertainty, end_receiver));
+        record_history(campaign, options, loads, progress, recorder, results);
+        drop(end_sender);
+        progress.print_line("completing the check");
+        (results.check, results.fired_crash_points) = join_thread(checker)?;
+        anyhow::Ok(())
+    })?;
+    let final_uncertainty = deployment.get_clock_uncertainty();
+    if final_uncertainty > clock_uncertainty && !results.check.violations.is_empty() {
+        progress.print_line("checking again, because the clock uncertainty has grown");
+        (results.check, _) = check.check_history(final_uncertainty, mpsc::channel().1)?;
+    }
+    Ok(())
+}
+
+/// Controls the run, and ends every process and stream even if that fails.
+fn record_history(
+    campaign: &Campaign,
+    options: &RunOptions,
+    loads: LoadGroup,
+    progress: &Progress,
+    mut recorder: Recorder,
+    results: &mut RunResults,
+) {
+    let deployment = loads.deployment;
+    let run_result = std::thread::scope(|scope| {
+        let (stop_sender, stop_receiver) = mpsc::channel::<()>();
+        let downloader = scope.spawn(move || {
+            let mut delay = Duration::ZERO;
+            while stop_receiver.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
+                let next_time = read_clock() + DOWNLOAD_INTERVAL;
+                deployment.download_history()?;
+                delay = next_time - read_clock();
+            }
+            anyhow::Ok(())
+        });
+        control_run(campaign, options, loads, progress, &mut recorder, results)?;
+        drop(stop_sender);
+        join_thread(downloader)?;
+        measure_resources(deployment, results)
+    });
+    if let Err(error) = run_result.and(deployment.stop().map_err(Into::into)) {
+        results.errors.push(format!("{error:#}"));
+        let reason = "the run ended with an error".to_owned();
+        recorder.record_event(read_clock(), HarnessEvent::RecordsLost { reason });
+    }
+    let uncertainty = deployment.get_clock_uncertainty();
+    recorder.record_event(read_clock(), HarnessEvent::ClocksCompared { uncertainty });
+    results.errors.extend(recorder.finish().err().map(|error| error.to_string()));
+}
+
+fn build_deployment_config(campaign: &Campaign, mutant: Option<Mutant>) -> DeploymentConfig {
+    let Campaign { seed, cluster, ref disk, .. } = *campaign;
+    let drive = DriveConfig {
+        atomic_unit: AtomicUnit::try_from(u64::from(disk.atomic_write_bytes))
+            .expect("the campaign is valid"),
+        flush_latency: Latency::from_millis(
+            disk.flush_latency_ms.median,
+            disk.flush_latency_ms.p99,
+        ),
+        transfer_latency: Latency::ZERO,
+        seed,
+    };
+    DeploymentConfig {
+        seed,
+        cluster,
+        namespace: campaign.namespace.clone(),
+        store: campaign.build_store_config(),
+        drive: Some(drive),
+        allows_faults: true,
+        records_history: true,
+        mutant,
+    }
+}
+
+/// Measures the agents and their processes.
+fn measure_resources(deployment: &Deployment, results: &mut RunResults) -> anyhow::Result<()> {
+    let RunResults { cpu_s, storage, max_server_thread_count, .. } = results;
+    for agent in deployment.get_status()? {
+        let servers = agent.servers.iter().map(|server| &server.statistics);
+        for server in servers.clone() {
+            cpu_s.servers += server.cpu_time.as_secs_f64();
+            storage.max_server_rss_bytes = storage.max_server_rss_bytes.max(server.max_rss_bytes);
+            *max_server_thread_count = server.max_thread_count.max(*max_server_thread_count);
+        }
+        let processes = servers.chain(&agent.load_processes).chain([&agent.statistics]);
+        cpu_s.total += processes.map(|process| process.cpu_time.as_secs_f64()).sum::<f64>();
+    }
+    Ok(())
+}
+
+pub(crate) fn join_thread<T, E: Into<anyhow::Error>>(
+    thread: ScopedJoinHandle<Result<T, E>>,
+) -> anyhow::Result<T> {
+    let result = thread.join().map_err(|_| anyhow!("a thread of the controller panicked"))?;
+    result.map_err(Into::into)
+}

@@ -1,0 +1,105 @@
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
+
+use anyhow::Context;
+use flushline_agent::Inventory;
+use flushline_harness::{EMBEDDED_CAMPAIGN, RunOptions, run_campaign};
+use flushline_history::RunDirectory;
+
+use super::campaign_arguments::{CampaignArguments, create_output_directory};
+use crate::exit::{Exit, reject_input};
+
+const DEFAULT_OUTPUT_PARENT: &str = "flushline-runs";
+
+/// Run a campaign on real processes, and check its history
+#[derive(clap::Args)]
+#[command(after_help = "Exit codes: 0 pass, 1 violation, 2 invalid input, 3 inconclusive, 4 error.
+
+Examples:
+  flushline run
+  flushline run campaigns/nightly.toml --seed 7 --output night-7
+  flushline run campaigns/nightly.toml --set load.ops_per_s=20000")]
+pub struct Arguments {
+    #[command(flatten)]
+    campaign: CampaignArguments,
+
+    /// Seeds the namespace, the load, the faults and the crash states [default: the campaign's]
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+
+    /// A new or empty directory for the report, the history and the crashes [default: flushline-runs/N]
+    #[arg(long, value_name = "DIR")]
+    output: Option<PathBuf>,
+
+    /// Run on the agents that this file lists [default: this machine]
+    #[arg(long, value_name = "FILE")]
+    inventory: Option<PathBuf>,
+
+    /// Inject the remaining faults after a violation
+    #[arg(long)]
+    continue_after_violation: bool,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<Exit> {
+        let start_time = Instant::now();
+        let campaign = self.campaign.read_campaign(EMBEDDED_CAMPAIGN)?;
+        let campaign =
+            campaign.resolve(self.seed.unwrap_or(campaign.seed)).map_err(reject_input)?;
+        let inventory = self.inventory.as_deref().map(Inventory::read_file);
+        let inventory = inventory.transpose().map_err(reject_input)?;
+        let mut command =
+            format!("{} --seed {}", self.campaign.format_command("run"), campaign.seed);
+        if let Some(path) = &self.inventory {
+            command += &format!(" --inventory {}", shlex::try_quote(&path.to_string_lossy())?);
+        }
+        let directory = match &self.output {
+            Some(path) => create_output_directory(path)?,
+            None => {
+                create_numbered_directory(Path::new(DEFAULT_OUTPUT_PARENT)).with_context(|| {
+                    format!("cannot create a directory in {DEFAULT_OUTPUT_PARENT}; pass --output")
+                })?
+            }
+        };
+        let options = RunOptions {
+            command,
+            start_time,
+            directory,
+            inventory,
+            mutant: self.campaign.mutant,
+            continues_after_violation: self.continue_after_violation,
+            is_interrupted: install_signal_handler()?,
+        };
+        let report = run_campaign(&campaign, &options);
+        write!(io::stdout(), "{:<16} {}\n{report}", "output", options.directory.path().display())?;
+        Ok(report.verdict.into())
+    }
+}
+
+/// Creates the first of `parent/1`, `parent/2` and so on that does not exist.
+fn create_numbered_directory(parent: &Path) -> io::Result<RunDirectory> {
+    std::fs::create_dir_all(parent)?;
+    let mut number = 1;
+    loop {
+        let path = parent.join(number.to_string());
+        match std::fs::create_dir(&path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
+            result => return result.map(|()| RunDirectory::new(path)),
+        }
+    }
+}
+
+/// The first signal sets the returned flag, so that the run still writes a report. A second exits.
+fn install_signal_handler() -> anyhow::Result<Arc<AtomicBool>> {
+    let is_interrupted = Arc::new(AtomicBool::new(false));
+    let flag = is_interrupted.clone();
+    ctrlc::set_handler(move || {
+        if flag.swap(true, Ordering::Relaxed) {
+            std::process::exit(Exit::Error as i32);
+        }
+    })?;
+    Ok(is_interrupted)
+}
