@@ -1,0 +1,151 @@
+//! A link to a hosted drive, across process kills and power losses.
+
+#[path = "support/fixture.rs"]
+mod fixture;
+
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fixture::{build_host_config, wait_for_completions};
+use flushline_disk::{
+    FileDevice, Image, IoCommand, IoCompletion, IoError, IoId, IoRequest, Strategy, read_crash,
+};
+use flushline_drive::{DiskLink, DriveFault, DriveHost, Latency};
+use flushline_history::{DiskEvent, Event, HistoryReader, RunDirectory, Source, StreamWriter};
+use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId};
+use tempfile::TempDir;
+
+const CAPACITY_BYTES: u64 = 64 << 20;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn start_host(directory: &Path) -> (DriveHost, DiskLink) {
+    let source = Source::Disk(ReplicaId { shard: ShardId(0), index: ReplicaIndex(0) });
+    let stream = StreamWriter::open(&RunDirectory::new(directory), source).unwrap();
+    let config = build_host_config(directory, Latency::from_millis(0.1, 1.0));
+    let host = DriveHost::start(config, Image::new(CAPACITY_BYTES), Some(stream)).unwrap();
+    (host, connect_link(directory))
+}
+
+fn connect_link(directory: &Path) -> DiskLink {
+    DiskLink::connect(&directory.join("socket")).unwrap()
+}
+
+fn build_write(sector: u64, value: u8) -> IoCommand {
+    IoCommand::Write { offset: sector * 512, data: vec![value; 512].into(), fua: false }
+}
+
+/// Returns the commands that completed at once.
+fn submit_batch(link: &mut DiskLink, commands: &[IoCommand]) -> Vec<IoCompletion> {
+    let requests = (0..)
+        .zip(commands)
+        .map(|(id, command)| IoRequest { id: IoId(id), command: command.clone() });
+    let mut completions = Vec::new();
+    link.submit_batch(&mut requests.collect(), &mut completions).unwrap();
+    completions
+}
+
+fn execute_batch(link: &mut DiskLink, commands: &[IoCommand]) -> Vec<Result<Bytes, IoError>> {
+    let mut completions = submit_batch(link, commands);
+    while completions.len() < commands.len() {
+        assert!(wait_for_completions(link, &mut completions, TIMEOUT));
+    }
+    completions.sort_by_key(|completion| completion.id);
+    assert!(completions.iter().map(|completion| completion.id.0).eq(0..commands.len() as u64));
+    completions.into_iter().map(|completion| completion.result).collect()
+}
+
+fn execute_command(link: &mut DiskLink, command: IoCommand) -> Result<Bytes, IoError> {
+    execute_batch(link, &[command]).remove(0)
+}
+
+fn read_sector(link: &mut DiskLink, sector: u64) -> u8 {
+    execute_command(link, IoCommand::Read { offset: sector * 512, length: 512 }).unwrap()[0]
+}
+
+#[test]
+fn cache_survives_a_kill_but_not_a_power_loss() {
+    let root = TempDir::new().unwrap();
+    let directory = &root.path().join("longer-than-a-socket-address-".repeat(5));
+    let (host, mut link) = start_host(directory);
+    for command in [build_write(0, 1), IoCommand::Flush, build_write(0, 2)] {
+        execute_command(&mut link, command).unwrap();
+    }
+    drop(link);
+    let mut link = connect_link(directory);
+    assert_eq!(read_sector(&mut link, 0), 2);
+    execute_command(&mut link, build_write(0, 3)).unwrap();
+    let summary = host.power_off(7, 1, Some(Strategy::LoseAll)).unwrap();
+    assert_eq!(summary.lost_write_count, 2);
+    assert_eq!(read_crash(&directory.join("crashes/7.crash")).unwrap().summary, summary);
+
+    host.power_on().unwrap();
+    let mut completions = submit_batch(&mut link, &[build_write(0, 4), IoCommand::Flush]);
+    assert!(!wait_for_completions(&mut link, &mut completions, Duration::from_millis(50)));
+    assert_eq!(completions, []);
+    assert_eq!(read_sector(&mut connect_link(directory), 0), 1);
+
+    assert_eq!(host.stop().unwrap().compute_digest().unwrap(), summary.image_digest);
+    let mut history = HistoryReader::open(&RunDirectory::new(directory)).unwrap();
+    let events: Vec<_> =
+        std::iter::from_fn(|| Some(history.read_record().unwrap()?.1.event)).collect();
+    assert_eq!(events.len(), 9);
+    assert!(matches!(events[8], Event::Disk(DiskEvent::PowerLost { crash_id: 7, .. })));
+}
+
+#[test]
+fn flush_does_not_cover_a_write_of_its_own_batch() {
+    let directory = TempDir::new().unwrap();
+    let (host, mut link) = start_host(directory.path());
+    assert!(
+        execute_batch(&mut link, &[build_write(0, 1), IoCommand::Flush]).iter().all(Result::is_ok)
+    );
+    assert_eq!(host.power_off(1, 1, Some(Strategy::LoseAll)).unwrap().lost_write_count, 1);
+}
+
+#[test]
+fn faults_and_invalid_commands_reach_the_server() {
+    let directory = TempDir::new().unwrap();
+    let (host, mut link) = start_host(directory.path());
+    assert!(execute_command(&mut link, build_write(CAPACITY_BYTES / 512, 1)).is_err());
+    let results = execute_batch(&mut link, &[build_write(0, 1), build_write(0, 2)]);
+    assert!(matches!(results[..], [Ok(_), Err(IoError::InvalidCommand(_))]));
+
+    host.apply_fault(DriveFault::WithholdCompletions { min_pending_write_count: 2 }).unwrap();
+    assert!(!host.wait_until_withholding(Duration::from_millis(10)).unwrap());
+    let mut completions = submit_batch(&mut link, &[build_write(1, 1)]);
+    assert!(host.wait_until_withholding(TIMEOUT).unwrap());
+    assert!(!wait_for_completions(&mut link, &mut completions, Duration::from_millis(10)));
+
+    host.apply_fault(DriveFault::SetFull(true)).unwrap();
+    host.apply_fault(DriveFault::ReleaseCompletions).unwrap();
+    assert!(wait_for_completions(&mut link, &mut completions, TIMEOUT));
+    assert_eq!(completions, [IoCompletion { id: IoId(0), result: Err(IoError::NoSpace) }]);
+
+    drop(host);
+    assert!(link.drain_completions(&mut completions).is_err());
+}
+
+#[test]
+fn both_backends_transfer_more_than_their_buffers_hold() {
+    let directory = TempDir::new().unwrap();
+    let (_host, hosted_link) = start_host(directory.path());
+    let path = directory.path().join("disk");
+    drop(FileDevice::create(&path, CAPACITY_BYTES).unwrap());
+    let data = Bytes::from((0..=250).collect::<Vec<u8>>().repeat(160 << 10));
+    for mut link in [hosted_link, DiskLink::open_file(&path).unwrap()] {
+        assert_eq!(link.capacity_bytes(), CAPACITY_BYTES);
+        execute_command(
+            &mut link,
+            IoCommand::Write { offset: 512, data: data.clone(), fua: false },
+        )
+        .unwrap();
+        execute_command(&mut link, IoCommand::Flush).unwrap();
+        let read = IoCommand::Read { offset: 512, length: data.len() as u32 };
+        assert!(execute_command(&mut link, read).unwrap() == data);
+        for index in 0..10_000 {
+            execute_command(&mut link, build_write(0, index as u8)).unwrap();
+        }
+        assert_eq!(read_sector(&mut link, 0), (9_999 % 256) as u8);
+    }
+}
