@@ -20,11 +20,14 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let filter = EnvFilter::try_from_env("FLUSHLINE_LOG").unwrap_or_else(|_| "info".into());
+    let command = Arguments::parse().command;
+    // The logs of simulated servers would drown the results.
+    let default_filter = if matches!(command, commands::Command::Sim(_)) { "off" } else { "info" };
+    let filter = EnvFilter::try_from_env("FLUSHLINE_LOG").unwrap_or_else(|_| default_filter.into());
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
         .with_writer(std::io::stderr)
         .init();
-    exit::report_result(Arguments::parse().command.run())
+    exit::report_result(command.run())
 }

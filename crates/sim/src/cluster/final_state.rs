@@ -44,6 +44,9 @@ impl<T> Cluster<T> {
                 self.recorder.record_event(self.now(), Source::Scan(replica), Event::Scan(event));
             }
         }
+        // Clients renew their subscriptions by themselves, so one may have started meanwhile.
+        let deadline = self.now() + IDLE_TIMEOUT;
+        while self.count_pending_operations() > 0 && self.run_next_event(deadline) {}
     }
 
     fn is_shard_idle(&self, shard: ShardId) -> bool {
