@@ -3,11 +3,14 @@
 mod agent;
 mod bench;
 mod campaign_arguments;
+mod check;
 mod client_options;
 mod disk;
+mod explain;
+mod explore;
 mod fs;
 mod fsck;
-mod explore;
+mod history;
 mod load;
 mod mount;
 mod mutants;
@@ -27,6 +30,9 @@ pub enum Command {
     Agent(agent::Arguments),
     Server(server::Arguments),
     Sim(sim::Arguments),
+    Check(check::Arguments),
+    Explain(explain::Arguments),
+    History(history::Arguments),
     Replay(replay::Arguments),
     Disk(disk::Arguments),
     Mount(mount::Arguments),
@@ -45,6 +51,9 @@ impl Command {
             Self::Agent(arguments) => arguments.run(),
             Self::Server(arguments) => arguments.run(),
             Self::Sim(arguments) => arguments.run(),
+            Self::Check(arguments) => arguments.run(),
+            Self::Explain(arguments) => arguments.run(),
+            Self::History(arguments) => arguments.run(),
             Self::Replay(arguments) => arguments.run(),
             Self::Disk(arguments) => arguments.run(),
             Self::Mount(arguments) => arguments.run(),

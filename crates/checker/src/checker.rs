@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_history::{InitialNamespace, Record, Source};
+use flushline_history::{Event, HarnessEvent, InitialNamespace, Record, Source};
 use flushline_protocol::{ShardId, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -75,6 +75,9 @@ impl Checker {
     pub fn push_record(&mut self, source: Source, record: Record) {
         self.now = self.now.max(record.time);
         self.stream_ends.insert(source, record.time);
+        if let Event::Harness(HarnessEvent::RecordsLost { reason }) = &record.event {
+            self.mark_incomplete(reason.clone());
+        }
         self.router.route_record(source, record);
         self.record_count += 1;
         self.batch_record_count += 1;

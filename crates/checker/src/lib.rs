@@ -13,6 +13,7 @@ mod clients;
 pub mod crash;
 mod describe;
 mod execution;
+mod explanation;
 mod faults;
 mod final_status;
 mod measure;

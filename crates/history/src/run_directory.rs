@@ -1,7 +1,7 @@
 //! The layout of a run directory. A cluster that is started by hand uses the same one.
 
-use std::io;
 use std::path::{Path, PathBuf};
+use std::{fmt, io};
 
 use flushline_protocol::{ReplicaId, ShardId};
 
@@ -51,7 +51,7 @@ impl RunDirectory {
 
     /// The standard error of the processes that record `source`.
     pub fn log_path(&self, source: Source) -> PathBuf {
-        self.log_directory().join(format_file_stem(source)).with_extension("log")
+        self.log_directory().join(source.to_string()).with_extension("log")
     }
 
     pub fn history_directory(&self) -> PathBuf {
@@ -59,7 +59,7 @@ impl RunDirectory {
     }
 
     pub fn stream_path(&self, source: Source) -> PathBuf {
-        self.history_directory().join(format_file_stem(source)).with_extension(STREAM_EXTENSION)
+        self.history_directory().join(source.to_string()).with_extension(STREAM_EXTENSION)
     }
 
     pub fn list_stream_paths(&self) -> io::Result<Vec<PathBuf>> {
@@ -71,12 +71,15 @@ impl RunDirectory {
     }
 }
 
-fn format_file_stem(source: Source) -> String {
-    match source {
-        Source::Harness => "harness".to_owned(),
-        Source::Disk(replica) => format!("disk-{replica}"),
-        Source::Server(replica) => format!("server-{replica}"),
-        Source::Clients(index) => format!("clients-{index}"),
-        Source::Scan(replica) => format!("scan-{replica}"),
+/// The stem of the source's file names.
+impl fmt::Display for Source {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Harness => write!(formatter, "harness"),
+            Self::Disk(replica) => write!(formatter, "disk-{replica}"),
+            Self::Server(replica) => write!(formatter, "server-{replica}"),
+            Self::Clients(index) => write!(formatter, "clients-{index}"),
+            Self::Scan(replica) => write!(formatter, "scan-{replica}"),
+        }
     }
 }

@@ -111,7 +111,7 @@ impl Clients {
     fn start_operation(&mut self, operation: PendingOperation) {
         self.counts.invoked += 1;
         let session = self.sessions.entry(operation.id.client).or_default();
-        session.order.add_invocation(operation.invoked);
+        session.order.add_invocation(&operation);
         if let Some(repeated) = session.pending.insert(operation.id.sequence, operation) {
             self.report_unmatched(repeated.id);
         }
@@ -196,12 +196,6 @@ impl Clients {
     ) -> Option<()> {
         let session = self.sessions.get_mut(&id.client)?;
         let mut fsync = session.pending.remove(&id.sequence)?;
-        session.order.add_completion(
-            &fsync,
-            fsync.invoked,
-            &Completion::NotSent,
-            &mut self.findings,
-        );
         session.fsyncs.check_fsync(&fsync, time, unsaved, &mut self.findings);
         fsync.update_exposure(session.blocked_until, faults);
         self.latency.record_result(fsync.scheduled, time, !fsync.is_faulted);

@@ -1,5 +1,5 @@
-//! `dependency` within one client: what follows a provisional reply takes effect after that
-//! mutation, waits for it if on another shard, and is lost with it.
+//! `dependency` within one client: a mutation that follows a provisional one takes effect after
+//! it, waits for it if on another shard, and is lost with it.
 //!
 //! Outcomes arrive in any order, so the client's events are replayed once theirs are known.
 
@@ -32,9 +32,11 @@ pub(super) struct OrderAudit {
 
 impl OrderAudit {
     /// Without an unresolved predecessor, real-time order already implies everything.
-    pub fn add_invocation(&mut self, invoked: Moment) {
-        if !self.events.is_empty() {
-            self.events.push_back((invoked, None));
+    pub fn add_invocation(&mut self, operation: &PendingOperation) {
+        // A client requests ids by itself, outside the application's order.
+        let is_ordered = operation.is_mutation && operation.kind != OperationKind::GrantIds;
+        if is_ordered && !self.events.is_empty() {
+            self.events.push_back((operation.invoked, None));
         }
     }
 
@@ -97,20 +99,15 @@ impl Outcome {
 
 /// `second` was invoked between the provisional reply of `first` and its outcome.
 fn check_pair(first: &Outcome, second: &Outcome, findings: &mut Findings) {
-    let PendingOperation { shard, kind, is_mutation, provisional, .. } = second.operation;
-    // A client requests ids by itself, outside the application's order.
-    if second.position.is_none() || matches!(kind, OperationKind::GrantIds | OperationKind::Fsync) {
-        return;
-    }
+    let PendingOperation { shard, provisional, .. } = second.operation;
     let is_same_shard = shard == first.operation.shard;
-    let reason = if is_mutation && first.is_lost {
+    let reason = if second.position.is_none() {
+        return;
+    } else if first.is_lost {
         "is saved although that one is lost"
     } else if is_same_shard && second.position < first.position {
         "precedes it in the log"
-    } else if !is_same_shard
-        && is_mutation
-        && provisional.unwrap_or(second.completed) < first.completed
-    {
+    } else if !is_same_shard && provisional.unwrap_or(second.completed) < first.completed {
         "returned before that one was saved"
     } else {
         return;

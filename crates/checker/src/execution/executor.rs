@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use super::accesses::{Access, AccessTable};
 use super::join::OpenPrepare;
 use super::notices::NoticeAudit;
+use super::own_writes::OwnWriteAudit;
 use super::reads::{LowerBound, Reads};
 use super::results::{Mismatch, check_mutation, check_result};
 use crate::audit::{Entry, ProvisionalSend};
@@ -58,6 +59,7 @@ pub(crate) struct Executor {
     pub(super) prepares: FxHashMap<TransactionId, OpenPrepare>,
     pub(super) accesses: AccessTable,
     notices: NoticeAudit,
+    own_writes: OwnWriteAudit,
     evicted_clients: FxHashSet<ClientId>,
     /// Up to `executed`. Reads at one position are unordered, so this leaves them out.
     pub(super) latest_entry_invocation: LatestInvocation,
@@ -84,6 +86,7 @@ impl Executor {
             prepares: FxHashMap::default(),
             accesses: AccessTable::default(),
             notices: NoticeAudit::default(),
+            own_writes: OwnWriteAudit::default(),
             evicted_clients: FxHashSet::default(),
             latest_entry_invocation: LatestInvocation::default(),
             latest_read_invocation: LatestInvocation::default(),
@@ -116,6 +119,7 @@ impl Executor {
 
     pub fn add_provisional_result(&mut self, id: RequestId, result: Box<ProvisionalResult>) {
         if let Some(request) = self.mutations.get_mut(&id) {
+            self.own_writes.add_provisional(result.time, id);
             request.provisional = Some(result);
         }
     }
@@ -132,6 +136,9 @@ impl Executor {
                 *self.checked_counts.entry(request.call.operation.kind()).or_default() += 1;
             }
             request.completion = Some((time, completion));
+            if request.get_acknowledgement().is_none() {
+                self.own_writes.remove_provisional(request, &[]);
+            }
         }
     }
 
@@ -178,7 +185,7 @@ impl Executor {
         let mut footprint = Footprint::default();
         while !self.is_stopped {
             for request in self.reads.take_completed(self.executed.lsn).unwrap_or_default() {
-                self.check_read(&request, &mut footprint);
+                self.check_read(request, &mut footprint);
             }
             let Some(entry) = self.take_ready_entry() else { break };
             match entry.label {
@@ -231,21 +238,22 @@ impl Executor {
         self.latest_entry_invocation = self.latest_entry_invocation.max(invocation);
     }
 
-    fn check_read(&mut self, request: &Request, footprint: &mut Footprint) {
+    fn check_read(&mut self, request: Box<Request>, footprint: &mut Footprint) {
         let Some((time, position)) = request.get_acknowledgement() else { return };
         if position != self.executed {
-            return self.report_unsaved_position(Rule::UnsavedPosition, request);
+            return self.report_unsaved_position(Rule::UnsavedPosition, &request);
         }
-        if let Err(mismatch) = check_result(&[self], request, footprint) {
+        if let Err(mismatch) = check_result(&[self], &request, footprint) {
             self.report_mismatch(mismatch);
         }
-        self.check_real_time(request);
+        self.check_real_time(&request);
         self.latest_read_invocation =
             self.latest_read_invocation.max((request.invoked, request.id));
         if !self.prepares.is_empty() {
             let access = Access { lsn: position.lsn, request: request.id, time };
             self.accesses.record_reads(access, footprint);
         }
+        self.own_writes.add_read(request, &footprint.reads);
     }
 
     /// The last check of an operation with a result.
@@ -320,6 +328,9 @@ impl Executor {
         self.accesses.record_writes(access, dependency, &writes);
         if !self.prepares.is_empty() {
             self.accesses.record_reads(access, footprint);
+        }
+        if let Some(mismatch) = self.own_writes.remove_provisional(&request, &writes) {
+            self.report_mismatch(mismatch);
         }
         if !writes.is_empty() {
             self.last_change = access.lsn;
@@ -413,6 +424,7 @@ impl Executor {
         self.provisional_sends.clear();
         self.mutations.retain(|_, request| request.completion.is_none());
         self.notices = NoticeAudit::default();
+        self.own_writes = OwnWriteAudit::default();
         while self.reads.take_completed(Lsn(u64::MAX)).is_some() {}
     }
 

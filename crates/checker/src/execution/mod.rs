@@ -12,6 +12,7 @@ mod accesses;
 mod executor;
 mod join;
 mod notices;
+mod own_writes;
 mod reads;
 mod results;
 

@@ -1,0 +1,69 @@
+//! A read observes the provisional mutations that its client made before invoking it.
+//!
+//! Positions alone do not show this: a read that such a mutation does not affect may be placed
+//! before it.
+
+use std::collections::hash_map::Entry;
+
+use flushline_protocol::{ClientId, RequestId, Timestamp};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use super::results::Mismatch;
+use crate::Rule;
+use crate::model::Object;
+use crate::request::Request;
+
+#[derive(Default)]
+struct Overtaken {
+    /// The provisional mutations that the model has not reached, by the time of their replies.
+    mutations: SmallVec<[(Timestamp, RequestId); 2]>,
+    /// The reads that were invoked after one of them, with what they observed.
+    reads: Vec<(Box<Request>, Vec<Object>)>,
+}
+
+#[derive(Default)]
+pub(super) struct OwnWriteAudit(FxHashMap<ClientId, Overtaken>);
+
+impl OwnWriteAudit {
+    pub fn add_provisional(&mut self, time: Timestamp, id: RequestId) {
+        self.0.entry(id.client).or_default().mutations.push((time, id));
+    }
+
+    pub fn add_read(&mut self, read: Box<Request>, objects: &[Object]) {
+        if let Some(overtaken) = self.0.get_mut(&read.id.client)
+            && overtaken.mutations[0].0 < read.invoked
+        {
+            overtaken.reads.push((read, objects.to_vec()));
+        }
+    }
+
+    /// Call it when a provisional mutation executes, or with no `writes` when it ends unsaved.
+    pub fn remove_provisional(
+        &mut self,
+        mutation: &Request,
+        writes: &[Object],
+    ) -> Option<Mismatch> {
+        let replied = mutation.provisional.as_ref()?.time;
+        let Entry::Occupied(mut slot) = self.0.entry(mutation.id.client) else { return None };
+        let Overtaken { mutations, reads } = slot.get_mut();
+        mutations.remove(mutations.iter().position(|&(_, id)| id == mutation.id)?);
+        let missed = reads.iter().find(|(read, objects)| {
+            read.invoked > replied && objects.iter().any(|object| writes.contains(object))
+        });
+        let mismatch = missed.map(|(read, _)| Mismatch {
+            rule: Rule::ClientOrder,
+            message: format!(
+                "{} does not observe its client's earlier provisional {}",
+                read.describe_call(),
+                mutation.describe_call()
+            ),
+            evidence: [mutation.explain_exchange(), read.explain_exchange()].concat(),
+        });
+        match mutations.first() {
+            Some(&(earliest, _)) => reads.retain(|(read, _)| read.invoked > earliest),
+            None => drop(slot.remove()),
+        }
+        mismatch
+    }
+}

@@ -1,0 +1,49 @@
+//! Prints a violation on one screen.
+
+use std::fmt;
+
+use crate::{CrashSummary, Step, Violation};
+
+impl fmt::Display for Violation {
+    /// Times are relative to the violation.
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { promise, rule, message, time, occurrence_count, .. } = self;
+        write!(formatter, "{promise} violated ({rule}) at {:.6} s", time.0 as f64 / 1e9)?;
+        if *occurrence_count > 1 {
+            write!(formatter, ", the first of {occurrence_count} times")?;
+        }
+        writeln!(formatter, "\n  {message}\n")?;
+        let format_actors = |step: &Step| match step.peer {
+            Some(peer) => format!("{} -> {peer}", step.actor),
+            None => step.actor.to_string(),
+        };
+        let widths = self.evidence.iter().map(|step| format_actors(step).len());
+        let width = widths.max().unwrap_or_default();
+        for step in &self.evidence {
+            let offset_ms = (i128::from(step.time.0) - i128::from(time.0)) as f64 / 1e6;
+            let actors = format_actors(step);
+            writeln!(formatter, "  {offset_ms:>10.3} ms  {actors:<width$}  {}", step.text)?;
+        }
+        self.crash.iter().try_for_each(|crash| {
+            writeln!(
+                formatter,
+                "\n  Last crash of the shard, {:.3?} earlier: {crash}",
+                *time - crash.time
+            )
+        })
+    }
+}
+
+impl fmt::Display for CrashSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "crash {} of {} lost {} of {} pending writes; its state is {}",
+            self.crash_id,
+            self.replica,
+            self.lost_write_count,
+            self.pending_write_count,
+            if self.is_reachable { "verified as reachable" } else { "unreachable" }
+        )
+    }
+}

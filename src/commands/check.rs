@@ -1,0 +1,101 @@
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use flushline_campaign::{Campaign, Verdict};
+use flushline_checker::{CheckReport, Checker, Config};
+use flushline_dataset::Dataset;
+use flushline_history::{
+    Event, HarnessEvent, HistoryReader, RunDirectory, Source, StreamError, StreamReader,
+};
+
+use super::explain::RecordedReport;
+use crate::exit::{Exit, reject_input};
+
+/// Check the recorded history of a run again
+#[derive(clap::Args)]
+#[command(
+    after_help = "It judges the history alone, not the campaign's [require] section, and changes no file.
+
+Example:
+  flushline run --output night-1
+  flushline check night-1"
+)]
+pub struct Arguments {
+    /// The output directory of `run` or `sim`
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+
+    /// The number of threads; the result does not depend on it [default: the number of cores]
+    #[arg(long, value_name = "N")]
+    jobs: Option<NonZeroUsize>,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<Exit> {
+        let start = Instant::now();
+        let thread_count = self.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
+        let CheckReport { violations, gaps, measurements } =
+            check_directory(&RunDirectory::new(self.directory), thread_count.get())?;
+        let verdict = match (violations.is_empty(), gaps.is_empty()) {
+            (false, _) => Verdict::Violation,
+            (true, false) => Verdict::Inconclusive,
+            (true, true) => Verdict::Pass,
+        };
+        let mut output = std::io::stdout().lock();
+        for violation in &violations {
+            writeln!(output, "{violation}")?;
+        }
+        for gap in &gaps {
+            writeln!(output, "incomplete: {gap}")?;
+        }
+        writeln!(
+            output,
+            "{verdict}: checked {} operations and {} crashes in {} records, in {:.1} s",
+            measurements.operations.checked,
+            measurements.crashes.len(),
+            measurements.record_count,
+            start.elapsed().as_secs_f64()
+        )?;
+        Ok(verdict.into())
+    }
+}
+
+fn check_directory(directory: &RunDirectory, thread_count: usize) -> anyhow::Result<CheckReport> {
+    let campaign = Campaign::read_file(&directory.campaign_path(), &[]).map_err(reject_input)?;
+    let has_report = directory.report_path().exists();
+    let report = has_report.then(|| RecordedReport::read_file(directory)).transpose()?;
+    let config = Config {
+        shard_count: campaign.cluster.shards,
+        replica_count: campaign.cluster.replicas,
+        clock_uncertainty: read_clock_uncertainty(directory).map_err(reject_input)?,
+    };
+    let dataset = Dataset::new(&campaign.namespace, config.shard_count, campaign.seed);
+    let mut checker = Checker::new(config, Arc::new(dataset)).with_threads(thread_count);
+    let mut history = HistoryReader::open(directory).map_err(reject_input)?;
+    let mut record_count = 0;
+    while let Some((source, record)) = history.read_record().map_err(reject_input)? {
+        checker.push_record(source, record);
+        record_count += 1;
+    }
+    let expected_count = report.and_then(|report| Some(report.measurements?.record_count));
+    if let Some(expected_count) = expected_count.filter(|&expected| expected > record_count) {
+        checker.mark_incomplete(format!(
+            "the history has {record_count} of the run's {expected_count} records"
+        ));
+    }
+    Ok(checker.finish())
+}
+
+fn read_clock_uncertainty(directory: &RunDirectory) -> Result<Duration, StreamError> {
+    let mut stream = StreamReader::open(&directory.stream_path(Source::Harness))?;
+    let mut largest = Duration::ZERO;
+    while let Some(record) = stream.read_record()? {
+        if let Event::Harness(HarnessEvent::ClocksCompared { uncertainty }) = record.event {
+            largest = largest.max(uncertainty);
+        }
+    }
+    Ok(largest)
+}

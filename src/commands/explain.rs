@@ -1,0 +1,75 @@
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use flushline_campaign::Verdict;
+use flushline_checker::{Measurements, Violation};
+use flushline_history::RunDirectory;
+
+use crate::exit::{Exit, reject_input};
+
+/// Show the events that led to each violation of a run
+#[derive(clap::Args)]
+#[command(after_help = "Notation:
+  s1r0  replica 0 of shard 1     c3#7  request 7 of client 3     2:15  term 2, LSN 15
+  i1.9  inode 9 of shard 1       t0.4  the transaction first prepared at LSN 4 of shard 0
+
+Example:
+  flushline sim --seed 7 --mutant early-vote --output seed-7
+  flushline explain seed-7")]
+pub struct Arguments {
+    /// The output directory of `run` or `sim`
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+}
+
+/// The fields of `report.json` that the checker's commands use.
+#[derive(serde::Deserialize)]
+pub struct RecordedReport {
+    verdict: Verdict,
+    command: Option<String>,
+    violations: Vec<RecordedViolation>,
+    pub measurements: Option<Measurements>,
+}
+
+/// The report of several seeds has a command for each violation, and no measurements.
+#[derive(serde::Deserialize)]
+struct RecordedViolation {
+    #[serde(flatten)]
+    violation: Violation,
+    command: Option<String>,
+}
+
+impl RecordedReport {
+    pub fn read_file(directory: &RunDirectory) -> anyhow::Result<Self> {
+        let path = directory.report_path();
+        let parse_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
+        parse_file().with_context(|| path.display().to_string()).map_err(reject_input)
+    }
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<Exit> {
+        let report = RecordedReport::read_file(&RunDirectory::new(&self.directory))?;
+        let mut output = std::io::stdout().lock();
+        if report.violations.is_empty() {
+            writeln!(output, "No violation; the verdict is {}.", report.verdict)?;
+        }
+        let directory = self.directory.to_string_lossy();
+        let directory = shlex::try_quote(&directory)?;
+        for RecordedViolation { violation, command } in &report.violations {
+            writeln!(output, "{violation}")?;
+            if let Some(crash) = &violation.crash {
+                writeln!(
+                    output,
+                    "  Crash image: flushline replay {directory} --crash {}",
+                    crash.crash_id
+                )?;
+            }
+            if let Some(command) = command.as_ref().or(report.command.as_ref()) {
+                writeln!(output, "  Reproduce:   {command}\n")?;
+            }
+        }
+        Ok(Exit::Success)
+    }
+}
