@@ -223,6 +223,8 @@ impl Simulation {
                     self.cluster.call_client_core(core_index, |_, core| {
                         workload.kill_clients(share.divide_total(count), seed, core);
                     });
+                    // Servers must unwind the waiters of the dead, and the survivors must retry.
+                    self.cluster.close_client_connections(core_index);
                 }
                 _ => {}
             }

@@ -215,7 +215,7 @@ impl<T> Cluster<T> {
     }
 
     fn reset_connections(&mut self, replica: ReplicaId) {
-        for connection in self.network.list_open_connections(replica) {
+        for connection in self.network.list_open_connections(|it| it.route.replica == replica) {
             self.send_packet(Packet::ClientReset(connection));
         }
         for to in self.config.list_shard_replicas(replica.shard).filter(|&peer| peer != replica) {

@@ -28,6 +28,12 @@ pub struct Machine {
     pub timer: Timer,
 }
 
+impl Machine {
+    pub fn is_running(&self, process_number: Option<u64>) -> bool {
+        self.process.is_some() && process_number == Some(self.process_number)
+    }
+}
+
 pub struct Process {
     pub replica: Replica,
     /// Inputs that wait for the next iteration.

@@ -150,6 +150,14 @@ impl<T> Cluster<T> {
         result
     }
 
+    /// Closes every connection of a client core. It reconnects when it next sends.
+    pub fn close_client_connections(&mut self, core_index: usize) {
+        for id in self.network.list_open_connections(|it| it.core_index == core_index) {
+            self.send_packet(Packet::ClientClose(id));
+            self.disconnect_client(id);
+        }
+    }
+
     /// Counts the unresolved operations of all client cores.
     pub fn count_pending_operations(&self) -> usize {
         self.client_cores.iter().map(|(core, _)| core.pending_count()).sum()
@@ -248,8 +256,7 @@ impl<T> Cluster<T> {
             Packet::ToServer { connection: id, message } => {
                 let connection = self.network.get_connection(id);
                 let machine = self.get_machine(connection.route.replica);
-                if machine.process.is_some() && machine.process_number == connection.process_number
-                {
+                if machine.is_running(connection.process_number) {
                     let input = Input::Client { connection: id, message };
                     self.deliver_input(connection.route.replica, input);
                 } else if machine.drive.get_status().is_powered {
@@ -277,15 +284,24 @@ impl<T> Cluster<T> {
                     });
                 }
             }
-            Packet::ClientReset(id) => {
-                let connection = self.network.get_connection(id);
-                if connection.is_open {
-                    self.network.close_connection(id);
-                    self.call_client_core(connection.core_index, |now, core| {
-                        core.handle_disconnect(now, connection.route);
-                    });
+            Packet::ClientReset(id) => self.disconnect_client(id),
+            Packet::ClientClose(id) => {
+                let replica = self.network.get_connection(id).route.replica;
+                let process_number = self.network.close_server_end(id);
+                if self.get_machine(replica).is_running(process_number) {
+                    self.deliver_input(replica, Input::ConnectionClosed(id));
                 }
             }
+        }
+    }
+
+    fn disconnect_client(&mut self, id: ConnectionId) {
+        let connection = self.network.get_connection(id);
+        if connection.is_open {
+            self.network.close_client_end(id);
+            self.call_client_core(connection.core_index, |now, core| {
+                core.handle_disconnect(now, connection.route);
+            });
         }
     }
 }

@@ -34,6 +34,8 @@ pub enum Packet {
     },
     /// Tells a client that its connection was refused or has lost its process.
     ClientReset(ConnectionId),
+    /// Tells a server that its client closed the connection.
+    ClientClose(ConnectionId),
     PeerReset {
         from: ReplicaId,
         to: ReplicaId,
@@ -51,8 +53,8 @@ enum Link {
 pub struct Connection {
     pub core_index: usize,
     pub route: Route,
-    /// The process of the replica that can accept it. Later ones reset it.
-    pub process_number: u64,
+    /// The process of the replica that reads from it, until that process sees it closed.
+    pub process_number: Option<u64>,
     /// Whether the client has yet to see it break.
     pub is_open: bool,
 }
@@ -91,20 +93,32 @@ impl Network {
         process_number: u64,
     ) -> ConnectionId {
         *self.open_connections.entry((core_index, route)).or_insert_with(|| {
+            let process_number = Some(process_number);
             self.connections.push(Connection { core_index, route, process_number, is_open: true });
             ConnectionId(self.connections.len() as u64 - 1)
         })
     }
 
-    pub fn close_connection(&mut self, id: ConnectionId) {
+    pub fn close_client_end(&mut self, id: ConnectionId) {
         let connection = &mut self.connections[id.0 as usize];
         connection.is_open = false;
         self.open_connections.remove(&(connection.core_index, connection.route));
     }
 
-    pub fn list_open_connections(&self, replica: ReplicaId) -> Vec<ConnectionId> {
-        let connections = self.open_connections.iter();
-        connections.filter(|((_, route), _)| route.replica == replica).map(|(_, &id)| id).collect()
+    /// Returns the process that was reading from the connection.
+    pub fn close_server_end(&mut self, id: ConnectionId) -> Option<u64> {
+        self.connections[id.0 as usize].process_number.take()
+    }
+
+    pub fn list_open_connections(
+        &self,
+        is_match: impl Fn(Connection) -> bool,
+    ) -> Vec<ConnectionId> {
+        self.open_connections
+            .values()
+            .copied()
+            .filter(|&id| is_match(self.get_connection(id)))
+            .collect()
     }
 
     pub(super) fn send_packet(&mut self, queue: &mut EventQueue<Event>, packet: Packet) {
@@ -139,6 +153,7 @@ impl Network {
                 (Link::Peer(from, to), sender, receiver, MessageRef::Peer(message))
             }
             Packet::ClientReset(id) => return (Link::ToClient(id), Delivery::Immediate),
+            Packet::ClientClose(id) => return (Link::ToServer(id), Delivery::Immediate),
             Packet::PeerReset { from, to } => return (Link::Peer(from, to), Delivery::Immediate),
         };
         (link, self.filter.filter_message(from, to, message))
