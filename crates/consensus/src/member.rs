@@ -36,6 +36,11 @@ impl Member {
         }
     }
 
+    /// Returns the peers whose reported positions this replica has not reached yet.
+    pub fn list_awaited_peers(&self, context: &Context) -> Vec<ReplicaIndex> {
+        self.election.restriction.list_peers_ahead_of(context.raft.last_position())
+    }
+
     /// Fails if the disk has no space for a snapshot.
     pub fn handle_message(
         &mut self,

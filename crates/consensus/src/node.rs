@@ -220,7 +220,9 @@ impl Node {
             State::Opening | State::Failed => (Role::Recovering, Vec::new()),
             State::Damaged(query) => (Role::Learner, query.iter_awaited_peers().collect()),
             State::Restarting(query) => (Role::Restarting, query.iter_awaited_peers().collect()),
-            State::Joined(member) => (member.get_role(&self.context), Vec::new()),
+            State::Joined(member) => {
+                (member.get_role(&self.context), member.list_awaited_peers(&self.context))
+            }
         };
         let store = self.is_store_open().then(|| self.store());
         LogStatus {

@@ -101,8 +101,14 @@ impl RestartQuery {
         self.iter_responses().filter(|response| response.has_data).count() >= required
     }
 
+    fn iter_peers_ahead_of(&self, position: LogPosition) -> impl Iterator<Item = ReplicaIndex> {
+        self.responses
+            .iter()
+            .filter_map(move |&(peer, response)| (response?.position > position).then_some(peer))
+    }
+
     fn is_behind_floor(&self, position: LogPosition) -> bool {
-        self.iter_responses().any(|peer| position < peer.position)
+        self.iter_peers_ahead_of(position).next().is_some()
     }
 }
 
@@ -144,6 +150,10 @@ impl VoteRestriction {
 
     pub fn query_mut(&mut self) -> Option<&mut RestartQuery> {
         self.query.as_mut()
+    }
+
+    pub fn list_peers_ahead_of(&self, position: LogPosition) -> Vec<ReplicaIndex> {
+        self.query.iter().flat_map(|query| query.iter_peers_ahead_of(position)).collect()
     }
 
     pub fn is_learner(&self) -> bool {

@@ -106,7 +106,7 @@ pub struct LogStatus {
     pub flushed: Lsn,
     /// The durable frontier, as far as this replica has applied it.
     pub frontier: LogPosition,
-    /// The peers whose answer the restart rule still needs.
+    /// The peers whose answer, or whose log, the restart rule still needs.
     pub awaited_replicas: Vec<ReplicaIndex>,
     pub capacity_bytes: u64,
     pub used_bytes: u64,

@@ -8,7 +8,7 @@ use flushline_store::StoreError;
 
 use crate::cluster::{Cluster, millis};
 
-/// Leaves entries whose only copy is on the powered-off replica 0, although replica 1 had acknowledged them.
+/// Makes replica 1 forget entries whose only other copy is on the powered-off replica 0.
 fn lose_acknowledged_entries(disk_fault: DriveFault) -> Cluster {
     let mut cluster = Cluster::start_serving(1, 3);
     cluster.apply_disk_fault(1, DriveFault::SaveImage);
@@ -72,7 +72,8 @@ fn shard_with_two_empty_disks_waits_for_the_override() {
     cluster.start_all();
     cluster.run_for(millis(3000));
     assert_eq!(cluster.find_leader(), None);
-    assert_eq!(cluster.get_node(0).get_status().role, Role::Learner);
+    let status = cluster.get_node(0).get_status();
+    assert_eq!((status.role, status.awaited_replicas), (Role::Learner, vec![ReplicaIndex(2)]));
     restart_with_override(&mut cluster, 0);
     cluster.check_convergence();
 }
@@ -112,6 +113,19 @@ fn snapshot_that_outlasts_the_log_retention_is_followed_by_appends() {
         cluster.get_node(follower).frontier().lsn.0 + 50 > cluster.oracle.applied_lsn().0
     });
     assert!(cluster.get_sent_count("snapshot-chunk") > 100);
+    cluster.check_convergence();
+}
+
+#[test]
+fn follower_without_space_for_two_trees_formats_its_disk() {
+    let mut cluster = Cluster::new(10, 3, 130_000);
+    let follower = (cluster.wait_for_leader() + 1) % 3;
+    cluster.power_off(follower);
+    cluster.run_for(millis(5000));
+    cluster.start_all();
+    cluster.wait_until("the follower rebuilds", |cluster| {
+        cluster.get_node(follower).get_status().role == Role::Learner
+    });
     cluster.check_convergence();
 }
 
