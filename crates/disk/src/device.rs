@@ -59,7 +59,7 @@ pub enum IoCommand {
 
 impl IoCommand {
     /// Rejects an empty, oversized, unaligned or out-of-range transfer.
-    pub(crate) fn validate(&self, unit: AtomicUnit, capacity_bytes: u64) -> Result<(), IoError> {
+    pub fn validate(&self, unit: AtomicUnit, capacity_bytes: u64) -> Result<(), IoError> {
         let (offset, length) = match self {
             Self::Read { offset, length } => (*offset, u64::from(*length)),
             Self::Write { offset, data, .. } => (*offset, data.len() as u64),

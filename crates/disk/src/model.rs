@@ -55,6 +55,11 @@ impl DiskModel {
         self.tracker.pending_write_count()
     }
 
+    /// The total payload of the pending writes.
+    pub fn pending_bytes(&self) -> u64 {
+        self.tracker.pending_bytes()
+    }
+
     /// Starts a command. A rejected command has no effect.
     pub fn submit(&mut self, command: IoCommand) -> Result<CommandId, IoError> {
         command.validate(self.unit, self.medium.capacity_bytes())?;

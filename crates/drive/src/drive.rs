@@ -21,12 +21,15 @@ use crate::report::{describe_crash, describe_submission};
 /// Further commands fail with [`IoError::InvalidCommand`].
 const MAX_COMMANDS_IN_FLIGHT: usize = 1 << 16;
 
+/// The due time of a command whose completion the server's end of the link decides.
+const DELEGATED: Timestamp = Timestamp(u64::MAX);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DriveConfig {
     pub atomic_unit: AtomicUnit,
     /// Of flushes and FUA writes.
     pub flush_latency: Latency,
-    /// Of reads and other writes. Behind a [`DriveHost`](crate::DriveHost) the link adds its own.
+    /// Of reads and other writes. A host avoids most wakeups only if it is zero.
     pub transfer_latency: Latency,
     pub seed: u64,
 }
@@ -66,7 +69,7 @@ pub struct DriveStatus {
     pub pending_write_count: u64,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 struct ActiveFaults {
     is_stalled: bool,
     /// Pending writes cannot decrease while nothing completes, so once met, this stays met.
@@ -234,6 +237,42 @@ impl Drive {
         max_resident_bytes: u64,
     ) -> io::Result<()> {
         self.model.spill_deltas(file, max_resident_bytes)
+    }
+
+    /// Returns whether every valid command would succeed with no delay but the flush latency.
+    pub(crate) fn can_delegate(&self) -> bool {
+        self.faults == ActiveFaults::default()
+            && self.config.transfer_latency == Latency::ZERO
+            && self.model.pending_bytes() < flushline_disk::MAX_PENDING_BYTES / 2
+            && self.transfers.len() + self.flushes.len() < MAX_COMMANDS_IN_FLIGHT / 2
+    }
+
+    /// Applies submissions and completions that the server has already seen.
+    pub(crate) fn apply_delegated(
+        &mut self,
+        submitted: &[IoRequest],
+        completed: &[IoId],
+    ) -> Result<(), IoError> {
+        submitted.iter().try_for_each(|request| self.start_command(DELEGATED, request))?;
+        for io_id in completed {
+            let delegated_keys = (DELEGATED, CommandId::INITIAL)..;
+            let ((_, id), (_, kind)) = [&mut self.transfers, &mut self.flushes]
+                .into_iter()
+                .find_map(|schedule| {
+                    schedule.extract_if(delegated_keys.clone(), |_, (id, _)| id == io_id).next()
+                })
+                .ok_or_else(|| IoError::InvalidCommand(format!("{io_id:?} is not in flight")))?;
+            self.end_command(id, kind, None)?;
+        }
+        Ok(())
+    }
+
+    /// Takes over the delegated flushes. Delegated writes are never left in flight.
+    pub(crate) fn reclaim_delegated(&mut self, now: Timestamp) {
+        for ((_, id), command) in self.flushes.split_off(&(DELEGATED, CommandId::INITIAL)) {
+            let due = now + self.config.flush_latency.sample_duration(&mut self.random);
+            self.flushes.insert((due, id), command);
+        }
     }
 
     fn start_command(&mut self, now: Timestamp, request: &IoRequest) -> Result<(), IoError> {

@@ -4,7 +4,7 @@
 //! A power loss is silent: the link stays open, and is neither read nor written, until the next
 //! process attaches.
 
-use std::io::{self, Write};
+use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixListener;
@@ -14,18 +14,19 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use flushline_disk::{CrashSummary, CrashWriter, DiskModel, Image, SpillFile, Strategy};
-use flushline_history::{Event, StreamWriter};
+use flushline_history::StreamWriter;
 use flushline_protocol::Timestamp;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, eventfd, poll};
-use rustix::net::SendFlags;
 
-use crate::channel::{Channel, with_short_path};
+use crate::channel::with_short_path;
+use crate::host_state::HostState;
+use crate::session::Session;
 use crate::{Drive, DriveConfig, DriveFault, DriveStatus};
 
 /// Older deltas of the image move to the spill file.
 const MAX_RESIDENT_BYTES: u64 = 32 << 20;
-/// How often an idle host advances the watermark of its stream.
-const WATERMARK_INTERVAL: Duration = Duration::from_millis(100);
+/// How often an otherwise idle host empties the ring and advances the watermark of its stream.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct HostConfig {
     pub drive: DriveConfig,
@@ -53,15 +54,6 @@ struct Shared {
     config: HostConfig,
 }
 
-struct HostState {
-    drive: Drive,
-    stream: Option<StreamWriter>,
-    /// False once the process at the other end of the link has died or lost power.
-    is_attached: bool,
-    is_stopping: bool,
-    failure: Option<String>,
-}
-
 impl DriveHost {
     /// Starts a powered drive. Its events go to `stream`, if there is one.
     pub fn start(
@@ -79,22 +71,16 @@ impl DriveHost {
         let crash_writer = Mutex::new(CrashWriter::new(&config.crash_directory));
         let drive = Drive::new(config.drive, image);
         let shared = Arc::new(Shared {
-            state: Mutex::new(HostState {
-                drive,
-                stream,
-                is_attached: false,
-                is_stopping: false,
-                failure: None,
-            }),
+            state: Mutex::new(HostState::new(&config, drive, stream)),
             withholding_started: Condvar::new(),
             waker: eventfd(0, EventfdFlags::CLOEXEC)?,
             config,
         });
-        let mut worker =
-            Worker { shared: Arc::clone(&shared), listener, channel: None, spill_file };
+        let worker = Worker { shared: Arc::clone(&shared), listener, spill_file };
         let thread = std::thread::Builder::new().name("drive".into()).spawn(move || {
             if let Err(error) = worker.serve_drive() {
-                worker.shared.lock_state().failure = Some(error.to_string());
+                let mut state = worker.shared.lock_state();
+                (state.failure, state.session) = (Some(error.to_string()), None);
             }
         })?;
         Ok(Self { shared, crash_writer, thread: Some(thread) })
@@ -135,7 +121,7 @@ impl DriveHost {
     ) -> io::Result<CrashSummary> {
         let mut crash_writer = self.crash_writer.lock().expect("an earlier power_off panicked");
         let crash = self.update_state(|state| {
-            state.is_attached = false;
+            state.silence_process();
             state.drive.power_off(crash_id, seed, strategy)
         })?;
         crash_writer.write_crash(&crash)?;
@@ -154,18 +140,18 @@ impl DriveHost {
     pub fn stop(mut self) -> io::Result<Image> {
         self.join_thread();
         let mut state = self.lock_running()?;
+        state.detach_process()?;
         state.stream.take().map_or(Ok(()), StreamWriter::finish).map_err(io::Error::other)?;
         Ok(state.drive.model().sample_crash(0, 0, Some(Strategy::KeepAll))?.image)
     }
 
     fn lock_running(&self) -> io::Result<MutexGuard<'_, HostState>> {
-        let state = self.shared.lock_state();
-        match &state.failure {
-            Some(failure) => {
-                Err(io::Error::other(format!("the simulated drive failed: {failure}")))
-            }
-            None => Ok(state),
+        let mut state = self.shared.lock_state();
+        if let Some(failure) = &state.failure {
+            return Err(io::Error::other(format!("the simulated drive failed: {failure}")));
         }
+        state.apply_ring()?;
+        Ok(state)
     }
 
     fn update_state<T>(
@@ -173,7 +159,7 @@ impl DriveHost {
         update: impl FnOnce(&mut HostState) -> io::Result<T>,
     ) -> io::Result<T> {
         let mut state = self.lock_running()?;
-        let now = (self.shared.config.read_clock)();
+        let now = state.revoke_lease()?;
         let result = update(&mut state)?;
         state.record_events(now)?;
         self.shared.wake_thread();
@@ -208,29 +194,9 @@ impl Shared {
     }
 }
 
-impl HostState {
-    fn record_events(&mut self, now: Timestamp) -> io::Result<()> {
-        while let Some(event) = self.drive.poll_event() {
-            if let Some(stream) = &mut self.stream {
-                stream.append(now, &Event::Disk(event)).map_err(io::Error::other)?;
-            }
-        }
-        if let Some(stream) = &mut self.stream {
-            stream.advance_watermark(now);
-        }
-        Ok(())
-    }
-
-    fn detach_process(&mut self) {
-        self.is_attached = false;
-        self.drive.fence_process();
-    }
-}
-
 struct Worker {
     shared: Arc<Shared>,
     listener: UnixListener,
-    channel: Option<Channel>,
     spill_file: SpillFile,
 }
 
@@ -241,72 +207,44 @@ struct Readiness {
 }
 
 impl Worker {
-    fn serve_drive(&mut self) -> io::Result<()> {
-        let shared = Arc::clone(&self.shared);
+    fn serve_drive(&self) -> io::Result<()> {
         let mut readiness = Readiness::default();
         loop {
-            let mut state = shared.lock_state();
+            let mut state = self.shared.lock_state();
             if state.is_stopping {
                 return Ok(());
             }
-            self.handle_readiness(&mut state, &readiness)?;
-            let status = state.drive.get_status();
-            let (deadline, is_attached) = (state.drive.next_deadline(), state.is_attached);
-            drop(state);
-            if status.is_withholding {
-                shared.withholding_started.notify_all();
+            if readiness.has_connection && state.drive.get_status().is_powered {
+                state.attach_process(self.listener.accept()?.0)?;
             }
-            let timeout =
-                deadline.map_or(Duration::MAX, |time| time - (shared.config.read_clock)());
-            readiness = self.wait_for_readiness(status.is_powered, is_attached, timeout)?;
+            state.serve_process(readiness.has_input)?;
+            if state.drive.get_status().is_withholding {
+                self.shared.withholding_started.notify_all();
+            }
+            state.drive.spill_deltas(&self.spill_file, MAX_RESIDENT_BYTES)?;
+            readiness = self.wait_for_readiness(state)?;
         }
     }
 
-    fn handle_readiness(&mut self, state: &mut HostState, readiness: &Readiness) -> io::Result<()> {
-        let now = (self.shared.config.read_clock)();
-        if let Some(channel) =
-            self.channel.as_mut().filter(|_| state.is_attached && readiness.has_input)
-            && channel.receive_messages(|request| state.drive.submit(now, request)).is_err()
-        {
-            state.detach_process();
-        }
-        if readiness.has_connection && state.drive.get_status().is_powered {
-            let (mut stream, _) = self.listener.accept()?;
-            state.detach_process();
-            let capacity_bytes = state.drive.model().durable_image().capacity_bytes();
-            state.is_attached = stream.write_all(&capacity_bytes.to_le_bytes()).is_ok();
-            self.channel = Some(Channel::new(stream));
-        }
-        let now = (self.shared.config.read_clock)();
-        state.drive.advance(now);
-        state.record_events(now)?;
-        if let Some(channel) = self.channel.as_mut().filter(|_| state.is_attached) {
-            while let Some(completion) = state.drive.poll_completion() {
-                channel.queue_message(&completion);
-            }
-            if channel.send_output(SendFlags::DONTWAIT).is_err() {
-                state.detach_process();
-                state.record_events(now)?;
-            }
-        }
-        state.drive.spill_deltas(&self.spill_file, MAX_RESIDENT_BYTES)
-    }
-
-    fn wait_for_readiness(
-        &self,
-        is_powered: bool,
-        is_attached: bool,
-        timeout: Duration,
-    ) -> io::Result<Readiness> {
+    /// Releases the lock before it waits.
+    fn wait_for_readiness(&self, state: MutexGuard<'_, HostState>) -> io::Result<Readiness> {
         let select_flags = |condition, flags| if condition { flags } else { PollFlags::empty() };
+        let listener_flags = select_flags(state.drive.get_status().is_powered, PollFlags::IN);
+        let socket = state.session.as_ref().map(|Session { channel, .. }| {
+            (
+                Arc::clone(channel.socket()),
+                PollFlags::IN | select_flags(channel.has_output(), PollFlags::OUT),
+            )
+        });
+        let deadline = state.drive.next_deadline().unwrap_or(Timestamp(u64::MAX));
+        drop(state);
         let mut descriptors = vec![
             PollFd::new(&self.shared.waker, PollFlags::IN),
-            PollFd::new(&self.listener, select_flags(is_powered, PollFlags::IN)),
+            PollFd::new(&self.listener, listener_flags),
         ];
-        descriptors.extend(self.channel.as_ref().filter(|_| is_attached).map(|channel| {
-            PollFd::new(channel, PollFlags::IN | select_flags(channel.has_output(), PollFlags::OUT))
-        }));
-        let timeout = timeout.min(WATERMARK_INTERVAL).try_into().map_err(io::Error::other)?;
+        descriptors.extend(socket.iter().map(|(socket, flags)| PollFd::new(socket, *flags)));
+        let timeout = POLL_INTERVAL.min(deadline - (self.shared.config.read_clock)());
+        let timeout = timeout.try_into().map_err(io::Error::other)?;
         rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&timeout)))?;
         let is_ready = |index: usize| {
             descriptors.get(index).is_some_and(|descriptor| !descriptor.revents().is_empty())

@@ -6,10 +6,14 @@
 
 mod channel;
 mod drive;
+mod fast_path;
 mod host;
+mod host_state;
 mod latency;
 mod link;
 mod report;
+mod ring;
+mod session;
 
 pub use drive::{Drive, DriveConfig, DriveFault, DriveStatus};
 pub use host::{DriveHost, HostConfig};

@@ -4,7 +4,9 @@
 mod fixture;
 
 use std::path::Path;
-use std::time::Duration;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fixture::{build_host_config, wait_for_completions};
@@ -147,5 +149,72 @@ fn both_backends_transfer_more_than_their_buffers_hold() {
             execute_command(&mut link, build_write(0, index as u8)).unwrap();
         }
         assert_eq!(read_sector(&mut link, 0), (9_999 % 256) as u8);
+    }
+}
+
+#[test]
+fn reads_see_the_base_the_deltas_and_the_cache_of_an_earlier_process() {
+    let directory = TempDir::new().unwrap();
+    std::fs::write(directory.path().join("base"), vec![1; 1 << 20]).unwrap();
+    let mut image = Image::open_base(&directory.path().join("base")).unwrap();
+    image.write_at(400 * 512, &[2; 512]);
+    let config = build_host_config(directory.path(), Latency::ZERO);
+    let _host = DriveHost::start(config, image, None).unwrap();
+    execute_command(&mut connect_link(directory.path()), build_write(600, 3)).unwrap();
+    let mut link = connect_link(directory.path());
+    execute_command(&mut link, build_write(800, 4)).unwrap();
+    assert_eq!([200, 400, 600, 800].map(|sector| read_sector(&mut link, sector)), [1, 2, 3, 4]);
+}
+
+/// Writes and flushes increasing counter values until `is_stopped`, and publishes each flushed one.
+fn commit_counter(mut link: DiskLink, flushed_value: &AtomicU64, is_stopped: &AtomicBool) {
+    loop {
+        let value = flushed_value.load(SeqCst) + 1;
+        let data = value.to_le_bytes().repeat(64).into();
+        for command in [IoCommand::Write { offset: 0, data, fua: false }, IoCommand::Flush] {
+            let mut completions = submit_batch(&mut link, &[command]);
+            while completions.is_empty() {
+                if is_stopped.load(SeqCst) {
+                    return;
+                }
+                wait_for_completions(&mut link, &mut completions, Duration::from_millis(1));
+            }
+            assert_eq!(completions, [IoCompletion { id: IoId(0), result: Ok(Bytes::new()) }]);
+        }
+        flushed_value.store(value, SeqCst);
+    }
+}
+
+#[test]
+fn faults_that_race_with_a_running_server_lose_no_completion_and_no_flushed_write() {
+    let directory = TempDir::new().unwrap();
+    let config = build_host_config(directory.path(), Latency::from_millis(0.01, 0.1));
+    let host = DriveHost::start(config, Image::new(512), None).unwrap();
+    let flushed_value = AtomicU64::new(0);
+    for crash_id in 0..100 {
+        let (link, is_stopped) = (connect_link(directory.path()), AtomicBool::new(false));
+        let started = Instant::now();
+        std::thread::scope(|scope| {
+            scope.spawn(|| commit_counter(link, &flushed_value, &is_stopped));
+            for _ in 0..5 {
+                // Even a fault without effect revokes the lease.
+                host.apply_fault(DriveFault::ResumeFlushes).unwrap();
+                let target_value = flushed_value.load(SeqCst) + 3;
+                while flushed_value.load(SeqCst) < target_value && started.elapsed() < TIMEOUT {
+                    std::thread::sleep(Duration::from_micros(50));
+                }
+            }
+            let result = host.power_off(crash_id, 1, Some(Strategy::LoseAll));
+            std::thread::sleep(Duration::from_millis(1));
+            is_stopped.store(true, SeqCst);
+            result.unwrap();
+        });
+        assert!(started.elapsed() < TIMEOUT, "a command never completed");
+        let mut sector = [0; 512];
+        host.clone_model().unwrap().durable_image().read_at(0, &mut sector).unwrap();
+        let (stored, flushed) =
+            (u64::from_le_bytes(sector.as_chunks().0[0]), flushed_value.load(SeqCst));
+        assert!((flushed..=flushed + 1).contains(&stored), "stored {stored}, flushed {flushed}");
+        host.power_on().unwrap();
     }
 }

@@ -96,6 +96,12 @@ impl Image {
         Ok(ImageDigest::new(self.capacity_bytes, sum))
     }
 
+    /// Yields byte ranges outside which the image equals its base.
+    pub fn list_delta_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        let chunk_bytes = CHUNK_BYTES as u64;
+        self.deltas.chunks.keys().map(move |index| index * chunk_bytes..(index + 1) * chunk_bytes)
+    }
+
     /// An upper bound of the delta bytes in memory.
     pub fn resident_bytes(&self) -> u64 {
         (self.deltas.resident_indexes.len() * CHUNK_BYTES) as u64
