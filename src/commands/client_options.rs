@@ -8,10 +8,23 @@ use flushline_client::{Client, Cluster, Config};
 use crate::exit::reject_input;
 
 #[derive(clap::Args)]
-pub struct ClientOptions {
-    /// The directory that `flushline cluster up` created
+pub struct ClusterOption {
+    /// The cluster's directory, which `flushline cluster up` creates
     #[arg(long, value_name = "DIR", env = "FLUSHLINE_CLUSTER", global = true)]
     cluster: Option<PathBuf>,
+}
+
+impl ClusterOption {
+    pub fn get_directory(&self) -> anyhow::Result<PathBuf> {
+        let message = "pass --cluster DIR or set FLUSHLINE_CLUSTER";
+        self.cluster.clone().ok_or_else(|| reject_input(message))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ClientOptions {
+    #[command(flatten)]
+    cluster: ClusterOption,
     /// Fail an operation that has no saved result after this many seconds
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_seconds, global = true)]
     pub timeout: Duration,
@@ -19,9 +32,7 @@ pub struct ClientOptions {
 
 impl ClientOptions {
     pub fn get_cluster_directory(&self) -> anyhow::Result<PathBuf> {
-        self.cluster
-            .clone()
-            .ok_or_else(|| reject_input("pass --cluster DIR or set FLUSHLINE_CLUSTER"))
+        self.cluster.get_directory()
     }
 
     pub fn load_cluster(&self) -> anyhow::Result<(Config, Cluster)> {

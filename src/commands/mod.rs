@@ -5,9 +5,12 @@ mod bench;
 mod campaign_arguments;
 mod check;
 mod client_options;
+mod cluster;
+mod completions;
 mod disk;
 mod explain;
 mod explore;
+mod fault;
 mod fs;
 mod fsck;
 mod history;
@@ -38,6 +41,9 @@ pub enum Command {
     Mount(mount::Arguments),
     Bench(bench::Arguments),
     Explore(explore::Arguments),
+    Cluster(cluster::Arguments),
+    Fault(fault::Arguments),
+    Completions(completions::Arguments),
     Mutants(mutants::Arguments),
 }
 
@@ -59,6 +65,9 @@ impl Command {
             Self::Mount(arguments) => arguments.run(),
             Self::Bench(arguments) => arguments.run(),
             Self::Explore(arguments) => arguments.run(),
+            Self::Cluster(arguments) => arguments.run(),
+            Self::Fault(arguments) => arguments.run(),
+            Self::Completions(arguments) => arguments.run(),
             Self::Mutants(arguments) => arguments.run(),
         }
     }

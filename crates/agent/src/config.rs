@@ -1,6 +1,6 @@
-use flushline_campaign::ClusterConfig;
+use flushline_campaign::{Campaign, ClusterConfig, DiskConfig};
 use flushline_dataset::{Dataset, NamespaceConfig};
-use flushline_drive::DriveConfig;
+use flushline_drive::{DriveConfig, Latency};
 use flushline_faults::Mutant;
 use flushline_store::StoreConfig;
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,27 @@ pub struct DeploymentConfig {
 }
 
 impl DeploymentConfig {
+    /// Returns a test cluster on simulated drives that records its history.
+    pub fn from_campaign(campaign: &Campaign) -> Self {
+        let DiskConfig { atomic_write_bytes, flush_latency_ms: latency, .. } = campaign.disk;
+        let drive = DriveConfig {
+            atomic_unit: u64::from(atomic_write_bytes).try_into().expect("the campaign is valid"),
+            flush_latency: Latency::from_millis(latency.median, latency.p99),
+            transfer_latency: Latency::ZERO,
+            seed: campaign.seed,
+        };
+        Self {
+            seed: campaign.seed,
+            cluster: campaign.cluster,
+            namespace: campaign.namespace.clone(),
+            store: campaign.build_store_config(),
+            drive: Some(drive),
+            allows_faults: true,
+            records_history: true,
+            mutant: None,
+        }
+    }
+
     pub(crate) fn build_dataset(&self) -> Dataset {
         Dataset::new(&self.namespace, self.cluster.shards, self.seed)
     }

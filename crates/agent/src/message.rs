@@ -61,6 +61,8 @@ impl From<WorkRequest> for AgentRequest {
 /// A request that may block, and so runs on its own thread.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum WorkRequest {
+    /// Returns the replicas that have a disk file: `Vec<ReplicaId>`.
+    ListDisks,
     /// Writes the initial namespace to each disk that does not exist, and starts the drives.
     PrepareDisks,
     /// Starts the servers that have no process. A changed topology restarts the others.

@@ -144,8 +144,8 @@ impl ClusterDirectory {
 
     fn load_token(&self, file_name: &str) -> Result<Token, FileError> {
         let path = self.0.join(file_name);
-        let bytes = hex::FromHex::from_hex(read_text(&path)?.trim());
-        bytes.map(Token).map_err(|_| FileError::new(&path, "expected 64 hexadecimal digits"))
+        Token::parse_hex(&read_text(&path)?)
+            .ok_or_else(|| FileError::new(&path, "expected 64 hexadecimal digits"))
     }
 
     fn load_certificate(&self) -> Result<Option<String>, FileError> {

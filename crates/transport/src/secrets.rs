@@ -16,6 +16,10 @@ impl Token {
         assert_eq!(length, Ok(bytes.len()), "getrandom returns up to 256 bytes in one call");
         Self(bytes)
     }
+
+    pub fn parse_hex(text: &str) -> Option<Self> {
+        hex::FromHex::from_hex(text.trim()).ok().map(Self)
+    }
 }
 
 impl PartialEq for Token {

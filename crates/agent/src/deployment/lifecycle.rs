@@ -1,6 +1,6 @@
 //! Starts, finds and stops a deployment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::net::SocketAddr;
 
@@ -37,25 +37,39 @@ impl Deployment {
             None if cluster.has_secrets() => {}
             None => cluster.store_secrets(&Secrets::generate(None))?,
         }
-        Self::open(directory, manifest).map_err(AgentError::from_failure)
+        let deployment = Self::open(directory, manifest).map_err(AgentError::from_failure)?;
+        deployment.start_servers().map(|()| deployment)
     }
 
     /// Starts whatever is not running of the cluster in `directory`, on its existing disks.
     /// `allows_faults` has no effect on agents that still run the cluster.
-    pub fn resume(directory: &RunDirectory, allows_faults: bool) -> Result<Self, AgentError> {
-        let mut manifest = Manifest::load(directory)?.ok_or(AgentError::NotRunning)?;
+    pub fn resume(
+        directory: &RunDirectory,
+        allows_faults: bool,
+        inventory: Option<&Inventory>,
+    ) -> Result<Self, AgentError> {
+        let mut manifest = load_manifest(directory)?;
+        if inventory.is_some_and(|inventory| inventory.agents != manifest.agents) {
+            let message = "the inventory differs from the one with which the cluster was created";
+            return Err(AgentError::InvalidRequest(message.into()));
+        }
         manifest.config.allows_faults = allows_faults;
         manifest.config.records_history = false;
-        Self::open(directory, manifest).map_err(AgentError::from_failure)
+        let deployment = Self::open(directory, manifest).map_err(AgentError::from_failure)?;
+        if deployment.config().drive.is_none() {
+            deployment.check_disks_exist()?;
+        }
+        deployment.start_servers().map(|()| deployment)
     }
 
     /// Connects to the running cluster of `directory`. Calls to an unreachable agent fail.
     pub fn attach(directory: &RunDirectory) -> Result<Self, AgentError> {
-        let manifest = Manifest::load(directory)?.ok_or(AgentError::NotRunning)?;
+        let manifest = load_manifest(directory)?;
         let attach = || {
             anyhow::ensure!(!needs_private_agent(directory, &manifest)?, AgentError::NotRunning);
             let mut deployment = Self::connect(directory, manifest, None)?;
             deployment.is_detached = true;
+            deployment.topology = load_topology(directory, deployment.config())?;
             Ok(deployment)
         };
         attach().map_err(AgentError::from_failure)
@@ -98,14 +112,30 @@ impl Deployment {
             manifest.agents[0].address = address.parse()?;
             private_agent = Some(process);
         }
-        let deployment = Self::connect(directory, manifest, private_agent)?;
-        let topology = deployment.reserve_ports()?;
-        deployment.manifest.store(directory)?;
-        deployment.call_all::<()>(&WorkRequest::PrepareDisks.into())?;
-        deployment.call_all::<()>(&WorkRequest::StartServers(topology.clone()).into())?;
-        ClusterDirectory::new(directory.path()).store_topology(&topology)?;
+        let mut deployment = Self::connect(directory, manifest, private_agent)?;
+        deployment.topology = deployment.reserve_ports()?;
         deployment.calibrate_clocks()?;
         Ok(deployment)
+    }
+
+    fn start_servers(&self) -> Result<(), AgentError> {
+        self.call_all::<()>(&WorkRequest::PrepareDisks.into())?;
+        self.manifest.store(&self.directory)?;
+        self.call_all::<()>(&WorkRequest::StartServers(self.topology.clone()).into())?;
+        Ok(ClusterDirectory::new(self.directory.path()).store_topology(&self.topology)?)
+    }
+
+    /// A missing file is created again and catches up from its peers. If no peer has a file, as
+    /// when a filesystem is not mounted, that would serve an empty shard.
+    fn check_disks_exist(&self) -> Result<(), AgentError> {
+        let existing: Vec<Vec<ReplicaId>> = self.call_all(&WorkRequest::ListDisks.into())?;
+        let shards: BTreeSet<_> = existing.iter().flatten().map(|replica| replica.shard).collect();
+        match self.config().cluster.list_shards().find(|shard| !shards.contains(shard)) {
+            None => Ok(()),
+            Some(shard) => {
+                Err(AgentError::Failed(format!("every disk file of shard {shard} is missing")))
+            }
+        }
     }
 
     fn connect(
@@ -118,6 +148,7 @@ impl Deployment {
         let addresses = manifest.agents.iter().map(|agent| agent.address);
         Ok(Self {
             directory: directory.clone(),
+            topology: Topology { shards: Vec::new() },
             links: AgentLinks::connect(manifest.id, addresses, &connector)?,
             connector,
             private_agent,
@@ -158,6 +189,26 @@ impl Drop for Deployment {
             agent.wait_or_kill();
         }
     }
+}
+
+fn load_manifest(directory: &RunDirectory) -> Result<Manifest, FileError> {
+    let message = "not a cluster directory; `flushline cluster up` creates one";
+    Manifest::load(directory)?.ok_or_else(|| FileError::new(directory.path(), message))
+}
+
+fn load_topology(
+    directory: &RunDirectory,
+    config: &DeploymentConfig,
+) -> Result<Topology, AgentError> {
+    let topology = ClusterDirectory::new(directory.path()).load_topology()?;
+    if topology.list_replicas().map(|(replica, _)| replica).ne(config.cluster.list_replicas()) {
+        return Err(FileError::new(
+            directory.path(),
+            "topology.toml does not match deployment.toml",
+        )
+        .into());
+    }
+    Ok(topology)
 }
 
 fn needs_private_agent(directory: &RunDirectory, manifest: &Manifest) -> anyhow::Result<bool> {

@@ -6,6 +6,7 @@ mod download;
 mod lifecycle;
 mod links;
 mod manifest;
+mod servers;
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::Receiver;
@@ -15,8 +16,8 @@ pub use actions::ActionOutcome;
 use flushline_campaign::{Observation, Placement};
 use flushline_history::{RunDirectory, Source};
 use flushline_load_process::{LoadProcessConfig, LoadRequest, LoadStatus};
-use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, ShardId};
-use flushline_transport::{BlockingConnection, ClusterDirectory, Connector};
+use flushline_protocol::{ReplicaId, ShardId};
+use flushline_transport::{Connector, Topology};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
@@ -27,13 +28,12 @@ use crate::message::{AgentRequest, WorkRequest};
 use crate::process::ChildProcess;
 use crate::{AgentError, AgentStatus, DeploymentConfig, RestartMode};
 
-const ADMIN_TIMEOUT: Duration = Duration::from_secs(10);
-
 /// Every method blocks until the agents have answered, and may be called from any thread. Dropping
 /// the handle that started a cluster ends the cluster, unless it was detached.
 pub struct Deployment {
     directory: RunDirectory,
     manifest: Manifest,
+    topology: Topology,
     links: AgentLinks,
     connector: Connector,
     private_agent: Option<ChildProcess>,
@@ -46,6 +46,10 @@ pub struct Deployment {
 impl Deployment {
     pub fn config(&self) -> &DeploymentConfig {
         &self.manifest.config
+    }
+
+    pub fn topology(&self) -> &Topology {
+        &self.topology
     }
 
     /// Returns `None` if all replicas are on this machine.
@@ -94,16 +98,8 @@ impl Deployment {
         self.call_each(&WorkRequest::GetStatus.into())
     }
 
-    pub fn call_server(
-        &self,
-        replica: ReplicaId,
-        request: AdminRequest,
-    ) -> Result<AdminReply, AgentError> {
-        let topology = ClusterDirectory::new(self.directory.path()).load_topology()?;
-        let address = topology.get_address(replica).ok_or_else(|| self.reject_replica(replica))?;
-        let mut connection =
-            BlockingConnection::new(address, &self.connector).map_err(AgentError::from_failure)?;
-        connection.call(&request, ADMIN_TIMEOUT).map_err(AgentError::from_failure)
+    pub fn check_replica(&self, replica: ReplicaId) -> Result<(), AgentError> {
+        self.find_agent(replica).map(drop)
     }
 
     /// Replaces the process of `replica`. Unlike a fault, this is allowed on any cluster.

@@ -78,6 +78,10 @@ impl Machine {
     pub fn execute_request(&self, request: WorkRequest) -> anyhow::Result<Bytes> {
         let directory = &self.context.directory;
         match request {
+            WorkRequest::ListDisks => {
+                let replicas = self.servers.keys().filter(|&&id| directory.disk_path(id).exists());
+                Ok(encode_reply(replicas.collect::<Vec<_>>()))
+            }
             WorkRequest::PrepareDisks => self.prepare_disks().map(encode_reply),
             WorkRequest::StartServers(topology) => self.start_servers(&topology).map(encode_reply),
             WorkRequest::StopServers => self.stop_servers().map(encode_reply),

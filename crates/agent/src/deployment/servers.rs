@@ -1,0 +1,55 @@
+//! Admin requests, which go to the servers directly.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, codec};
+use flushline_transport::{Endpoint, Event, read_clock};
+
+use super::Deployment;
+use crate::AgentError;
+
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(10);
+
+impl Deployment {
+    pub fn call_server(
+        &self,
+        replica: ReplicaId,
+        request: AdminRequest,
+    ) -> Result<AdminReply, AgentError> {
+        let reply = self.call_servers([replica], &request, ADMIN_TIMEOUT)?.remove(&replica);
+        reply.ok_or_else(|| AgentError::Failed(format!("server {replica} did not answer")))
+    }
+
+    /// Sends `request` to all `replicas` at once, and returns the replies that arrive in `timeout`.
+    pub fn call_servers(
+        &self,
+        replicas: impl IntoIterator<Item = ReplicaId>,
+        request: &AdminRequest,
+        timeout: Duration,
+    ) -> Result<BTreeMap<ReplicaId, AdminReply>, AgentError> {
+        let deadline = read_clock() + timeout;
+        let mut endpoint = Endpoint::new().map_err(AgentError::from_failure)?;
+        let (mut pending, mut replies) = (HashMap::new(), BTreeMap::new());
+        for replica in replicas {
+            let address =
+                self.topology.get_address(replica).ok_or_else(|| self.reject_replica(replica))?;
+            let connection = endpoint.connect(address, &self.connector);
+            endpoint.send(connection, request);
+            pending.insert(connection, replica);
+        }
+        while !pending.is_empty() && read_clock() < deadline {
+            match endpoint.next_event() {
+                None => endpoint
+                    .wait(Some(deadline - read_clock()))
+                    .map_err(AgentError::from_failure)?,
+                Some(Event::Frame { connection, payload, .. }) => {
+                    replies.extend(pending.remove(&connection).zip(codec::decode(payload).ok()));
+                }
+                Some(Event::Closed { connection, .. }) => _ = pending.remove(&connection),
+                Some(Event::Accepted { .. }) => unreachable!("the endpoint has no listener"),
+            }
+        }
+        Ok(replies)
+    }
+}

@@ -1,0 +1,163 @@
+//! Procedures that take out at most one replica of a shard, and only while the others are healthy.
+
+use std::time::{Duration, Instant};
+
+use flushline_agent::{AgentError, Deployment, RestartMode};
+use flushline_protocol::{AdminReply, AdminRequest, ClientId, ReplicaId, Role, ShardId};
+
+use crate::status::{Statuses, fetch_statuses, find_leader};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Operator {
+    pub deployment: Deployment,
+    /// Limits each wait, such as that for one replica to catch up.
+    pub timeout: Duration,
+}
+
+impl Operator {
+    /// The leader may be frozen.
+    pub fn wait_for_leader(&self, shard: ShardId) -> Result<ReplicaId, AgentError> {
+        self.wait_until(shard, "a leader", |statuses| find_leader(statuses, shard))
+    }
+
+    /// Returns the leader once it serves and every other replica follows it.
+    pub fn wait_until_healthy(&self, shard: ShardId) -> Result<ReplicaId, AgentError> {
+        self.wait_for_followers(shard, None)
+    }
+
+    pub fn transfer_leadership(&self, target: ReplicaId) -> Result<(), AgentError> {
+        self.deployment.check_replica(target)?;
+        let request = AdminRequest::TransferLeadership { to: target.index };
+        self.wait_until(target.shard, &format!("{target} to lead"), |statuses| {
+            let leader =
+                find_leader(statuses, target.shard).filter(|leader| statuses[leader].is_serving)?;
+            if leader != target {
+                self.try_request(leader, &request);
+            }
+            (leader == target).then_some(())
+        })
+    }
+
+    /// Erases the disk of `replica`, and returns once it has been rebuilt from its peers.
+    pub fn replace_replica(&self, replica: ReplicaId) -> Result<(), AgentError> {
+        self.deployment.check_replica(replica)?;
+        if self.deployment.config().cluster.replicas == 1 {
+            let message =
+                format!("{replica} is the only copy of its shard, so nothing can rebuild it");
+            return Err(AgentError::InvalidRequest(message));
+        }
+        self.restart_replica(replica, RestartMode::EraseDisk)
+    }
+
+    /// Restarts each replica of `shard` in turn, and gives the leadership back at the end.
+    pub fn restart_shard(&self, shard: ShardId) -> Result<(), AgentError> {
+        let leader = self.wait_until_healthy(shard)?;
+        for replica in
+            self.list_replicas(shard).filter(|&replica| replica != leader).chain([leader])
+        {
+            self.restart_replica(replica, RestartMode::KeepDisk)?;
+        }
+        self.transfer_leadership(leader)
+    }
+
+    /// Makes a replica that waits for absent peers join without them. Returns the leader.
+    pub fn force_start(&self, replica: ReplicaId) -> Result<ReplicaId, AgentError> {
+        let statuses = fetch_statuses(&self.deployment, [replica].into_iter())?;
+        let role = statuses.get(&replica).map(|status| status.log.role);
+        if !matches!(role, Some(Role::Restarting | Role::Learner)) {
+            return Err(AgentError::InvalidRequest(format!(
+                "{replica} is not waiting for its peers"
+            )));
+        }
+        self.deployment.restart_server(replica, RestartMode::OverrideRestartRule)?;
+        self.wait_until(replica.shard, &format!("{replica} to join a leader"), |statuses| {
+            let has_joined =
+                matches!(statuses.get(&replica)?.log.role, Role::Follower | Role::Leader);
+            find_leader(statuses, replica.shard)
+                .filter(|leader| has_joined && statuses[leader].is_serving)
+        })
+    }
+
+    /// Returns once every shard has saved the eviction.
+    pub fn evict_client(&self, client: ClientId) -> Result<(), AgentError> {
+        self.deployment.config().cluster.list_shards().try_for_each(|shard| {
+            self.wait_until(shard, "the eviction to be saved", |statuses| {
+                let leader = find_leader(statuses, shard)?;
+                self.try_request(leader, &AdminRequest::EvictClient(client)).then_some(())
+            })
+        })
+    }
+
+    fn restart_replica(&self, replica: ReplicaId, mode: RestartMode) -> Result<(), AgentError> {
+        let leader = self.wait_for_followers(replica.shard, Some(replica))?;
+        let successor = self.list_replicas(replica.shard).find(|&other| other != replica);
+        if let Some(successor) = successor.filter(|_| leader == replica) {
+            self.transfer_leadership(successor)?;
+        }
+        self.deployment.restart_server(replica, mode)?;
+        self.wait_until_healthy(replica.shard).map(drop)
+    }
+
+    fn wait_for_followers(
+        &self,
+        shard: ShardId,
+        excluded: Option<ReplicaId>,
+    ) -> Result<ReplicaId, AgentError> {
+        // Under load the frontier keeps moving, so followers must reach its first observed value.
+        let mut required_lsn = None;
+        self.wait_until(shard, "all replicas to follow a leader", |statuses| {
+            let leader =
+                find_leader(statuses, shard).filter(|leader| statuses[leader].is_serving)?;
+            let frontier = statuses[&leader].log.frontier;
+            let required_lsn = *required_lsn.get_or_insert(frontier.lsn);
+            let is_following = |replica| {
+                statuses.get(&replica).is_some_and(|status| {
+                    let log = &status.log;
+                    log.role == Role::Follower
+                        && !status.is_frozen
+                        && log.term == frontier.term
+                        && log.flushed >= required_lsn
+                })
+            };
+            let mut others =
+                self.list_replicas(shard).filter(|&id| id != leader && Some(id) != excluded);
+            others.all(is_following).then_some(leader)
+        })
+    }
+
+    fn list_replicas(&self, shard: ShardId) -> impl Iterator<Item = ReplicaId> + use<> {
+        self.deployment.config().cluster.list_shard_replicas(shard)
+    }
+
+    /// Returns whether `replica` reported success.
+    fn try_request(&self, replica: ReplicaId, request: &AdminRequest) -> bool {
+        let replies = self.deployment.call_servers([replica], request, CALL_TIMEOUT);
+        replies.is_ok_and(|replies| replies.get(&replica) == Some(&AdminReply::Done))
+    }
+
+    fn wait_until<T>(
+        &self,
+        shard: ShardId,
+        description: &str,
+        mut condition: impl FnMut(&Statuses) -> Option<T>,
+    ) -> Result<T, AgentError> {
+        let start = Instant::now();
+        loop {
+            if let Some(value) =
+                condition(&fetch_statuses(&self.deployment, self.list_replicas(shard))?)
+            {
+                return Ok(value);
+            }
+            if start.elapsed() >= self.timeout {
+                return Err(AgentError::Failed(format!(
+                    "shard {shard}: timed out after {:?} waiting for {description}; see \
+                     `flushline cluster status`",
+                    self.timeout
+                )));
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+}

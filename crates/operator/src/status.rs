@@ -1,0 +1,191 @@
+//! The state of a whole cluster. The serialized form is that of `cluster status --json`.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use flushline_agent::{AgentError, Deployment, ServerProcessStatus, ServerState};
+use flushline_protocol::{
+    AdminReply, AdminRequest, InDoubtTransaction, LockWait, LogPosition, Lsn, ReplicaId,
+    ReplicaIndex, ReplicaStatus, Role, ServerCounters, ShardId, Term,
+};
+use serde::{Serialize, Serializer};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) type Statuses = BTreeMap<ReplicaId, ReplicaStatus>;
+
+#[derive(Serialize)]
+pub struct ClusterReport {
+    pub shards: Vec<ShardReport>,
+    pub agent_pids: Vec<u32>,
+    pub agent_errors: Vec<String>,
+}
+
+#[derive(Serialize)]
+pub struct ShardReport {
+    pub shard: ShardId,
+    /// The replica that serves clients.
+    pub leader: Option<ReplicaIndex>,
+    pub replicas: Vec<ReplicaReport>,
+}
+
+#[derive(Serialize)]
+pub struct ReplicaReport {
+    pub index: ReplicaIndex,
+    pub address: SocketAddr,
+    /// `None`, serialized as `down`, if the replica did not answer. Its counts are then zero.
+    #[serde(serialize_with = "serialize_role")]
+    pub role: Option<Role>,
+    /// `None` if the replica's agent is unreachable.
+    pub state: Option<ServerState>,
+    pub pid: Option<u32>,
+    pub is_serving: bool,
+    pub is_frozen: bool,
+    pub term: Term,
+    pub executed_lsn: Lsn,
+    pub flushed_lsn: Lsn,
+    pub frontier: LogPosition,
+    pub awaited_replicas: Vec<ReplicaIndex>,
+    pub waiter_count: u64,
+    pub parked_fsync_count: u64,
+    pub lock_count: u64,
+    pub in_doubt_count: u64,
+    pub lock_waits: Vec<LockWait>,
+    pub in_doubt: Vec<InDoubtTransaction>,
+    pub used_bytes: u64,
+    pub capacity_bytes: u64,
+    pub compaction_backlog_bytes: u64,
+    pub cpu_s: f64,
+    pub rss_bytes: u64,
+    pub max_thread_count: u64,
+    pub descriptor_count: u64,
+    pub start_count: u32,
+    pub last_exit: Option<String>,
+    pub counters: ServerCounters,
+}
+
+fn serialize_role<S: Serializer>(role: &Option<Role>, serializer: S) -> Result<S::Ok, S::Error> {
+    match role {
+        Some(role) => role.serialize(serializer),
+        None => serializer.serialize_str("down"),
+    }
+}
+
+impl ClusterReport {
+    pub fn collect(deployment: &Deployment) -> Result<Self, AgentError> {
+        let mut report =
+            Self { shards: Vec::new(), agent_pids: Vec::new(), agent_errors: Vec::new() };
+        let results = deployment.get_each_status();
+        if results.iter().all(|result| matches!(result, Err(AgentError::NotRunning))) {
+            return Err(AgentError::NotRunning);
+        }
+        let mut processes = BTreeMap::new();
+        for result in results {
+            match result {
+                Ok(agent) => {
+                    report.agent_pids.push(agent.pid);
+                    processes
+                        .extend(agent.servers.into_iter().map(|server| (server.replica, server)));
+                }
+                Err(error) => report.agent_errors.push(error.to_string()),
+            }
+        }
+        let cluster = deployment.config().cluster;
+        let may_answer = |replica: &ReplicaId| {
+            processes.get(replica).is_none_or(|process| process.state == ServerState::Running)
+        };
+        let mut statuses = fetch_statuses(deployment, cluster.list_replicas().filter(may_answer))?;
+        let answering = statuses.keys().copied();
+        let mut counters =
+            deployment.call_servers(answering, &AdminRequest::GetCounters, STATUS_TIMEOUT)?;
+        for shard in cluster.list_shards() {
+            let leader = find_leader(&statuses, shard).filter(|leader| statuses[leader].is_serving);
+            let leader = leader.map(|leader| leader.index);
+            report.shards.push(ShardReport { shard, leader, replicas: Vec::new() });
+        }
+        for (replica, address) in deployment.topology().list_replicas() {
+            let (status, process) = (statuses.remove(&replica), processes.remove(&replica));
+            let mut replica_report = ReplicaReport::new(replica.index, address, status, process);
+            if let Some(AdminReply::Counters(counters)) = counters.remove(&replica) {
+                replica_report.counters = *counters;
+            }
+            report.shards[usize::from(replica.shard.0)].replicas.push(replica_report);
+        }
+        Ok(report)
+    }
+
+    pub fn list_replicas(&self) -> impl Iterator<Item = (ReplicaId, &ReplicaReport)> {
+        self.shards.iter().flat_map(|ShardReport { shard, replicas, .. }| {
+            replicas
+                .iter()
+                .map(|replica| (ReplicaId { shard: *shard, index: replica.index }, replica))
+        })
+    }
+}
+
+impl ReplicaReport {
+    fn new(
+        index: ReplicaIndex,
+        address: SocketAddr,
+        status: Option<ReplicaStatus>,
+        process: Option<ServerProcessStatus>,
+    ) -> Self {
+        let role = status.as_ref().map(|status| status.log.role);
+        let state = process.as_ref().map(|process| process.state);
+        let (status, process) = (status.unwrap_or_default(), process.unwrap_or_default());
+        Self {
+            index,
+            address,
+            role,
+            state,
+            pid: process.pid,
+            is_serving: status.is_serving,
+            is_frozen: status.is_frozen,
+            term: status.log.term,
+            executed_lsn: status.log.appended,
+            flushed_lsn: status.log.flushed,
+            frontier: status.log.frontier,
+            awaited_replicas: status.log.awaited_replicas,
+            waiter_count: status.waiter_count,
+            parked_fsync_count: status.parked_fsync_count,
+            lock_count: status.lock_count,
+            in_doubt_count: status.in_doubt_count,
+            lock_waits: status.lock_waits,
+            in_doubt: status.in_doubt,
+            used_bytes: status.log.used_bytes,
+            capacity_bytes: status.log.capacity_bytes,
+            compaction_backlog_bytes: status.log.compaction_backlog_bytes,
+            cpu_s: process.statistics.cpu_time.as_secs_f64(),
+            rss_bytes: process.statistics.rss_bytes,
+            max_thread_count: process.statistics.max_thread_count,
+            descriptor_count: process.statistics.descriptor_count,
+            start_count: process.start_count,
+            last_exit: process.last_exit,
+            counters: ServerCounters::default(),
+        }
+    }
+}
+
+/// Omits the replicas that do not answer.
+pub(crate) fn fetch_statuses(
+    deployment: &Deployment,
+    replicas: impl Iterator<Item = ReplicaId>,
+) -> Result<Statuses, AgentError> {
+    let request = AdminRequest::GetStatus { with_details: true };
+    let replies = deployment.call_servers(replicas, &request, STATUS_TIMEOUT)?;
+    let extract_status = |(replica, reply)| match reply {
+        AdminReply::Status(status) => Some((replica, *status)),
+        _ => None,
+    };
+    Ok(replies.into_iter().filter_map(extract_status).collect())
+}
+
+/// Returns the leader of the highest term that any replica of `shard` reports. It may be frozen.
+pub(crate) fn find_leader(statuses: &Statuses, shard: ShardId) -> Option<ReplicaId> {
+    let is_leader = |status: &ReplicaStatus| status.log.role == Role::Leader;
+    let replicas = statuses.iter().filter(|(replica, _)| replica.shard == shard);
+    let (&replica, status) =
+        replicas.max_by_key(|(_, status)| (status.log.term, is_leader(status)))?;
+    is_leader(status).then_some(replica)
+}

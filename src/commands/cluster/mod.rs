@@ -1,0 +1,193 @@
+mod status;
+mod up;
+
+use std::io::Write;
+use std::net::{SocketAddr, TcpListener};
+use std::time::Duration;
+
+use anyhow::Context;
+use flushline_agent::{AgentError, Deployment};
+use flushline_history::RunDirectory;
+use flushline_operator::{ClusterReport, Operator, encode_metrics, serve_metrics};
+use flushline_protocol::{ClientId, ReplicaId, ReplicaIndex, ShardId};
+use flushline_transport::{ClusterDirectory, Secrets, TlsIdentity};
+
+use super::client_options::{ClusterOption, parse_seconds};
+use crate::exit::{Exit, reject_input};
+
+const EXAMPLES: &str = "\
+Examples:
+  export FLUSHLINE_CLUSTER=demo
+  flushline cluster up --shards 2
+  flushline cluster status
+  flushline cluster transfer-leader --shard 0 --replica 2
+  flushline cluster down";
+
+/// Start, inspect, maintain and stop a cluster
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Arguments {
+    #[command(flatten)]
+    options: OperatorOptions,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Args)]
+pub struct OperatorOptions {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    /// How long to wait for a leader, or for a replica to catch up
+    #[arg(long, value_name = "SECONDS", default_value = "60", global = true)]
+    #[arg(value_parser = parse_seconds)]
+    timeout: Duration,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Up(up::Arguments),
+    /// Show roles, frontiers, waiters, lock waits and in-doubt transactions
+    Status {
+        #[arg(long)]
+        json: bool,
+    },
+    /// Stop all processes and keep the data
+    Down,
+    /// Print Prometheus metrics, or serve them
+    Metrics {
+        /// Serve HTTP on this loopback address; the bearer token is that in client.token
+        #[arg(long, value_name = "IP:PORT")]
+        listen: Option<SocketAddr>,
+    },
+    /// Make a replica the leader of its shard
+    TransferLeader(ReplicaArguments),
+    /// Erase a replica's disk and rebuild it from its peers
+    ReplaceReplica(ReplicaArguments),
+    /// Restart every server, one at a time, with no client error
+    RollingRestart,
+    /// Reject a client id permanently, and release its reply records and open files
+    Evict {
+        #[arg(long, value_name = "ID")]
+        client: u64,
+    },
+    /// Make a restarted replica join without the peers that it waits for
+    ForceStart {
+        #[command(flatten)]
+        replica: ReplicaArguments,
+        /// Confirm that saved operations are lost if this replica's disk is not current
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
+    /// Write tokens and a TLS key, for agents on other machines
+    CreateSecrets,
+}
+
+#[derive(Clone, Copy, clap::Args)]
+struct ReplicaArguments {
+    #[arg(long, value_name = "N")]
+    shard: u16,
+    #[arg(long, value_name = "INDEX")]
+    replica: u8,
+}
+
+impl ReplicaArguments {
+    fn to_id(self) -> ReplicaId {
+        ReplicaId { shard: ShardId(self.shard), index: ReplicaIndex(self.replica) }
+    }
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<Exit> {
+        self.command.execute(&self.options).map_err(classify_error)?;
+        Ok(Exit::Success)
+    }
+}
+
+impl Command {
+    fn execute(self, options: &OperatorOptions) -> anyhow::Result<()> {
+        let directory = RunDirectory::new(options.cluster.get_directory()?);
+        let collect_report = || ClusterReport::collect(&Deployment::attach(&directory)?);
+        let message = match self {
+            Self::Up(arguments) => arguments.start_cluster(&directory, options.timeout)?,
+            Self::Status { json: true } => serde_json::to_string_pretty(&collect_report()?)?,
+            Self::Status { json: false } => status::format_report(&collect_report()?),
+            Self::Down => stop_cluster(&directory)?.into(),
+            Self::Metrics { listen: None } => encode_metrics(&collect_report()?),
+            Self::Metrics { listen: Some(address) } => {
+                let secrets = ClusterDirectory::new(directory.path()).load_secrets();
+                let token = secrets.map_err(reject_input)?.client_token;
+                return Ok(serve_metrics(
+                    &open_metrics_listener(address)?,
+                    &token,
+                    collect_report,
+                )?);
+            }
+            Self::TransferLeader(replica) => {
+                options.attach_operator()?.transfer_leadership(replica.to_id())?;
+                format!("{} leads", replica.to_id())
+            }
+            Self::ReplaceReplica(replica) => {
+                options.attach_operator()?.replace_replica(replica.to_id())?;
+                format!("{} is rebuilt", replica.to_id())
+            }
+            Self::RollingRestart => {
+                let operator = options.attach_operator()?;
+                for shard in operator.deployment.config().cluster.list_shards() {
+                    eprintln!("restarting shard {shard}");
+                    operator.restart_shard(shard)?;
+                }
+                "all servers are restarted".into()
+            }
+            Self::Evict { client } => {
+                options.attach_operator()?.evict_client(ClientId(client))?;
+                format!("client {client} is evicted")
+            }
+            Self::ForceStart { replica, .. } => {
+                format!("{} leads", options.attach_operator()?.force_start(replica.to_id())?)
+            }
+            Self::CreateSecrets => create_secrets(&ClusterDirectory::new(directory.path()))?,
+        };
+        Ok(writeln!(std::io::stdout(), "{}", message.trim_end())?)
+    }
+}
+
+impl OperatorOptions {
+    pub fn attach_operator(&self) -> anyhow::Result<Operator> {
+        let deployment = Deployment::attach(&RunDirectory::new(self.cluster.get_directory()?))?;
+        Ok(Operator { deployment, timeout: self.timeout })
+    }
+}
+
+/// Gives exit code 2 to the errors that the user's arguments caused.
+pub fn classify_error(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(AgentError::InvalidRequest(_)) => reject_input(error),
+        _ => error,
+    }
+}
+
+fn stop_cluster(directory: &RunDirectory) -> Result<&'static str, AgentError> {
+    match Deployment::attach(directory) {
+        Err(AgentError::NotRunning) => Ok("the cluster is already down"),
+        result => result?.stop().map(|()| "the cluster is down"),
+    }
+}
+
+fn open_metrics_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    if !address.ip().is_loopback() {
+        return Err(reject_input("--listen requires a loopback address, because it has no TLS"));
+    }
+    let listener =
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    println!("http://{}/metrics", listener.local_addr()?);
+    Ok(listener)
+}
+
+fn create_secrets(directory: &ClusterDirectory) -> anyhow::Result<String> {
+    let path = directory.path().display();
+    if directory.has_secrets() {
+        return Err(reject_input(format!("{path} already holds secrets")));
+    }
+    directory.store_secrets(&Secrets::generate(Some(TlsIdentity::generate()?)))?;
+    Ok(format!("wrote three tokens, tls.crt and tls.key to {path}"))
+}

@@ -1,0 +1,90 @@
+use flushline_agent::ServerState;
+use flushline_operator::{ClusterReport, ReplicaReport};
+use flushline_protocol::{ReplicaId, Role};
+
+const HEADINGS: [&str; 11] = [
+    "REPLICA", "ROLE", "PID", "TERM", "EXECUTED", "FLUSHED", "FRONTIER", "WAITERS", "LOCKS",
+    "IN-DOUBT", "DISK",
+];
+/// Per replica and kind. `--json` lists all.
+const MAX_DETAIL_LINES: usize = 10;
+
+/// Returns a table, followed by a line for everything that waits or has failed.
+pub fn format_report(report: &ClusterReport) -> String {
+    let rows = report.list_replicas().map(|(id, replica)| format_row(id, replica));
+    let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(rows).collect();
+    let widths: [usize; HEADINGS.len()] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let align_row = |row: &[String; HEADINGS.len()]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+        cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
+    };
+    let mut lines: Vec<_> = rows.iter().map(align_row).collect();
+    lines.push(String::new());
+    lines.extend(report.agent_errors.iter().cloned());
+    let unavailable = report.shards.iter().filter(|shard| shard.leader.is_none());
+    lines.extend(unavailable.map(|shard| format!("shard {} has no serving leader", shard.shard)));
+    for (id, replica) in report.list_replicas() {
+        lines.extend(list_details(id, replica).iter().map(|detail| format!("{id}: {detail}")));
+    }
+    lines.join("\n")
+}
+
+fn format_row(id: ReplicaId, replica: &ReplicaReport) -> [String; HEADINGS.len()] {
+    let role = match (replica.role, replica.state) {
+        (Some(role), _) if replica.is_frozen => format!("{role} (frozen)"),
+        (Some(role), _) => role.to_string(),
+        (None, None | Some(ServerState::Running)) => "unreachable".to_owned(),
+        (None, Some(state)) => state.to_string(),
+    };
+    let mut row = [
+        id.to_string(),
+        role,
+        replica.pid.map_or("-".to_owned(), |pid| pid.to_string()),
+        replica.term.to_string(),
+        replica.executed_lsn.to_string(),
+        replica.flushed_lsn.to_string(),
+        replica.frontier.to_string(),
+        replica.waiter_count.to_string(),
+        replica.lock_count.to_string(),
+        replica.in_doubt_count.to_string(),
+        format!("{:.1}%", 100.0 * replica.used_bytes as f64 / replica.capacity_bytes.max(1) as f64),
+    ];
+    if replica.role.is_none() {
+        row[3..].fill("-".to_owned());
+    }
+    row
+}
+
+fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
+    let mut details = Vec::new();
+    if !replica.awaited_replicas.is_empty() {
+        let peers =
+            replica.awaited_replicas.iter().map(|&index| ReplicaId { index, ..id }.to_string());
+        details.push(format!(
+            "waits for {} to confirm that its disk is current (see `cluster force-start`)",
+            peers.collect::<Vec<_>>().join(" and ")
+        ));
+    } else if replica.role == Some(Role::Learner) {
+        details.push("has an old, empty or corrupt disk, and catches up without a vote".to_owned());
+    }
+    details.extend(replica.last_exit.iter().map(|reason| format!("last exit: {reason}")));
+    let in_doubt = replica.in_doubt.iter().map(|transaction| {
+        format!(
+            "transaction {} of {} has waited {} ms for the decision of shard {}",
+            transaction.id, transaction.request, transaction.age_ms, transaction.deciding_shard
+        )
+    });
+    append_truncated(&mut details, in_doubt);
+    let lock_waits = replica.lock_waits.iter();
+    let lock_waits = lock_waits
+        .map(|wait| format!("{} waits for {} on {}", wait.waiter, wait.blocker, wait.object));
+    append_truncated(&mut details, lock_waits);
+    details
+}
+
+fn append_truncated(details: &mut Vec<String>, lines: impl ExactSizeIterator<Item = String>) {
+    let omitted_count = lines.len().saturating_sub(MAX_DETAIL_LINES);
+    details.extend(lines.take(MAX_DETAIL_LINES));
+    details.extend((omitted_count > 0).then(|| format!("and {omitted_count} more")));
+}

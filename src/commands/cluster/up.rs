@@ -1,0 +1,108 @@
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::value_parser;
+use flushline_agent::{Deployment, DeploymentConfig, Inventory};
+use flushline_campaign::Campaign;
+use flushline_history::RunDirectory;
+use flushline_operator::Operator;
+use flushline_protocol::MAX_SHARD_COUNT;
+
+use crate::exit::reject_input;
+
+/// Create a cluster, or reopen it, and return when it serves
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// [default: 3]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=MAX_SHARD_COUNT as i64))]
+    shards: Option<u16>,
+    /// Per shard [default: 3]
+    #[arg(long, value_name = "N")]
+    #[arg(value_parser = PossibleValuesParser::new(["1", "3", "5"]).try_map(|text| text.parse::<u8>()))]
+    replicas: Option<u8>,
+    /// [default: file]
+    #[arg(long, value_name = "KIND")]
+    disk: Option<DiskKind>,
+    /// The size of each disk, which is a sparse file [default: 16]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=1 << 14))]
+    capacity_gib: Option<u64>,
+    /// Use the agents that this file lists, not this machine
+    #[arg(long, value_name = "FILE")]
+    inventory: Option<PathBuf>,
+    /// Accept `flushline fault` on real files; simulated disks always do
+    #[arg(long)]
+    allow_faults: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum, strum::Display)]
+#[strum(serialize_all = "lowercase")]
+enum DiskKind {
+    File,
+    Simulated,
+}
+
+impl Arguments {
+    pub fn start_cluster(
+        &self,
+        directory: &RunDirectory,
+        timeout: Duration,
+    ) -> anyhow::Result<String> {
+        let inventory = self.inventory.as_deref().map(Inventory::read_file).transpose();
+        let inventory = inventory.map_err(reject_input)?;
+        let mut deployment = match Deployment::load_config(directory).map_err(reject_input)? {
+            None => Deployment::start(directory, self.build_config(), inventory.as_ref())?,
+            Some(config) => {
+                self.check_unchanged(&config)?;
+                let allows_faults = self.allow_faults || config.drive.is_some();
+                Deployment::resume(directory, allows_faults, inventory.as_ref())?
+            }
+        };
+        // Before the wait, so that a cluster which fails to serve can be inspected and repaired.
+        deployment.detach()?;
+        let cluster = deployment.config().cluster;
+        let operator = Operator { deployment, timeout };
+        cluster.list_shards().try_for_each(|shard| operator.wait_until_healthy(shard).map(drop))?;
+        Ok(format!(
+            "the cluster is up (shards: {}, replicas per shard: {})",
+            cluster.shards, cluster.replicas
+        ))
+    }
+
+    fn build_config(&self) -> DeploymentConfig {
+        let mut campaign = Campaign::default();
+        campaign.cluster.shards = self.shards.unwrap_or(campaign.cluster.shards);
+        campaign.cluster.replicas = self.replicas.unwrap_or(campaign.cluster.replicas);
+        campaign.disk.capacity_bytes = self.capacity_gib.map(|gib| gib << 30);
+        campaign.namespace.files = 0;
+        let is_simulated = self.disk == Some(DiskKind::Simulated);
+        let config = DeploymentConfig::from_campaign(&campaign);
+        DeploymentConfig {
+            drive: config.drive.filter(|_| is_simulated),
+            allows_faults: is_simulated || self.allow_faults,
+            records_history: false,
+            ..config
+        }
+    }
+
+    fn check_unchanged(&self, config: &DeploymentConfig) -> anyhow::Result<()> {
+        let disk = if config.drive.is_some() { DiskKind::Simulated } else { DiskKind::File };
+        check_option("--shards", self.shards, config.cluster.shards)?;
+        check_option("--replicas", self.replicas, config.cluster.replicas)?;
+        check_option("--disk", self.disk, disk)?;
+        check_option("--capacity-gib", self.capacity_gib, config.store.capacity_bytes >> 30)
+    }
+}
+
+fn check_option<T: PartialEq + std::fmt::Display>(
+    name: &str,
+    given: Option<T>,
+    stored: T,
+) -> anyhow::Result<()> {
+    match given.filter(|given| *given != stored) {
+        None => Ok(()),
+        Some(given) => {
+            Err(reject_input(format!("{name} {given}: the existing cluster has {name} {stored}")))
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! The `cluster` command on real processes.
+
+mod common;
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use common::{
+    BackgroundProcess, TIMEOUT, TestAgents, TestCluster, list_processes, send_signal, wait_until,
+};
+use rustix::process::Signal;
+use serde_json::json;
+
+/// Creates files while `procedure` runs. Every create must succeed and be listed afterwards.
+fn run_under_load(cluster: &TestCluster, procedure: impl FnOnce() + Send) {
+    let mut client = cluster.start_batch_client();
+    let mut names = Vec::new();
+    std::thread::scope(|scope| {
+        let procedure = scope.spawn(procedure);
+        while !procedure.is_finished() {
+            let name = format!("{:06}", names.len());
+            let reply = client.call(json!({"op": "create", "path": format!("/{name}")}));
+            assert_eq!(reply["ok"], true, "{reply}");
+            names.push(name);
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    });
+    assert_eq!(cluster.list_names("/"), json!(names));
+}
+
+#[test]
+fn data_and_clients_survive_down_and_up() {
+    for options in ["--disk file", "--disk simulated", "--replicas 1", "--replicas 5"] {
+        let cluster = TestCluster::start(&format!("--shards 2 {options}"));
+        let mut client = cluster.start_batch_client();
+        client.call(json!({"op": "mkdir", "path": "/a", "shard": 1}));
+        client.call(json!({"op": "create", "path": "/a/f"}));
+        cluster.run("cluster down");
+        assert_eq!(list_processes(cluster.path()), [0; 0]);
+        cluster.assert_fails("cluster status", 4, "not running");
+        assert_eq!(cluster.run("cluster down"), "the cluster is already down\n");
+        cluster.run("cluster up");
+        assert_eq!(client.call(json!({"op": "readdir", "path": "/a"}))["names"], json!(["f"]));
+    }
+}
+
+#[test]
+fn up_is_idempotent_and_never_replaces_data() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let pid = cluster.get_replica_status(0, 0)["pid"].take();
+    cluster.run("cluster up --shards 1");
+    assert_eq!(cluster.get_replica_status(0, 0)["pid"], pid);
+    cluster.assert_fails("cluster up --shards 2", 2, "the existing cluster has --shards 1");
+    cluster.assert_fails("cluster replace-replica --shard 0 --replica 0", 2, "the only copy");
+    cluster.assert_fails("cluster transfer-leader --shard 0 --replica 1", 2, "no replica s0r1");
+    cluster.run("cluster down");
+    fs::remove_dir_all(cluster.path().join("disks")).unwrap();
+    cluster.assert_fails("cluster up", 4, "every disk file of shard 0 is missing");
+    assert_eq!(list_processes(cluster.path()), [0; 0]);
+}
+
+#[test]
+fn agent_restarts_a_killed_server_and_reports_the_exit() {
+    let cluster = TestCluster::start("--shards 1");
+    cluster.run("fs mkdir /a");
+    for index in 0..3 {
+        send_signal(cluster.get_replica_status(0, index)["pid"].as_u64().unwrap(), Signal::KILL);
+    }
+    assert_eq!(cluster.list_names("/"), json!(["a"]));
+    assert!(cluster.run("cluster status").contains("SIGKILL"));
+}
+
+#[test]
+fn killed_agent_leaves_no_server_even_if_it_is_stopped() {
+    let cluster = TestCluster::start("--shards 1 --allow-faults");
+    cluster.run("fs mkdir /a");
+    cluster.run("fault pause --shard 0 --replica 1");
+    assert_eq!(list_processes(cluster.path()).len(), 4);
+    send_signal(cluster.get_status()["agent_pids"][0].as_u64().unwrap(), Signal::KILL);
+    wait_until("no process is left", || list_processes(cluster.path()).is_empty());
+    cluster.run("cluster up");
+    assert_eq!(cluster.list_names("/"), json!(["a"]));
+}
+
+#[test]
+fn maintenance_causes_no_client_error() {
+    let cluster = TestCluster::start("--shards 1");
+    run_under_load(&cluster, || {
+        cluster.run("cluster transfer-leader --shard 0 --replica 2");
+        assert_eq!(cluster.wait_until_healthy(0), 2);
+        cluster.run("cluster rolling-restart");
+        for index in 0..3 {
+            cluster.run(&format!("cluster replace-replica --shard 0 --replica {index}"));
+            assert_eq!(cluster.get_replica_status(0, index)["start_count"], 3);
+        }
+    });
+}
+
+#[test]
+fn replacement_is_refused_while_another_replica_is_down() {
+    let cluster = TestCluster::start("--shards 1 --allow-faults");
+    cluster.run("fault kill --shard 0 --replica 2");
+    cluster.assert_fails(
+        "cluster replace-replica --shard 0 --replica 1 --timeout 1",
+        4,
+        "timed out",
+    );
+    assert_eq!(cluster.get_replica_status(0, 1)["start_count"], 1);
+}
+
+#[test]
+fn restarted_replica_waits_for_an_absent_peer_until_it_is_forced() {
+    let cluster = TestCluster::start("--shards 1 --disk simulated");
+    cluster.run("fs mkdir /a");
+    let force_start = "cluster force-start --shard 0 --replica 1 --accept-data-loss";
+    cluster.assert_fails(force_start, 2, "not waiting");
+    cluster.run("fault kill --shard 0 --replica 2");
+    cluster.run("fault kill --shard 0 --replica 1");
+    cluster.run("fault power-on --shard 0 --replica 1");
+    wait_until("the status names the absent peer", || {
+        let status = cluster.run("cluster status");
+        status.contains("s0r1: waits for s0r2 to") && status.contains("no serving leader")
+    });
+    cluster.run(force_start);
+    assert_eq!(cluster.list_names("/"), json!(["a"]));
+}
+
+#[test]
+fn metrics_require_the_token() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let exporter = BackgroundProcess::spawn(
+        &mut cluster.build_command("cluster metrics --listen 127.0.0.1:0"),
+    );
+    let url = exporter.read_line(TIMEOUT).unwrap();
+    let fetch_metrics = |token: &str| {
+        let mut stream = TcpStream::connect(url.split('/').nth(2).unwrap()).unwrap();
+        write!(stream, "GET /metrics HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        response
+    };
+    assert!(fetch_metrics(&"0".repeat(64)).starts_with("HTTP/1.0 401"));
+    let response =
+        fetch_metrics(fs::read_to_string(cluster.path().join("client.token")).unwrap().trim());
+    assert!(response.contains(r#"flushline_serving{shard="0",replica="0"} 1"#), "{response}");
+    assert!(response.contains(r#"flushline_starts_total{shard="0",replica="0"} 1"#));
+}
+
+#[test]
+fn cluster_spans_agents_and_survives_the_loss_of_one() {
+    let mut agents = TestAgents::start(3);
+    let inventory = format!("--inventory {}", agents.inventory_path().display());
+    let cluster = TestCluster::start(&format!("--shards 2 --disk simulated {inventory}"));
+    assert_eq!(list_processes(&agents.path().join("agent1")).len(), 3);
+    cluster.run("fs mkdir /a");
+    cluster.run("fault power-off --shard 0 --replica all");
+    cluster.run("fault power-on --shard 0 --replica all");
+    cluster.run("cluster down");
+    cluster.run(&format!("cluster up {inventory}"));
+
+    agents.processes.remove(0);
+    cluster.run("fs create /b");
+    assert_eq!(cluster.list_names("/"), json!(["a", "b"]));
+    assert_eq!(cluster.get_status()["agent_errors"].as_array().unwrap().len(), 1);
+    cluster.assert_fails("cluster down", 4, "is unreachable");
+    assert_eq!(list_processes(agents.path()).len(), 2);
+}
+
+#[test]
+fn completions_cover_nested_commands() {
+    let script = common::run_command(&mut common::build_command("completions bash"), 0);
+    assert!(script.contains("rolling-restart") && script.contains("--strategy"));
+}

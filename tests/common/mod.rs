@@ -1,0 +1,221 @@
+//! Fixtures for tests that run the `flushline` binary.
+
+#![allow(dead_code, reason = "each test binary uses a different subset")]
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, Receiver};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+/// Only a hang reaches it.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+
+/// `arguments` is split at whitespace.
+pub fn build_command(arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_flushline"));
+    command.args(arguments.split_whitespace()).env_remove("FLUSHLINE_CLUSTER");
+    command
+}
+
+/// Returns the standard output, or for a nonzero `expected_code` the standard error.
+#[track_caller]
+pub fn run_command(command: &mut Command, expected_code: i32) -> String {
+    let output = command.output().unwrap();
+    let [stdout, stderr] =
+        [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert_eq!(output.status.code(), Some(expected_code), "{command:?}\n{stdout}{stderr}");
+    if expected_code == 0 { stdout } else { stderr }
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < TIMEOUT, "timed out waiting until {description}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn send_signal(pid: u64, signal: Signal) {
+    rustix::process::kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
+/// Returns the processes whose command line names `directory`.
+pub fn list_processes(directory: &Path) -> Vec<u64> {
+    let get_pid = |entry: fs::DirEntry| {
+        let pid = entry.file_name().to_str()?.parse().ok()?;
+        let command_line = fs::read_to_string(entry.path().join("cmdline")).ok()?;
+        command_line.contains(directory.to_str()?).then_some(pid)
+    };
+    fs::read_dir("/proc").unwrap().flatten().filter_map(get_pid).collect()
+}
+
+/// A process whose output is read line by line. Dropping it kills the process.
+pub struct BackgroundProcess {
+    pub child: Child,
+    lines: Receiver<String>,
+}
+
+impl BackgroundProcess {
+    pub fn spawn(command: &mut Command) -> Self {
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let output = BufReader::new(child.stdout.take().unwrap());
+        let (sender, lines) = mpsc::channel();
+        std::thread::spawn(move || {
+            output.lines().map_while(Result::ok).try_for_each(|line| sender.send(line))
+        });
+        Self { child, lines }
+    }
+
+    pub fn read_line(&self, timeout: Duration) -> Option<String> {
+        self.lines.recv_timeout(timeout).ok()
+    }
+
+    pub fn send_json(&mut self, request: Value) {
+        writeln!(self.child.stdin.as_mut().unwrap(), "{request}").unwrap();
+    }
+
+    #[track_caller]
+    pub fn receive_json(&self) -> Value {
+        self.read_line(TIMEOUT).expect("the process did not reply").parse().unwrap()
+    }
+
+    #[track_caller]
+    pub fn call(&mut self, request: Value) -> Value {
+        self.send_json(request);
+        self.receive_json()
+    }
+}
+
+impl Drop for BackgroundProcess {
+    fn drop(&mut self) {
+        _ = self.child.kill();
+        _ = self.child.wait();
+    }
+}
+
+/// A cluster in a temporary directory. Dropping it stops the cluster.
+pub struct TestCluster {
+    directory: TempDir,
+}
+
+impl TestCluster {
+    /// `options` are those of `cluster up`.
+    pub fn start(options: &str) -> Self {
+        let cluster = Self { directory: TempDir::new().unwrap() };
+        cluster.run(&format!("cluster up {options}"));
+        cluster
+    }
+
+    pub fn path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn build_command(&self, arguments: &str) -> Command {
+        let mut command = build_command(arguments);
+        command.env("FLUSHLINE_CLUSTER", self.path());
+        command
+    }
+
+    /// Returns the standard output of a command that must succeed.
+    #[track_caller]
+    pub fn run(&self, arguments: &str) -> String {
+        run_command(&mut self.build_command(arguments), 0)
+    }
+
+    #[track_caller]
+    pub fn assert_fails(&self, arguments: &str, expected_code: i32, expected_message: &str) {
+        let message = run_command(&mut self.build_command(arguments), expected_code);
+        assert!(message.contains(expected_message), "expected {expected_message:?} in {message:?}");
+    }
+
+    pub fn start_batch_client(&self) -> BackgroundProcess {
+        BackgroundProcess::spawn(&mut self.build_command("fs batch"))
+    }
+
+    pub fn list_names(&self, path: &str) -> Value {
+        self.start_batch_client().call(json!({"op": "readdir", "path": path}))["names"].take()
+    }
+
+    pub fn get_status(&self) -> Value {
+        self.run("cluster status --json").parse().unwrap()
+    }
+
+    pub fn get_replica_status(&self, shard: usize, index: usize) -> Value {
+        self.get_status()["shards"][shard]["replicas"][index].take()
+    }
+
+    /// Returns the index of the leader, once all other replicas of `shard` follow it.
+    #[track_caller]
+    pub fn wait_until_healthy(&self, shard: usize) -> usize {
+        let mut status = Value::Null;
+        wait_until("the shard is healthy", || {
+            status = self.get_status()["shards"][shard].take();
+            let replicas = status["replicas"].as_array().unwrap();
+            let follower_count =
+                replicas.iter().filter(|replica| replica["role"] == "follower").count();
+            status["leader"].is_u64() && follower_count == replicas.len() - 1
+        });
+        status["leader"].as_u64().unwrap() as usize
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            let status = self.build_command("cluster status").output();
+            eprintln!(
+                "{}",
+                String::from_utf8_lossy(&status.map_or(Vec::new(), |status| status.stdout))
+            );
+            for entry in self.path().join("logs").read_dir().into_iter().flatten().flatten() {
+                let log = fs::read_to_string(entry.path()).unwrap_or_default();
+                eprintln!("{}:\n{log}", entry.file_name().display());
+            }
+        }
+        _ = self.build_command("cluster down").output();
+    }
+}
+
+/// Agents that stand for separate machines: each has its own directory, and all use TLS.
+pub struct TestAgents {
+    pub processes: Vec<BackgroundProcess>,
+    directory: TempDir,
+}
+
+impl TestAgents {
+    pub fn start(agent_count: usize) -> Self {
+        let mut agents = Self { processes: Vec::new(), directory: TempDir::new().unwrap() };
+        let secrets = agents.path().join("secrets");
+        run_command(build_command("cluster create-secrets --cluster").arg(&secrets), 0);
+        let mut inventory = String::from("secrets = \"secrets\"\n");
+        for index in 0..agent_count {
+            let directory = agents.path().join(format!("agent{index}"));
+            fs::create_dir(&directory).unwrap();
+            for entry in secrets.read_dir().unwrap().flatten() {
+                fs::copy(entry.path(), directory.join(entry.file_name())).unwrap();
+            }
+            let mut command = build_command("agent --listen 127.0.0.1:0 --directory");
+            let process = BackgroundProcess::spawn(command.arg(directory));
+            inventory +=
+                &format!("[[agents]]\naddress = {:?}\n", process.read_line(TIMEOUT).unwrap());
+            agents.processes.push(process);
+        }
+        fs::write(agents.inventory_path(), inventory).unwrap();
+        agents
+    }
+
+    pub fn path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn inventory_path(&self) -> PathBuf {
+        self.path().join("inventory.toml")
+    }
+}
