@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::ops::ControlFlow;
 
+use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_protocol::{
     ClientId, LogPosition, MAX_UNACKNOWLEDGED_MUTATIONS, Outcome, RequestId, SESSION_TIMEOUT,
@@ -123,7 +124,9 @@ impl Sessions {
             position: draft.position,
             outcome,
         };
-        draft.put(&build_session_key(id.client).with_integer(slot), &record);
+        if !Mutant::ReplyNotPersisted.is_active() {
+            draft.put(&build_session_key(id.client).with_integer(slot), &record);
+        }
         session.replies.insert(id.sequence, (slot, Box::new(record)));
     }
 
