@@ -55,6 +55,10 @@ impl Arguments {
         if report.violations.is_empty() {
             writeln!(output, "No violation; the verdict is {}.", report.verdict)?;
         }
+        if report.violations.len() > 1 {
+            let count = report.violations.len();
+            writeln!(output, "{count} rules were broken. The first often causes the others.\n")?;
+        }
         let directory = self.directory.to_string_lossy();
         let directory = shlex::try_quote(&directory)?;
         for RecordedViolation { violation, command } in &report.violations {

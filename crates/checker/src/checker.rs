@@ -134,23 +134,27 @@ impl Checker {
     }
 
     fn check_final_state(&mut self) {
-        if let Some(index) = self.shards.iter().position(ShardChecker::has_log_gap) {
+        if let Some(index) = self.shards.iter().position(|shard| shard.log.has_gap()) {
             self.mark_incomplete(format!("no replica of s{index} recorded some committed entries"));
         }
         let statuses = &self.router.final_statuses;
-        self.transactions
-            .check_remainder(self.now, |shard| statuses.claims_nothing_in_doubt(shard));
+        if !self.shards.iter().any(|shard| shard.log.is_divergent) {
+            self.transactions
+                .check_remainder(self.now, |shard| statuses.claims_nothing_in_doubt(shard));
+        }
+        let is_drained = self.shards.iter().all(|shard| shard.executor.is_drained());
+        if !is_drained {
+            let reason = "re-execution ended at a violation or an unresolved transaction, so later \
+                          results and the final scans are unchecked";
+            self.findings.report_gap(reason.into());
+        }
         for shard in (0..self.config.shard_count).map(ShardId) {
             statuses.check_shard(shard, &mut self.findings);
         }
-        if self.shards.iter().all(|shard| shard.executor.is_drained()) {
+        if is_drained {
             self.workers.map_items(&mut self.shards, ShardChecker::check_final_state);
             let states: Vec<_> = self.shards.iter().map(|shard| &shard.executor.state).collect();
             self.findings.merge_findings(check_tree(&states, self.now, &self.workers));
-        } else {
-            let reason = "re-execution stopped at an entry that the model cannot reproduce, so later \
-                          results and the final scans are unchecked";
-            self.findings.report_gap(reason.into());
         }
     }
 

@@ -24,8 +24,9 @@ impl FinalStatuses {
         self.statuses.insert(replica, (time, status));
     }
 
-    pub fn has_run_ended(&self) -> bool {
-        !self.statuses.is_empty()
+    /// Returns the time of the first status, or `None` unless the run has ended in order.
+    pub fn get_load_end(&self) -> Option<Timestamp> {
+        self.statuses.values().map(|(time, _)| *time).min()
     }
 
     /// Returns the status of every replica of `shard`, or the first replica that lacks one.

@@ -103,7 +103,9 @@ impl Router {
                 }
             }
             // Stopping the cluster at the end can cause elections.
-            ServerEvent::StartedLeading { term } if !self.final_statuses.has_run_ended() => {
+            ServerEvent::StartedLeading { term }
+                if self.final_statuses.get_load_end().is_none() =>
+            {
                 failovers.start_leadership(
                     time,
                     replica,
@@ -143,7 +145,9 @@ impl Router {
 
     pub fn abandon_operations(&mut self, end: Timestamp) {
         let route = |shard, input| route_input(&mut self.inboxes, end, shard, input);
-        self.clients.abandon_operations(end, self.final_statuses.has_run_ended(), route);
+        // Scans take time during which the clients are no longer running.
+        let load_end = self.final_statuses.get_load_end().unwrap_or_default();
+        self.clients.abandon_operations(load_end, &self.faults, route);
     }
 
     pub fn take_measurements(&mut self) -> Measurements {

@@ -33,7 +33,7 @@ pub(crate) struct ShardChecker {
     /// New entries for the transaction audit, which spans shards.
     pub transaction_entries: Vec<Entry>,
     pub findings: Findings,
-    log: CommittedLog,
+    pub log: CommittedLog,
     replicas: Vec<OutputAudit>,
     scans: Vec<ScanAudit>,
     leaders: FxHashMap<Term, (Timestamp, ReplicaId)>,
@@ -139,10 +139,6 @@ impl ShardChecker {
                 (format!("{} and {replica} both led term {term}", first.1), evidence.into())
             });
         }
-    }
-
-    pub fn has_log_gap(&self) -> bool {
-        self.log.has_gap()
     }
 
     /// Runs the checks that need the model to have executed every log to its end.

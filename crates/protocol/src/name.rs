@@ -8,7 +8,7 @@ use crate::Errno;
 pub const MAX_NAME_BYTES: usize = 255;
 
 /// A directory entry name: 1 to 255 bytes without `/` or NUL, and neither `.` nor `..`.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
 #[serde(try_from = "Bytes")]
 pub struct Name(Bytes);
 
@@ -31,6 +31,16 @@ impl TryFrom<Bytes> for Name {
             b"" | b"." | b".." => Err(Errno::EINVAL),
             name if name.contains(&b'/') || name.contains(&0) => Err(Errno::EINVAL),
             _ => Ok(Self(bytes)),
+        }
+    }
+}
+
+impl Serialize for Name {
+    /// In a text format, a name is a string if it is valid UTF-8.
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable().then(|| str::from_utf8(&self.0)) {
+            Some(Ok(text)) => serializer.serialize_str(text),
+            _ => serializer.serialize_bytes(&self.0),
         }
     }
 }

@@ -22,6 +22,8 @@ use crate::rule::Findings;
 use crate::shard::ShardInput;
 use crate::{OperationCounts, Rule};
 
+/// An operation must finish within a period of this length that no fault disturbs.
+const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
 /// A transaction holds locks on other shards after its client has the reply, so the faulted ones
 /// are remembered, in two generations of this size.
 const FAULTED_GENERATION_SIZE: usize = 1 << 16;
@@ -180,7 +182,7 @@ impl Clients {
             }
             Completion::TimedOut => {
                 self.counts.timed_out += 1;
-                self.check_timeout(&operation, now.time, faults);
+                self.check_liveness(Rule::UnexplainedTimeout, &operation, now.time, faults);
             }
             _ => {}
         }
@@ -204,26 +206,34 @@ impl Clients {
         Some(())
     }
 
-    /// `liveness`. Only a read that met no lock is known to have needed no shard but its own.
-    fn check_timeout(
+    /// `liveness`: reports `operation`, which has no result at `time`, unless a fault explains that.
+    fn check_liveness(
         &mut self,
+        rule: Rule,
         operation: &PendingOperation,
         time: Timestamp,
         faults: &FaultTimeline,
     ) {
-        /// An operation must finish within this long a period without faults.
-        const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
+        // Only a read that met no lock is known to have needed no shard but its own.
         let is_isolated = !operation.is_mutation && !operation.has_waited_for_lock;
         let invoked = operation.invoked.time;
         let available =
             faults.find_longest_availability(is_isolated.then_some(operation.shard), invoked..time);
-        if available >= MAX_SERVICE_TIME.min(time - invoked) {
-            self.findings.report_violation(Rule::UnexplainedTimeout, time, operation.shard, || {
+        let (required, predicate) = match rule {
+            Rule::UnexplainedTimeout => (MAX_SERVICE_TIME.min(time - invoked), "timed out"),
+            _ => (MAX_SERVICE_TIME, "was still pending"),
+        };
+        if available >= required {
+            self.findings.report_violation(rule, time, operation.shard, || {
                 let message = format!(
-                    "{operation} timed out after {:.1?}, although no fault affected it for {available:.1?}",
+                    "{operation} {predicate} after {:.1?}, although no fault affected it for \
+                     {available:.1?}",
                     time - invoked
                 );
-                (message, vec![operation.explain_invocation(), operation.explain_event(time, "times out")])
+                (
+                    message,
+                    vec![operation.explain_invocation(), operation.explain_event(time, predicate)],
+                )
             });
         }
     }
@@ -260,37 +270,24 @@ impl Clients {
         }
     }
 
-    /// Ends the operations that are still pending. If the run `has_ended` in order, each is a violation.
+    /// Ends the operations that are still pending. Clients renew their subscriptions until they
+    /// stop, so a recent read among them is normal.
     pub fn abandon_operations(
         &mut self,
         end: Timestamp,
-        has_ended: bool,
+        faults: &FaultTimeline,
         mut route: impl FnMut(ShardId, ShardInput),
     ) {
         let sessions = self.sessions.drain().map(|(_, session)| session);
         let mut operations: Vec<_> =
             sessions.flat_map(|session| session.pending.into_values()).collect();
         operations.sort_by_key(|operation| operation.invoked.number);
-        if !has_ended && !operations.is_empty() {
-            self.findings.report_gap(format!(
-                "the history ends with {} operations pending",
-                operations.len()
-            ));
+        if let Some(operation) = operations.iter().find(|operation| operation.is_mutation) {
+            self.findings.report_gap(format!("the history ends while {operation} is pending"));
         }
         for operation in operations {
             route(operation.shard, ShardInput::Completed(operation.id, Completion::TimedOut));
-            if has_ended {
-                self.findings.report_violation(Rule::NoResult, end, operation.shard, || {
-                    let message = format!("{operation} of a live client never got a result");
-                    (
-                        message,
-                        vec![
-                            operation.explain_invocation(),
-                            operation.explain_event(end, "is still pending"),
-                        ],
-                    )
-                });
-            }
+            self.check_liveness(Rule::NoResult, &operation, end, faults);
         }
     }
 }

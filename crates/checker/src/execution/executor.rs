@@ -150,15 +150,20 @@ impl Executor {
         self.mutations.get(&id).map(Box::as_ref).or_else(|| self.reads.find_pending(id))
     }
 
+    /// Whether the state includes every committed entry and every committed transaction.
     pub fn is_drained(&self) -> bool {
-        self.entries.is_empty() && !self.is_stopped
+        self.entries.is_empty()
+            && !self.is_stopped
+            && !self.prepares.values().any(OpenPrepare::is_committed)
     }
 
     fn queue_read(&mut self, request: Box<Request>, bound: LowerBound) {
         let Some((time, position)) = request.get_acknowledgement() else { return };
-        if request.call.operation.kind() == OperationKind::Fsync {
-            // It observes nothing, and the send-time audit covers its position.
-        } else if position.lsn >= bound.position.lsn {
+        // An fsync observes nothing, and the send-time audit covers its position.
+        if self.is_stopped || request.call.operation.kind() == OperationKind::Fsync {
+            return;
+        }
+        if position.lsn >= bound.position.lsn {
             self.reads.queue_completed(position.lsn, request);
         } else {
             self.findings.report_violation(Rule::StaleRead, time, self.state.shard, || {
@@ -206,7 +211,9 @@ impl Executor {
                 EntryLabel::Internal | EntryLabel::Lost(_) | EntryLabel::Decided { .. } => {}
             }
         }
-        self.notices.check_observations(self.executed.lsn, &mut self.findings);
+        if !self.is_stopped {
+            self.notices.check_observations(self.executed.lsn, &mut self.findings);
+        }
     }
 
     fn take_ready_entry(&mut self) -> Option<Entry> {

@@ -100,7 +100,17 @@ fn commit_transaction(
     let participants: SmallVec<[&Executor; 4]> =
         indexes.iter().map(|&index| &*executors[index]).collect();
     let mut footprint = Footprint::default();
-    let result = check_mutation(&participants, &entry, id, &mut footprint);
+    let result = check_mutation(&participants, &entry, id, &mut footprint).map_err(|mismatch| {
+        // A write since a prepare makes the model evaluate other values than the servers did.
+        let conflict = participants[1..].iter().find_map(|participant| {
+            let prepare = &participant.prepares[&transaction].entry;
+            let conflict = participant.accesses.find_conflict(prepare.position.lsn, &footprint)?;
+            conflict
+                .is_write
+                .then(|| participant.explain_conflict(id, [prepare, &entry], &conflict))
+        });
+        conflict.unwrap_or(mismatch)
+    });
     let prepares = participants[1..].iter().map(|participant| &participant.prepares[&transaction]);
     let latest_invocation = prepares.map(|prepare| prepare.latest_invocation).max();
     drop(participants);
@@ -152,7 +162,10 @@ impl Executor {
         };
         let (request, mut footprint) = part;
         if let Some(conflict) = self.accesses.find_conflict(prepare.position.lsn, &footprint) {
-            self.report_conflict(&request, [&prepare, &entry], &conflict);
+            self.is_stopped |= conflict.is_write;
+            let mut mismatch = self.explain_conflict(request.id, [&prepare, &entry], &conflict);
+            mismatch.evidence.push(request.explain_invocation());
+            self.report_mismatch(mismatch);
         }
         if is_executed && let Err(mismatch) = check_position(&request, &entry) {
             self.report_mismatch(mismatch);
@@ -161,22 +174,23 @@ impl Executor {
         self.apply_footprint(entry, request, &mut footprint);
     }
 
-    fn report_conflict(&mut self, request: &Request, interval: [&Entry; 2], conflict: &Conflict) {
+    fn explain_conflict(
+        &self,
+        id: RequestId,
+        interval: [&Entry; 2],
+        conflict: &Conflict,
+    ) -> Mismatch {
         let Conflict { object, access, is_write } = *conflict;
         let action =
             format!("{} {} {object}", access.request, if is_write { "wrote" } else { "read" });
         let message = format!(
-            "{action} at LSN {}, while the transaction of {} needed it unobserved or unchanged from \
-             {} to {}",
-            access.lsn,
-            request.describe_call(),
-            interval[0].position,
-            interval[1].position
+            "{action} at LSN {}, in conflict with the transaction of {id}, which had been in doubt \
+             on s{} since {}",
+            access.lsn, self.state.shard, interval[0].position
         );
         let mut evidence = self.explain_execution(access.request);
-        evidence.push(request.explain_invocation());
         evidence.push(Step::new(access.time, Actor::Shard(self.state.shard), action));
         evidence.extend(interval.map(Entry::to_step));
-        self.report_mismatch(Mismatch { rule: Rule::InDoubtConflict, message, evidence });
+        Mismatch { rule: Rule::InDoubtConflict, message, evidence }
     }
 }

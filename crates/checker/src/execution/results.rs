@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::Executor;
 use crate::audit::Entry;
 use crate::describe::{describe_completion, describe_label, describe_result, remove_equal_fields};
-use crate::model::{Footprint, ForeignShard, ShardState, evaluate_call};
+use crate::model::{Footprint, ForeignShard, Object, ShardState, evaluate_call};
 use crate::request::Request;
 use crate::{Rule, Step};
 
@@ -41,6 +41,11 @@ pub(super) fn check_result(
         participants.iter().map(|participant| &participant.state).collect();
     let expected = evaluate_call(&states, request.id, &request.call, footprint).map_err(
         |ForeignShard(shard)| {
+            if let Some(Object::Parent(_)) = footprint.reads.last() {
+                let predicate =
+                    format!("did not examine the ancestors of its destination on s{shard}");
+                return Mismatch::new(Rule::TreeShape, request, predicate);
+            }
             let predicate = format!("depends on s{shard}, which took no part in it");
             Mismatch::new(Rule::MissingParticipant, request, predicate)
         },

@@ -1,0 +1,102 @@
+//! A history with missing records is neither a pass nor a violation.
+
+use flushline_checker::Rule;
+use flushline_history::{Event, HarnessEvent, ServerEvent, Source};
+use flushline_protocol::{Errno, Operation};
+
+use crate::builder::{FOLLOWER, History, LEADER};
+use crate::namespace::*;
+
+fn build_complete_history() -> History {
+    let mut history = History::new();
+    history.run_transaction(build_rename(A, "f", B, "g"), MOVED);
+    history.run_read(build_lookup(A, "f"), Err(Errno::ENOENT));
+    history.run_transaction(build_rename(B, "g", A, "f"), MOVED);
+    history.end_run(0, &[]);
+    history
+}
+
+fn report_lost_agent(history: &mut History) {
+    history.record_harness(HarnessEvent::RecordsLost { reason: "agent lost".into() });
+}
+
+#[track_caller]
+fn assert_gap(history: &History, expected: Option<&str>) {
+    let report = history.check_history();
+    assert_eq!(report.violations, []);
+    assert_eq!(report.gaps.first().map(String::as_str), expected);
+}
+
+#[test]
+fn complete_history_passes_with_a_recent_watch_pending() {
+    let mut history = build_complete_history();
+    history.invoke_sync(Operation::Watch { directory: A });
+    assert_gap(&history, None);
+}
+
+#[test]
+fn missing_scan_is_a_gap() {
+    let mut history = build_complete_history();
+    history.records.retain(|(source, _)| *source != Source::Scan(FOLLOWER));
+    assert_gap(&history, Some("s0r1 has no final scan"));
+}
+
+#[test]
+fn scan_before_the_last_change_is_a_gap() {
+    let mut history = build_complete_history();
+    history.run_mutation(build_unlink(A, "f"), REMOVED);
+    let report = history.check_history();
+    assert_eq!(report.violations, []);
+    assert!(report.gaps[0].starts_with("s0r0 was not idle"), "{:?}", report.gaps);
+}
+
+#[test]
+fn run_that_ends_inside_a_transaction_is_incomplete() {
+    let mut history = History::new();
+    let id = history.invoke_sync(build_rename(A, "f", B, "g"));
+    history.decide_transaction(id);
+    assert_gap(&history, Some(&format!("the history ends while {id} (rename on s0) is pending")));
+}
+
+#[test]
+fn unrecorded_entry_is_a_gap() {
+    let mut history = build_complete_history();
+    history.records.retain(|(_, record)| {
+        !matches!(record.event, Event::Server(ServerEvent::Applied { position, .. }) if position.lsn.0 == 2)
+    });
+    assert_gap(&history, Some("no replica of s0 recorded some committed entries"));
+}
+
+#[test]
+fn no_truncation_of_a_stream_causes_a_violation() {
+    let records = build_complete_history().records;
+    for (lost_source, first_lost) in records {
+        let mut history = build_complete_history();
+        history
+            .records
+            .retain(|(source, record)| *source != lost_source || record.time < first_lost.time);
+        report_lost_agent(&mut history);
+        assert_gap(&history, Some("agent lost"));
+    }
+}
+
+#[test]
+fn violation_before_the_loss_is_kept() {
+    let mut history = History::new();
+    let (id, position) = history.execute_mutation(build_unlink(A, "f"));
+    history.send_reply(id, position, REMOVED);
+    history.run_transaction(build_rename(A, "f", B, "g"), Err(Errno::ENOENT));
+    report_lost_agent(&mut history);
+    assert_eq!(history.list_broken_rules(), [Rule::EarlyReply]);
+}
+
+#[test]
+fn acknowledgements_are_audited_without_disk_streams() {
+    let mut history = build_complete_history();
+    history.records.retain(|(source, _)| !matches!(source, Source::Disk(_)));
+    assert_gap(&history, None);
+    let (id, position) = history.execute_mutation(build_unlink(A, "f"));
+    history.apply_log(LEADER.shard);
+    history.send_reply(id, position, REMOVED);
+    assert_eq!(history.list_broken_rules(), [Rule::EarlyReply]);
+}

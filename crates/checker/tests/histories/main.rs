@@ -1,0 +1,8 @@
+//! Checks small hand-built histories.
+
+mod builder;
+mod incomplete;
+mod measurements;
+mod namespace;
+mod porcupine;
+mod rules;

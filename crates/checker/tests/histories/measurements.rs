@@ -1,0 +1,147 @@
+//! The figures that the checker derives, and its behaviour over many batches.
+
+use std::time::Duration;
+
+use flushline_checker::Rule;
+use flushline_history::{HarnessEvent, ServerEvent};
+use flushline_protocol::{
+    Durability, Errno, InodeId, OperationKind, ReplicaId, RequestId, Success, Term,
+};
+
+use crate::builder::{FOLLOWER, History, LEADER, TICK, to_position, to_replica};
+use crate::namespace::*;
+
+fn power_off(history: &mut History, replica: ReplicaId) {
+    history.record_harness(HarnessEvent::ActionApplied {
+        fault_id: 1,
+        replica,
+        action: "power-off".into(),
+    });
+}
+
+#[test]
+fn stall_ends_at_the_first_mutation_of_a_later_term() {
+    for is_quorum_intact in [true, false] {
+        let mut history = History::new();
+        let ids = [build_unlink(A, "x"), build_lookup(A, "x"), build_unlink(A, "x")]
+            .map(|operation| history.invoke_sync(operation));
+        history.start_fault(1, S0);
+        power_off(&mut history, LEADER);
+        let cut = history.now;
+        if !is_quorum_intact {
+            power_off(&mut history, FOLLOWER);
+        }
+        for (id, position) in
+            ids.into_iter().zip([to_position(1, 2), to_position(2, 3), to_position(2, 4)])
+        {
+            history.advance_time(Duration::from_millis(100));
+            history.send_reply(id, position, Err(Errno::ENOENT));
+        }
+        let stalls = history.check_history().measurements.stalls;
+        let actual: Vec<_> = stalls
+            .iter()
+            .map(|stall| (stall.start, stall.duration, stall.is_quorum_intact))
+            .collect();
+        assert_eq!(actual, [(cut, history.now - cut, is_quorum_intact)]);
+    }
+}
+
+#[test]
+fn election_outside_a_fault_of_its_shard_is_spurious() {
+    let mut history = History::new();
+    history.start_fault(1, S0);
+    history.record_server(FOLLOWER, ServerEvent::StartedLeading { term: Term(2) });
+    history.record_server(to_replica(S1, 1), ServerEvent::StartedLeading { term: Term(2) });
+    history.record_harness(HarnessEvent::FaultEnded { fault_id: 1 });
+    history.record_server(LEADER, ServerEvent::StartedLeading { term: Term(3) });
+    let changes = history.check_history().measurements.leader_changes;
+    assert_eq!(
+        changes.iter().map(|change| change.fault_id).collect::<Vec<_>>(),
+        [Some(1), None, None]
+    );
+}
+
+#[test]
+fn lock_chain_counts_simultaneous_waits_on_distinct_shards() {
+    for (second_shard, is_simultaneous, expected) in [(S1, true, 2), (S0, true, 1), (S1, false, 1)]
+    {
+        let mut history = History::new();
+        let [first, second, third]: [RequestId; 3] =
+            std::array::from_fn(|_| history.invoke_sync(build_unlink(A, "f")));
+        history
+            .record_server(LEADER, ServerEvent::LockWaitStarted { waiter: first, blocker: second });
+        if !is_simultaneous {
+            history.record_server(LEADER, ServerEvent::LockWaitEnded { waiter: first });
+        }
+        let leader = to_replica(second_shard, 0);
+        history
+            .record_server(leader, ServerEvent::LockWaitStarted { waiter: second, blocker: third });
+        history.record_server(leader, ServerEvent::LockWaitEnded { waiter: second });
+        assert_eq!(history.check_history().measurements.lock_chain_depth, expected);
+    }
+}
+
+#[test]
+fn healthy_latency_excludes_waits_for_a_faulted_shard() {
+    let mut history = History::new();
+    history.start_fault(1, S1);
+    let blocker = history.invoke_sync(build_rename(A, "f", B, "g"));
+    let waiter = history.invoke_operation(2, build_lookup(A, "f"), Durability::Sync);
+    history.record_server(LEADER, ServerEvent::LockWaitStarted { waiter, blocker });
+    history.run_read(build_lookup(A, "unrelated"), Err(Errno::ENOENT));
+    history.advance_time(Duration::from_secs(1));
+    let transaction = history.decide_transaction(blocker);
+    history.resolve_transaction(blocker, transaction, MOVED);
+    history.send_reply(waiter, history.get_last_position(S0), Err(Errno::ENOENT));
+
+    let measurements = history.check_history().measurements;
+    assert_eq!(
+        (measurements.healthy_latency.operation_count, measurements.healthy_latency.max),
+        (1, 2 * TICK)
+    );
+    assert_eq!((measurements.latency.operation_count, measurements.latency.p50.as_secs()), (3, 1));
+    let timeline =
+        measurements.timeline.iter().map(|(start, latency)| (start.0, latency.operation_count));
+    assert_eq!(timeline.collect::<Vec<_>>(), [(0, 1), (1_000_000_000, 2)]);
+    let operations = measurements.operations;
+    assert_eq!((operations.checked, operations.cross_shard), (3, 1));
+    assert_eq!(operations.by_kind[&OperationKind::Lookup], 2);
+}
+
+#[test]
+fn crash_summary_counts_pending_overwritten_and_lost_writes() {
+    let mut history = History::new();
+    let ids = [(); 4].map(|()| history.write_sector(FOLLOWER, 0, None));
+    history.cut_power(FOLLOWER, ids[2], ids[2]);
+    let crash = &history.check_history().measurements.crashes[0];
+    assert_eq!(
+        (crash.pending_write_count, crash.overwrite_count, crash.lost_write_count),
+        (4, 3, 1)
+    );
+    assert!(crash.is_reachable);
+}
+
+/// The slow read and the open prepare span several batches and prunings of the access table.
+#[test]
+fn long_history_gives_one_report_for_any_thread_count() {
+    let mut history = History::new();
+    let slow_read = history.invoke_sync(build_lookup(A, "0"));
+    let id = history.invoke_sync(build_rename(A, "f", B, "g"));
+    let transaction = history.decide_transaction(id);
+    history.run_read(build_lookup(A, "f"), build_found(A));
+    for index in 0..1500 {
+        let (operation, result) = build_create(&index.to_string(), 5);
+        history.run_mutation(operation, result);
+        let removed = Success::Removed(InodeId(5));
+        history.run_mutation(build_unlink(A, &index.to_string()), Ok(removed));
+        if index == 750 {
+            history.send_reply(slow_read, to_position(1, 1), Err(Errno::ENOENT));
+        }
+    }
+    history.resolve_transaction(id, transaction, MOVED);
+
+    let checker = history.feed_checker(2);
+    assert!(checker.get_progress().checked_count > 2500, "checking must not wait for the end");
+    assert_eq!(checker.finish(), history.check_history());
+    assert_eq!(history.list_broken_rules(), [Rule::InDoubtConflict]);
+}

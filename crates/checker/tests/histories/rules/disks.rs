@@ -1,0 +1,118 @@
+//! Claims about a disk, recovery and crash states.
+
+use flushline_history::{DiskEvent, LogMark, Sent};
+use flushline_protocol::{ConsensusClaim, LogPosition, Lsn, ReplicaIndex, Term};
+
+use crate::builder::{FOLLOWER, History, to_position};
+use crate::namespace::*;
+
+super::define_scenarios! {
+    UnflushedClaim: acknowledge_write_after_flush_submission,
+    UnflushedClaim: acknowledge_after_failed_flush,
+    UnflushedClaim: acknowledge_overwritten_suffix,
+    UnflushedClaim: send_unflushed_vote,
+    UnflushedClaim: report_unflushed_position,
+    WrongRecovery: recover_less_than_flushed,
+    WrongRecovery: recover_unwritten_entry,
+    UnreachableState: restore_replaced_version,
+    UnreachableState: leave_wrong_content,
+    UnreachableState: change_sector_between_crashes,
+    InvalidTrace: complete_flush_twice,
+}
+
+fn write_frame(
+    history: &mut History,
+    (incarnation, frame_number): (u64, u64),
+    term: u64,
+    last: LogPosition,
+) {
+    let (term, vote) = (Term(term), Some(ReplicaIndex(0)));
+    history.write_sector(
+        FOLLOWER,
+        0,
+        Some(LogMark { incarnation, frame_number, term, vote, last }),
+    );
+}
+
+fn send_claim(history: &mut History, claim: ConsensusClaim, is_flushed: bool) {
+    if is_flushed {
+        history.flush_disk(FOLLOWER);
+    }
+    history.send_message(FOLLOWER, Sent::Consensus { to: ReplicaIndex(0), claim });
+}
+
+fn acknowledge_write_after_flush_submission(history: &mut History, is_faulty: bool) {
+    history.execute_mutation(build_unlink(A, "f"));
+    let early_id = history.submit_flush(FOLLOWER);
+    history.write_log(FOLLOWER);
+    let id = if is_faulty { early_id } else { history.submit_flush(FOLLOWER) };
+    history.record_disk(FOLLOWER, DiskEvent::Completed { id, is_success: true });
+    history.acknowledge_log(FOLLOWER);
+}
+
+fn acknowledge_after_failed_flush(history: &mut History, is_faulty: bool) {
+    history.execute_mutation(build_unlink(A, "f"));
+    history.write_log(FOLLOWER);
+    let id = history.submit_flush(FOLLOWER);
+    history.record_disk(FOLLOWER, DiskEvent::Completed { id, is_success: !is_faulty });
+    history.acknowledge_log(FOLLOWER);
+}
+
+fn acknowledge_overwritten_suffix(history: &mut History, is_faulty: bool) {
+    write_frame(history, (1, 1), 1, to_position(1, 9));
+    history.flush_disk(FOLLOWER);
+    write_frame(history, (1, 2), 2, to_position(2, 5));
+    send_claim(history, ConsensusClaim::Acknowledgement { term: Term(2), lsn: Lsn(5) }, !is_faulty);
+}
+
+fn send_unflushed_vote(history: &mut History, is_faulty: bool) {
+    write_frame(history, (1, 1), 2, to_position(1, 1));
+    send_claim(history, ConsensusClaim::Vote { term: Term(2) }, !is_faulty);
+}
+
+fn report_unflushed_position(history: &mut History, is_faulty: bool) {
+    let position = to_position(1, 2);
+    write_frame(history, (1, 1), 1, position);
+    write_frame(history, (2, 0), 1, position);
+    send_claim(history, ConsensusClaim::FlushedState { term: Term(1), position }, !is_faulty);
+}
+
+fn recover_less_than_flushed(history: &mut History, is_faulty: bool) {
+    if !is_faulty {
+        history.record_disk(FOLLOWER, DiskEvent::Corrupted { sector: 0 });
+    }
+    write_frame(history, (2, 0), 1, to_position(0, 0));
+}
+
+fn recover_unwritten_entry(history: &mut History, is_faulty: bool) {
+    write_frame(history, (1, 1), 1, to_position(1, 2));
+    write_frame(history, (2, 0), 1, to_position(1, 2 + u64::from(is_faulty)));
+}
+
+fn restore_replaced_version(history: &mut History, is_faulty: bool) {
+    let first = history.write_sector(FOLLOWER, 0, None);
+    history.write_sector(FOLLOWER, 0, None);
+    if is_faulty {
+        history.flush_disk(FOLLOWER);
+    }
+    history.cut_power(FOLLOWER, first, first);
+}
+
+fn leave_wrong_content(history: &mut History, is_faulty: bool) {
+    let id = history.write_sector(FOLLOWER, 0, None);
+    history.cut_power(FOLLOWER, id, id + u64::from(is_faulty));
+}
+
+fn change_sector_between_crashes(history: &mut History, is_faulty: bool) {
+    let id = history.write_sector(FOLLOWER, 0, None);
+    history.cut_power(FOLLOWER, id, id);
+    history.write_sector(FOLLOWER, 0, None);
+    history.cut_power(FOLLOWER, 0, id + u64::from(is_faulty));
+}
+
+fn complete_flush_twice(history: &mut History, is_faulty: bool) {
+    let id = history.submit_flush(FOLLOWER);
+    for _ in 0..=u8::from(is_faulty) {
+        history.record_disk(FOLLOWER, DiskEvent::Completed { id, is_success: true });
+    }
+}

@@ -1,0 +1,58 @@
+//! Every rule has a history that breaks it, and a nearly equal one that breaks nothing.
+
+mod client_order;
+mod disks;
+mod output;
+mod results;
+mod transactions;
+
+use flushline_checker::Rule;
+use strum::IntoEnumIterator;
+
+use crate::builder::History;
+
+/// Turns each scenario into a test that runs it without and with its fault.
+macro_rules! define_scenarios {
+    ($($rule:ident: $name:ident),* $(,)?) => {
+        pub const RULES: &[flushline_checker::Rule] = &[$(flushline_checker::Rule::$rule),*];
+
+        mod detects {
+            $(
+                #[test]
+                fn $name() {
+                    crate::rules::assert_detected(flushline_checker::Rule::$rule, super::$name);
+                }
+            )*
+        }
+    };
+}
+use define_scenarios;
+
+fn assert_detected(rule: Rule, write_scenario: fn(&mut History, bool)) {
+    let [correct, faulty] = [false, true].map(|is_faulty| {
+        let mut history = History::new();
+        write_scenario(&mut history, is_faulty);
+        history.check_history().violations
+    });
+    assert_eq!(correct, [], "the correct history must break no rule");
+    let rules: Vec<_> = faulty.iter().map(|violation| violation.rule).collect();
+    assert_eq!(rules, [rule], "{faulty:#?}");
+    let evidence = &faulty[0].evidence;
+    assert!(!evidence.is_empty() && evidence.is_sorted_by_key(|step| step.time));
+    assert!(faulty[0].to_string().lines().count() <= 20, "{}", faulty[0]);
+}
+
+#[test]
+fn every_rule_has_a_scenario() {
+    let scheduler_rules = &[Rule::ServerExit, Rule::RecoveryTimeout];
+    let covered = [
+        client_order::RULES,
+        disks::RULES,
+        output::RULES,
+        results::RULES,
+        transactions::RULES,
+        scheduler_rules,
+    ];
+    let missing: Vec<_> = Rule::iter().filter(|rule| !covered.concat().contains(rule)).collect();
+    assert_eq!(missing, []);
+}

@@ -1,0 +1,214 @@
+//! Results, notices, the final state and liveness.
+
+use std::time::Duration;
+
+use flushline_history::{ClientEvent, Completion, EntryLabel, ScanEvent};
+use flushline_protocol::{
+    Attributes, ClientId, DirectoryEntry, Errno, InodeId, LogPosition, NamespaceRecord, Notice,
+    Operation, RecordKey, Success,
+};
+
+use crate::builder::{History, to_position};
+use crate::namespace::*;
+
+super::define_scenarios! {
+    WrongResult: find_removed_file,
+    WrongResult: list_old_name,
+    WrongResult: count_removed_inode,
+    StaleRead: read_before_acknowledged_unlink,
+    RealTimeOrder: order_mutations_against_real_time,
+    UnsavedPosition: read_uncommitted_entry,
+    MissingOperation: omit_acknowledged_mutation,
+    RepeatedExecution: execute_retry_again,
+    RepeatedExecution: execute_delayed_copy,
+    UnexpectedExecution: execute_unsent_mutation,
+    UnexpectedExecution: execute_after_eviction,
+    WrongGrant: grant_overlapping_ranges,
+    LinkCount: link_without_counting,
+    LinkCount: reclaim_handle_of_live_client,
+    WrongNotice: announce_other_name,
+    SkippedNotice: number_second_change_first,
+    SkippedNotice: count_too_few_notices,
+    WrongScan: keep_removed_entry,
+    WrongScan: lose_untouched_inode,
+    UnexplainedTimeout: time_out_on_healthy_shard,
+    NoResult: leave_live_client_waiting,
+    NotIdle: leak_lock,
+}
+
+fn find_removed_file(history: &mut History, is_faulty: bool) {
+    history.run_mutation(build_unlink(A, "f"), REMOVED);
+    history.run_read(
+        build_lookup(A, "f"),
+        if is_faulty { build_found(A) } else { Err(Errno::ENOENT) },
+    );
+}
+
+fn list_old_name(history: &mut History, is_faulty: bool) {
+    history.run_mutation(build_rename(A, "f", A, "g"), MOVED);
+    let entries =
+        vec![DirectoryEntry { name: to_name(if is_faulty { "f" } else { "g" }), child: FILE }];
+    let operation = Operation::Readdir { directory: A, after: None, limit: 1 };
+    history.run_read(operation, Ok(Success::Page { entries, is_last: true }));
+}
+
+fn count_removed_inode(history: &mut History, is_faulty: bool) {
+    history.run_mutation(build_unlink(A, "f"), REMOVED);
+    let usage =
+        Success::Usage { inode_count: 2 + u64::from(is_faulty), capacity_bytes: 9, used_bytes: 1 };
+    history.run_read(Operation::Statfs { shard: S0 }, Ok(usage));
+}
+
+/// Within the clock uncertainty, the two operations may have been concurrent.
+fn read_before_acknowledged_unlink(history: &mut History, is_faulty: bool) {
+    history.clock_uncertainty = Duration::from_millis(1);
+    history.run_mutation(build_unlink(A, "f"), REMOVED);
+    history.advance_time(Duration::from_millis(is_faulty.into()));
+    let id = history.invoke_sync(build_lookup(A, "f"));
+    history.send_reply(id, to_position(1, 1), build_found(A));
+}
+
+fn order_mutations_against_real_time(history: &mut History, is_faulty: bool) {
+    history.clock_uncertainty = Duration::from_millis((!is_faulty).into());
+    let first = history.invoke_sync(build_unlink(A, "f"));
+    history
+        .complete_operation(first, Completion::from_result(to_position(1, 3), &Err(Errno::ENOENT)));
+    history.run_mutation(build_unlink(A, "f"), REMOVED);
+    history.commit_entry(S0, EntryLabel::Executed(first));
+}
+
+fn read_uncommitted_entry(history: &mut History, is_faulty: bool) {
+    let id = history.invoke_sync(build_lookup(A, "f"));
+    let position = to_position(1 + u64::from(is_faulty), 1);
+    history.complete_operation(id, Completion::from_result(position, &build_found(A)));
+}
+
+fn omit_acknowledged_mutation(history: &mut History, is_faulty: bool) {
+    let id = history.invoke_sync(build_unlink(A, "f"));
+    let position = history
+        .commit_entry(S0, if is_faulty { EntryLabel::Internal } else { EntryLabel::Executed(id) });
+    history.send_reply(id, position, REMOVED);
+}
+
+fn execute_retry_again(history: &mut History, is_faulty: bool) {
+    let (id, mut position) = history.execute_mutation(build_unlink(A, "f"));
+    history.commit_log(S0);
+    if is_faulty {
+        position = history.commit_entry(S0, EntryLabel::Executed(id));
+    }
+    history.send_reply(id, position, if is_faulty { Err(Errno::ENOENT) } else { REMOVED });
+}
+
+fn execute_delayed_copy(history: &mut History, is_faulty: bool) {
+    let (id, _) = history.run_mutation(build_unlink(A, "g"), Err(Errno::ENOENT));
+    history
+        .commit_entry(S0, if is_faulty { EntryLabel::Executed(id) } else { EntryLabel::Internal });
+}
+
+fn execute_unsent_mutation(history: &mut History, is_faulty: bool) {
+    let (id, _) = history.execute_mutation(build_unlink(A, "f"));
+    history
+        .complete_operation(id, if is_faulty { Completion::NotSent } else { Completion::Evicted });
+    history.commit_log(S0);
+}
+
+fn execute_after_eviction(history: &mut History, is_faulty: bool) {
+    history.commit_entry(S0, EntryLabel::Evicted(ClientId(2 - u64::from(is_faulty))));
+    history.run_mutation(build_unlink(A, "f"), REMOVED);
+}
+
+fn grant_overlapping_ranges(history: &mut History, is_faulty: bool) {
+    for offset in [0, 5 - u64::from(is_faulty)] {
+        let first = InodeId::new(S0, FIRST_FREE_NUMBER + offset);
+        history.run_mutation(
+            Operation::GrantIds { shard: S0, count: 5 },
+            Ok(Success::Granted { first, count: 5 }),
+        );
+    }
+}
+
+fn link_without_counting(history: &mut History, is_faulty: bool) {
+    let attributes =
+        Attributes { link_count: 2 - u32::from(is_faulty), ..get_initial_attributes(F) };
+    let operation = Operation::Link { parent: B, name: to_name("g"), inode: F };
+    history.run_transaction(operation, Ok(Success::Attributes(attributes)));
+}
+
+fn reclaim_handle_of_live_client(history: &mut History, is_faulty: bool) {
+    let (id, _) = history.execute_mutation(Operation::Open { inode: F, access: 4 });
+    history.run_mutation(build_unlink(A, "f"), REMOVED);
+    let orphan = Attributes { link_count: 0, ..get_initial_attributes(F) };
+    history.run_read(Operation::Getattr { inode: F }, Ok(Success::Attributes(orphan)));
+    history.commit_entry(S0, EntryLabel::Evicted(ClientId(1 + u64::from(is_faulty))));
+    history.commit_entry(
+        S0,
+        EntryLabel::HandleReclaimed { inode: F, client: id.client, handle: id.sequence },
+    );
+    history.run_read(Operation::Getattr { inode: F }, Err(Errno::ENOENT));
+}
+
+fn watch_directory(history: &mut History, notice_count: u64) {
+    let result = Ok(Success::Watching { since: to_position(1, 1), notice_count });
+    history.run_read(Operation::Watch { directory: A }, result);
+}
+
+fn receive_removal(history: &mut History, number: u64, position: LogPosition, name: &str) {
+    let (client, name) = (ClientId(1), to_name(name));
+    let notice = Notice { client, number, position, directory: A, name, child: None };
+    history.record_client(ClientEvent::NoticeReceived(notice));
+}
+
+fn announce_other_name(history: &mut History, is_faulty: bool) {
+    watch_directory(history, 0);
+    let (_, position) = history.run_mutation(build_unlink(A, "f"), REMOVED);
+    receive_removal(history, 1, position, if is_faulty { "g" } else { "f" });
+}
+
+/// The first notice may be lost in transit, since the number of the second reveals that.
+fn number_second_change_first(history: &mut History, is_faulty: bool) {
+    watch_directory(history, 0);
+    history.execute_mutation(build_create("g", 5).0);
+    let (_, position) = history.run_mutation(build_unlink(A, "f"), REMOVED);
+    receive_removal(history, 2 - u64::from(is_faulty), position, "f");
+}
+
+fn count_too_few_notices(history: &mut History, is_faulty: bool) {
+    watch_directory(history, 0);
+    history.run_mutation(build_unlink(A, "f"), REMOVED);
+    watch_directory(history, (!is_faulty).into());
+}
+
+fn keep_removed_entry(history: &mut History, is_faulty: bool) {
+    history.run_mutation(build_unlink(A, "f"), REMOVED);
+    let directory = Attributes { size: 0, ..get_initial_attributes(A) };
+    let changes = [
+        ScanEvent::Missing(RecordKey::Entry(A, to_name("f"))),
+        ScanEvent::Changed(NamespaceRecord::Inode(directory.into())),
+        ScanEvent::Missing(RecordKey::Inode(F)),
+    ];
+    history.end_run(0, &changes[usize::from(is_faulty)..]);
+}
+
+fn lose_untouched_inode(history: &mut History, is_faulty: bool) {
+    history.end_run(0, &[ScanEvent::Missing(RecordKey::Inode(F))][..usize::from(is_faulty)]);
+}
+
+fn time_out_on_healthy_shard(history: &mut History, is_faulty: bool) {
+    history.start_fault(1, if is_faulty { S1 } else { S0 });
+    let id = history.invoke_sync(build_lookup(A, "f"));
+    history.advance_time(Duration::from_secs(20));
+    history.complete_operation(id, Completion::TimedOut);
+}
+
+fn leave_live_client_waiting(history: &mut History, is_faulty: bool) {
+    let id = history.invoke_sync(build_unlink(A, "f"));
+    if !is_faulty {
+        history.record_client(ClientEvent::Died(id.client));
+    }
+    history.advance_time(Duration::from_secs(20));
+    history.end_run(0, &[]);
+}
+
+fn leak_lock(history: &mut History, is_faulty: bool) {
+    history.end_run(is_faulty.into(), &[]);
+}

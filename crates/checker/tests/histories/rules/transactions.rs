@@ -1,0 +1,75 @@
+//! Cross-shard transactions.
+
+use flushline_history::EntryLabel;
+use flushline_protocol::{Errno, Lsn, Success, TransactionId};
+
+use crate::builder::History;
+use crate::namespace::*;
+
+super::define_scenarios! {
+    InconsistentOutcome: abort_committed_transaction,
+    InconsistentOutcome: apply_undecided_transaction,
+    ForgottenPrepare: forget_prepare,
+    InDoubtConflict: read_source_of_committed_rename,
+    InDoubtConflict: overwrite_source_of_committed_rename,
+    MissingParticipant: rename_without_destination_shard,
+    TreeShape: move_directory_below_itself,
+}
+
+fn abort_committed_transaction(history: &mut History, is_faulty: bool) {
+    let id = history.invoke_sync(build_rename(A, "f", B, "g"));
+    let transaction = history.decide_transaction(id);
+    history.commit_entry(S0, EntryLabel::Resolved { transaction, is_executed: !is_faulty });
+}
+
+fn prepare_rename(history: &mut History) -> TransactionId {
+    let request = history.invoke_sync(build_rename(A, "f", B, "g"));
+    let transaction = TransactionId { shard: S0, lsn: Lsn(2) };
+    history.commit_entry(S0, EntryLabel::Prepared { transaction, request });
+    transaction
+}
+
+fn apply_undecided_transaction(history: &mut History, is_faulty: bool) {
+    let transaction = prepare_rename(history);
+    history.commit_entry(S0, EntryLabel::Resolved { transaction, is_executed: is_faulty });
+}
+
+fn forget_prepare(history: &mut History, is_faulty: bool) {
+    let transaction = prepare_rename(history);
+    if !is_faulty {
+        history.commit_entry(S0, EntryLabel::Resolved { transaction, is_executed: false });
+    }
+    history.end_run(0, &[]);
+}
+
+fn read_source_of_committed_rename(history: &mut History, is_faulty: bool) {
+    let id = history.invoke_sync(build_rename(A, "f", B, "g"));
+    let transaction = history.decide_transaction(id);
+    history.run_read(build_lookup(B, "g"), build_found(B));
+    history.run_read(build_lookup(A, "unrelated"), Err(Errno::ENOENT));
+    if is_faulty {
+        history.run_read(build_lookup(A, "f"), build_found(A));
+    }
+    history.resolve_transaction(id, transaction, MOVED);
+}
+
+/// A create in the same directory commutes with the transaction.
+fn overwrite_source_of_committed_rename(history: &mut History, is_faulty: bool) {
+    let id = history.invoke_sync(build_rename(A, "f", B, "g"));
+    let transaction = history.decide_transaction(id);
+    let (operation, result) =
+        if is_faulty { (build_unlink(A, "f"), REMOVED) } else { build_create("h", 5) };
+    history.run_mutation(operation, result);
+    history.resolve_transaction(id, transaction, MOVED);
+}
+
+fn rename_without_destination_shard(history: &mut History, is_faulty: bool) {
+    history.run_mutation(build_rename(A, "f", if is_faulty { B } else { ROOT }, "g"), MOVED);
+}
+
+fn move_directory_below_itself(history: &mut History, is_faulty: bool) {
+    let to_success = |moved| Ok(Success::Renamed { moved, replaced: None });
+    history.run_transaction(build_rename(ROOT, "a", B, "a"), to_success(A));
+    let result = if is_faulty { to_success(B) } else { Err(Errno::EINVAL) };
+    history.run_transaction(build_rename(ROOT, "b", A, "b"), result);
+}
