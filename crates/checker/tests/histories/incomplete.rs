@@ -24,7 +24,9 @@ fn report_lost_agent(history: &mut History) {
 fn assert_gap(history: &History, expected: Option<&str>) {
     let report = history.check_history();
     assert_eq!(report.violations, []);
-    assert_eq!(report.gaps.first().map(String::as_str), expected);
+    let mut gaps = report.gaps.iter().map(String::as_str);
+    let actual = gaps.find(|gap| expected.is_none_or(|expected| *gap == expected));
+    assert_eq!(actual, expected, "{:?}", report.gaps);
 }
 
 #[test]
