@@ -13,6 +13,7 @@ use crate::MalformedData;
 use crate::encoding::{read_varint, write_value_tag, write_varint};
 
 const RESTART_INTERVAL: usize = 32;
+const CACHE_LINE_BYTES: usize = 64;
 const MALFORMED: MalformedData = MalformedData("block");
 
 #[derive(Default)]
@@ -103,21 +104,32 @@ fn split_block(block: &[u8]) -> Option<(&[u8], &[[u8; 4]])> {
     Some((records, restarts.as_chunks().0))
 }
 
+/// Loads the bytes at `offsets` independently, so that their CPU cache misses overlap. The search
+/// that follows would wait for them one at a time.
+#[inline]
+fn prefetch_bytes(data: &[u8], offsets: impl Iterator<Item = usize>) {
+    std::hint::black_box(
+        offsets.filter_map(|offset| data.get(offset)).fold(0, |all, byte| all | byte),
+    );
+}
+
 /// Finds the first record whose key is at least `target`, without building any key. The result's
 /// key is `target[..shared_length]` followed by its suffix.
 fn seek_record(block: &[u8], target: &[u8]) -> Result<Option<Record>, MalformedData> {
     let (records, mut restarts) = split_block(block).ok_or(MALFORMED)?;
-    let mut offset = 0;
+    let (mut offset, mut end_offset) = (0, records.len());
+    prefetch_bytes(records, restarts.iter().map(|restart| u32::from_le_bytes(*restart) as usize));
     while !restarts.is_empty() {
         let middle = restarts.len() / 2;
         let restart = u32::from_le_bytes(restarts[middle]) as usize;
         let record = Record::decode(records, restart).ok_or(MALFORMED)?;
         if records[record.suffix].cmp(target) == Ordering::Greater {
-            restarts = &restarts[..middle];
+            (end_offset, restarts) = (restart, &restarts[..middle]);
         } else {
             (offset, restarts) = (restart, &restarts[middle + 1..]);
         }
     }
+    prefetch_bytes(records, (offset..end_offset).step_by(CACHE_LINE_BYTES));
     // The previous key is below `target` and shares `matched_length` bytes with it. A record that
     // shares more with the previous key repeats the byte that made it smaller.
     let mut matched_length = 0;

@@ -85,10 +85,10 @@ pub struct BlockCache {
 }
 
 impl BlockCache {
-    pub fn get_block(&mut self, id: BlockId) -> Option<Bytes> {
+    pub fn get_block(&mut self, id: BlockId) -> Option<&Bytes> {
         let block = self.blocks.get_mut(&id)?;
         block.last_used_round = self.round;
-        Some(block.data.clone())
+        Some(&block.data)
     }
 
     pub fn is_cached_or_loading(&self, id: BlockId) -> bool {

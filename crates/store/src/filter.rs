@@ -12,6 +12,10 @@ impl KeyHash {
         Self(xxhash_rust::xxh3::xxh3_64(key))
     }
 
+    pub fn to_u32(self) -> u32 {
+        self.0 as u32
+    }
+
     /// Yields the byte index and the bit mask of each probe.
     fn list_probes(self, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
         let line_index = ((self.0 >> 32) as usize * (filter_bytes / LINE_BYTES)) >> 32;

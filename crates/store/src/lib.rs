@@ -14,6 +14,8 @@ mod config;
 mod encoding;
 mod filter;
 mod frame;
+#[cfg(test)]
+mod fuzz_tests;
 mod io;
 mod log;
 mod log_writer;

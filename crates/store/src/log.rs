@@ -100,11 +100,11 @@ impl Log {
         true
     }
 
-    /// Drops the entries up to `base`, if any are still retained.
-    pub(crate) fn truncate_prefix(&mut self, base: LogPosition) {
-        if base.lsn > self.base.lsn {
-            self.entries.drain(..(base.lsn.0 - self.base.lsn.0) as usize);
-            self.base = base;
+    /// Drops the entries up to `lsn`, if any are still retained.
+    pub(crate) fn truncate_prefix(&mut self, lsn: Lsn) {
+        let count = lsn.0.saturating_sub(self.base.lsn.0) as usize;
+        if let Some(entry) = self.entries.drain(..count).next_back() {
+            self.base = entry.position;
         }
     }
 }

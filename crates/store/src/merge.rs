@@ -3,11 +3,9 @@
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use crate::CacheMiss;
 use crate::block::BlockCursor;
-use crate::memtable::{Memtable, MemtableKey, MemtableRange};
+use crate::memtable::{Memtable, MemtableCursor};
 use crate::table::{Run, Table};
 use crate::volume::Volume;
 
@@ -59,10 +57,9 @@ impl Merge<'_> {
 
     fn seek_cursors(&self, volume: &mut Volume, key: &[u8]) -> Result<Vec<Cursor<'_>>, CacheMiss> {
         let mut cursors = Vec::with_capacity(self.memtables.len() + self.runs.len());
-        for memtable in &self.memtables {
-            let mut rest = memtable.records.range(MemtableKey::new(key)..);
-            cursors.extend(rest.next().map(|record| Cursor::Memtable { record, rest }));
-        }
+        cursors.extend(
+            self.memtables.iter().filter_map(|table| table.seek(key)).map(Cursor::Memtable),
+        );
         // Continue after a miss, so that the reads of all runs overlap.
         let mut result = Ok(());
         for run in self.runs {
@@ -77,7 +74,7 @@ impl Merge<'_> {
 }
 
 enum Cursor<'a> {
-    Memtable { record: (&'a MemtableKey, &'a Option<Bytes>), rest: MemtableRange<'a> },
+    Memtable(MemtableCursor<'a>),
     Run(RunCursor<'a>),
 }
 
@@ -85,7 +82,7 @@ impl Cursor<'_> {
     #[inline]
     fn key(&self) -> &[u8] {
         match self {
-            Self::Memtable { record, .. } => record.0.as_bytes(),
+            Self::Memtable(cursor) => cursor.key,
             Self::Run(cursor) => cursor.block.key(),
         }
     }
@@ -93,7 +90,7 @@ impl Cursor<'_> {
     #[inline]
     fn value(&self) -> Option<&[u8]> {
         match self {
-            Self::Memtable { record, .. } => record.1.as_deref(),
+            Self::Memtable(cursor) => cursor.value,
             Self::Run(cursor) => cursor.block.value(),
         }
     }
@@ -102,7 +99,7 @@ impl Cursor<'_> {
     #[inline]
     fn advance(&mut self, volume: &mut Volume, read_ahead_count: usize) -> Result<bool, CacheMiss> {
         match self {
-            Self::Memtable { record, rest } => Ok(rest.next().map(|next| *record = next).is_some()),
+            Self::Memtable(cursor) => Ok(cursor.advance()),
             Self::Run(cursor) => cursor.advance(volume, read_ahead_count),
         }
     }
@@ -124,7 +121,7 @@ impl<'a> RunCursor<'a> {
         read_ahead_count: usize,
     ) -> Result<Option<Self>, CacheMiss> {
         let Some((table, later_tables)) = tables.split_first() else { return Ok(None) };
-        let index = volume.read_block(table, table.index)?;
+        let index = volume.inspect_block(table, table.index, Clone::clone)?;
         let index = volume.require_decoded(table, BlockCursor::seek(index, key))?;
         let block = volume.read_data_block(table, &index, read_ahead_count)?;
         let block = volume.require_decoded(table, BlockCursor::seek(block, key))?;

@@ -2,20 +2,27 @@
 
 use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use flushline_protocol::LogPosition;
 
 use crate::CacheMiss;
 use crate::filter::KeyHash;
-use crate::memtable::{Memtable, MemtableKey};
+use crate::memtable::Memtable;
 use crate::merge::Merge;
 use crate::table::Run;
 use crate::volume::Volume;
 
 /// The read-ahead of a range scan, in blocks.
 const SCAN_READ_AHEAD_COUNT: usize = 7;
+
+/// Exists as long as its snapshot does.
+pub struct SnapshotPin {
+    pub position: LogPosition,
+    /// The log offset of the first entry after `position`.
+    pub log_offset: u64,
+}
 
 #[derive(Default)]
 pub struct Tree {
@@ -26,8 +33,8 @@ pub struct Tree {
     pub runs: Vec<Arc<Run>>,
     /// `runs` hold exactly the entries up to this position.
     pub checkpoint: LogPosition,
-    /// Each snapshot holds a reference.
-    pub snapshot_pin: Arc<()>,
+    /// Oldest first.
+    pub snapshot_pins: Vec<Weak<SnapshotPin>>,
 }
 
 impl Tree {
@@ -37,6 +44,7 @@ impl Tree {
 
     /// Makes the memtable immutable, which queues it for a checkpoint.
     pub fn rotate_memtable(&mut self) {
+        self.memtable.sort_keys();
         let empty = Memtable::new(self.memtable.position);
         self.immutable_memtables.push_front(Arc::new(std::mem::replace(&mut self.memtable, empty)));
     }
@@ -57,13 +65,10 @@ impl Tree {
     }
 
     pub fn get(&self, volume: &mut Volume, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
-        let memtable_key = MemtableKey::new(key);
-        if let Some(value) =
-            self.iter_memtables().find_map(|table| table.records.get(&memtable_key))
-        {
-            return Ok(value.clone());
-        }
         let hash = KeyHash::new(key);
+        if let Some(value) = self.iter_memtables().find_map(|table| table.find_record(key, hash)) {
+            return Ok(value.map(Bytes::copy_from_slice));
+        }
         for run in self.runs.iter().filter(|run| *run.start_key <= *key) {
             if let Some(table) = run.find_tables(key).first()
                 && let Some(value) = volume.find_record(table, key, hash)?
@@ -75,12 +80,13 @@ impl Tree {
     }
 
     pub fn scan(
-        &self,
+        &mut self,
         volume: &mut Volume,
         start: &[u8],
         end: Option<&[u8]>,
         mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<(), CacheMiss> {
+        self.memtable.sort_keys();
         let memtables = self.iter_memtables().collect();
         let merge = Merge { memtables, runs: &self.runs, read_ahead_count: SCAN_READ_AHEAD_COUNT };
         let result = merge.visit_records(volume, &mut start.to_vec(), |key, value| match value {

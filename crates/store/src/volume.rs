@@ -47,9 +47,15 @@ impl Volume {
         }))
     }
 
-    pub fn read_block(&mut self, table: &Table, handle: BlockHandle) -> Result<Bytes, CacheMiss> {
-        let block = self.cache.get_block(BlockId::new(&table.extent, handle));
-        block.ok_or_else(|| self.cache.request_blocks(&mut self.io, &table.extent, vec![handle]))
+    /// Lends the block to `inspect`: changing its reference count would cost a CPU cache miss.
+    pub fn inspect_block<T>(
+        &mut self,
+        table: &Table,
+        handle: BlockHandle,
+        inspect: impl FnOnce(&Bytes) -> T,
+    ) -> Result<T, CacheMiss> {
+        let result = self.cache.get_block(BlockId::new(&table.extent, handle)).map(inspect);
+        result.ok_or_else(|| self.cache.request_blocks(&mut self.io, &table.extent, vec![handle]))
     }
 
     /// Reads the data block at `index`. A miss also loads up to `read_ahead_count` later blocks.
@@ -61,7 +67,7 @@ impl Volume {
     ) -> Result<Bytes, CacheMiss> {
         let mut handle = self.require_decoded(table, Ok(decode_handle(index.value())))?;
         if let Some(block) = self.cache.get_block(BlockId::new(&table.extent, handle)) {
-            return Ok(block);
+            return Ok(block.clone());
         }
         let (mut index, mut handles) = (index.clone(), vec![handle]);
         while handles.len() <= read_ahead_count
@@ -84,17 +90,20 @@ impl Volume {
         key: &[u8],
         hash: KeyHash,
     ) -> Result<Option<Option<Bytes>>, CacheMiss> {
-        if let Some(filter) = table.filter
-            && !may_contain(&self.read_block(table, filter)?, hash)
+        if let Some(handle) = table.filter
+            && !self.inspect_block(table, handle, |filter| may_contain(filter, hash))?
         {
             return Ok(None);
         }
-        let index = self.read_block(table, table.index)?;
-        let entry = self.require_decoded(table, find_successor(&index, key))?;
-        let handle = self.require_decoded(table, Ok(decode_handle(entry.value)))?;
-        let block = self.read_block(table, handle)?;
-        let record = self.require_decoded(table, find_successor(&block, key))?;
-        Ok(record.is_exact.then(|| record.value.map(|value| block.slice_ref(value))))
+        let handle = self.inspect_block(table, table.index, |index| {
+            Ok(find_successor(index, key)?.and_then(|entry| decode_handle(entry.value)))
+        })?;
+        let handle = self.require_decoded(table, handle)?;
+        let record = self.inspect_block(table, handle, |block| {
+            let found = find_successor(block, key)?;
+            Ok(found.map(|found| found.is_exact.then(|| found.value.map(Bytes::copy_from_slice))))
+        })?;
+        self.require_decoded(table, record)
     }
 
     /// Unwraps something that a valid `table` contains. Otherwise the store fails, and the caller

@@ -25,9 +25,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Mutations between two calls of `advance`.
 const BATCH_COUNT: u64 = 250;
-const LOOKUP_COUNT: u64 = 1_000_000;
+const LOOKUP_COUNT: u64 = 500_000;
 const HOT_FILE_COUNT: u64 = 10_000;
-const CREATE_COUNT: u64 = 3_000_000;
+const CREATE_COUNT: u64 = 1_000_000;
 
 #[derive(Parser)]
 struct Arguments {

@@ -14,16 +14,16 @@ use crate::log::Log;
 use crate::memtable::Memtable;
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
 use crate::table::{Run, TableBuilder};
-use crate::tree::Tree;
+use crate::tree::{SnapshotPin, Tree};
 use crate::volume::Volume;
 use crate::{CacheMiss, MalformedData, StoreError};
 
 /// The tree at one position, and a cursor in it. Its tables stay allocated until it is dropped.
 pub struct Snapshot {
-    position: LogPosition,
+    pin: Arc<SnapshotPin>,
     memtables: Vec<Arc<Memtable>>,
     runs: Vec<Arc<Run>>,
-    _pin: Arc<()>,
+
     incarnation: u64,
     next_key: Vec<u8>,
     chunk: BlockBuilder,
@@ -32,7 +32,7 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub fn position(&self) -> LogPosition {
-        self.position
+        self.pin.position
     }
 
     /// An estimate of the disk space that the installed snapshot needs.
@@ -66,17 +66,23 @@ impl Install {
 }
 
 impl Store {
-    /// Pins the tree at the applied position until the result is dropped.
+    /// Pins the tree at the applied position, and the log after it, until the result is dropped.
     pub fn create_snapshot(&mut self) -> Snapshot {
         self.assert_open();
-        if !self.tree.memtable.records.is_empty() {
+        if !self.tree.memtable.is_empty() {
             self.rotate_memtable();
         }
-        Snapshot {
+        let pin = Arc::new(SnapshotPin {
             position: self.applied_position(),
+            log_offset: self.memtable_offset,
+        });
+        self.tree.snapshot_pins.retain(|pin| pin.strong_count() > 0);
+        self.tree.snapshot_pins.push(Arc::downgrade(&pin));
+        Snapshot {
+            pin,
             memtables: self.tree.immutable_memtables.iter().cloned().collect(),
             runs: self.tree.runs.clone(),
-            _pin: self.tree.snapshot_pin.clone(),
+
             incarnation: self.committer.superblock.incarnation,
             next_key: Vec::new(),
             chunk: BlockBuilder::default(),

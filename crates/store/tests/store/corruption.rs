@@ -1,0 +1,102 @@
+//! Damaged, empty and foreign disks.
+
+use flushline_disk::Image;
+use flushline_store::{BlockingStore, StoreError};
+
+use crate::fixture::{build_config, list_keys, load_store, put_record};
+
+fn edit_sector(image: &mut Image, sector: u64, edit: impl FnOnce(&mut [u8; 512])) {
+    let mut data = [0; 512];
+    image.read_at(sector * 512, &mut data).unwrap();
+    edit(&mut data);
+    image.write_at(sector * 512, &data);
+}
+
+/// Returns a disk with the keys `0..300`, of which the last 200 went through the log.
+fn build_used_image() -> Image {
+    let mut store = load_store(100);
+    for key in 100..300 {
+        put_record(&mut store.store, key);
+        store.run_until_idle().unwrap();
+    }
+    store.device
+}
+
+#[test]
+fn flipped_bit_in_any_sector_is_reported_or_harmless() {
+    let image = build_used_image();
+    let read_content = |image: Image| {
+        let mut store = BlockingStore::open(image, build_config())?;
+        Ok((list_keys(&mut store)?, Vec::from_iter(store.store.log().iter().cloned())))
+    };
+    let (expected_keys, expected_entries) = read_content(image.clone()).unwrap();
+    let first_table_sector = 8 + build_config().log_bytes / 512;
+    let mut structures = std::collections::BTreeSet::new();
+    for sector in (0..128).chain(first_table_sector..first_table_sector + 512) {
+        for byte_index in [9, sector as usize * 37 % 512] {
+            let mut image = image.clone();
+            edit_sector(&mut image, sector, |data| data[byte_index] ^= 4);
+            match read_content(image) {
+                Ok((keys, entries)) => {
+                    assert_eq!(keys, expected_keys);
+                    // Damage to the last frame is indistinguishable from a torn write.
+                    assert!(expected_entries.starts_with(&entries));
+                    assert!(entries.len() + 1 >= expected_entries.len(), "sector {sector}");
+                }
+                Err(StoreError::Corrupt { structure, .. }) => drop(structures.insert(structure)),
+                Err(error) => panic!("sector {sector}: {error}"),
+            }
+        }
+    }
+    assert_eq!(structures, ["log", "manifest", "superblock", "table block"].into());
+}
+
+#[test]
+fn format_after_an_empty_or_corrupt_superblock_restores_no_old_data() {
+    let corrupt = StoreError::Corrupt { structure: "superblock", offset: 0 };
+    for (byte, expected) in [(0, StoreError::Unformatted), (1, corrupt)] {
+        let mut image = build_used_image();
+        edit_sector(&mut image, 0, |data| data.fill(byte));
+        let mut store = BlockingStore::new(image, build_config());
+        assert_eq!(store.run_until_idle(), Err(expected));
+        store.store.format(2);
+        store.run_until_idle().unwrap();
+        let mut store = BlockingStore::open(store.device, build_config()).unwrap();
+        assert_eq!((store.store.log().iter().count(), list_keys(&mut store)), (0, Ok(Vec::new())));
+    }
+}
+
+#[test]
+fn format_waits_for_the_commands_in_flight() {
+    for step_count in 0..8 {
+        let mut store = load_store(100);
+        (0..100).for_each(|key| put_record(&mut store.store, key));
+        for _ in 0..step_count {
+            store.run_step().unwrap();
+        }
+        store.store.advance();
+        store.store.format(2);
+        store.run_until_idle().unwrap();
+        put_record(&mut store.store, 5);
+        store.run_until_idle().unwrap();
+        assert_eq!(list_keys(&mut store), Ok(vec![5]));
+        let store = BlockingStore::open(store.device, build_config()).unwrap();
+        assert_eq!(store.store.log().iter().count(), 1);
+    }
+}
+
+#[test]
+fn newer_format_version_is_refused_and_never_formatted() {
+    let mut image = build_used_image();
+    edit_sector(&mut image, 0, |data| {
+        data[8] = 2;
+        let checksum = xxhash_rust::xxh3::xxh3_64(&data[..508]) as u32;
+        data[508..].copy_from_slice(&checksum.to_le_bytes());
+    });
+    let expected = Err(StoreError::UnsupportedVersion { found: 2, supported: 1 });
+    let mut store = BlockingStore::new(image.clone(), build_config());
+    assert_eq!(store.run_until_idle(), expected);
+    store.store.format(2);
+    assert_eq!(store.run_until_idle(), expected);
+    assert_eq!(store.device.compute_digest().unwrap(), image.compute_digest().unwrap());
+}

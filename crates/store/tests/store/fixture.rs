@@ -1,0 +1,49 @@
+//! Small stores with numbered records.
+
+use flushline_disk::{BlockDevice, Image};
+use flushline_protocol::{LogPosition, Lsn, Term};
+use flushline_store::{BlockingStore, BulkLoader, LogEntry, Store, StoreConfig, WriteBatchBuilder};
+
+pub const CAPACITY_BYTES: u64 = 8 << 20;
+pub const VALUE: [u8; 100] = [7; 100];
+
+pub fn build_config() -> StoreConfig {
+    StoreConfig::tiny(CAPACITY_BYTES, 512)
+}
+
+/// Returns a disk with the keys `0..record_count`.
+pub fn load_image(record_count: u64) -> Image {
+    let mut image = Image::new(CAPACITY_BYTES);
+    let mut loader = BulkLoader::new(&mut image, build_config(), 1);
+    (0..record_count).for_each(|key| loader.add_record(&key.to_be_bytes(), &VALUE).unwrap());
+    loader.finish().unwrap();
+    image
+}
+
+pub fn load_store(record_count: u64) -> BlockingStore<Image> {
+    BlockingStore::open(load_image(record_count), build_config()).unwrap()
+}
+
+pub fn get_next_position(store: &Store) -> LogPosition {
+    LogPosition { term: Term(1), lsn: Lsn(store.log().last_position().lsn.0 + 1) }
+}
+
+/// Appends and applies an entry that writes `key`.
+pub fn put_record(store: &mut Store, key: u64) {
+    let mut batch = WriteBatchBuilder::default();
+    batch.put(&key.to_be_bytes(), &VALUE);
+    let (position, batch) = (get_next_position(store), batch.finish());
+    store.append(LogEntry { position, payload: batch.as_bytes().clone() });
+    store.apply(position, &batch);
+}
+
+pub fn list_keys(
+    store: &mut BlockingStore<impl BlockDevice>,
+) -> Result<Vec<u64>, flushline_store::StoreError> {
+    let mut keys = Vec::new();
+    store.scan_all(|key, value| {
+        assert_eq!(value, VALUE);
+        keys.push(u64::from_be_bytes(key.try_into().unwrap()));
+    })?;
+    Ok(keys)
+}

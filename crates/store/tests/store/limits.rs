@@ -1,0 +1,150 @@
+//! Behavior when the log, the disk or the cache is full.
+
+use std::ops::ControlFlow;
+
+use flushline_disk::{AtomicUnit, BlockDevice, DiskModel, IoCommand, IoCompletion, Strategy};
+use flushline_store::{
+    BlockingStore, LogEntry, MAX_ENTRY_BYTES, StoreConfig, StoreError, StoreOutput, WriteBatch,
+};
+
+use crate::fixture::{
+    build_config, get_next_position, list_keys, load_image, load_store, put_record,
+};
+use crate::simulation::workload::export_chunks;
+
+#[test]
+fn writes_continue_during_a_flush_stall_and_a_full_log_recovers() {
+    let config = build_config();
+    let disk = DiskModel::new(load_image(0), AtomicUnit::Bytes512);
+    let BlockingStore { mut store, mut device } = BlockingStore::open(disk, config).unwrap();
+    // This is more than the ring holds.
+    for _ in 0..30_000 {
+        store.append(LogEntry { position: get_next_position(&store), payload: vec![].into() });
+        store.advance();
+        while let Some(output) = store.poll_output() {
+            assert!(!matches!(output, StoreOutput::Flushed(_)));
+            if let StoreOutput::Io(request) = output
+                && request.command != IoCommand::Flush
+            {
+                store.handle_completion(IoCompletion {
+                    id: request.id,
+                    result: device.execute_command(request.command),
+                });
+            }
+        }
+    }
+    let written_count = device.pending_write_count();
+    assert!(store.is_full() && (10_000..30_000).contains(&written_count), "{written_count}");
+
+    device.power_off(1, 1, Some(Strategy::KeepAll)).unwrap();
+    let mut recovered = BlockingStore::open(device, config).unwrap();
+    assert!(recovered.store.is_full());
+    assert_eq!(recovered.store.log().iter().count(), written_count);
+    recovered.store.apply(recovered.store.log().last_position(), &WriteBatch::default());
+    recovered.run_until_idle().unwrap();
+    assert!(!recovered.store.is_full());
+}
+
+#[test]
+fn largest_entries_wrap_the_ring_and_survive_each_restart() {
+    let mut store = load_store(0);
+    for index in 0..40 {
+        let position = get_next_position(&store.store);
+        let entry = LogEntry { position, payload: vec![index; MAX_ENTRY_BYTES].into() };
+        store.store.append(entry.clone());
+        store.run_until_idle().unwrap();
+        store = BlockingStore::open(store.device, build_config()).unwrap();
+        assert_eq!(store.store.log().get_entry(position.lsn), Some(&entry));
+        store.store.apply(position, &WriteBatch::default());
+        store.run_until_idle().unwrap();
+        assert!(!store.store.is_full());
+    }
+}
+
+#[test]
+fn scan_that_restarts_after_each_miss_completes_without_cache_capacity() {
+    let config = StoreConfig { cache_bytes: 0, ..build_config() };
+    let mut store = BlockingStore::open(load_image(2000), config).unwrap();
+    let (mut attempt_count, mut record_count) = (0, 0);
+    let result = store.retry_read(|store| {
+        (attempt_count, record_count) = (attempt_count + 1, 0);
+        assert!(attempt_count < 200, "the scan makes no progress");
+        store.scan(&[], None, |_, _| {
+            record_count += 1;
+            ControlFlow::Continue(())
+        })
+    });
+    assert_eq!((result, record_count), (Ok(()), 2000));
+    (0..16).for_each(|_| store.store.advance());
+    assert!(store.store.get(&[0; 8]).is_err(), "the blocks were not evicted");
+}
+
+#[test]
+fn overwrites_fit_on_a_disk_that_cannot_hold_two_copies() {
+    const RECORD_COUNT: u64 = 36_000;
+    let config =
+        StoreConfig { checkpoint_bytes: 16 << 10, table_bytes: 30 << 10, ..build_config() };
+    let mut store = BlockingStore::open(load_image(0), config).unwrap();
+    for index in 0..3 * RECORD_COUNT {
+        put_record(&mut store.store, index * 7919 % RECORD_COUNT);
+        store.run_step().unwrap();
+    }
+    store.run_until_idle().unwrap();
+    assert_eq!(store.store.compaction_backlog_bytes(), 0);
+    assert_eq!(list_keys(&mut store), Ok((0..RECORD_COUNT).collect()));
+
+    let (snapshot, chunks) = (store.store.create_snapshot(), export_chunks(&mut store));
+    let refusal = store.store.begin_install(snapshot.size_bytes());
+    assert!(matches!(refusal, Err(StoreError::NoSpace { .. })));
+    store.store.format(2);
+    store.run_until_idle().unwrap();
+    store.store.begin_install(snapshot.size_bytes()).unwrap();
+    for chunk in chunks {
+        store.store.install_chunk(chunk).unwrap();
+        store.run_until_idle().unwrap();
+    }
+    store.store.finish_install(snapshot.position());
+    store.run_until_idle().unwrap();
+    let mut store = BlockingStore::open(store.device, config).unwrap();
+    assert_eq!(list_keys(&mut store), Ok((0..RECORD_COUNT).collect()));
+}
+
+#[test]
+fn full_disk_is_an_error_and_keeps_the_flushed_log() {
+    let mut store = load_store(25_000);
+    let error = (25_000..100_000).find_map(|key| {
+        put_record(&mut store.store, key);
+        store.run_step().err()
+    });
+    assert!(matches!(error, Some(StoreError::NoSpace { .. })), "{error:?}");
+    let flushed = store.store.flushed_state().last;
+    assert!(
+        BlockingStore::open(store.device, build_config()).unwrap().store.log().contains(flushed)
+    );
+}
+
+#[test]
+fn snapshot_retains_the_entries_after_it_until_it_is_dropped() {
+    let mut store = load_store(0);
+    let mut snapshot = Some(store.store.create_snapshot());
+    for index in 0..2500 {
+        put_record(&mut store.store, index % 50);
+        store.run_step().unwrap();
+        if let Some(snapshot) = snapshot.take_if(|_| index == 1000) {
+            assert!(store.store.log().contains(snapshot.position()));
+        }
+    }
+    assert!(store.store.log().iter().count() < 100);
+}
+
+#[test]
+fn missing_repeated_or_damaged_snapshot_chunk_is_rejected() {
+    let chunks = export_chunks(&mut load_store(100));
+    let mut store = load_store(3);
+    for second in [chunks[0].clone(), chunks[2].clone(), chunks[1].slice(1..)] {
+        store.store.begin_install(0).unwrap();
+        store.store.install_chunk(chunks[0].clone()).unwrap();
+        assert!(store.store.install_chunk(second).is_err());
+    }
+    assert_eq!(list_keys(&mut store), Ok(vec![0, 1, 2]));
+}
