@@ -251,7 +251,7 @@ fn run_crashes(filesystem: &Filesystem, crashes_per_disk: u64) -> Option<Vec<Str
         file_count += synced_ids.len();
     }
     report(format!(
-        "{} failures in {crash_count} crashes; {lossy_crash_count} lost writes; {file_count} fsynced files",
+        "{} failures in {crash_count} crashes; {lossy_crash_count} with lost writes; {file_count} fsynced files",
         failures.len()
     ));
     assert!(file_count > 0 && lossy_crash_count > 0, "the workload tested nothing");

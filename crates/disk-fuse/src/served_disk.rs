@@ -1,5 +1,6 @@
 //! File reads, writes and `fsync` as commands of a [`DiskModel`], one at a time.
 
+use std::collections::HashSet;
 use std::io;
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -29,6 +30,8 @@ pub struct ServedDisk {
     is_powered: bool,
     scheduled_power_off: Option<PowerOff>,
     last_crash: Option<CrashSummary>,
+    /// The offsets of the writes that failed for lack of power and have not been retried.
+    failed_offsets: HashSet<u64>,
 }
 
 impl ServedDisk {
@@ -42,6 +45,7 @@ impl ServedDisk {
             is_powered: true,
             scheduled_power_off: None,
             last_crash: None,
+            failed_offsets: HashSet::new(),
         })
     }
 
@@ -96,7 +100,15 @@ impl ServedDisk {
         data: &[u8],
         fua: bool,
     ) -> Result<usize, IoError> {
-        self.check_power(cycle)?;
+        if let Err(error) = self.check_power(cycle) {
+            // During a mount, XFS retries a failed write forever in an unkillable process. So a
+            // retry is discarded with success, which promises nothing: every flush still fails.
+            if !fua && self.failed_offsets.remove(&offset) {
+                return Ok(data.len());
+            }
+            self.failed_offsets.insert(offset);
+            return Err(error);
+        }
         let (aligned, range) =
             self.align_range(offset, data.len() as u64).ok_or(IoError::NoSpace)?;
         let data = &data[..range.len()];
@@ -135,6 +147,7 @@ impl ServedDisk {
         let crash_id = self.power_cycle().0 + 1;
         let seed = request.seed.unwrap_or(derive_seed(self.seed, crash_id));
         self.is_powered = false;
+        self.failed_offsets.clear();
         let crash = self.model.power_off(crash_id, seed, request.strategy)?;
         let CrashSummary { strategy, pending_write_count, lost_write_count, .. } = crash.summary;
         tracing::info!(crash_id, %strategy, pending_write_count, lost_write_count, "power lost");
@@ -205,7 +218,10 @@ mod tests {
         disk.write_bytes(cycle, 4096, b"d", true).unwrap();
         assert!(disk.flush_cache(cycle).is_err());
         disk.handle_request(ControlRequest::PowerOn).unwrap();
-        assert!(disk.write_bytes(cycle, 0, b"late", false).is_err());
+        let results =
+            [false, true, false].map(|fua| disk.write_bytes(cycle, 4095, b"x", fua).is_ok());
+        assert_eq!(results, [false, false, true], "only a retry without FUA succeeds");
+        assert!(disk.flush_cache(cycle).is_err());
         assert_eq!(disk.read_bytes(disk.power_cycle(), 4095, 2).unwrap(), b"\0d"[..]);
     }
 

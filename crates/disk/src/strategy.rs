@@ -138,13 +138,4 @@ impl Window {
         let position = random.sample_index(write.candidate_sectors().count());
         write.candidate_sectors().nth(position).expect("position is below the count")
     }
-
-    /// Gives each sector the newest version for which `is_kept(write_index, sector)` holds.
-    fn select_state(&self, is_kept: impl Fn(usize, u64) -> bool) -> State {
-        let digits = self.candidate_groups().zip(self.dirty_sectors()).map(|(group, sector)| {
-            let position = group.iter().rposition(|index| is_kept(*index as usize, *sector));
-            position.map_or(0, |position| position as u32 + 1)
-        });
-        State { digits: digits.collect() }
-    }
 }

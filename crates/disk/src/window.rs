@@ -43,23 +43,37 @@ pub struct Window {
     candidates: Vec<u32>,
     /// The start of each group in `candidates`, followed by the end of the last.
     group_offsets: Vec<usize>,
+    /// The same candidates in submission order, in which a strategy's branches are predictable.
+    versions: Vec<Version>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Version {
+    write_index: u32,
+    sector_index: u32,
+    digit: u32,
 }
 
 impl Window {
     pub(crate) fn new(writes: Vec<PendingWrite>) -> Self {
-        let mut versions = Vec::new();
-        for (write, write_index) in writes.iter().zip(0u32..) {
-            versions.extend(write.candidate_sectors().map(|sector| (sector, write_index)));
-        }
-        versions.sort_unstable();
+        let mut entries: Vec<(u64, u32, u32)> = (writes.iter().zip(0..))
+            .flat_map(|(write, index)| write.candidate_sectors().map(move |sector| (sector, index)))
+            .zip(0..)
+            .map(|((sector, write_index), position)| (sector, write_index, position))
+            .collect();
+        entries.sort_unstable();
+        let mut versions = vec![Version::default(); entries.len()];
         let mut dirty_sectors = Vec::new();
         let mut group_offsets = vec![0];
-        for group in versions.chunk_by(|left, right| left.0 == right.0) {
+        for (group, sector_index) in entries.chunk_by(|left, right| left.0 == right.0).zip(0..) {
             group_offsets.push(group_offsets[dirty_sectors.len()] + group.len());
             dirty_sectors.push(group[0].0);
+            for (&(_, write_index, position), digit) in group.iter().zip(1..) {
+                versions[position as usize] = Version { write_index, sector_index, digit };
+            }
         }
-        let candidates = versions.into_iter().map(|(_, write_index)| write_index).collect();
-        Self { writes, dirty_sectors, candidates, group_offsets }
+        let candidates = entries.iter().map(|(_, write_index, _)| *write_index).collect();
+        Self { writes, dirty_sectors, candidates, group_offsets, versions }
     }
 
     /// The pending writes, in submission order.
@@ -141,6 +155,17 @@ impl Window {
             }
         }
         counts
+    }
+
+    /// Gives each sector the newest version for which `is_kept(write_index, sector)` holds.
+    pub(crate) fn select_state(&self, is_kept: impl Fn(usize, u64) -> bool) -> State {
+        let mut digits = vec![0; self.dirty_sectors.len()];
+        for &Version { write_index, sector_index, digit } in &self.versions {
+            if is_kept(write_index as usize, self.dirty_sectors[sector_index as usize]) {
+                digits[sector_index as usize] = digit;
+            }
+        }
+        State { digits }
     }
 
     pub(crate) fn contains(&self, state: &State) -> bool {
