@@ -85,6 +85,13 @@ fn killed_agent_leaves_no_server_even_if_it_is_stopped() {
 }
 
 #[test]
+fn deleting_the_directory_ends_the_cluster() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    fs::remove_dir_all(cluster.path()).unwrap();
+    wait_until("no process is left", || list_processes(cluster.path()).is_empty());
+}
+
+#[test]
 fn maintenance_causes_no_client_error() {
     let cluster = TestCluster::start("--shards 1");
     run_under_load(&cluster, || {

@@ -202,7 +202,8 @@ impl TestAgents {
                 fs::copy(entry.path(), directory.join(entry.file_name())).unwrap();
             }
             let mut command = build_command("agent --listen 127.0.0.1:0 --directory");
-            let process = BackgroundProcess::spawn(command.arg(directory));
+            let process =
+                BackgroundProcess::spawn(command.arg(directory).env("FLUSHLINE_LOG", "warn"));
             inventory +=
                 &format!("[[agents]]\naddress = {:?}\n", process.read_line(TIMEOUT).unwrap());
             agents.processes.push(process);

@@ -129,6 +129,7 @@ pub(crate) struct CrashTarget {
 pub(crate) enum FileGroup {
     Logs,
     Crashes,
+    Images,
 }
 
 #[derive(Serialize, Deserialize)]

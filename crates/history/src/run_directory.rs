@@ -35,9 +35,13 @@ impl RunDirectory {
         self.0.join("crashes")
     }
 
+    pub fn image_directory(&self) -> PathBuf {
+        self.0.join("images")
+    }
+
     /// The immutable initial content of the disks of `shard`.
     pub fn base_image_path(&self, shard: ShardId) -> PathBuf {
-        self.0.join(format!("images/s{shard}.base"))
+        self.image_directory().join(format!("s{shard}.base"))
     }
 
     /// A real disk, or the content of a simulated one while its cluster is down.

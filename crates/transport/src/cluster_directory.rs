@@ -142,6 +142,21 @@ impl ClusterDirectory {
         Ok(())
     }
 
+    pub fn remove_secrets(&self) -> Result<(), FileError> {
+        let names = [
+            ADMIN_TOKEN_FILE,
+            PEER_TOKEN_FILE,
+            CLIENT_TOKEN_FILE,
+            PRIVATE_KEY_FILE,
+            CERTIFICATE_FILE,
+        ];
+        let mut paths =
+            names.into_iter().map(|name| self.0.join(name)).filter(|path| path.exists());
+        paths.try_for_each(|path| {
+            fs::remove_file(&path).map_err(|error| FileError::new(&path, error))
+        })
+    }
+
     fn load_token(&self, file_name: &str) -> Result<Token, FileError> {
         let path = self.0.join(file_name);
         Token::parse_hex(&read_text(&path)?)

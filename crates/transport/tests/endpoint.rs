@@ -232,6 +232,28 @@ fn peer_input_precedes_a_bounded_amount_of_client_input() {
 }
 
 #[test]
+fn slow_requests_end_the_iteration_and_keep_their_order() {
+    let secrets = Secrets::generate(None);
+    let (mut server, address) = open_listener(&secrets);
+    let mut bytes = encode_hello(WIRE_VERSION, Identity::Client, &secrets.client_token);
+    bytes.extend((0..20u8).flat_map(|index| encode_frame(&index)));
+    TcpStream::connect(address).unwrap().write_all(&bytes).unwrap();
+    let mut received = Vec::new();
+    while received.len() < 20 {
+        server.wait(Some(TIMEOUT)).unwrap();
+        let earlier_count = received.len();
+        while let Some(event) = server.next_event() {
+            if let Event::Frame { payload, .. } = event {
+                received.push(payload[0]);
+                thread::sleep(Duration::from_millis(3));
+            }
+        }
+        assert!(received.len() - earlier_count <= 2);
+    }
+    assert!(received.into_iter().eq(0..20));
+}
+
+#[test]
 fn reserved_port_refuses_connections_between_its_listeners() {
     let secrets = Secrets::generate(None);
     let reservation = PortReservation::new(get_any_port()).unwrap();

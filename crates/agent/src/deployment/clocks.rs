@@ -1,8 +1,8 @@
 //! Relates the agents' clocks to the controller's.
 //!
 //! An agent reads its clock between the sending of a request and the arrival of the reply, so each
-//! exchange bounds the offset. The estimate is clamped into every new interval. A slow exchange thus
-//! never makes it worse, and drift is followed as long as exchanges continue.
+//! exchange gives an interval that contains the offset. The known interval widens with time by the
+//! maximum drift, and is intersected with each new one. A slow exchange thus never makes it worse.
 
 use std::time::Duration;
 
@@ -14,14 +14,19 @@ use crate::AgentError;
 use crate::message::AgentRequest;
 
 const CALIBRATION_EXCHANGE_COUNT: usize = 16;
-/// Covers 10 s between fast exchanges at a drift of 100 ppm.
-const DRIFT_ALLOWANCE: Duration = Duration::from_millis(1);
+const MAX_DRIFT_PPM: i64 = 200;
+/// Makes it unlikely that the uncertainty grows during a run, which costs a second check.
+const INITIAL_MARGIN_NS: i64 = 1_000_000;
 
+/// An offset is the controller's clock minus the agent's, in nanoseconds.
 #[derive(Clone, Copy, Default)]
 pub struct ClockEstimate {
-    /// The controller's clock minus the agent's.
+    /// Moves only when it leaves the interval, so that converted times stay smooth.
     offset_ns: i64,
-    min_round_trip: Option<Duration>,
+    min_offset_ns: i64,
+    max_offset_ns: i64,
+    last_exchange_time: Option<Timestamp>,
+    max_error_ns: i64,
 }
 
 impl ClockEstimate {
@@ -29,21 +34,37 @@ impl ClockEstimate {
         Timestamp(time.0.saturating_add_signed(self.offset_ns))
     }
 
+    fn get_error_ns(self) -> i64 {
+        (self.offset_ns - self.min_offset_ns).max(self.max_offset_ns - self.offset_ns)
+    }
+
     fn add_exchange(&mut self, sent: Timestamp, remote: Timestamp, received: Timestamp) {
-        let get_offset = |local: Timestamp| local.0 as i64 - (remote.0 as i64).max(0);
-        self.offset_ns = self.offset_ns.clamp(get_offset(sent), get_offset(received));
-        self.min_round_trip = self.min_round_trip.into_iter().chain([received - sent]).min();
+        let [mut min_ns, mut max_ns] =
+            [sent, received].map(|local| local.0.wrapping_sub(remote.0) as i64);
+        if let Some(last_time) = self.last_exchange_time.replace(sent) {
+            let drift_ns = (received - last_time).as_micros() as i64 * MAX_DRIFT_PPM / 1000;
+            self.min_offset_ns -= drift_ns;
+            self.max_offset_ns += drift_ns;
+            self.max_error_ns = self.max_error_ns.max(self.get_error_ns());
+            // Disjoint intervals mean that a clock jumped, as in a paused virtual machine.
+            if min_ns <= self.max_offset_ns && self.min_offset_ns <= max_ns {
+                (min_ns, max_ns) = (min_ns.max(self.min_offset_ns), max_ns.min(self.max_offset_ns));
+            }
+        }
+        (self.min_offset_ns, self.max_offset_ns) = (min_ns, max_ns);
+        self.max_error_ns = self.max_error_ns.max(self.get_error_ns());
+        self.offset_ns = self.offset_ns.clamp(min_ns, max_ns);
     }
 }
 
 impl Deployment {
-    /// How far the history times of two machines may be off, relative to each other.
+    /// How far the history times of two machines may have been off so far, relative to each other.
     pub fn get_clock_uncertainty(&self) -> Duration {
         if self.manifest.has_private_agent {
             return Duration::ZERO;
         }
-        let round_trip = self.clocks.lock().iter().filter_map(|clock| clock.min_round_trip).max();
-        2 * (round_trip.unwrap_or_default() + DRIFT_ALLOWANCE)
+        let max_error_ns = self.clocks.lock().iter().map(|clock| clock.max_error_ns).max();
+        2 * Duration::from_nanos(max_error_ns.unwrap_or(0) as u64)
     }
 
     pub(super) fn get_clock(&self, agent: usize) -> ClockEstimate {
@@ -51,7 +72,11 @@ impl Deployment {
     }
 
     pub(super) fn calibrate_clocks(&self) -> Result<(), AgentError> {
-        (0..CALIBRATION_EXCHANGE_COUNT).try_for_each(|_| self.measure_clocks())
+        (0..CALIBRATION_EXCHANGE_COUNT).try_for_each(|_| self.measure_clocks())?;
+        for clock in self.clocks.lock().iter_mut() {
+            clock.max_error_ns = clock.get_error_ns() + INITIAL_MARGIN_NS;
+        }
+        Ok(())
     }
 
     pub(super) fn measure_clocks(&self) -> Result<(), AgentError> {
@@ -68,16 +93,27 @@ impl Deployment {
 
 #[cfg(test)]
 mod tests {
+    use flushline_random::Random;
+
     use super::*;
 
     #[test]
-    fn estimate_ignores_a_slow_exchange_and_follows_drift() {
-        let mut clock = ClockEstimate::default();
-        for (sent, remote, received, expected) in
-            [(100, 5105, 110, -4995), (200, 5900, 1000, -4995), (2000, 7055, 2010, -5045)]
-        {
-            clock.add_exchange(Timestamp(sent), Timestamp(remote), Timestamp(received));
-            assert_eq!(clock.offset_ns, expected);
+    fn reported_error_covers_drift_slow_exchanges_and_a_jump() {
+        let (mut clock, mut random) = (ClockEstimate::default(), Random::new(1));
+        for index in 0..2000 {
+            let jump_ns = if index < 1000 { 0 } else { 500_000_000 };
+            let to_remote = |time: u64| Timestamp(7_000_000_000 + time + time / 10_000 + jump_ns);
+            let sent = index * 100_000_000;
+            let actual_error_ns = clock.to_local_time(to_remote(sent)).0.abs_diff(sent) as i64;
+            let max_delay_ns = if index % 10 == 0 { 200_000 } else { 40_000_000 };
+            let read = sent + random.sample_below(max_delay_ns);
+            let received = read + random.sample_below(max_delay_ns);
+            clock.add_exchange(Timestamp(sent), to_remote(read), Timestamp(received));
+            assert!(actual_error_ns <= clock.max_error_ns, "exchange {index}");
+            if index == 0 {
+                clock.max_error_ns = 0;
+            }
+            assert_eq!(clock.max_error_ns < 1_000_000, jump_ns == 0, "exchange {index}");
         }
     }
 }

@@ -13,6 +13,9 @@ use crate::AgentError;
 use crate::message::{FileGroup, HistoryChunk, WorkRequest};
 use crate::service::get_file_path;
 
+/// The base images of a larger namespace, above about 1 GB, stay on the agents.
+const MAX_DOWNLOADED_NAMESPACE_FILES: u64 = 20_000_000;
+
 /// The local copy of a stream.
 pub struct Mirror {
     agent: usize,
@@ -40,7 +43,9 @@ impl Deployment {
             for mirror in std::mem::take(&mut *self.mirrors.lock()).into_values() {
                 mirror.writer.finish()?;
             }
-            for group in [FileGroup::Logs, FileGroup::Crashes] {
+            let has_small_images = self.config().namespace.files <= MAX_DOWNLOADED_NAMESPACE_FILES;
+            let images = has_small_images.then_some(FileGroup::Images);
+            for group in [FileGroup::Logs, FileGroup::Crashes].into_iter().chain(images) {
                 let listings: Vec<Vec<String>> =
                     self.call_all(&WorkRequest::ListFiles(group).into())?;
                 for (agent, names) in listings.iter().enumerate() {
@@ -84,6 +89,10 @@ impl Deployment {
 
     fn download_file(&self, agent: usize, group: FileGroup, name: &str) -> anyhow::Result<()> {
         let path = get_file_path(&self.directory, group, name)?;
+        if path.exists() {
+            // The agents of a shard have identical base images.
+            return Ok(());
+        }
         fs::create_dir_all(path.parent().expect("a group has a directory"))?;
         let mut file = File::create(path)?;
         let mut offset = 0;

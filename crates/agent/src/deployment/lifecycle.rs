@@ -53,8 +53,10 @@ impl Deployment {
             let message = "the inventory differs from the one with which the cluster was created";
             return Err(AgentError::InvalidRequest(message.into()));
         }
+        if manifest.config.records_history {
+            return Err(FileError::new(directory.path(), "this directory belongs to a run").into());
+        }
         manifest.config.allows_faults = allows_faults;
-        manifest.config.records_history = false;
         let deployment = Self::open(directory, manifest).map_err(AgentError::from_failure)?;
         if deployment.config().drive.is_none() {
             deployment.check_disks_exist()?;
@@ -114,7 +116,6 @@ impl Deployment {
         }
         let mut deployment = Self::connect(directory, manifest, private_agent)?;
         deployment.topology = deployment.reserve_ports()?;
-        deployment.calibrate_clocks()?;
         Ok(deployment)
     }
 
@@ -122,7 +123,8 @@ impl Deployment {
         self.call_all::<()>(&WorkRequest::PrepareDisks.into())?;
         self.manifest.store(&self.directory)?;
         self.call_all::<()>(&WorkRequest::StartServers(self.topology.clone()).into())?;
-        Ok(ClusterDirectory::new(self.directory.path()).store_topology(&self.topology)?)
+        ClusterDirectory::new(self.directory.path()).store_topology(&self.topology)?;
+        self.calibrate_clocks()
     }
 
     /// A missing file is created again and catches up from its peers. If no peer has a file, as
@@ -187,6 +189,13 @@ impl Drop for Deployment {
         self.links.close_connections();
         if let Some(agent) = self.private_agent.as_mut().filter(|_| !self.is_detached) {
             agent.wait_or_kill();
+        }
+        // A run directory gets shared, and an inventory's secrets remain valid after the run.
+        if self.config().records_history
+            && !self.is_detached
+            && let Err(error) = ClusterDirectory::new(self.directory.path()).remove_secrets()
+        {
+            tracing::warn!(%error, "cannot remove the secrets from the run directory");
         }
     }
 }

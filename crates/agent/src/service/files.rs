@@ -18,6 +18,7 @@ fn get_group_directory(directory: &RunDirectory, group: FileGroup) -> PathBuf {
     match group {
         FileGroup::Logs => directory.log_directory(),
         FileGroup::Crashes => directory.crash_directory(),
+        FileGroup::Images => directory.image_directory(),
     }
 }
 

@@ -11,6 +11,7 @@ mod server;
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,9 +19,10 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use flushline_campaign::Observation;
+use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
 use flushline_protocol::{ConnectionId, ReplicaId, codec};
 use flushline_transport::{
@@ -79,7 +81,7 @@ struct ActiveDeployment {
 
 pub struct Agent {
     /// First, so that the lock is free by the time a controller sees its connection close.
-    _directory_lock: File,
+    directory_lock: File,
     config: AgentConfig,
     secrets: Secrets,
     endpoint: Endpoint,
@@ -120,7 +122,7 @@ impl Agent {
             .with_context(|| format!("cannot listen on {}", config.address))?;
         let (sender, notifications) = mpsc::channel();
         Ok(Self {
-            _directory_lock: directory_lock,
+            directory_lock,
             config,
             secrets,
             notifier: Notifier { sender, waker: endpoint.waker() },
@@ -152,6 +154,11 @@ impl Agent {
                 heartbeat_time = now + HEARTBEAT_INTERVAL;
                 for &connection in &self.connections {
                     self.endpoint.send(connection, &AgentMessage::Heartbeat);
+                }
+                if self.directory_lock.metadata()?.nlink() == 0 {
+                    // Without its tokens, no command could stop the cluster any more.
+                    self.end_deployment();
+                    bail!("{} was deleted", self.config.directory.display());
                 }
             }
             let is_unused = self.has_ended_deployment || now >= open_deadline;
@@ -283,12 +290,14 @@ impl Agent {
     ) -> anyhow::Result<Arc<Machine>> {
         ensure!(self.deployment.is_none(), "the agent at {} runs another cluster", self.address());
         let mut path = self.config.directory.clone();
-        if !self.config.is_private {
+        if self.config.is_private {
+            config.mutant.map_or(Ok(()), Mutant::activate_in_process)?;
+        } else if config.mutant == Some(Mutant::ReorderedOverwrite) {
+            // It would stay active in this process, for the drives of later deployments too.
+            return Err(reject_request("a mutant of the disk cannot run with an inventory"));
+        } else {
             path.push(format!("deployments/{}", id.0));
             ClusterDirectory::new(&path).store_secrets(&self.secrets)?;
-        } else if let Some(mutant) = config.mutant {
-            // A mutant cannot be deactivated, so a shared agent applies it only to its children.
-            mutant.activate_in_process()?;
         }
         tracing::info!(directory = %path.display(), "deployment opened");
         let connector = self.secrets.create_connector(Identity::Admin)?;

@@ -1,22 +1,28 @@
 //! Reads ready connections and splits their bytes into frames.
 //!
-//! Clients are read after all other connections, round-robin, within a budget per iteration. So
-//! however much they send, a heartbeat waits for at most one budget of their requests.
+//! Clients are read after all other connections, round-robin, within a budget of bytes and of time
+//! per iteration. However much they send, a heartbeat waits for at most one such budget.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
-use flushline_protocol::ConnectionId;
+use flushline_protocol::{ConnectionId, Timestamp};
 
 use super::{Endpoint, Event, queue_write};
 use crate::connection::{Connection, Origin};
 use crate::frame::{self, HEADER_BYTES};
-use crate::{CloseReason, Identity};
+use crate::{CloseReason, Identity, read_clock};
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const CLIENT_BUDGET_BYTES: usize = 64 << 10;
 /// The part of the budget that a read uses in addition to its bytes.
 const READ_COST_BYTES: usize = 128;
+/// Includes the caller's time between events. Bytes alone do not bound that: a `readdir` request
+/// of 25 bytes can list 1,024 entries.
+const CLIENT_BUDGET_TIME: Duration = Duration::from_millis(4);
+/// The most that a connection may send without authenticating, its TLS handshake included.
+const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 struct ReadQueue {
@@ -37,6 +43,8 @@ pub(super) struct InputState {
     priority_queue: ReadQueue,
     client_queue: ReadQueue,
     client_budget_bytes: usize,
+    /// Set by the first client input of an iteration.
+    client_deadline: Option<Timestamp>,
     /// The connection whose bytes are being parsed.
     current: Option<ConnectionId>,
     /// Shared by all connections. Frames are parsed in it unless `assembly_buffer` is in use.
@@ -69,6 +77,12 @@ impl InputState {
         self.priority_queue.due_count = self.priority_queue.ids.len();
         self.client_queue.due_count = self.client_queue.ids.len();
         self.client_budget_bytes = CLIENT_BUDGET_BYTES;
+        self.client_deadline = None;
+    }
+
+    fn is_client_time_exhausted(&mut self) -> bool {
+        let now = read_clock();
+        now >= *self.client_deadline.get_or_insert(now + CLIENT_BUDGET_TIME)
     }
 
     fn pop_due(&mut self) -> Option<ConnectionId> {
@@ -80,7 +94,7 @@ impl InputState {
         self.assembly_buffer.as_ref().unwrap_or(&self.read_buffer)
     }
 
-    fn take_partial_frame(&mut self) -> Vec<u8> {
+    fn take_unparsed_bytes(&mut self) -> Vec<u8> {
         match self.assembly_buffer.take() {
             // A large frame accumulates in one buffer instead of being copied after each read.
             Some(buffer) if self.parse_offset == 0 => buffer,
@@ -130,14 +144,18 @@ impl Endpoint {
         let input = &mut self.input;
         connection.is_read_queued = false;
         input.read_buffer.clear();
-        if connection.read_input(&mut input.read_buffer)? {
+        if std::mem::take(&mut connection.is_parse_suspended)
+            || connection.read_input(&mut input.read_buffer)?
+        {
             input.queue_read(id, connection);
         }
         if connection.origin.is_client() {
             let cost_bytes = READ_COST_BYTES + input.read_buffer.len();
             input.client_budget_bytes = input.client_budget_bytes.saturating_sub(cost_bytes);
+        } else if connection.origin == Origin::Unauthenticated {
+            connection.handshake_bytes += input.read_buffer.len();
         }
-        let mut buffer = std::mem::take(&mut connection.partial_frame);
+        let mut buffer = std::mem::take(&mut connection.unparsed_input);
         if let Some(tls) = &mut connection.tls {
             tls.decrypt_input(&input.read_buffer, &mut buffer)?;
             input.assembly_buffer = Some(buffer);
@@ -155,9 +173,20 @@ impl Endpoint {
 
     fn parse_input(&mut self, id: ConnectionId) -> Result<Parsed, CloseReason> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(Parsed::Nothing) };
+        if connection.origin.is_client() && self.input.is_client_time_exhausted() {
+            self.input.client_budget_bytes = 0;
+            self.input.queue_read(id, connection);
+            connection.unparsed_input = self.input.take_unparsed_bytes();
+            connection.is_parse_suspended = true;
+            return Ok(Parsed::Nothing);
+        }
         let bytes = &self.input.get_bytes()[self.input.parse_offset..];
         let Some(frame) = frame::parse_frame(bytes, connection.origin.get_frame_limit())? else {
-            connection.partial_frame = self.input.take_partial_frame();
+            let is_unauthenticated = connection.origin == Origin::Unauthenticated;
+            if is_unauthenticated && connection.handshake_bytes > MAX_HANDSHAKE_BYTES {
+                return Err(CloseReason::Rejected("the handshake is too long".into()));
+            }
+            connection.unparsed_input = self.input.take_unparsed_bytes();
             return Ok(Parsed::Nothing);
         };
         let start = self.input.parse_offset + HEADER_BYTES;
