@@ -34,6 +34,7 @@ impl Arguments {
         block_on(async {
             client.getattr(InodeId::ROOT).await.context("cannot read the root directory")
         })?;
+        let session_id = client.session_id();
         let mut session =
             mount_namespace(client, &self.mountpoint, self.cache_timeout.unwrap_or_default())
                 .with_context(|| format!("cannot mount {mountpoint}"))?;
@@ -43,7 +44,7 @@ impl Arguments {
             let exit = if unmounter.unmount().is_ok() { Exit::Success } else { Exit::Error };
             std::process::exit(exit as i32);
         })?;
-        eprintln!("mounted {mountpoint}");
+        eprintln!("mounted {mountpoint} as client {session_id}");
         session.run()?;
         Ok(Exit::Success)
     }

@@ -85,6 +85,11 @@ impl Client {
         self.open_session_with_events(None)
     }
 
+    /// The id that `flushline cluster evict` takes.
+    pub fn session_id(&self) -> ClientId {
+        self.session.id
+    }
+
     pub fn caller(&self) -> &Credentials {
         &self.caller
     }

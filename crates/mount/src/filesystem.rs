@@ -173,6 +173,18 @@ impl fuser::Filesystem for Filesystem {
         self.spawn_attributes(reply, async move { client.getattr(InodeId(inode.0)).await });
     }
 
+    /// `ENOSYS` makes the kernel use getattr, which has every stored attribute.
+    fn statx(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: Option<FileHandle>,
+        _: fuser::StatxMask,
+        reply: fuser::ReplyStatx,
+    ) {
+        reply.error(fuser::Errno::ENOSYS);
+    }
+
     fn setattr(
         &self,
         request: &Request,
@@ -383,8 +395,9 @@ impl fuser::Filesystem for Filesystem {
         _: bool,
         reply: ReplyEmpty,
     ) {
-        let state = self.state.clone();
-        self.spawn_empty(Target::Inode, reply, async move { state.close_handle(handle).await });
+        // The kernel ignores the result, so the close continues in the background.
+        drop(self.state.remove_handle(handle));
+        reply.ok();
     }
 
     /// Every mutation was saved before it returned.

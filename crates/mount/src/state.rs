@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::directory::DirectoryStream;
 
 pub(crate) enum Handle {
-    File(OpenFile),
+    File(#[expect(dead_code, reason = "dropping it closes the file")] OpenFile),
     Directory(Arc<tokio::sync::Mutex<DirectoryStream>>),
 }
 
@@ -71,12 +71,8 @@ impl MountState {
         Ok(self.insert_handle(Handle::File(client.open(inode, 0).await?.value)))
     }
 
-    pub(crate) async fn close_handle(&self, handle: FileHandle) -> Result<(), Error> {
-        let handle = self.lock_inner().handles.remove(&handle.0);
-        match handle.ok_or(Errno::EBADF)? {
-            Handle::File(file) => file.close().await.map(drop),
-            Handle::Directory(_) => Ok(()),
-        }
+    pub(crate) fn remove_handle(&self, handle: FileHandle) -> Option<Handle> {
+        self.lock_inner().handles.remove(&handle.0)
     }
 
     fn lock_inner(&self) -> MutexGuard<'_, Inner> {

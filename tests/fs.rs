@@ -1,0 +1,225 @@
+//! `fs`, `fs batch`, `fsck`, `bench` and the Rust client on a real cluster.
+
+mod common;
+
+use std::ffi::OsStr;
+use std::io::Write;
+use std::os::unix::ffi::OsStrExt;
+
+use common::{BackgroundProcess, TestCluster, run_command, wait_until};
+use flushline_client::{
+    Client, Errno, Error, Failure, FinalSymlink, InodeId, WatchEvent, XattrMode,
+};
+use rustix::process::{Signal, getegid, geteuid};
+use serde_json::{Value, json};
+
+/// Each line of `script` is a request, `=>`, and the fields that its reply must have.
+#[track_caller]
+fn run_script(batch: &mut BackgroundProcess, script: &str) {
+    for (request, expected) in script.trim().lines().map(|line| line.split_once("=>").unwrap()) {
+        let reply = batch.call(request.parse().unwrap());
+        for (key, value) in expected.parse::<Value>().unwrap().as_object().unwrap() {
+            assert_eq!(&reply[key], value, "{request} gave {reply}");
+        }
+    }
+}
+
+#[test]
+fn commands_behave_like_their_shell_counterparts() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1");
+    for command in [
+        "mkdir -p /a/b --shard 1",
+        "create /a/b/f /a/g",
+        "ln /a/b/f /hard",
+        "ln -s a/b /soft",
+        "mv /a/g /soft/g",
+        "touch /hard /new",
+        "chmod 600 /soft/f",
+        "truncate 99 /hard",
+        "mknod /a/fifo fifo",
+        "setxattr user.key value /hard",
+    ] {
+        cluster.run(&format!("fs {command}"));
+    }
+    let [uid, gid] = [geteuid().as_raw(), getegid().as_raw()].map(|id| id.to_string());
+    cluster.run(&format!("fs chown {uid}:{gid} /hard"));
+    run_command(cluster.build_command("fs create").arg(OsStr::from_bytes(b"/a/b/\xff\n")), 0);
+    assert_eq!(cluster.run("fs ls /soft"), "f\ng\n\\xff\\n\n");
+    assert_eq!(
+        Vec::from_iter(cluster.run("fs ls -l /hard").split_whitespace()),
+        ["-0600", "2", &uid, &gid, "99", "s1", "/hard"]
+    );
+    assert_eq!(cluster.run("fs readlink /soft"), "a/b\n");
+    assert_eq!(cluster.run("fs getxattr user.key /soft/../b/./f"), "value\n");
+    assert_eq!(cluster.run("fsck"), "clean: 3 directories, 6 files, 9 entries\n");
+
+    cluster.run("fs ln -s /loop /loop");
+    for (command, errno) in [
+        ("stat /missing", "ENOENT"),
+        ("stat /hard/", "ENOTDIR"),
+        ("stat -L /loop", "ELOOP"),
+        ("mkdir /", "EEXIST"),
+        ("mkdir -p /hard", "EEXIST"),
+        ("rm /a", "EISDIR"),
+        ("rm /hard/", "ENOTDIR"),
+        ("rm -r /", "EINVAL"),
+        ("rmdir /a", "ENOTEMPTY"),
+        ("mv /a /a/b/c", "EINVAL"),
+        ("mv -n /new /hard", "EEXIST"),
+        ("mv /new /other/", "ENOTDIR"),
+    ] {
+        cluster.assert_fails(&format!("fs {command}"), 1, errno);
+    }
+    cluster.assert_fails("fs mkdir /c --shard 2", 2, "expected 0 to 1");
+    cluster.run("fs rm -r /soft /a /hard /new /loop");
+    assert_eq!(cluster.run("fsck"), "clean: 1 directories, 0 files, 0 entries\n");
+}
+
+#[test]
+fn batch_answers_every_line_and_continues_after_invalid_ones() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1");
+    let batch = &mut cluster.start_batch_client();
+    let oversized = "x".repeat(3 << 20);
+    write!(
+        batch.child.stdin.as_mut().unwrap(),
+        "\u{feff}{{\"op\":\"fsync\"}}\r\n\r\n{{\n{oversized}\n"
+    )
+    .unwrap();
+    assert_eq!(batch.receive_json(), json!({"ok": true}));
+    for expected in ["line 3: expected a JSON object", "line 4: expected at most"] {
+        assert!(batch.receive_json()["message"].as_str().unwrap().starts_with(expected));
+    }
+    run_script(
+        batch,
+        r#"
+        {"op":"mkdir","path":"/a","shard":1}      => {"ok":true,"id":4503599627370498,"saved":true}
+        {"op":"watch","path":"/a"}                => {"handle":1}
+        {"op":"create","path":"/a/f","durability":"async"} => {"id":4503599627370499,"saved":false}
+        {"op":"events","handle":1,"timeout_ms":50000} => {"events":[{"event":"set","name":"f","id":4503599627370499,"kind":"file"}]}
+        {"op":"events","handle":1}                => {"events":[]}
+        {"op":"rename","path":"/a/f","to":[255]}  => {"ok":true,"saved":true}
+        {"op":"stat","path":"/a/f"}               => {"ok":false,"error":"ENOENT"}
+        {"op":"readdir","path":"/"}               => {"names":["a",[255]]}
+        {"op":"setattr","path":[255],"mode":"0604","mtime_ns":-5} => {"saved":true}
+        {"op":"open","path":[255]}                => {"handle":2}
+        {"op":"unlink","path":[255]}              => {"saved":true}
+        {"op":"fstat","handle":2}                 => {"link_count":0,"mode":"0604","mtime_ns":-5}
+        {"op":"close","handle":2}                 => {"ok":true}
+        {"op":"close","handle":2}                 => {"error":"EBADF"}
+        {"op":"statfs"}                           => {"inode_count":2}
+        {"op":"mkdir","path":"/b","shard":65535}  => {"error":"EINVAL"}
+        {"op":"create","path":"/a/f","caller":{"uid":54321,"gid":54321,"groups":[]}} => {"error":"EACCES"}
+    "#,
+    );
+}
+
+#[test]
+fn provisional_mutations_are_replayed_or_named_by_fsync() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1 --disk simulated");
+    let [replayed, conflicting] = &mut [(); 2].map(|()| cluster.start_batch_client());
+    run_script(replayed, r#"{"op":"mkdir","path":"/a"} => {"saved":true}"#);
+    run_script(conflicting, r#"{"op":"mkdir","path":"/b"} => {"saved":true}"#);
+    cluster.run("fault stall-flush --shard 0 --replica all");
+    run_script(
+        replayed,
+        r#"
+        {"op":"mkdir","path":"/a/d","durability":"async"}    => {"saved":false}
+        {"op":"create","path":"/a/d/f","durability":"async"} => {"saved":false}
+    "#,
+    );
+    run_script(
+        conflicting,
+        r#"
+        {"op":"create","path":"/b/first","durability":"async"}  => {"saved":false}
+        {"op":"create","path":"/b/second","durability":"async"} => {"saved":false}
+    "#,
+    );
+    common::send_signal(conflicting.child.id().into(), Signal::STOP);
+    cluster.run("fault power-off --shard 0 --replica all --strategy lose-all");
+    cluster.run("fault power-on --shard 0 --replica all");
+    cluster.run("fs create /b/first");
+    common::send_signal(conflicting.child.id().into(), Signal::CONT);
+
+    run_script(replayed, r#"{"op":"fsync"} => {"ok":true}"#);
+    let reply = conflicting.call(json!({"op": "fsync"}));
+    let unsaved = reply["unsaved"].as_array().unwrap().iter();
+    let outcomes =
+        Value::from_iter(unsaved.map(|unsaved| json!([unsaved["name"], unsaved["outcome"]])));
+    assert_eq!(outcomes, json!([["first", "lost"], ["second", "lost"]]));
+    assert_eq!(
+        [cluster.list_names("/a/d"), cluster.list_names("/b")],
+        [json!(["f"]), json!(["first"])]
+    );
+}
+
+#[test]
+fn bench_runs_every_operation_and_fsck_raises_no_false_alarm_meanwhile() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1");
+    for options in
+        ["--interface client", "--interface driver --async", "--interface batch --outstanding 2"]
+    {
+        let command = format!("bench --json --count 100 --directories 3 {options}");
+        std::thread::scope(|scope| {
+            let benchmark = scope.spawn(|| cluster.run(&command));
+            while !benchmark.is_finished() {
+                let output = cluster.build_command("fsck --timeout 0.001").output().unwrap();
+                assert_ne!(output.status.code(), Some(1), "{output:?}");
+            }
+            assert_eq!(benchmark.join().unwrap().lines().count(), 20);
+        });
+    }
+    assert_eq!(cluster.run("fsck"), "clean: 1 directories, 0 files, 0 entries\n");
+}
+
+#[tokio::test]
+async fn rust_client_closes_dropped_files_and_survives_oversized_arguments() -> Result<(), Error> {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let client = Client::connect(cluster.path()).unwrap();
+    let result =
+        client.setxattr(InodeId::ROOT, "user.key", vec![0; 1 << 20], XattrMode::Create).await;
+    assert!(matches!(result, Err(Error::Errno(Errno::E2BIG))));
+
+    // Spawning proves that the futures are `Send`.
+    let (client, file) = tokio::spawn(async move {
+        client.create_directories("/a/b", 0o755, None).await?;
+        client.create_file("/a/b/f", 0o644).await?;
+        let file =
+            client.open(client.stat_path("/a/b/f", FinalSymlink::Follow).await?.id, 4).await?;
+        client.remove_tree("/a").await.map(|()| (client, file.value))
+    })
+    .await
+    .unwrap()?;
+    assert_eq!(client.getattr(file.inode()).await?.link_count, 0);
+    drop((client, file));
+    wait_until("the file is reclaimed", || {
+        cluster.run("fs statfs").contains(r#""inode_count":1,"#)
+    });
+    Ok(())
+}
+
+#[tokio::test]
+async fn rust_client_recovers_from_a_restart_and_an_eviction() -> Result<(), Error> {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let client = Client::connect(cluster.path()).unwrap();
+    let mut watcher = client.watch(InodeId::ROOT).await?;
+    cluster.run("cluster down");
+    cluster.run("cluster up");
+    assert_eq!(watcher.receive_event().await?, WatchEvent::Gap);
+
+    cluster.run(&format!("cluster evict --client {}", client.session_id()));
+    assert!(matches!(client.create_file("/f", 0o644).await, Err(Error::Failed(Failure::Evicted))));
+    let file = client.open_session().create_file("/f", 0o644).await?.value;
+    let event = watcher.receive_event().await?;
+    assert!(matches!(event, WatchEvent::Changed(notice) if notice.child.unwrap().id == file.id));
+    Ok(())
+}
+
+#[test]
+fn wrong_token_and_stopped_cluster_give_clear_errors() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let token_path = cluster.path().join("client.token");
+    std::fs::write(token_path, "0".repeat(64)).unwrap();
+    cluster.assert_fails("fs ls", 1, "rejected");
+    cluster.run("cluster down");
+    cluster.assert_fails("fs create /f --timeout 0.2", 1, "EAGAIN: not executed");
+}

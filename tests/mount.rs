@@ -1,0 +1,190 @@
+//! `flushline mount` under standard tools. The tests need root and FUSE, and otherwise report that
+//! they were skipped.
+
+mod common;
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::process::{Child, Command};
+
+use common::{TestCluster, run_command, send_signal, wait_until};
+use rustix::process::{Signal, geteuid};
+use tempfile::TempDir;
+
+/// A working directory in which a cluster is mounted twice, as `a` and `b`.
+struct Mounts {
+    processes: Vec<Child>,
+    directory: TempDir,
+    cluster: TestCluster,
+}
+
+impl Mounts {
+    /// Returns `None` if this machine lacks root, FUSE or one of `programs`.
+    fn start(cluster_options: &str, programs: &[&str]) -> Option<Self> {
+        let has_programs =
+            programs.iter().all(|program| Command::new(program).arg("-h").output().is_ok());
+        if !geteuid().is_root() || File::open("/dev/fuse").is_err() || !has_programs {
+            #[expect(
+                clippy::explicit_write,
+                reason = "the runner hides `eprintln!` of a passing test"
+            )]
+            writeln!(io::stderr(), "SKIPPED (needs root, FUSE and the programs {programs:?})")
+                .unwrap();
+            return None;
+        }
+        let (directory, cluster) = (TempDir::new().unwrap(), TestCluster::start(cluster_options));
+        fs::set_permissions(&directory, fs::Permissions::from_mode(0o755)).unwrap();
+        let mut mounts = Self { processes: Vec::new(), directory, cluster };
+        for mountpoint in ["a", "b"].map(|name| mounts.path().join(name)) {
+            fs::create_dir(&mountpoint).unwrap();
+            mounts
+                .processes
+                .push(mounts.cluster.build_command("mount").arg(&mountpoint).spawn().unwrap());
+            let get_device = |path: &Path| path.metadata().unwrap().dev();
+            wait_until("the mount is ready", || {
+                get_device(&mountpoint) != get_device(mounts.path())
+            });
+        }
+        Some(mounts)
+    }
+
+    fn path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    #[track_caller]
+    fn run_script(&self, script: &str) -> String {
+        run_command(
+            Command::new("bash").args(["-euo", "pipefail", "-c", script]).current_dir(self.path()),
+            0,
+        )
+    }
+
+    /// Cuts the power of the leader of `shard`, or of all its replicas, and waits for the recovery.
+    fn cycle_power(&self, shard: usize, is_whole_shard: bool) {
+        let leader = self.cluster.wait_until_healthy(shard).to_string();
+        let replica = if is_whole_shard { "all" } else { &leader };
+        for action in ["power-off", "power-on"] {
+            self.cluster.run(&format!("fault {action} --shard {shard} --replica {replica}"));
+            std::thread::sleep(std::time::Duration::from_millis(500));
+        }
+        self.cluster.wait_until_healthy(shard);
+    }
+}
+
+impl Drop for Mounts {
+    fn drop(&mut self) {
+        for process in &mut self.processes {
+            send_signal(process.id().into(), Signal::TERM);
+            _ = process.wait();
+        }
+    }
+}
+
+#[test]
+fn pjdfstest_passes_every_case_that_needs_no_file_data() {
+    let Some(mounts) = Mounts::start("--shards 2 --replicas 1", &["pjdfstest"]) else { return };
+    fs::write(mounts.path().join("pjdfstest.toml"), include_str!("data/pjdfstest.toml")).unwrap();
+    let output = mounts.run_script(
+        "mkdir a/suite secondary; pjdfstest -c pjdfstest.toml -p $PWD/a/suite -s $PWD/secondary",
+    );
+    assert!(output.contains(" 0 failed, 26 skipped, 365 passed, 7 expected failures"), "{output}");
+    // The read-only cases run alone, because an expected failure leaks a writable descriptor. They
+    // remount the filesystem of `a/suite`, with `-i` because the helper `mount.fuse` cannot remount.
+    let output = mounts.run_script(
+        r#"printf '#!/bin/sh\nexec %s -i "$@"\n' "$(command -v mount)" > mount
+        chmod +x mount
+        sed -i 's/allow_remount = false/allow_remount = true/' pjdfstest.toml
+        PATH=$PWD:$PATH pjdfstest -c pjdfstest.toml -p $PWD/a/suite erofs"#,
+    );
+    assert!(output.contains(" 0 failed, 0 skipped, 13 passed"), "{output}");
+}
+
+/// `FLUSHLINE_POWER_LOSS_COUNT=20` gives the full run.
+#[test]
+fn standard_tools_see_no_error_across_power_losses() {
+    let Some(mounts) = Mounts::start("--shards 2 --disk simulated", &["fs_mark"]) else { return };
+    let power_loss_count =
+        std::env::var("FLUSHLINE_POWER_LOSS_COUNT").map_or(4, |text| text.parse().unwrap());
+    mounts.run_script(
+        "mkdir -p tree/d{1..4}/e{1..3}
+        touch tree/d{1..4}/e{1..3}/f{1..5}
+        ln tree/d1/e1/f1 tree/d2/hard
+        ln -s d1/e1 tree/soft
+        mkfifo tree/fifo
+        tar cf tree.tar tree",
+    );
+    let tree_script = r#"list_tree() { find "$1" -printf '%P %y %m %l\n' | sort; }
+        mkdir $WRITER/$WRITER
+        tar xf tree.tar -C $WRITER/$WRITER
+        tar df tree.tar -C $READER/$WRITER
+        mv $WRITER/$WRITER/tree $WRITER/moved-$WRITER
+        list_tree $READER/moved-$WRITER | diff - <(list_tree tree)
+        rm -r $READER/moved-$WRITER
+        rmdir $READER/$WRITER"#;
+    let fs_mark_script = "fs_mark -d $WRITER/m$WRITER -s 0 -n 50 -t 2 -k -l $WRITER.log
+        test $(find $READER/m$WRITER -type f | wc -l) = 100
+        rm -r $READER/m$WRITER";
+    std::thread::scope(|scope| {
+        let faults = scope.spawn(|| {
+            (0..power_loss_count).for_each(|index| mounts.cycle_power(index % 2, index % 4 >= 2))
+        });
+        let (mounts, mut round_count) = (&mounts, 0);
+        while !faults.is_finished() {
+            std::thread::scope(|scope| {
+                for roles in ["WRITER=a READER=b", "WRITER=b READER=a"] {
+                    for script in [tree_script, fs_mark_script] {
+                        scope.spawn(move || mounts.run_script(&format!("{roles}\n{script}")));
+                    }
+                }
+            });
+            round_count += 1;
+        }
+        println!("{round_count} rounds across {power_loss_count} power losses");
+    });
+    assert_eq!(mounts.cluster.run("fsck"), "clean: 1 directories, 0 files, 0 entries\n");
+}
+
+#[test]
+fn unlinked_open_file_survives_a_power_loss_and_refuses_data() {
+    let Some(mounts) = Mounts::start("--shards 1 --replicas 1 --disk simulated", &[]) else {
+        return;
+    };
+    let mut file = File::create_new(mounts.path().join("a/file")).unwrap();
+    assert_eq!(file.write(b"data").unwrap_err().kind(), io::ErrorKind::Unsupported);
+    fs::remove_file(mounts.path().join("b/file")).unwrap();
+    mounts.cycle_power(0, true);
+    file.set_len(3).unwrap();
+    assert_eq!(
+        (file.metadata().unwrap().nlink(), io::read_to_string(&file).unwrap()),
+        (0, "\0\0\0".to_owned())
+    );
+    drop(file);
+    wait_until("the file is reclaimed", || mounts.cluster.run("fsck").contains(" 0 files"));
+}
+
+#[test]
+fn second_mount_sees_each_rename_at_once_and_lists_across_pages() {
+    let Some(mounts) = Mounts::start("--shards 2 --replicas 1", &[]) else { return };
+    mounts.cluster.run("fs mkdir /remote --shard 1");
+    mounts.run_script(
+        "touch a/file
+        for _ in {1..10}; do
+            test -e b/file -a ! -e b/remote/file
+            mv a/file a/remote/file
+            test ! -e b/file -a -e b/remote/file
+            mv a/remote/file a/file
+        done",
+    );
+    let options = "--interface mount --count 20 --outstanding 4 --mountpoint";
+    run_command(
+        mounts.cluster.build_command(&format!("bench {options}")).arg(mounts.path().join("a")),
+        0,
+    );
+    mounts.cluster.run("bench create --count 2500 --keep");
+    let listing =
+        mounts.run_script("ls -f b/bench-*/source-0 > names; wc -l < names; sort -u names | wc -l");
+    assert_eq!(listing, "2502\n2502\n");
+}
