@@ -7,7 +7,7 @@ use flushline_dataset::{ConfigError, NamespaceConfig, check_range};
 use flushline_protocol::{MAX_SHARD_COUNT, ReplicaId, ReplicaIndex, ShardId};
 use flushline_store::StoreConfig;
 use flushline_workload::{LoadConfig, PhaseConfig};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::FaultConfig;
 
@@ -21,6 +21,7 @@ const CAPACITY_PER_FILE_BYTES: u64 = 512;
 #[serde(default, deny_unknown_fields)]
 pub struct Campaign {
     pub name: String,
+    #[serde(serialize_with = "serialize_seed", deserialize_with = "deserialize_seed")]
     pub seed: u64,
     pub cluster: ClusterConfig,
     pub disk: DiskConfig,
@@ -250,6 +251,7 @@ impl Campaign {
         self.disk.flush_latency_ms.validate("disk.flush_latency_ms")?;
         self.network.latency_ms.validate("network.latency_ms")?;
         self.namespace.validate()?;
+        validate_store_config(self.build_store_config())?;
         self.load.validate(&self.phases, self.cluster.shards)?;
 
         let schedule = &self.schedule;
@@ -264,6 +266,37 @@ impl Campaign {
         }
         self.require.validate()
     }
+}
+
+/// TOML integers are signed, so a larger seed is stored as a string.
+fn serialize_seed<S: Serializer>(seed: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+    match i64::try_from(*seed) {
+        Ok(seed) => serializer.serialize_i64(seed),
+        Err(_) => serializer.collect_str(seed),
+    }
+}
+
+fn deserialize_seed<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    let value = toml::Value::deserialize(deserializer)?;
+    let digits = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    let message = format!("expected an integer from 0 to {}, found {value}", u64::MAX);
+    digits.parse().map_err(|_| serde::de::Error::custom(message))
+}
+
+fn validate_store_config(store: StoreConfig) -> Result<(), ConfigError> {
+    for (key, value, accepted) in [
+        ("store.log_bytes", store.log_bytes, 2 << 20..=1 << 30),
+        ("disk.capacity_bytes", store.capacity_bytes, store.log_bytes.saturating_mul(2)..=1 << 50),
+    ] {
+        check_range(key, value, accepted)?;
+        if !value.is_multiple_of(4096) {
+            let message = format!("expected a multiple of 4096, found {value}");
+            return Err(ConfigError { key: key.to_owned(), message });
+        }
+    }
+    check_range("store.checkpoint_bytes", store.checkpoint_bytes, 1 << 10..=1 << 30)?;
+    check_range("store.block_bytes", store.block_bytes, 64..=1 << 20)?;
+    check_range("store.table_bytes", store.table_bytes, 1 << 10..=64 << 20)
 }
 
 fn check_choice(key: &str, value: u32, accepted: &[u32]) -> Result<(), ConfigError> {

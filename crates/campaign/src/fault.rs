@@ -224,8 +224,9 @@ impl FaultConfig {
         if self.target == Target::LeaderThenSuccessor && self.kind != FaultKind::PowerLoss {
             return reject_key("target", "\"leader-then-successor\" needs kind \"power-loss\"");
         }
-        if self.target == Target::Transaction && campaign.cluster.shards < 2 {
-            return reject_key("target", "\"transaction\" needs cluster.shards of at least 2");
+        let candidates = campaign.cluster.list_shards().filter(|&shard| self.is_candidate(shard));
+        if self.target == Target::Transaction && candidates.count() < 2 {
+            return reject_key("target", "\"transaction\" needs at least 2 shards to choose from");
         }
         Ok(())
     }

@@ -34,3 +34,16 @@ fn install_hook() {
         LAST_MESSAGE.set(message);
     }));
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nested_panic_becomes_a_message_with_its_location() {
+        let result = catch_panic(|| catch_panic::<()>(|| panic!("lsn {} is not saved", 7)));
+        let message = result.unwrap().unwrap_err();
+        assert!(message.starts_with("panic") && message.contains(file!()), "{message}");
+        assert!(message.contains("lsn 7 is not saved"), "{message}");
+    }
+}

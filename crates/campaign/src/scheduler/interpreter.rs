@@ -11,8 +11,8 @@ use super::plan::{Step, plan_cancellation};
 use super::{FaultRecord, QueuedFault, SchedulerOutput};
 use crate::{Action, ActionId, ActionResult, DiskContent, Trigger};
 
-/// How long a fault waits for a successor, or for the load to give a new leader a mutation.
-const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a fault waits for a successor, or for the load to cause a mutation or a flush.
+const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The state that all running faults share.
 pub(super) struct Context {
@@ -30,7 +30,8 @@ impl Context {
         for &replica in action.replicas() {
             let monitor = self.monitor.get_replica_mut(replica);
             match action {
-                Action::FailFlush(_) | Action::SetDiskFull { .. } => monitor.has_io_fault = true,
+                Action::FailFlush(_) => monitor.has_pending_flush_failure = true,
+                Action::SetDiskFull { .. } => monitor.has_io_fault = true,
                 Action::CorruptBlock { .. } => monitor.is_corrupted = true,
                 Action::PowerOff { .. } | Action::Kill(_) => monitor.is_held_down = true,
                 Action::PowerOn { .. } => {
@@ -55,6 +56,9 @@ enum Wait {
         term: Term,
         deadline: Timestamp,
         cuts_power: bool,
+    },
+    FlushFailures {
+        deadline: Timestamp,
     },
     Recovery {
         start: Timestamp,
@@ -115,7 +119,7 @@ impl RunningFault {
             if is_missed {
                 monitor.is_held_down = false;
             } else {
-                (monitor.status, monitor.has_io_fault) = (None, false);
+                (monitor.status, monitor.has_pending_flush_failure) = (None, false);
             }
         }
         if is_missed {
@@ -144,7 +148,9 @@ impl RunningFault {
     /// Other waits end on a status, which drivers poll for.
     pub fn next_deadline(&self) -> Option<Timestamp> {
         match self.wait? {
-            Wait::Time(deadline) | Wait::Successor { deadline, .. } => Some(deadline),
+            Wait::Time(deadline)
+            | Wait::FlushFailures { deadline }
+            | Wait::Successor { deadline, .. } => Some(deadline),
             Wait::Recovery { .. } => None,
         }
     }
@@ -167,7 +173,7 @@ impl RunningFault {
     }
 
     fn start_step(&mut self, now: Timestamp, step: Step, context: &mut Context) {
-        let deadline = now + SUCCESSOR_TIMEOUT;
+        let deadline = now + STEP_TIMEOUT;
         match step {
             Step::Apply(actions) => {
                 actions.into_iter().for_each(|action| self.apply_action(action, context));
@@ -203,6 +209,7 @@ impl RunningFault {
                     self.apply_action(action, context);
                 }
             }
+            Step::WaitForFlushFailures => self.wait = Some(Wait::FlushFailures { deadline }),
             Step::WaitForRecovery => {
                 for &shard in self.terms.keys() {
                     context.monitor.get_shard_mut(shard).discard_statuses(now);
@@ -216,6 +223,11 @@ impl RunningFault {
     fn poll_wait(&mut self, now: Timestamp, wait: Wait, context: &mut Context) -> bool {
         match wait {
             Wait::Time(deadline) => now >= deadline,
+            Wait::FlushFailures { deadline } => {
+                let mut targets =
+                    self.record.targets.iter().map(|&id| context.monitor.get_replica(id));
+                now >= deadline || !targets.any(|target| target.has_pending_flush_failure)
+            }
             Wait::Successor { shard, term, deadline, cuts_power } => {
                 let successor = context.monitor.get_shard(shard).find_successor(term);
                 let Some((successor, status)) =
@@ -240,8 +252,7 @@ impl RunningFault {
                 let shard = context.monitor.get_shard(shard);
                 let is_unverified = self.queued.config.can_cause_failover()
                     && shard.find_successor(term).is_some_and(|(_, it)| !it.has_saved_mutation);
-                shard.is_healthy
-                    && (!is_unverified || now - shard.stable_since >= SUCCESSOR_TIMEOUT)
+                shard.is_healthy && (!is_unverified || now - shard.stable_since >= STEP_TIMEOUT)
             }),
         }
     }

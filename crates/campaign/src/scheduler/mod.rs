@@ -136,7 +136,8 @@ impl Scheduler {
             }
             Observation::Exited { replica, reason } => {
                 let monitor = self.context.monitor.get_replica_mut(replica);
-                if (monitor.has_io_fault || monitor.is_corrupted) && !reason.starts_with("panic") {
+                if monitor.has_reason_to_exit() && !reason.starts_with("panic") {
+                    monitor.has_pending_flush_failure = false;
                     monitor.restart_time = Some(now + RESTART_DELAY);
                 } else {
                     monitor.status = None;
@@ -286,7 +287,10 @@ impl Scheduler {
         for &shard in fault.terms.keys() {
             let shard = self.context.monitor.get_shard_mut(shard);
             shard.fault_count -= 1;
-            shard.is_reserved &= queued.config.is_background();
+            if !queued.config.is_background() {
+                shard.is_reserved = false;
+                shard.replicas.iter_mut().for_each(|replica| replica.has_io_fault = false);
+            }
             shard.stable_since = self.now;
         }
         let event = HarnessEvent::FaultEnded { fault_id: record.id };

@@ -17,8 +17,10 @@ pub(super) struct ReplicaMonitor {
     pub status: Option<Box<ReplicaStatus>>,
     /// A fault stopped the process, and that fault will start it again.
     pub is_held_down: bool,
-    /// An I/O error was injected since the last power loss.
+    /// The running fault injects I/O errors.
     pub has_io_fault: bool,
+    /// A flush will fail, but the replica has not issued it yet.
+    pub has_pending_flush_failure: bool,
     /// The disk may hold damage that nothing has read yet, so it never again counts as a copy.
     pub is_corrupted: bool,
     pub restart_time: Option<Timestamp>,
@@ -27,6 +29,10 @@ pub(super) struct ReplicaMonitor {
 }
 
 impl ReplicaMonitor {
+    pub fn has_reason_to_exit(&self) -> bool {
+        self.has_io_fault || self.has_pending_flush_failure || self.is_corrupted
+    }
+
     pub fn is_point_frequent(&self, now: Timestamp, point: CrashPoint) -> bool {
         let older_time = self.point_times.get(&point).and_then(|times| times[0]);
         older_time.is_some_and(|time| now - time <= FREQUENT_POINT_WINDOW)

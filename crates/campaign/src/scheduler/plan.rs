@@ -30,6 +30,8 @@ pub(super) enum Step {
     PowerOnStopped,
     /// If the replica leads, asks it to transfer its leadership and waits for a successor.
     TransferLeadership(ReplicaId),
+    /// Waits until every target has exited because of its failed flush.
+    WaitForFlushFailures,
     /// Waits until every shard of the fault is healthy.
     WaitForRecovery,
 }
@@ -63,6 +65,7 @@ impl Planner<'_> {
             FaultKind::FlushStall => self.plan_interval(Action::StallFlush, Action::ResumeFlush),
             FaultKind::FlushFailure => {
                 self.apply_to_targets(Action::FailFlush);
+                self.steps.push_back(Step::WaitForFlushFailures);
                 self.add_sleep(self.duration);
             }
             FaultKind::DiskFull => self.plan_interval(
@@ -96,17 +99,18 @@ impl Planner<'_> {
 
     fn plan_network_fault(&mut self) {
         let fault = self.fault;
-        let default_loss_percent = if fault.kind == FaultKind::Partition { 100 } else { 5 };
+        // The targets of a partition still reach each other.
+        let (default_loss_percent, unaffected) = match fault.kind {
+            FaultKind::Partition => (100, self.targets.clone()),
+            _ => (5, Vec::new()),
+        };
         let effect = NetworkRule {
             loss_percent: fault.loss_percent.unwrap_or(default_loss_percent),
             duplicate_percent: fault.duplicate_percent.unwrap_or(0),
             max_delay: Duration::from_secs_f64(fault.max_delay_ms.unwrap_or(0.0) / 1000.0),
             ..NetworkRule::default()
         };
-        let mut peers = vec![EndpointSet::ReplicasExcept(self.targets.clone())];
-        if fault.kind == FaultKind::LossyNetwork {
-            peers = vec![EndpointSet::ReplicasExcept(Vec::new())];
-        }
+        let mut peers = vec![EndpointSet::ReplicasExcept(unaffected)];
         peers.extend(fault.affects_clients.unwrap_or(true).then_some(EndpointSet::Clients));
         let rules =
             build_rules(&self.targets, &peers, fault.direction.unwrap_or_default(), &effect);
@@ -171,12 +175,6 @@ impl Planner<'_> {
     /// Powers the targets on, and destroys the data of as many as the replication tolerates.
     fn plan_damaged_return(&mut self) {
         let expendable = select_expendable(&self.targets, self.monitor);
-        if self.fault.kind == FaultKind::CorruptBlock {
-            for &replica in &expendable {
-                let seed = self.random.next_u64();
-                self.apply_action(Action::CorruptBlock { replica, seed });
-            }
-        }
         let damaged_disk = self.fault.disk;
         self.apply_to_targets(|replica| {
             let disk = damaged_disk.filter(|_| expendable.contains(&replica)).unwrap_or_default();
@@ -186,6 +184,13 @@ impl Planner<'_> {
 
     /// Plans everything up to and including the power loss of the targets.
     fn plan_cut(&mut self) {
+        if self.fault.kind == FaultKind::CorruptBlock {
+            // Before the cut, because a drive chooses among the sectors written since power-on.
+            for replica in select_expendable(&self.targets, self.monitor) {
+                let seed = self.random.next_u64();
+                self.apply_action(Action::CorruptBlock { replica, seed });
+            }
+        }
         self.stall_flushes();
         if let Some(kill_s) = self.fault.kill_s {
             self.apply_to_targets(Action::Kill);

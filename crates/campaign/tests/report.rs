@@ -1,0 +1,68 @@
+//! Requirements and verdicts.
+
+use std::time::Duration;
+
+use flushline_campaign::{Campaign, FaultRecord, Percentiles, Report, RunResults, Verdict};
+
+fn build_results() -> RunResults {
+    let mut results = RunResults {
+        scheduled_operation_count: 1000,
+        offered_operation_count: 990,
+        max_server_thread_count: 4,
+        ..RunResults::default()
+    };
+    results.schedule.failover_count = 10;
+    let build_freeze = |parked_waiters| FaultRecord { parked_waiters, ..FaultRecord::default() };
+    results.schedule.faults = [50, 20, 60].map(build_freeze).into();
+    let latency = &mut results.check.measurements.latency;
+    (latency.operation_count, latency.p99) = (990, Duration::from_millis(20));
+    results
+}
+
+fn build_report(requirements: &str, results: RunResults) -> Report {
+    let text = format!("[require]\n{requirements}");
+    Report::new(&Campaign::parse_text("test.toml", &text, &[]).unwrap(), results)
+}
+
+#[test]
+fn requirement_is_met_at_its_bound_and_missed_beyond_it() {
+    for (key, met, missed) in [
+        ("failovers", "10", "11"),
+        ("offered_load_percent", "99", "99.1"),
+        ("crashes_losing_writes_percent", "0", "1"),
+        ("parked_waiters", "60", "61"),
+        ("parked_waiters = 50\nparked_waiter_freezes", "2", "3"),
+        ("max_server_threads", "4", "3"),
+        ("max_latency_ms.p99", "20", "19.9"),
+    ] {
+        let get_verdict =
+            |value| build_report(&format!("{key} = {value}"), build_results()).verdict;
+        assert_eq!([met, missed].map(get_verdict), [Verdict::Pass, Verdict::Inconclusive], "{key}");
+    }
+}
+
+#[test]
+fn limit_without_samples_is_missed() {
+    let summary = build_report("max_stall_ms.p50 = 400", build_results()).to_string();
+    assert!(
+        summary.contains("max_stall_ms.p50: expected at most 400, measured nothing"),
+        "{summary}"
+    );
+    assert!(summary.contains("inconclusive"), "{summary}");
+}
+
+#[test]
+fn incomplete_history_or_harness_error_never_passes() {
+    let mut results = build_results();
+    results.check.gaps.push("a stream is missing".to_owned());
+    let mut report = build_report("", results);
+    assert_eq!(report.verdict, Verdict::Inconclusive);
+    report.add_error("an agent was lost".to_owned());
+    assert_eq!(report.verdict, Verdict::Error);
+}
+
+#[test]
+fn percentiles_use_the_nearest_rank() {
+    let percentiles: Percentiles = (1..=200).rev().map(Duration::from_millis).collect();
+    assert_eq!(percentiles, Percentiles { count: 200, p50: 100.0, p99: 198.0, max: 200.0 });
+}

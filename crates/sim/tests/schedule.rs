@@ -1,0 +1,164 @@
+//! The fault scheduler against simulated clusters: what it injects, where and when.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flushline_campaign::{Campaign, FaultRecord, Report, Verdict};
+use flushline_faults::CrashPoint;
+use flushline_history::{DiskEvent, Event, HarnessEvent, HistoryReader, RunDirectory, Source};
+use flushline_protocol::ShardId;
+use flushline_sim::{RunOptions, run_seed};
+use rayon::iter::{ParallelBridge, ParallelIterator};
+use strum::IntoEnumIterator;
+
+const COMMON_KEYS: &str = "
+    store.preset = 'tiny'
+    namespace = { files = 100, directory_sizes = [{ entries = [1, 8], percent_of_files = 100 }] }
+    load.clients = 6
+    load.ops_per_s = 500
+    load.zipf_exponent = 0
+    load.mix_percent = { lookup = 20, create = 35, unlink = 15, rename = 25, fsync = 5 }
+";
+
+/// Returns the report and the history of a run that must pass.
+#[track_caller]
+fn run_campaign(keys: &str) -> (Report, Vec<(Source, Event)>) {
+    let campaign = Campaign::parse_text("test.toml", &format!("{COMMON_KEYS}{keys}"), &[]).unwrap();
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = RunDirectory::new(temporary_directory.path());
+    let options = RunOptions { output_directory: Some(directory.clone()), ..Default::default() };
+    let report = run_seed(&campaign, 1, &options).unwrap();
+    assert_eq!(report.verdict, Verdict::Pass, "{keys}\n{report}");
+    let mut reader = HistoryReader::open(&directory).unwrap();
+    let records = std::iter::from_fn(|| reader.read_record().unwrap());
+    (report, records.map(|(source, record)| (source, record.event)).collect())
+}
+
+fn list_shards(fault: &FaultRecord) -> BTreeSet<ShardId> {
+    fault.targets.iter().map(|target| target.shard).collect()
+}
+
+#[test]
+fn each_kind_applies_its_actions_and_counts_its_failovers() {
+    let cases = [
+        ("'power-loss'", "power-off power-on", 1),
+        (
+            "'power-loss', flush_stall_s = 0.1, freeze_s = 0.1",
+            "stall-flush freeze power-off power-on",
+            1,
+        ),
+        ("'power-loss', kill_s = 0.1", "kill power-on power-off power-on", 1),
+        ("'power-loss', disk = 'old'", "save-disk power-off power-on", 1),
+        ("'corrupt-block'", "corrupt-block power-off power-on", 1),
+        ("'kill'", "kill power-on", 1),
+        ("'pause'", "pause resume", 1),
+        ("'pause', duration_s = 0.05", "pause resume", 0),
+        ("'freeze'", "freeze thaw", 1),
+        ("'flush-stall'", "stall-flush resume-flush", 0),
+        ("'flush-stall', duration_s = 4", "stall-flush resume-flush", 1),
+        ("'flush-failure'", "fail-flush power-on", 1),
+        ("'disk-full', duration_s = 0.1", "set-disk-full set-disk-full power-on", 1),
+        ("'partition', direction = 'inbound'", "", 1),
+        ("'partition', direction = 'outbound'", "", 1),
+        ("'lossy-network', loss_percent = 100", "", 1),
+        ("'clock-jump', target = 'follower'", "jump-clock", 0),
+        ("'transfer-leadership'", "transfer-leadership", 0),
+        ("'rolling-restart'", "transfer-leadership kill power-on", 0),
+    ];
+    cases.into_iter().par_bridge().for_each(|(keys, expected_actions, expected_failovers)| {
+        let (report, history) = run_campaign(&format!("faults = [{{ kind = {keys} }}]"));
+        let actions = history.iter().filter_map(|(_, event)| match event {
+            Event::Harness(HarnessEvent::ActionApplied { action, .. }) => Some(action.as_str()),
+            _ => None,
+        });
+        assert_eq!(actions.collect::<Vec<_>>().join(" "), expected_actions, "{keys}");
+        assert_eq!(report.failover_count, expected_failovers, "{keys}");
+        assert_eq!(report.spurious_election_count, 0, "{keys}");
+    });
+}
+
+#[test]
+fn each_target_crashes_its_disks_and_counts_its_failovers() {
+    let cases = [
+        ("'follower'", 1, 0),
+        ("'quorum'", 2, 1),
+        ("'shard'", 3, 1),
+        ("'transaction', crash_point = 'transaction.*'", 6, 2),
+        ("'leader-then-successor'", 2, 2),
+        ("'cluster'", 9, 3),
+        ("'servers', servers_percent = 100, shards = [0, 2]", 6, 2),
+        ("'domain'", 3, 1),
+        ("'follower', disk = 'empty', leader_down = true", 2, 1),
+    ];
+    cases.into_iter().par_bridge().for_each(|(keys, crash_count, failover_count)| {
+        let (report, _) =
+            run_campaign(&format!("faults = [{{ kind = 'power-loss', target = {keys} }}]"));
+        assert_eq!(
+            (report.crashes.len(), report.failover_count),
+            (crash_count, failover_count),
+            "{keys}"
+        );
+    });
+}
+
+#[test]
+fn each_crash_point_fires_when_named() {
+    CrashPoint::iter().par_bridge().for_each(|point| {
+        let (report, _) =
+            run_campaign(&format!("faults = [{{ kind = 'power-loss', crash_point = '{point}' }}]"));
+        assert_eq!(
+            report.coverage.crash_points.into_keys().collect::<Vec<_>>(),
+            [point.to_string()]
+        );
+    });
+}
+
+#[test]
+fn schedule_fills_but_never_exceeds_its_limits() {
+    let (report, _) = run_campaign(
+        "cluster.shards = 8
+        schedule = { max_faulted_shards = 3, min_healthy_s = 0.4, power_off_s = 0.4 }
+        faults = [
+            { kind = 'power-loss', count = 24 },
+            { kind = 'power-loss', target = 'transaction', count = 3 },
+        ]",
+    );
+    let mut faulted_counts = BTreeSet::new();
+    for fault in &report.faults {
+        let earlier = report.faults.iter().filter(|other| other.id <= fault.id);
+        let active = earlier.clone().filter(|other| other.end_s > fault.start_s);
+        faulted_counts.insert(active.flat_map(list_shards).count());
+        for other in earlier.filter(|other| !list_shards(other).is_disjoint(&list_shards(fault))) {
+            assert!(other == fault || fault.start_s - other.end_s > 0.3999, "{other:?} {fault:?}");
+        }
+    }
+    assert_eq!((faulted_counts.last(), report.failover_count), (Some(&3), 30));
+}
+
+#[test]
+fn timetable_ignores_the_pacing_and_the_run_covers_all_phases() {
+    let (report, _) = run_campaign(
+        "schedule.min_healthy_s = 100
+        phases = [{ duration_s = 5 }]
+        faults = [{ kind = 'kill', shards = [1], at_s = 0.5, every_s = 1.5, count = 3 }]",
+    );
+    let starts: Vec<_> =
+        report.faults.iter().map(|it| (it.targets[0].shard.0, it.start_s)).collect();
+    assert_eq!(starts, [(1, 0.5), (1, 2.0), (1, 3.5)]);
+    assert!(report.load_s >= 5.0);
+}
+
+#[test]
+fn corruption_never_reaches_a_majority_of_a_shard() {
+    for replica_count in [1, 3, 5] {
+        let (_, history) = run_campaign(&format!(
+            "cluster = {{ shards = 1, replicas = {replica_count} }}
+            schedule = {{ min_healthy_s = 0.1, power_off_s = 0.1 }}
+            faults = [{{ kind = 'corrupt-block', target = 'shard', count = 6 }}]"
+        ));
+        let is_corruption =
+            |event: &Event| matches!(event, Event::Disk(DiskEvent::Corrupted { .. }));
+        let by_disk: BTreeMap<_, _> =
+            history.into_iter().filter(|it| is_corruption(&it.1)).collect();
+        assert_eq!(by_disk.len(), replica_count / 2);
+    }
+}
