@@ -103,16 +103,16 @@ impl Controller<'_, '_> {
         self.wait_until_drained()?;
         self.run_load()?;
         self.wait_until_drained()?;
+        if self.has_failed_shard() {
+            // Their operations cannot complete, which the checker must not report as well.
+            let count = self.campaign.load.clients;
+            self.loads.call_all(LoadRequest::KillClients { count, seed: 0 })?;
+        }
         self.loads.call_all(LoadRequest::Finish)?;
         if !self.wait_until_idle(IDLE_TIMEOUT)? {
             self.write_status_dump()?;
         }
-        if self.has_failed_shard() {
-            let reason = "the run stopped at the failure of a shard".to_owned();
-            self.recorder.record_event(read_clock(), HarnessEvent::RecordsLost { reason });
-            return Ok(());
-        }
-        self.record_final_state()
+        if self.has_failed_shard() { Ok(()) } else { self.record_final_state() }
     }
 
     /// Runs the load until the faults and the phases have ended.

@@ -9,8 +9,6 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use flushline_agent::{Deployment, DeploymentConfig, Inventory, ProcessStatistics};
 use flushline_campaign::{Campaign, Report, RunResults};
-use flushline_disk::AtomicUnit;
-use flushline_drive::{DriveConfig, Latency};
 use flushline_faults::Mutant;
 use flushline_history::{HarnessEvent, RunDirectory};
 use flushline_transport::{raise_descriptor_limit, read_clock};
@@ -72,7 +70,8 @@ fn collect_results(
     ));
     std::fs::write(directory.campaign_path(), campaign.to_toml())?;
     let recorder = Recorder::open(directory)?;
-    let config = build_deployment_config(campaign, options.mutant);
+    let config =
+        DeploymentConfig { mutant: options.mutant, ..DeploymentConfig::from_campaign(campaign) };
     let deployment = &Deployment::start(directory, config, inventory)?;
     let agent_count = inventory.map_or(1, Inventory::count_load_agents);
     let process_count = count_load_processes(campaign, agent_count, raise_descriptor_limit());
@@ -131,30 +130,6 @@ fn record_history(
     let uncertainty = deployment.get_clock_uncertainty();
     recorder.record_event(read_clock(), HarnessEvent::ClocksCompared { uncertainty });
     results.errors.extend(recorder.finish().err().map(|error| error.to_string()));
-}
-
-fn build_deployment_config(campaign: &Campaign, mutant: Option<Mutant>) -> DeploymentConfig {
-    let Campaign { seed, cluster, ref disk, .. } = *campaign;
-    let drive = DriveConfig {
-        atomic_unit: AtomicUnit::try_from(u64::from(disk.atomic_write_bytes))
-            .expect("the campaign is valid"),
-        flush_latency: Latency::from_millis(
-            disk.flush_latency_ms.median,
-            disk.flush_latency_ms.p99,
-        ),
-        transfer_latency: Latency::ZERO,
-        seed,
-    };
-    DeploymentConfig {
-        seed,
-        cluster,
-        namespace: campaign.namespace.clone(),
-        store: campaign.build_store_config(),
-        drive: Some(drive),
-        allows_faults: true,
-        records_history: true,
-        mutant,
-    }
 }
 
 /// Measures the agents and their processes.

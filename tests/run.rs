@@ -1,0 +1,220 @@
+//! `flushline run`, end to end on real processes.
+
+mod common;
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Command;
+
+use common::{
+    BackgroundProcess, TestAgents, build_command, list_processes, run_command, send_signal,
+    wait_until,
+};
+use flushline_campaign::{Report, Verdict};
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+const SHORT_CAMPAIGN: &str = r#"
+namespace.files = 1000
+load = { clients = 8, ops_per_s = 300 }
+schedule = { min_healthy_s = 0.2, max_faulted_shards = 3 }
+faults = [{ kind = "power-loss", target = "shard", count = 2 }]
+require.failovers = 2
+"#;
+
+/// Keeps one server stopped for longer than any test runs.
+const ENDLESS_CAMPAIGN: &str = r#"
+cluster.shards = 1
+load = { clients = 4, ops_per_s = 100 }
+faults = [{ kind = "power-loss", at_s = 0.2, duration_s = 3600 }]
+"#;
+
+struct TestRun {
+    controller: BackgroundProcess,
+    directory: TempDir,
+}
+
+impl TestRun {
+    /// Without `campaign_text`, runs the embedded campaign.
+    fn start(campaign_text: Option<&str>, options: &str) -> Self {
+        let directory = TempDir::new().unwrap();
+        let mut command = build_command(&format!("run {options} --output"));
+        command.arg(directory.path().join("output"));
+        if let Some(text) = campaign_text {
+            let path = directory.path().join("campaign.toml");
+            fs::write(&path, text).unwrap();
+            command.arg(path);
+        }
+        command.stderr(File::create(directory.path().join("stderr")).unwrap());
+        Self { controller: BackgroundProcess::spawn(&mut command), directory }
+    }
+
+    fn output_path(&self) -> PathBuf {
+        self.directory.path().join("output")
+    }
+
+    fn build_command(&self, subcommand: &str) -> Command {
+        let mut command = build_command(subcommand);
+        command.arg(self.output_path());
+        command
+    }
+
+    /// Returns the standard error.
+    #[track_caller]
+    fn wait_for_exit(&mut self, expected_code: i32) -> String {
+        let child = &mut self.controller.child;
+        wait_until("the run ends", || child.try_wait().unwrap().is_some());
+        let code = child.wait().unwrap().code();
+        let stderr = fs::read_to_string(self.directory.path().join("stderr")).unwrap();
+        let summary: Vec<_> =
+            std::iter::from_fn(|| self.controller.read_line(common::TIMEOUT)).collect();
+        assert_eq!(code, Some(expected_code), "{stderr}{}", summary.join("\n"));
+        assert_eq!(list_processes(self.directory.path()), [0; 0]);
+        stderr
+    }
+
+    #[track_caller]
+    fn wait_for_report(&mut self, expected_code: i32) -> Report {
+        self.wait_for_exit(expected_code);
+        serde_json::from_slice(&fs::read(self.output_path().join("report.json")).unwrap()).unwrap()
+    }
+
+    /// Waits for a process of this run whose file `/proc/PID/NAME` contains `text`.
+    fn wait_for_process(&self, name: &str, text: &str) -> u64 {
+        let mut found_pid = None;
+        wait_until(&format!("a process has {text:?} in its {name}"), || {
+            found_pid = list_processes(self.directory.path()).into_iter().find(|pid| {
+                fs::read_to_string(format!("/proc/{pid}/{name}"))
+                    .is_ok_and(|content| content.contains(text))
+            });
+            found_pid.is_some()
+        });
+        found_pid.unwrap()
+    }
+
+    fn start_with_stopped_server() -> Self {
+        let run = Self::start(Some(ENDLESS_CAMPAIGN), "");
+        run.wait_for_process("status", "T (stopped)");
+        run
+    }
+}
+
+#[test]
+fn embedded_campaign_passes_and_check_and_replay_agree() {
+    let mut run = TestRun::start(None, "");
+    let report = run.wait_for_report(0);
+    assert_eq!(report.verdict, Verdict::Pass);
+    assert!(report.failover_count >= 20 && report.crashes.len() >= 30);
+    assert!(
+        report.operations.offered > 5000 && report.operations.checked >= report.operations.offered
+    );
+    assert!(report.stall_ms.count > 0 && !report.coverage.crash_points.is_empty());
+    assert!(report.cpu_s.total > report.cpu_s.servers && report.storage.max_server_rss_bytes > 0);
+
+    let (checked_count, crash_count) = (report.operations.checked, report.crashes.len());
+    let check = run_command(&mut run.build_command("check"), 0);
+    assert!(
+        check.contains(&format!("checked {checked_count} operations and {crash_count} crashes")),
+        "{check}"
+    );
+    let replay = run_command(&mut run.build_command("replay"), 0);
+    for crash in &report.crashes {
+        assert!(replay.contains(&crash.image_digest.to_string()), "crash {} in {replay}", crash.id);
+    }
+
+    let message = run_command(&mut run.build_command("run --output"), 2);
+    assert!(message.contains("expected a new or empty directory"), "{message}");
+}
+
+#[test]
+fn concurrent_runs_do_not_collide() {
+    let runs = ["--seed 2", "--seed 3 --set load.connections=shared"];
+    for mut run in runs.map(|options| TestRun::start(Some(SHORT_CAMPAIGN), options)) {
+        assert_eq!(run.wait_for_report(0).failover_count, 2);
+    }
+}
+
+#[test]
+fn invalid_campaign_exits_2_before_anything_starts() {
+    for (text, key) in
+        [("[load]\nclientz = 3\n", "clientz"), ("[load]\nclients = 0\n", "load.clients")]
+    {
+        let mut run = TestRun::start(Some(text), "");
+        let message = run.wait_for_exit(2);
+        assert!(message.contains("campaign.toml:2") && message.contains(key), "{message}");
+        assert!(!run.output_path().exists());
+    }
+}
+
+#[test]
+fn missed_requirement_is_inconclusive() {
+    let report =
+        TestRun::start(Some(SHORT_CAMPAIGN), "--set require.failovers=99").wait_for_report(3);
+    assert_eq!((report.verdict, report.gaps.len()), (Verdict::Inconclusive, 0));
+}
+
+#[test]
+fn killed_controller_leaves_no_process() {
+    let mut run = TestRun::start_with_stopped_server();
+    // The controller, the agent, three servers and a load process.
+    assert_eq!(list_processes(run.directory.path()).len(), 6);
+    run.controller.child.kill().unwrap();
+    wait_until("no process is left", || list_processes(run.directory.path()).is_empty());
+}
+
+#[test]
+fn interrupted_run_reports_an_error_and_no_violation() {
+    let mut run = TestRun::start_with_stopped_server();
+    send_signal(run.controller.child.id().into(), Signal::INT);
+    let report = run.wait_for_report(4);
+    assert_eq!(
+        (report.errors, report.violations),
+        (vec!["the run was interrupted".to_owned()], vec![])
+    );
+    run_command(&mut run.build_command("check"), 3);
+}
+
+#[test]
+fn lost_load_process_is_an_error_and_no_violation() {
+    let mut run = TestRun::start_with_stopped_server();
+    send_signal(run.wait_for_process("cmdline", "\0load\0"), Signal::KILL);
+    let report = run.wait_for_report(4);
+    assert!(report.errors[0].contains("load process"), "{:?}", report.errors);
+    assert_eq!(report.violations, []);
+}
+
+#[test]
+fn campaign_passes_on_an_inventory_and_a_lost_agent_is_an_error() {
+    let mut agents = TestAgents::start(3);
+    let options = format!("--inventory {}", agents.inventory_path().display());
+    let mut run = TestRun::start(Some(SHORT_CAMPAIGN), &options);
+    assert_eq!(run.wait_for_report(0).crashes.len(), 6);
+    run_command(&mut run.build_command("check"), 0);
+
+    let mut run = TestRun::start(Some(ENDLESS_CAMPAIGN), &options);
+    let stderr_path = run.directory.path().join("stderr");
+    wait_until("the load runs", || {
+        fs::read_to_string(&stderr_path).unwrap().contains("faults left")
+    });
+    agents.processes[1].child.kill().unwrap();
+    assert_eq!(run.wait_for_report(4).violations, []);
+    wait_until("only the other agents are left", || list_processes(agents.path()).len() == 2);
+}
+
+#[cfg(feature = "mutants")]
+#[test]
+fn a_mutant_violates_each_customer_promise() {
+    for (mutant, promise) in [
+        ("early-sync-reply", "durability"),
+        ("early-lock-release", "dependency"),
+        ("abort-on-timeout", "atomicity"),
+        ("reordered-overwrite", "reachability"),
+        ("success-while-frozen", "barrier"),
+    ] {
+        // An unreachable crash state can leave a shard unable to recover.
+        let options = format!("--mutant {mutant} --set schedule.recovery_timeout_s=15");
+        let report = TestRun::start(None, &options).wait_for_report(1);
+        let mut promises = report.violations.iter().map(|violation| violation.promise.to_string());
+        assert!(promises.any(|violated| violated == promise), "{mutant}:\n{report}");
+    }
+}
