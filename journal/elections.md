@@ -32,6 +32,21 @@ With wall-clock timers, a pause of the whole machine ends in an election if a fo
 node's clock therefore advances by at most one heartbeat interval between two calls. Without that bound, the test with
 a 3 s pause fails. A pause of the leader alone is indistinguishable from a failure.
 
+## Fixed or adaptive timeout
+
+The first nightly on an oversubscribed machine (load average 145 on 32 cores) had 846 spurious elections. Long pauses
+are usually preceded by shorter ones, so the timeout is now three times the longest recent gap, between 250 and 700 ms.
+The recorded gap halves every 5 s.
+
+| Test | Fixed | Adaptive (chosen) |
+|---|---|---|
+| Elections in 600 s of virtual time, all replicas pausing for a median of 40 ms and a p99 of 350 ms | 22 | 1 |
+| Spurious elections of 48 real servers overloaded on 2 cores for 10 s, three alternating runs | 14, 11, 6 | 0, 0, 7 |
+| Client stall p50 and maximum in 60 power losses of real leaders, one run at a load average of 80 to 110 | 271, 302 ms | 273, 324 ms |
+
+Adaptation cannot help with a first long pause, or with one above 700 ms. That cap keeps the stall under 800 ms.
+Setting `max_election` to `election` gives the fixed timeout.
+
 ## Stalled disks
 
 A leader that hands over whenever a follower has flushed more than itself would also do so when all disks stall, to a

@@ -7,20 +7,50 @@ use std::time::Duration;
 
 use flushline_protocol::Timestamp;
 
+/// The longest recorded gap halves at this interval.
+const GAP_HALF_LIFE: Duration = Duration::from_secs(5);
+/// Bounds how long a single pause affects the timeouts.
+const MAX_RECORDED_GAP: Duration = Duration::from_millis(300);
+
 pub struct Clock {
     max_step: Duration,
     driver_time: Timestamp,
     running_time: Timestamp,
+    longest_gap: Duration,
+    gap_expiry: Timestamp,
 }
 
 impl Clock {
     pub fn new(driver_time: Timestamp, max_step: Duration) -> Self {
-        Self { max_step, driver_time, running_time: Timestamp(0) }
+        Self {
+            max_step,
+            driver_time,
+            running_time: Timestamp(0),
+            longest_gap: Duration::ZERO,
+            gap_expiry: Timestamp(0),
+        }
     }
 
     pub fn advance_to(&mut self, driver_time: Timestamp) {
-        self.running_time = self.running_time + (driver_time - self.driver_time).min(self.max_step);
+        let gap = driver_time - self.driver_time;
+        self.running_time = self.running_time + gap.min(self.max_step);
         self.driver_time = driver_time;
+        self.record_gap(gap);
+    }
+
+    /// Records the time between two runs of this process, or two messages from its leader.
+    pub fn record_gap(&mut self, gap: Duration) {
+        if self.running_time >= self.gap_expiry {
+            self.longest_gap /= 2;
+        } else if gap < self.longest_gap {
+            return;
+        }
+        self.longest_gap = self.longest_gap.max(gap.min(MAX_RECORDED_GAP));
+        self.gap_expiry = self.running_time + GAP_HALF_LIFE;
+    }
+
+    pub fn longest_recent_gap(&self) -> Duration {
+        self.longest_gap
     }
 
     /// The running time, in which all deadlines of this crate are expressed.

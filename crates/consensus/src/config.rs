@@ -58,6 +58,8 @@ pub struct Timeouts {
     pub heartbeat: Duration,
     /// How long a follower hears nothing from its leader before it campaigns.
     pub election: Duration,
+    /// How far `election` grows while this process or its leader is being delayed.
+    pub max_election: Duration,
     /// The delay between the campaigns of replicas of consecutive rank.
     pub election_stagger: Duration,
     /// How long a read round waits for the fastest followers before it asks the others too.
@@ -71,6 +73,7 @@ impl Default for Timeouts {
         Self {
             heartbeat: Duration::from_millis(40),
             election: Duration::from_millis(250),
+            max_election: Duration::from_millis(700),
             election_stagger: Duration::from_millis(10),
             read_fallback: Duration::from_millis(3),
             flush_stall: Duration::from_secs(2),

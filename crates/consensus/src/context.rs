@@ -1,6 +1,7 @@
 //! The state that all roles share, and the path of every outgoing message.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_protocol::{ConsensusMessage, Nonce, ReplicaIndex, Term, Timestamp};
@@ -13,6 +14,8 @@ use crate::{NodeConfig, NodeOutput};
 
 /// Further messages that would wait for the hard state are dropped, as the network may drop them.
 const MAX_HELD_MESSAGES: usize = 64;
+/// Silence counts as a failure once it lasts this many times the longest recent gap.
+const GAP_TIMEOUT_FACTOR: u32 = 3;
 
 pub struct Context {
     pub config: NodeConfig,
@@ -48,6 +51,14 @@ impl Context {
 
     pub fn now(&self) -> Timestamp {
         self.clock.now()
+    }
+
+    /// The election timeout, adapted to the delays that this replica has recently observed.
+    pub fn compute_failure_timeout(&self) -> Duration {
+        let timeouts = &self.config.timeouts;
+        (GAP_TIMEOUT_FACTOR * self.clock.longest_recent_gap())
+            .min(timeouts.max_election)
+            .max(timeouts.election)
     }
 
     pub fn get_nonce(&self, peer: ReplicaIndex) -> Nonce {

@@ -35,10 +35,10 @@ pub struct Election {
 }
 
 /// Returns the delay of this replica's campaign after that of the first replica other than `leader`.
-fn compute_stagger(context: &Context, leader: Option<ReplicaIndex>) -> Duration {
+fn compute_stagger(context: &Context, leader: ReplicaIndex) -> Duration {
     let config = &context.config;
     let rank = config.get_rank(config.index);
-    let is_after_leader = leader.is_some_and(|leader| config.get_rank(leader) < rank);
+    let is_after_leader = config.get_rank(leader) < rank;
     config.timeouts.election_stagger * (rank - u32::from(is_after_leader))
 }
 
@@ -63,10 +63,10 @@ impl Election {
     pub fn record_leader_contact(&mut self, context: &Context, leader: ReplicaIndex) {
         let (now, timeouts) = (context.now(), context.config.timeouts);
         if now >= self.reset_expiry {
+            let timeout = context.compute_failure_timeout();
             // Followers hear the last message at different times, up to one heartbeat apart.
-            self.leader_expiry = now + timeouts.election.saturating_sub(2 * timeouts.heartbeat);
-            self.campaign_deadline =
-                now + timeouts.election + compute_stagger(context, Some(leader));
+            self.leader_expiry = now + timeout.saturating_sub(2 * timeouts.heartbeat);
+            self.campaign_deadline = now + timeout + compute_stagger(context, leader);
             (self.pre_vote_count, self.has_deferred) = (0, false);
         }
         if context.raft.leader().is_some() {
@@ -78,7 +78,7 @@ impl Election {
         let now = context.now();
         self.leader_expiry = now;
         self.reset_expiry = now + context.config.timeouts.election_stagger;
-        self.campaign_deadline = now + compute_stagger(context, Some(leader));
+        self.campaign_deadline = now + compute_stagger(context, leader);
     }
 
     /// Requires that this replica does not lead.

@@ -1,7 +1,9 @@
 //! The state of a replica that follows the leader of one term.
 
 use flushline_faults::Mutant;
-use flushline_protocol::{Append, ConsensusMessage, Lsn, Nonce, ReadRound, ReplicaIndex, Term};
+use flushline_protocol::{
+    Append, ConsensusMessage, Lsn, Nonce, ReadRound, ReplicaIndex, Term, Timestamp,
+};
 
 use crate::adapter::AppendOutcome;
 use crate::context::Context;
@@ -16,6 +18,7 @@ pub struct Follower {
     matched: Lsn,
     read_round: ReadRound,
     last_response: (Nonce, Lsn, ReadRound),
+    last_append_time: Option<Timestamp>,
 }
 
 impl Follower {
@@ -28,11 +31,15 @@ impl Follower {
             matched: Lsn(0),
             read_round: ReadRound(0),
             last_response: Default::default(),
+            last_append_time: None,
         }
     }
 
     pub fn handle_append(&mut self, context: &mut Context, append: Append) {
         let Append { term, nonce, previous, read_round, .. } = append;
+        if let Some(time) = self.last_append_time.replace(context.now()) {
+            context.clock.record_gap(context.now() - time);
+        }
         self.nonce = nonce;
         self.read_round = self.read_round.max(read_round);
         if !context.has_data {

@@ -255,7 +255,7 @@ impl Leader {
     }
 
     fn check_quorum(&self, context: &Context) -> Result<(), StepDownReason> {
-        let timeout = QUORUM_TIMEOUT_FACTOR * context.config.timeouts.election;
+        let timeout = QUORUM_TIMEOUT_FACTOR * context.compute_failure_timeout();
         let active = self.peers.iter().filter(|peer| peer.has_responded_within(context, timeout));
         let has_quorum = active.count() + 1 >= context.config.quorum_size();
         if has_quorum { Ok(()) } else { Err(StepDownReason::QuorumLost) }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flushline_consensus::TransferError;
-use flushline_drive::DriveFault;
+use flushline_drive::{DriveFault, Latency};
 use flushline_protocol::ReplicaIndex;
 
 use crate::cluster::{Cluster, millis};
@@ -174,4 +174,26 @@ fn lost_appends_are_repaired_by_the_next_heartbeat() {
     cluster.run_for(millis(60));
     let status = cluster.get_node(0).get_status();
     assert_eq!(status.frontier.lsn, status.appended);
+}
+
+#[test]
+fn frequently_descheduled_replicas_rarely_elect() {
+    let mut cluster = Cluster::start_serving(8, 3);
+    let pauses = Latency::from_millis(40.0, 350.0);
+    let mut long_leader_pause_count = 0;
+    for _ in 0..12_000 {
+        let (now, leader) = (cluster.now, cluster.find_leader());
+        for (index, replica) in cluster.replicas.iter_mut().enumerate() {
+            if replica.paused_until < now {
+                let pause = pauses.sample_duration(&mut cluster.random);
+                replica.paused_until = now + pause;
+                long_leader_pause_count +=
+                    usize::from(leader == Some(index) && pause > millis(250));
+            }
+        }
+        cluster.run_for(millis(50));
+    }
+    let election_count = cluster.oracle.serving_terms.len() - 1;
+    println!("{election_count} elections, {long_leader_pause_count} leader pauses above 250 ms");
+    assert!(election_count * 20 < long_leader_pause_count);
 }
