@@ -13,7 +13,7 @@ use flushline_disk::IoError;
 use fuser::{
     Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, LockOwner,
     MountOption, OpenFlags, ReplyAttr, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
-    ReplyOpen, ReplyWrite, Request, Session, SetAttr, WriteFlags,
+    ReplyOpen, ReplyWrite, ReplyXattr, Request, Session, SetAttr, WriteFlags,
 };
 
 use crate::served_disk::{POWER_LOST, PowerCycle, ServedDisk};
@@ -175,6 +175,15 @@ impl Filesystem for DiskFilesystem {
             Ok(length) => reply.written(length as u32),
             Err(error) => reply.error(report_error(error)),
         }
+    }
+
+    fn getxattr(&self, _: &Request, _: INodeNo, _: &OsStr, _: u32, reply: ReplyXattr) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    /// Sent at `close`.
+    fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+        reply.ok();
     }
 
     fn fsync(&self, _: &Request, ino: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {

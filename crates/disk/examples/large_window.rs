@@ -1,13 +1,19 @@
-//! Samples and verifies crash states of a large window on one core, and prints both rates.
+//! Samples and verifies crash states of a large window on one core, and prints both rates per
+//! second of CPU time.
 //!
 //! `cargo run --release -p flushline-disk --example large_window -- [WRITES [STATES [SEED]]]`
 
 #[path = "../tests/support/skewed_trace.rs"]
 mod skewed_trace;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use flushline_random::derive_seed;
+use rustix::time::{ClockId, clock_gettime};
+
+fn read_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
+}
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let get_argument =
@@ -17,12 +23,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (trace, verifier) = skewed_trace::generate_trace(write_count as usize, seed);
     let (mut sample_time, mut verify_time) = (Duration::ZERO, Duration::ZERO);
     for index in 0..state_count {
-        let started = Instant::now();
+        let started = read_cpu_time();
         let state = skewed_trace::sample_default_state(&trace, derive_seed(seed, index));
-        let sampled = Instant::now();
+        let sampled = read_cpu_time();
         verifier.verify_state(trace.list_versions(&state))?;
         sample_time += sampled - started;
-        verify_time += sampled.elapsed();
+        verify_time += read_cpu_time() - sampled;
     }
     let window = trace.window();
     println!(

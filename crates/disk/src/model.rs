@@ -120,7 +120,7 @@ impl DiskModel {
 
     /// Returns the set of states that a power loss could leave now.
     pub fn build_window(&self) -> Window {
-        self.tracker.build_window()
+        Window::new(self.tracker.list_pending_writes().collect())
     }
 
     /// Returns the image of `state`. `window` must be the current result of `build_window`.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde_json::{Map, Value};
 
 use crate::tracker::{Tracker, Write};
-use crate::{CommandId, State, Window};
+use crate::{CommandId, PendingWrite, State, Window};
 
 /// The most sectors that the writes of a trace may have in total.
 pub const MAX_TRACE_SECTORS: u64 = 1 << 26;
@@ -31,8 +31,7 @@ pub struct TraceError {
 /// A valid trace, and its crash states.
 pub struct Trace {
     events: Vec<TraceEvent>,
-    /// The trace's id of each [`CommandId`].
-    trace_ids: Vec<u64>,
+    /// Here and in `window`, commands have the trace's ids.
     written_sectors: Vec<(Range<u64>, CommandId)>,
     window: Window,
 }
@@ -56,7 +55,7 @@ impl Trace {
             events.push(TraceEvent::Write { id, sectors, fua });
             events.push(TraceEvent::Complete { id, is_success: true });
         };
-        let mut last_id = window.writes().last().map_or(0, |write| write.id.0);
+        let mut last_id = window.writes().iter().map(|write| write.id.0).max().unwrap_or(0);
         for write in window.writes() {
             push_write(write.id.0, write.sectors.clone(), false);
             let candidates: rangemap::RangeSet<u64> =
@@ -81,7 +80,7 @@ impl Trace {
     /// or 0 for the initial content.
     pub fn list_versions(&self, state: &State) -> impl Iterator<Item = (u64, u64)> {
         let versions = self.window.list_versions(state, self.written_sectors.iter().cloned());
-        versions.map(|(sector, id)| (sector, self.trace_ids[id.0 as usize]))
+        versions.map(|(sector, id)| (sector, id.0))
     }
 
     fn build(
@@ -92,11 +91,15 @@ impl Trace {
             let result = event.and_then(|event| builder.apply_event(&event).map(|()| event));
             result.map_err(|message| TraceError { line_number, message })
         });
+        let events = events.collect::<Result<_, _>>()?;
+        let to_trace_id = |id: CommandId| CommandId(builder.trace_ids[id.0 as usize]);
+        let written_sectors = builder.tracker.map_written_sectors().into_iter();
+        let writes = builder.tracker.list_pending_writes();
+        let writes = writes.map(|write| PendingWrite { id: to_trace_id(write.id), ..write });
         Ok(Self {
-            events: events.collect::<Result<_, _>>()?,
-            trace_ids: builder.trace_ids,
-            written_sectors: builder.tracker.map_written_sectors().into_iter().collect(),
-            window: builder.tracker.build_window(),
+            events,
+            written_sectors: written_sectors.map(|(range, id)| (range, to_trace_id(id))).collect(),
+            window: Window::new(writes.collect()),
         })
     }
 }

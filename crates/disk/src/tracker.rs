@@ -12,7 +12,7 @@ use flushline_faults::Mutant;
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{PendingWrite, Window};
+use crate::PendingWrite;
 
 /// Assigned in submission order, from 1, and never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -128,14 +128,14 @@ impl Tracker {
         sectors
     }
 
-    pub fn build_window(&self) -> Window {
+    pub fn list_pending_writes(&self) -> impl Iterator<Item = PendingWrite> {
         let writes = self.pending_writes.iter().map(|(&id, write)| PendingWrite {
             id,
             sectors: write.sectors.clone(),
             candidate_ranges: self.find_candidate_ranges(id),
             data: write.data.clone(),
         });
-        Window::new(writes.filter(|write| !write.candidate_ranges.is_empty()).collect())
+        writes.filter(|write| !write.candidate_ranges.is_empty())
     }
 
     fn end_write(&mut self, id: CommandId) -> &Write {

@@ -41,6 +41,8 @@ pub struct Window {
     dirty_sectors: Vec<u64>,
     /// Indexes into `writes`, grouped by sector and ascending within a group.
     candidates: Vec<u32>,
+    /// The id of each of `candidates`, which saves a cache miss for each sector of a large window.
+    candidate_ids: Vec<CommandId>,
     /// The start of each group in `candidates`, followed by the end of the last.
     group_offsets: Vec<usize>,
     /// The same candidates in submission order, in which a strategy's branches are predictable.
@@ -73,7 +75,9 @@ impl Window {
             }
         }
         let candidates = entries.iter().map(|(_, write_index, _)| *write_index).collect();
-        Self { writes, dirty_sectors, candidates, group_offsets, versions }
+        let candidate_ids =
+            entries.iter().map(|(_, index, _)| writes[*index as usize].id).collect();
+        Self { writes, dirty_sectors, candidates, candidate_ids, group_offsets, versions }
     }
 
     /// The pending writes, in submission order.
@@ -138,11 +142,17 @@ impl Window {
         state: &State,
         written_sectors: impl Iterator<Item = (Range<u64>, CommandId)>,
     ) -> impl Iterator<Item = (u64, CommandId)> {
-        let mut dirty_sectors = self.resolve_state(state).peekable();
+        assert!(self.contains(state), "state is of another window");
+        let mut index = 0;
         let sectors = written_sectors.flat_map(|(range, id)| range.map(move |sector| (sector, id)));
-        sectors.map(move |(sector, durable_id)| {
-            let dirty = dirty_sectors.next_if(|(dirty_sector, _)| *dirty_sector == sector);
-            (sector, dirty.and_then(|(_, write)| write).map_or(durable_id, |write| write.id))
+        sectors.map(move |(sector, mut id)| {
+            if self.dirty_sectors.get(index) == Some(&sector) {
+                if let Some(position) = state.digits[index].checked_sub(1) {
+                    id = self.candidate_ids[self.group_offsets[index] + position as usize];
+                }
+                index += 1;
+            }
+            (sector, id)
         })
     }
 
