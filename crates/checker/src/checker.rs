@@ -188,8 +188,10 @@ impl Checker {
             let streams = self.stream_ends.iter().filter(|(source, _)| **source != Source::Harness);
             let complete_until = streams.map(|(_, &end)| end).min().unwrap_or_default();
             violations.retain(|violation| {
-                violation.time + self.config.clock_uncertainty < complete_until
-                    && !violation.rule.needs_every_stream()
+                let is_before_loss =
+                    violation.time + self.config.clock_uncertainty < complete_until;
+                violation.rule.needs_no_other_record()
+                    || (is_before_loss && !violation.rule.needs_every_stream())
             });
         }
         violations

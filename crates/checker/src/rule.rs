@@ -104,6 +104,13 @@ impl Rule {
         }
     }
 
+    /// Whether the records that break the rule prove the violation, whatever else is missing.
+    pub(crate) fn needs_no_other_record(self) -> bool {
+        use Rule::*;
+        matches!(self, WrongRecovery | TwoLeaders | DivergentLogs | WrongFsync | OutputWhileFrozen)
+            || self.promise() == Promise::Reachability
+    }
+
     /// Whether a stream that is missing altogether could make a correct run break the rule.
     pub(crate) fn needs_every_stream(self) -> bool {
         use Rule::*;

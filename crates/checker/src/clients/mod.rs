@@ -24,6 +24,8 @@ use crate::{OperationCounts, Rule};
 
 /// An operation must finish within a period of this length that no fault disturbs.
 const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
+/// A load process that invokes operations this late is starved, and may cause timeouts itself.
+const MAX_SCHEDULE_DELAY: Duration = Duration::from_secs(1);
 /// A transaction holds locks on other shards after its client has the reply, so the faulted ones
 /// are remembered, in two generations of this size.
 const FAULTED_GENERATION_SIZE: usize = 1 << 16;
@@ -41,6 +43,7 @@ struct Session {
 pub(crate) struct Clients {
     sessions: FxHashMap<ClientId, Session>,
     event_count: u64,
+    last_starved: Option<Timestamp>,
     faulted_mutations: [FxHashSet<RequestId>; 2],
     pub counts: OperationCounts,
     pub latency: LatencyRecorder,
@@ -112,6 +115,12 @@ impl Clients {
 
     fn start_operation(&mut self, operation: PendingOperation) {
         self.counts.invoked += 1;
+        if operation.invoked.time - operation.scheduled > MAX_SCHEDULE_DELAY
+            && !operation.is_mutation
+        {
+            // A mutation can also be late because it waited for an id grant.
+            self.last_starved = Some(operation.invoked.time);
+        }
         let session = self.sessions.entry(operation.id.client).or_default();
         session.order.add_invocation(&operation);
         if let Some(repeated) = session.pending.insert(operation.id.sequence, operation) {
@@ -223,7 +232,12 @@ impl Clients {
             Rule::UnexplainedTimeout => (MAX_SERVICE_TIME.min(time - invoked), "timed out"),
             _ => (MAX_SERVICE_TIME, "was still pending"),
         };
-        if available >= required {
+        if available >= required && self.last_starved >= Some(invoked) {
+            self.findings.report_gap(format!(
+                "operations timed out while the load ran more than {MAX_SCHEDULE_DELAY:?} behind its \
+                 schedule, so liveness cannot be judged"
+            ));
+        } else if available >= required {
             self.findings.report_violation(rule, time, operation.shard, || {
                 let message = format!(
                     "{operation} {predicate} after {:.1?}, although no fault affected it for \

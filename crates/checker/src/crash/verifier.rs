@@ -59,9 +59,12 @@ pub(crate) struct WindowCounts {
 impl Verifier {
     pub(super) fn new(trace: &Trace) -> Self {
         let mut verifier = Self::default();
-        verifier.slots.reserve(trace.medium.len());
-        for (&sector, &version) in &trace.medium {
-            verifier.assign_slot(sector, version);
+        let written = trace.window.iter().flat_map(|write| write.list_versions());
+        let mut sectors: Vec<u64> = written.map(|(sector, _)| sector).collect();
+        sectors.extend(trace.medium.keys());
+        sectors.sort_unstable();
+        for sector in sectors {
+            verifier.assign_slot(sector, trace.medium.get(&sector).copied().unwrap_or_default());
         }
         for write in &trace.window {
             for (sector, version) in write.list_versions() {
@@ -134,9 +137,14 @@ impl Verifier {
         state: impl IntoIterator<Item = (u64, u64)>,
     ) -> Result<Vec<Option<u64>>, Unreachable> {
         let mut targets = vec![None; self.sectors.len()];
+        let mut next_slot = 0;
         for (sector, write_id) in state {
-            let rule = match self.slots.get(&sector) {
-                Some(&slot) if targets[slot as usize].replace(write_id).is_none() => continue,
+            // Slots ascend by sector, as most states do, which saves the lookup.
+            let is_next = self.sectors.get(next_slot as usize) == Some(&sector);
+            let slot = if is_next { Some(next_slot) } else { self.slots.get(&sector).copied() };
+            next_slot = slot.map_or(0, |slot| slot + 1);
+            let rule = match slot {
+                Some(slot) if targets[slot as usize].replace(write_id).is_none() => continue,
                 Some(_) => BrokenRule::Repeated,
                 None if write_id == 0 => continue,
                 None => BrokenRule::NeverWritten { write_id },

@@ -36,6 +36,7 @@ pub struct History {
     pub records: Vec<(Source, Record)>,
     pub now: Timestamp,
     pub clock_uncertainty: Duration,
+    pub schedule_delay: Duration,
     logs: [Vec<EntryLabel>; 2],
     committed_counts: [usize; 2],
     origins: BTreeMap<RequestId, ShardId>,
@@ -97,7 +98,7 @@ impl History {
         let id = RequestId { client: ClientId(client), sequence: Sequence(self.allocate_id()) };
         self.origins.insert(id, operation.origin_shard());
         let call = Call { caller: Default::default(), time: Default::default(), operation };
-        let schedule_delay = Duration::ZERO;
+        let schedule_delay = self.schedule_delay;
         self.record_client(ClientEvent::Invoked { id, call, durability, schedule_delay });
         id
     }

@@ -1,7 +1,9 @@
 //! A history with missing records is neither a pass nor a violation.
 
+use std::time::Duration;
+
 use flushline_checker::Rule;
-use flushline_history::{Event, HarnessEvent, ServerEvent, Source};
+use flushline_history::{Completion, Event, HarnessEvent, ServerEvent, Source};
 use flushline_protocol::{Errno, Operation};
 
 use crate::builder::{FOLLOWER, History, LEADER};
@@ -90,6 +92,28 @@ fn violation_before_the_loss_is_kept() {
     history.run_transaction(build_rename(A, "f", B, "g"), Err(Errno::ENOENT));
     report_lost_agent(&mut history);
     assert_eq!(history.list_broken_rules(), [Rule::EarlyReply]);
+}
+
+#[test]
+fn unreachable_state_at_the_end_of_a_stream_is_kept() {
+    let mut history = History::new();
+    history.cut_power(FOLLOWER, 0, 0);
+    report_lost_agent(&mut history);
+    assert_eq!(history.list_broken_rules(), [Rule::UnreachableState]);
+}
+
+#[test]
+fn timeout_in_a_starved_load_process_is_a_gap() {
+    let mut history = History::new();
+    let id = history.invoke_sync(build_lookup(A, "f"));
+    history.advance_time(Duration::from_secs(20));
+    history.schedule_delay = Duration::from_secs(2);
+    history.run_read(build_lookup(A, "f"), build_found(A));
+    history.complete_operation(id, Completion::TimedOut);
+    history.end_run(0, &[]);
+    let report = history.check_history();
+    assert_eq!(report.violations, []);
+    assert!(report.gaps[0].ends_with("liveness cannot be judged"), "{:?}", report.gaps);
 }
 
 #[test]
