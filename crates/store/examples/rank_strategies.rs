@@ -13,8 +13,8 @@ use strum::IntoEnumIterator;
 use crate::simulation::{STORE_MUTANTS, Simulation};
 
 const STEP_COUNT: usize = 2000;
-const MAX_DETECTION_COUNT: u64 = 200;
-const MAX_POWER_LOSS_COUNT: u64 = 10_000;
+const MAX_DETECTION_COUNT: u64 = 100;
+const MAX_POWER_LOSS_COUNT: u64 = 5000;
 
 fn measure_strategy(mutant: Mutant, strategy: Option<Strategy>) -> String {
     let (mut seed, mut detection_count, mut power_loss_count) = (0, 0, 0);
@@ -31,9 +31,11 @@ fn measure_strategy(mutant: Mutant, strategy: Option<Strategy>) -> String {
 
 fn main() {
     println!("| strategy | {} |", STORE_MUTANTS.map(|mutant| mutant.to_string()).join(" | "));
-    for strategy in Strategy::iter().map(Some).chain([None]) {
-        let cells = STORE_MUTANTS.into_par_iter().map(|mutant| measure_strategy(mutant, strategy));
+    let strategies: Vec<_> = Strategy::iter().map(Some).chain([None]).collect();
+    let rows = strategies.into_par_iter().map(|strategy| {
+        let cells = STORE_MUTANTS.map(|mutant| measure_strategy(mutant, strategy));
         let name = strategy.map_or("default mix".to_owned(), |strategy| strategy.to_string());
-        println!("| {name} | {} |", cells.collect::<Vec<_>>().join(" | "));
-    }
+        format!("| {name} | {} |\n", cells.join(" | "))
+    });
+    print!("{}", rows.collect::<String>());
 }

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use flushline_faults::CrashPoint;
 
-use crate::log_writer::LogWriter;
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
 use crate::table::{Run, Table, TableBuilder};
 use crate::tree::Tree;
@@ -72,20 +71,11 @@ impl Compactor {
     }
 
     /// Starts the most urgent job, unless one is running.
-    pub fn schedule_job(
-        &mut self,
-        config: &StoreConfig,
-        tree: &mut Tree,
-        volume: &mut Volume,
-        log_writer: &LogWriter,
-    ) {
+    pub fn schedule_job(&mut self, config: &StoreConfig, tree: &mut Tree, volume: &mut Volume) {
         if self.job.is_some() {
             return;
         }
-        // Recovery requires the log on disk to reach the checkpoint.
-        let oldest = tree.immutable_memtables.back();
-        let can_checkpoint =
-            oldest.is_some_and(|oldest| log_writer.has_submitted(oldest.position.lsn));
+        let can_checkpoint = !tree.immutable_memtables.is_empty();
         let prefers_checkpoint = can_checkpoint && tree.runs.len() < MAX_RUN_COUNT;
         let (kind, inputs) = if !prefers_checkpoint
             && let Some(output_index) = self.select_compaction(config, tree, volume)

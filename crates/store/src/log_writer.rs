@@ -19,10 +19,10 @@ use crate::manifest::LogStart;
 use crate::space::{ALIGNMENT_BYTES, Extent};
 use crate::{FlushedState, LogVersion};
 
-/// Ring space for a wrap, the frame of a snapshot install and its sector padding.
-const INSTALL_RESERVE_BYTES: u64 = MAX_FRAME_BYTES as u64 + 2 * ALIGNMENT_BYTES;
-/// Ring space for the first frames of recoveries that find the log full.
-const RECOVERY_RESERVE_BYTES: u64 = 128 << 10;
+/// Ring space for the frame of a snapshot install and its sector padding.
+const INSTALL_RESERVE_BYTES: u64 = 2 * ALIGNMENT_BYTES;
+/// Ring space for the first frames of recoveries that find the log full, and a wrap among them.
+const RECOVERY_RESERVE_BYTES: u64 = (128 << 10) + MAX_FRAME_BYTES as u64;
 
 /// A point from which recovery can replay the log.
 #[derive(Clone, Copy, Default)]
@@ -134,11 +134,6 @@ impl LogWriter {
         self.queue.push_back(change);
     }
 
-    /// Whether the entries up to `lsn` have left the queue.
-    pub fn has_submitted(&self, lsn: Lsn) -> bool {
-        self.queue.iter().filter_map(LogChange::kept_lsn).all(|kept_lsn| kept_lsn >= lsn)
-    }
-
     /// Returns the offset from which a recovery must read to find the entries above `lsn`.
     pub fn find_replay_offset(&self, lsn: Lsn) -> u64 {
         self.index.find_boundary(lsn, u64::MAX).link.offset
@@ -165,17 +160,28 @@ impl LogWriter {
         Some(change)
     }
 
+    /// The first frame of an incarnation has no changes; it states what recovery found.
+    fn is_opening(&self) -> bool {
+        self.header.frame_number == 0
+    }
+
+    fn max_frame_length(&self) -> usize {
+        FRAME_OVERHEAD_BYTES + self.queued_bytes.min(MAX_CHANGE_BYTES)
+    }
+
+    /// Whether the ring has space for the next frame.
+    pub fn has_space(&self) -> bool {
+        let end_offset = self.index.end_link().offset + self.max_frame_length() as u64;
+        let used_bytes = self.ring.get_next_offset(end_offset) - self.start_offset();
+        let recovery_bytes = if self.is_opening() { 0 } else { RECOVERY_RESERVE_BYTES };
+        used_bytes + recovery_bytes + INSTALL_RESERVE_BYTES <= self.ring.size_bytes
+    }
+
     /// Writes queued changes as one frame, if no write is in flight and the ring has space.
     pub fn submit_changes(&mut self, io: &mut IoQueue) {
-        // The first frame of an incarnation has no changes; it states what recovery found.
-        let is_first = self.header.frame_number == 0;
-        let max_length = FRAME_OVERHEAD_BYTES + self.queued_bytes.min(MAX_CHANGE_BYTES);
-        let reserved_bytes =
-            INSTALL_RESERVE_BYTES + if is_first { 0 } else { RECOVERY_RESERVE_BYTES };
-        let used_bytes = self.index.end_link().offset - self.start_offset();
-        let has_space = used_bytes + max_length as u64 + reserved_bytes <= self.ring.size_bytes;
-        let is_ready = self.in_flight.is_none() && self.reset.is_none() && has_space;
-        if is_ready && (is_first || !self.queue.is_empty()) {
+        let is_ready = self.in_flight.is_none() && self.reset.is_none() && self.has_space();
+        if is_ready && (self.is_opening() || !self.queue.is_empty()) {
+            let max_length = self.max_frame_length();
             let (mut changes, mut free_bytes) = (Vec::new(), MAX_CHANGE_BYTES);
             while let Some(change) =
                 self.pop_change_if(|next| next.max_encoded_bytes() <= free_bytes)
@@ -235,6 +241,14 @@ impl LogWriter {
     /// Chooses the start of the log for a manifest whose tree holds the entries up to `checkpoint`.
     pub fn prepare_start(&mut self, log: &Log, checkpoint: Lsn, retained_bytes: u64) -> LogStart {
         let end_link = self.index.end_link();
+        // If the checkpoint is ahead of the frames, it replaces them as a snapshot does. Waiting
+        // for its entries to be written could deadlock on a full ring.
+        let is_checkpointed =
+            |change: &LogChange| change.kept_lsn().is_some_and(|lsn| lsn < checkpoint);
+        for _ in 0..self.queue.iter().rposition(is_checkpointed).map_or(0, |index| index + 1) {
+            self.pop_change_if(|_| true);
+            self.reset = Some(Reset::Requested);
+        }
         if self.reset.is_some() {
             while self.pop_change_if(|change| change.kept_lsn().is_none()).is_some() {}
             self.index = FrameIndex::new(end_link, self.header.last.lsn);

@@ -119,14 +119,17 @@ impl Store {
     fn run_background_step(&mut self) -> Result<(), StoreError> {
         // Frames without writes fill the log too, so the memtable's size is not a sufficient trigger.
         self.unapplied_offset = self.log_writer.find_replay_offset(self.applied_position().lsn);
-        if self.unapplied_offset >= self.memtable_offset + self.config.checkpoint_bytes {
+        let is_due = self.unapplied_offset >= self.memtable_offset + self.config.checkpoint_bytes;
+        let has_entries = self.applied_position() != self.tree.checkpoint;
+        let is_urgent = !self.log_writer.has_space() && self.tree.immutable_memtables.is_empty();
+        if is_due || has_entries && is_urgent {
             self.rotate_memtable();
         }
         let Self { config, tree, volume, compactor, .. } = self;
         if let Some(crash_point) = compactor.run_step(config, tree, volume)? {
             self.committer.request_commit(Some(crash_point));
         }
-        compactor.schedule_job(config, tree, volume, &self.log_writer);
+        compactor.schedule_job(config, tree, volume);
         volume.cache.evict_blocks(config.cache_bytes);
         self.begin_commit()
     }
