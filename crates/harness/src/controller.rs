@@ -133,10 +133,10 @@ impl Controller<'_, '_> {
             }
             anyhow::Ok(())
         });
-        self.wait_until(Duration::MAX, |controller| {
+        let result = self.wait_until(Duration::MAX, |controller| {
             Ok(monitor.is_finished()
                 || controller.scheduler.as_ref().is_some_and(Scheduler::is_finished))
-        })?;
+        });
         drop(stop_sender);
         join_thread(monitor)?;
 
@@ -144,7 +144,7 @@ impl Controller<'_, '_> {
         self.results.load_time = read_clock() - start_time;
         self.results.scheduled_operation_count = counts.scheduled;
         self.results.offered_operation_count = counts.offered;
-        Ok(())
+        result.map(drop)
     }
 
     fn record_final_state(&mut self) -> anyhow::Result<()> {

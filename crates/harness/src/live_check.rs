@@ -1,23 +1,32 @@
 //! Feeds the history to the checker while it is written, so that the verdict follows the run closely.
+//!
+//! One thread decodes and merges the streams, and another routes the records to the checker's workers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::Duration;
 
 use flushline_campaign::Campaign;
 use flushline_checker::{CheckReport, Checker, Config};
 use flushline_dataset::Dataset;
 use flushline_faults::CrashPoint;
-use flushline_history::{Event, HistoryReader, RunDirectory, ServerEvent, Source, StreamError};
+use flushline_history::{
+    Event, HistoryReader, Record, RunDirectory, ServerEvent, Source, StreamError,
+};
 
 use crate::progress::Progress;
+use crate::run::join_thread;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-const RECORDS_PER_PROGRESS_UPDATE: usize = 1 << 16;
+const MAX_BATCH_RECORDS: usize = 4096;
+const MAX_QUEUED_BATCHES: usize = 32;
+/// The checker shares the machine with the processes under test, whose timing it must not disturb.
+const CORES_PER_CHECKER_THREAD: usize = 4;
 
 /// How often each crash point froze a replica.
 type CrashPointCounts = BTreeMap<CrashPoint, u64>;
+type Batch = Vec<(Source, Record)>;
 
 pub struct LiveCheck<'a> {
     pub campaign: &'a Campaign,
@@ -32,7 +41,7 @@ impl LiveCheck<'_> {
         &self,
         clock_uncertainty: Duration,
         end: Receiver<()>,
-    ) -> Result<(CheckReport, CrashPointCounts), StreamError> {
+    ) -> anyhow::Result<(CheckReport, CrashPointCounts)> {
         let Campaign { cluster, seed, ref namespace, .. } = *self.campaign;
         let config = Config {
             shard_count: cluster.shards,
@@ -40,40 +49,60 @@ impl LiveCheck<'_> {
             clock_uncertainty,
         };
         let dataset = Arc::new(Dataset::new(namespace, cluster.shards, seed));
-        let mut checker = Checker::new(config, dataset).with_threads(rayon::current_num_threads());
-
-        let replica_sources = cluster
-            .list_replicas()
-            .flat_map(|replica| [Source::Server(replica), Source::Disk(replica)]);
-        let client_sources = (0..self.load_process_count).map(Source::Clients);
-        let sources = replica_sources.chain(client_sources).chain([Source::Harness]);
-        let mut history = HistoryReader::follow(self.directory, sources);
+        let thread_count = rayon::current_num_threads().div_ceil(CORES_PER_CHECKER_THREAD);
+        let mut checker = Checker::new(config, dataset).with_threads(thread_count);
         let mut crash_points = CrashPointCounts::new();
-        while end.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            self.push_available_records(&mut history, &mut checker, &mut crash_points)?;
-        }
-        history.stop_following()?;
-        self.push_available_records(&mut history, &mut checker, &mut crash_points)?;
+        std::thread::scope(|scope| {
+            let (sender, batches) = mpsc::sync_channel(MAX_QUEUED_BATCHES);
+            let reader = scope.spawn(move || self.read_history(&end, &sender));
+            for batch in batches {
+                for (source, record) in batch {
+                    if let Event::Server(ServerEvent::Frozen { crash_point: Some(point) }) =
+                        record.event
+                    {
+                        *crash_points.entry(point).or_default() += 1;
+                    }
+                    checker.push_record(source, record);
+                }
+                self.progress.update_counts(|counts| counts.check = checker.get_progress());
+            }
+            join_thread(reader)
+        })?;
         Ok((checker.finish(), crash_points))
     }
 
-    fn push_available_records(
+    fn read_history(
         &self,
-        history: &mut HistoryReader,
-        checker: &mut Checker,
-        crash_points: &mut CrashPointCounts,
+        end: &Receiver<()>,
+        sender: &SyncSender<Batch>,
     ) -> Result<(), StreamError> {
-        loop {
-            self.progress.update_counts(|counts| counts.check = checker.get_progress());
-            for _ in 0..RECORDS_PER_PROGRESS_UPDATE {
-                let Some((source, record)) = history.read_record()? else { return Ok(()) };
-                if let Event::Server(ServerEvent::Frozen { crash_point: Some(point) }) =
-                    record.event
-                {
-                    *crash_points.entry(point).or_default() += 1;
-                }
-                checker.push_record(source, record);
-            }
+        let replicas = self.campaign.cluster.list_replicas();
+        let replica_sources =
+            replicas.flat_map(|replica| [Source::Server(replica), Source::Disk(replica)]);
+        let client_sources = (0..self.load_process_count).map(Source::Clients);
+        let sources = replica_sources.chain(client_sources).chain([Source::Harness]);
+        let mut history = HistoryReader::follow(self.directory, sources);
+        while end.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            send_available_records(&mut history, sender)?;
+        }
+        history.stop_following()?;
+        send_available_records(&mut history, sender)
+    }
+}
+
+fn send_available_records(
+    history: &mut HistoryReader,
+    sender: &SyncSender<Batch>,
+) -> Result<(), StreamError> {
+    loop {
+        let mut batch = Vec::with_capacity(MAX_BATCH_RECORDS);
+        while batch.len() < MAX_BATCH_RECORDS
+            && let Some(record) = history.read_record()?
+        {
+            batch.push(record);
+        }
+        if batch.is_empty() || sender.send(batch).is_err() {
+            return Ok(());
         }
     }
 }

@@ -119,9 +119,9 @@ fn record_history(
         });
         control_run(campaign, options, loads, progress, &mut recorder, results)?;
         drop(stop_sender);
-        join_thread(downloader)?;
-        measure_resources(deployment, results)
+        join_thread(downloader)
     });
+    let run_result = run_result.and(measure_resources(deployment, results));
     if let Err(error) = run_result.and(deployment.stop().map_err(Into::into)) {
         results.errors.push(format!("{error:#}"));
         let reason = "the run ended with an error".to_owned();
