@@ -1,10 +1,13 @@
 //! TLS 1.3 with one pinned certificate per cluster. It authenticates the listener; the role token
 //! authenticates the opener.
+//!
+//! Handshakes run on the event loop, thousands at once after a failover, so they use Ed25519 and
+//! X25519 and not the libraries' much slower default, P-384. See `journal/transport.md`.
 
 use std::io::{BufRead, Write};
 use std::sync::Arc;
 
-use rustls::crypto::CryptoProvider;
+use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
@@ -26,14 +29,17 @@ pub enum TlsError {
 
 impl TlsIdentity {
     pub fn generate() -> Result<Self, TlsError> {
-        let pair = rcgen::generate_simple_self_signed([SERVER_NAME.to_owned()])?;
-        Ok(Self { certificate: pair.cert.pem(), private_key: pair.signing_key.serialize_pem() })
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519)?;
+        let certificate =
+            rcgen::CertificateParams::new([SERVER_NAME.to_owned()])?.self_signed(&key)?;
+        Ok(Self { certificate: certificate.pem(), private_key: key.serialize_pem() })
     }
 }
 
 #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but needs only a C compiler")]
 fn create_provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    let kx_groups = vec![ring::kx_group::X25519];
+    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }
 
 pub(crate) fn create_client_config(certificate: &str) -> Result<Arc<ClientConfig>, TlsError> {

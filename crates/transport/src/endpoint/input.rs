@@ -23,6 +23,7 @@ const READ_COST_BYTES: usize = 128;
 const CLIENT_BUDGET_TIME: Duration = Duration::from_millis(4);
 /// The most that a connection may send without authenticating, its TLS handshake included.
 const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
+const MAX_HANDSHAKE_READS_PER_ITERATION: usize = 64;
 
 #[derive(Default)]
 struct ReadQueue {
@@ -41,6 +42,7 @@ impl ReadQueue {
 #[derive(Default)]
 pub(super) struct InputState {
     priority_queue: ReadQueue,
+    handshake_queue: ReadQueue,
     client_queue: ReadQueue,
     client_budget_bytes: usize,
     /// Set by the first client input of an iteration.
@@ -62,19 +64,25 @@ impl InputState {
     pub fn has_work(&self) -> bool {
         self.current.is_some()
             || !self.priority_queue.ids.is_empty()
+            || !self.handshake_queue.ids.is_empty()
             || !self.client_queue.ids.is_empty()
     }
 
     pub fn queue_read(&mut self, id: ConnectionId, connection: &mut Connection) {
         if !std::mem::replace(&mut connection.is_read_queued, true) {
-            let is_client = connection.origin.is_client();
-            let queue = if is_client { &mut self.client_queue } else { &mut self.priority_queue };
+            let queue = match connection.origin {
+                Origin::Unauthenticated => &mut self.handshake_queue,
+                Origin::Accepted(Identity::Client) => &mut self.client_queue,
+                Origin::Accepted(_) | Origin::Outgoing => &mut self.priority_queue,
+            };
             queue.ids.push_back(id);
         }
     }
 
     pub fn start_iteration(&mut self) {
         self.priority_queue.due_count = self.priority_queue.ids.len();
+        self.handshake_queue.due_count =
+            self.handshake_queue.ids.len().min(MAX_HANDSHAKE_READS_PER_ITERATION);
         self.client_queue.due_count = self.client_queue.ids.len();
         self.client_budget_bytes = CLIENT_BUDGET_BYTES;
         self.client_deadline = None;
@@ -87,7 +95,10 @@ impl InputState {
 
     fn pop_due(&mut self) -> Option<ConnectionId> {
         let has_budget = self.client_budget_bytes > 0;
-        self.priority_queue.pop_due().or_else(|| has_budget.then(|| self.client_queue.pop_due())?)
+        self.priority_queue
+            .pop_due()
+            .or_else(|| self.handshake_queue.pop_due())
+            .or_else(|| has_budget.then(|| self.client_queue.pop_due())?)
     }
 
     fn get_bytes(&self) -> &[u8] {
