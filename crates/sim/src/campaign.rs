@@ -7,6 +7,7 @@ use flushline_campaign::{
     Action, Campaign, CampaignError, ClusterConfig, Observation, Report, RunResults, Scheduler,
     SchedulerOutput,
 };
+use flushline_checker::Rule;
 use flushline_client_core::Config as ClientConfig;
 use flushline_dataset::Dataset;
 use flushline_faults::Mutant;
@@ -70,6 +71,17 @@ pub fn run_seed(
     Ok(report)
 }
 
+/// Whether the checker, as opposed to the scheduler, finds the promise of `mutant` violated.
+pub fn is_mutant_detected(campaign: &Campaign, seed: u64, mutant: Mutant) -> bool {
+    let options = RunOptions { mutant: Some(mutant), ..RunOptions::default() };
+    let mut violations =
+        run_seed(campaign, seed, &options).into_iter().flat_map(|it| it.violations);
+    violations.any(|violation| {
+        violation.promise == mutant.violated_promise()
+            && !matches!(violation.rule, Rule::ServerExit | Rule::RecoveryTimeout)
+    })
+}
+
 struct Simulation {
     config: ClusterConfig,
     cluster: Cluster<Context>,
@@ -130,9 +142,7 @@ impl Simulation {
         {
             self.run_step();
         }
-        if self.has_failed() {
-            self.cluster.mark_incomplete("the run stopped at the failure of a shard".to_owned());
-        } else {
+        if !self.has_failed() {
             self.cluster.record_final_state();
             while let Some(event) = self.cluster.run_until(self.cluster.now()) {
                 self.handle_event(event);

@@ -10,7 +10,7 @@ mod queue;
 mod recorder;
 mod sweep;
 
-pub use campaign::{EMBEDDED_CAMPAIGN, RunOptions, run_seed};
+pub use campaign::{EMBEDDED_CAMPAIGN, RunOptions, is_mutant_detected, run_seed};
 pub use cluster::{Cluster, ClusterEvent};
 pub use sweep::{SweepReport, run_seeds};
 

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::SimulationError;
 
 pub struct Recorder {
-    pub checker: Checker,
+    checker: Checker,
     /// Dropped at the first write error, which goes to `results.errors`.
     files: Option<RunFiles>,
     results: RunResults,

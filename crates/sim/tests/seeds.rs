@@ -31,20 +31,12 @@ fn regression_corpus_passes() {
 #[cfg(feature = "mutants")]
 #[test]
 fn every_mutant_breaks_its_promise_within_500_seeds() {
-    use flushline_checker::{Rule, Violation};
     use flushline_faults::Mutant;
+    use flushline_sim::is_mutant_detected;
     use strum::IntoEnumIterator;
 
     let campaign = parse_embedded_campaign(&[]);
-    let is_detected = |mutant: Mutant, seed| {
-        let options = RunOptions { mutant: Some(mutant), ..RunOptions::default() };
-        let is_expected = |violation: &Violation| {
-            let is_from_checker =
-                !matches!(violation.rule, Rule::ServerExit | Rule::RecoveryTimeout);
-            is_from_checker && violation.promise == mutant.violated_promise()
-        };
-        run_seed(&campaign, seed, &options).unwrap().violations.iter().any(is_expected)
-    };
-    let is_undetected = |&mutant: &Mutant| !(0..500).any(|seed| is_detected(mutant, seed));
+    let is_undetected =
+        |&mutant: &Mutant| !(0..500).any(|seed| is_mutant_detected(&campaign, seed, mutant));
     assert_eq!(Mutant::iter().par_bridge().filter(is_undetected).collect::<Vec<_>>(), []);
 }

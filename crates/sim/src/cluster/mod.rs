@@ -193,11 +193,6 @@ impl<T> Cluster<T> {
         self.recorder.record_event(self.now(), Source::Harness, HistoryEvent::Harness(event));
     }
 
-    /// Tells the checker that the run stops without [`Self::record_final_state`].
-    pub fn mark_incomplete(&mut self, reason: String) {
-        self.recorder.checker.mark_incomplete(reason);
-    }
-
     /// Returns the check, the crashes, the fired crash points, the trace digest and any errors.
     pub fn finish(self) -> RunResults {
         self.recorder.finish()
