@@ -9,17 +9,17 @@ use crate::{State, Window};
 /// Changes whenever a window, a strategy and a seed give another state.
 pub const SAMPLER_VERSION: u32 = 1;
 
-/// The weights with which a crash draws its strategy. `journal/` has the ranking behind them.
+/// The weights with which a crash draws its strategy; see `journal/sampling-strategies.md`.
 const DEFAULT_MIX: [(Strategy, u64); 9] = [
-    (Strategy::LoseAll, 15),
-    (Strategy::KeepAll, 5),
-    (Strategy::Prefix, 10),
-    (Strategy::PrefixWithGap, 15),
-    (Strategy::DropFew, 15),
-    (Strategy::KeepFew, 10),
-    (Strategy::TornWrite, 15),
-    (Strategy::AddressOrder, 5),
-    (Strategy::Uniform, 10),
+    (Strategy::LoseAll, 20),
+    (Strategy::KeepAll, 2),
+    (Strategy::Prefix, 4),
+    (Strategy::PrefixWithGap, 7),
+    (Strategy::DropFew, 10),
+    (Strategy::KeepFew, 25),
+    (Strategy::TornWrite, 5),
+    (Strategy::AddressOrder, 12),
+    (Strategy::Uniform, 15),
 ];
 
 /// The most writes that `DropFew` and `KeepFew` select, and that follow a gap.
