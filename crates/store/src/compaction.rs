@@ -21,7 +21,7 @@ const MIN_GROWTH_FACTOR: u64 = 3;
 /// All runs are compacted once the newer ones exceed this fraction of the oldest.
 const SPACE_AMPLIFICATION_DIVISOR: u64 = 8;
 /// Below this many checkpoints' worth of newer runs, reclaiming space is not worth the writes.
-const MIN_RECLAIMED_CHECKPOINTS: u64 = 16;
+const MIN_RECLAIMED_CHECKPOINTS: u64 = 32;
 /// From this run count on, compaction precedes checkpoints, so the log fills and writers wait.
 const MAX_RUN_COUNT: usize = 32;
 /// A long compaction commits a manifest, and so frees its inputs, after this many tables.
@@ -43,7 +43,7 @@ struct Job {
     builder: TableBuilder,
     should_cache: bool,
     next_key: Vec<u8>,
-    tables: Vec<Arc<Table>>,
+    tables: Vec<Table>,
 }
 
 /// Runs one job at a time. Nothing else changes the tree's runs while a job exists.

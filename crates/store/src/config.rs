@@ -30,7 +30,7 @@ impl StoreConfig {
             sector_bytes,
             log_bytes: 64 << 20,
             retained_log_bytes: 16 << 20,
-            checkpoint_bytes: 8 << 20,
+            checkpoint_bytes: 4 << 20,
             block_bytes: 8 << 10,
             table_bytes: 2 << 20,
             cache_bytes: 384 << 20,

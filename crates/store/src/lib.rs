@@ -17,6 +17,7 @@ mod frame;
 #[cfg(test)]
 mod fuzz_tests;
 mod io;
+mod key;
 mod log;
 mod log_writer;
 mod manifest;

@@ -95,7 +95,6 @@ pub struct LogWriter {
     queued_bytes: usize,
     /// The state after all changes that have left `queue`.
     header: FrameHeader,
-
     reset: Option<Reset>,
     in_flight: Option<LogPrefix>,
     pub written: LogPrefix,
@@ -118,7 +117,6 @@ impl LogWriter {
             index,
             tail,
             header: FrameHeader { incarnation, frame_number: 0, hard_state, last },
-
             flushed: LogPrefix { end_offset: flushed_offset, ..LogPrefix::default() },
             ..Self::default()
         }
@@ -153,7 +151,6 @@ impl LogWriter {
         self.queued_bytes -= change.max_encoded_bytes();
         match &change {
             LogChange::Append(entry) => self.header.last = entry.position,
-
             LogChange::HardState(hard_state) => self.header.hard_state = *hard_state,
             LogChange::Install(_) => unreachable!("an install is never queued"),
         }

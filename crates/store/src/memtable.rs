@@ -10,6 +10,7 @@ use hashbrown::HashTable;
 use crate::WriteBatch;
 
 use crate::filter::KeyHash;
+use crate::key::KeyPrefix;
 
 const MAX_LEAF_LENGTH: usize = 32;
 const MAX_UNSORTED_KEYS: usize = 8192;
@@ -56,19 +57,6 @@ impl Arena {
     fn get_value(&self, id: RecordId) -> Option<&[u8]> {
         let length = self.read_field(id, 2).checked_sub(1)?;
         Some(&self.0[self.read_field(id, 1)..][..length])
-    }
-}
-
-/// The first 20 bytes of a key, padded with zeros. Most comparisons need no more.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct KeyPrefix([u32; 5]);
-
-impl KeyPrefix {
-    fn new(key: &[u8]) -> Self {
-        let mut words = [[0; 4]; 5];
-        let length = key.len().min(size_of::<Self>());
-        words.as_flattened_mut()[..length].copy_from_slice(&key[..length]);
-        Self(words.map(u32::from_be_bytes))
     }
 }
 

@@ -107,7 +107,7 @@ impl Cursor<'_> {
 
 struct RunCursor<'a> {
     table: &'a Table,
-    later_tables: &'a [Arc<Table>],
+    later_tables: &'a [Table],
     index: BlockCursor,
     block: BlockCursor,
 }
@@ -116,7 +116,7 @@ impl<'a> RunCursor<'a> {
     /// `key` must not exceed the last key of the first table.
     fn seek(
         volume: &mut Volume,
-        tables: &'a [Arc<Table>],
+        tables: &'a [Table],
         key: &[u8],
         read_ahead_count: usize,
     ) -> Result<Option<Self>, CacheMiss> {

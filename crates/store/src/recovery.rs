@@ -133,7 +133,7 @@ impl Recovery {
         self.buffer.discard_before(durable_offset);
 
         // Read the whole next frame, and some of what follows it to recognize corruption.
-        let read_bytes = (config.checkpoint_bytes / 8).clamp(16 << 10, 1 << 20);
+        let read_bytes = (config.checkpoint_bytes / 4).clamp(16 << 10, 1 << 20);
         let frame_length = Frame::peek_length(self.buffer.slice_from(end_offset)).unwrap_or(0);
         let ring = self.superblock.ring;
         let cycle_end = ring.get_cycle_end(end_offset);

@@ -5,19 +5,21 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::block::BlockBuilder;
 use crate::cache::{BlockHandle, BlockId};
 use crate::encoding::{append_checksum, write_varint};
 use crate::filter::{KeyHash, append_filter};
+use crate::key::{KeyPrefix, PrefixedKey};
 use crate::space::{Allocator, Extent};
 use crate::{StoreConfig, StoreError};
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Table {
     pub extent: Arc<Extent>,
-    pub last_key: Vec<u8>,
+    pub last_key: PrefixedKey,
     pub index: BlockHandle,
     pub filter: Option<BlockHandle>,
 }
@@ -25,7 +27,7 @@ pub struct Table {
 /// Tables with disjoint key ranges, in key order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Run {
-    pub tables: Vec<Arc<Table>>,
+    pub tables: Vec<Table>,
     /// Records below this key were compacted into a newer run and must be ignored.
     pub start_key: Vec<u8>,
     /// If positive, this run is the unfinished output of compacting that many following runs.
@@ -38,13 +40,14 @@ impl Run {
     }
 
     /// Returns the tables that hold keys at or above `key`.
-    pub fn find_tables(&self, key: &[u8]) -> &[Arc<Table>] {
-        &self.tables[self.tables.partition_point(|table| *table.last_key < *key)..]
+    pub fn find_tables(&self, key: &[u8]) -> &[Table] {
+        let prefix = KeyPrefix::new(key);
+        &self.tables[self.tables.partition_point(|table| table.last_key.is_below(key, prefix))..]
     }
 }
 
 pub struct BuiltTable {
-    pub table: Arc<Table>,
+    pub table: Table,
     pub data: Vec<u8>,
     pub handles: Vec<BlockHandle>,
 }
@@ -143,9 +146,9 @@ impl TableBuilder {
         let index = self.seal_block();
         let extent = allocator.allocate_extent(self.extent_id, self.data.len())?;
         self.extent_id = allocator.generate_id();
-        let last_key = self.block.last_key().to_vec();
+        let last_key = Bytes::copy_from_slice(self.block.last_key()).into();
         Ok(Some(BuiltTable {
-            table: Arc::new(Table { extent, last_key, index, filter }),
+            table: Table { extent, last_key, index, filter },
             data: std::mem::take(&mut self.data),
             handles: std::mem::take(&mut self.handles),
         }))

@@ -1,7 +1,5 @@
 //! Reads and writes tables through the cache.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 
 use crate::block::{BlockCursor, find_successor};
@@ -33,7 +31,7 @@ impl Volume {
         &mut self,
         builder: &mut TableBuilder,
         should_cache: bool,
-    ) -> Result<Option<Arc<Table>>, StoreError> {
+    ) -> Result<Option<Table>, StoreError> {
         let built = builder.finish_table(&mut self.allocator)?;
         Ok(built.map(|BuiltTable { table, data, handles }| {
             for handle in handles.into_iter().filter(|_| should_cache) {

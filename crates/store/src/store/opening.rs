@@ -11,6 +11,7 @@ use super::commit::Committer;
 use crate::StoreError;
 use crate::cache::BlockCache;
 use crate::compaction::Compactor;
+use crate::frame::FRAME_OVERHEAD_BYTES;
 use crate::io::Purpose;
 use crate::log_writer::LogWriter;
 use crate::manifest::Superblock;
@@ -106,6 +107,10 @@ impl Store {
         self.compactor = Compactor::default();
         self.committer = Committer::new(superblock, manifest);
         self.install = None;
+        if !self.log_writer.has_space() {
+            let required_bytes = FRAME_OVERHEAD_BYTES as u64;
+            self.volume.io.report_error(StoreError::NoSpace { required_bytes });
+        }
     }
 
     pub(super) fn complete_opening_write(&mut self) {

@@ -3,6 +3,7 @@
 use std::ops::ControlFlow;
 
 use flushline_disk::{AtomicUnit, BlockDevice, DiskModel, IoCommand, IoCompletion, Strategy};
+use flushline_protocol::{LogPosition, Lsn, Term};
 use flushline_store::{
     BlockingStore, LogEntry, MAX_ENTRY_BYTES, StoreConfig, StoreError, StoreOutput, WriteBatch,
 };
@@ -58,6 +59,33 @@ fn largest_entries_wrap_the_ring_and_survive_each_restart() {
         store.store.apply(position, &WriteBatch::default());
         store.run_until_idle().unwrap();
         assert!(!store.store.is_full());
+    }
+}
+
+#[test]
+fn ring_full_of_uncommitted_entries_recovers_and_accepts_their_replacement() {
+    const PAYLOAD_BYTES: usize = 50_000;
+    // The applied entries move the start of the log around the ring.
+    for applied_count in 0..40 {
+        let mut store = load_store(0);
+        for index in 0..applied_count + 50 {
+            let position = get_next_position(&store.store);
+            store.store.append(LogEntry { position, payload: vec![0; PAYLOAD_BYTES].into() });
+            store.run_until_idle().unwrap();
+            if index < applied_count {
+                store.store.apply(position, &WriteBatch::default());
+            }
+        }
+        assert!(store.store.flushed_state().version < store.store.log_version());
+
+        store = BlockingStore::open(store.device, build_config()).unwrap();
+        let position = LogPosition { term: Term(2), lsn: Lsn(applied_count + 1) };
+        store.store.append(LogEntry { position, payload: vec![0; PAYLOAD_BYTES].into() });
+        store.store.apply(position, &WriteBatch::default());
+        store.run_until_idle().unwrap();
+        assert_eq!(store.store.flushed_state().last, position);
+        store = BlockingStore::open(store.device, build_config()).unwrap();
+        assert_eq!((store.store.log().last_position(), store.store.is_full()), (position, false));
     }
 }
 
