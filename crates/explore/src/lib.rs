@@ -46,6 +46,18 @@ pub struct StateViolation {
     pub violation: Violation,
 }
 
+/// The default mix favors states that lose almost everything, which all recover the same log.
+fn select_strategy(state_index: u64) -> Strategy {
+    use Strategy::*;
+    const VARIED: [Strategy; 7] =
+        [Prefix, PrefixWithGap, DropFew, KeepFew, TornWrite, AddressOrder, Uniform];
+    match state_index {
+        1 => LoseAll,
+        2 => KeepAll,
+        _ => VARIED[state_index as usize % VARIED.len()],
+    }
+}
+
 /// Explores the window of `crash` on the current rayon thread pool.
 pub fn explore_crash(crash: &Crash, options: ExploreOptions) -> Exploration {
     let state_count = crash.window.count_states_saturating();
@@ -55,10 +67,7 @@ pub fn explore_crash(crash: &Crash, options: ExploreOptions) -> Exploration {
     let select_state = |index: u64| match &all_states {
         Some(states) => states[index as usize].clone(),
         None if index == 0 => crash.state.clone(),
-        None => {
-            let seed = derive_state_seed(index);
-            crash.window.sample_state(Strategy::sample_default(seed), seed)
-        }
+        None => crash.window.sample_state(select_strategy(index), derive_state_seed(index)),
     };
 
     let explored_state_count = state_count.min(options.max_state_count);

@@ -13,7 +13,6 @@ use crate::{HardState, LogEntry};
 pub(crate) enum LogChange {
     Append(LogEntry),
     HardState(HardState),
-
     /// Replaces the tree and the log with those of the flushed manifest in this extent.
     Install(Extent),
 }
@@ -33,7 +32,6 @@ impl LogChange {
     pub fn kept_lsn(&self) -> Option<Lsn> {
         match self {
             Self::Append(entry) => Some(Lsn(entry.position.lsn.0.wrapping_sub(1))),
-
             _ => None,
         }
     }

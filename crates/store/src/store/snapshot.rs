@@ -23,7 +23,6 @@ pub struct Snapshot {
     pin: Arc<SnapshotPin>,
     memtables: Vec<Arc<Memtable>>,
     runs: Vec<Arc<Run>>,
-
     incarnation: u64,
     next_key: Vec<u8>,
     chunk: BlockBuilder,
@@ -82,7 +81,6 @@ impl Store {
             pin,
             memtables: self.tree.immutable_memtables.iter().cloned().collect(),
             runs: self.tree.runs.clone(),
-
             incarnation: self.committer.superblock.incarnation,
             next_key: Vec::new(),
             chunk: BlockBuilder::default(),
