@@ -101,7 +101,8 @@ pub(crate) enum WorkRequest {
     },
     /// Returns the names of the files: `Vec<String>`.
     ListFiles(FileGroup),
-    /// Returns `Bytes`, which are empty at the end of the file.
+    /// Skips holes, and returns the next data and its offset: `(u64, Bytes)`. At the end it returns
+    /// the length of the file and no bytes.
     ReadFile {
         group: FileGroup,
         name: String,

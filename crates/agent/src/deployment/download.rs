@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fs::{self, File};
-use std::io::Write;
+use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 use flushline_history::{StreamCursor, StreamWriter};
@@ -94,16 +94,16 @@ impl Deployment {
             return Ok(());
         }
         fs::create_dir_all(path.parent().expect("a group has a directory"))?;
-        let mut file = File::create(path)?;
+        let file = File::create(path)?;
         let mut offset = 0;
         loop {
             let request = WorkRequest::ReadFile { group, name: name.to_owned(), offset };
-            let bytes: Bytes = self.call_agent(agent, request)?;
+            let (start, bytes): (u64, Bytes) = self.call_agent(agent, request)?;
             if bytes.is_empty() {
-                return Ok(());
+                return Ok(file.set_len(start)?);
             }
-            file.write_all(&bytes)?;
-            offset += bytes.len() as u64;
+            file.write_all_at(&bytes, start)?;
+            offset = start + bytes.len() as u64;
         }
     }
 }

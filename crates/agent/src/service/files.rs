@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use flushline_history::{RunDirectory, Source, StreamCursor, StreamReader};
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
 
 use super::reject_request;
 use crate::message::{FileGroup, HistoryChunk};
@@ -47,12 +49,16 @@ pub fn read_file(
     group: FileGroup,
     name: &str,
     offset: u64,
-) -> anyhow::Result<Bytes> {
-    let mut file = File::open(get_file_path(directory, group, name)?)?;
-    file.seek(SeekFrom::Start(offset))?;
-    let mut bytes = Vec::new();
-    file.take(MAX_CHUNK_BYTES).read_to_end(&mut bytes)?;
-    Ok(bytes.into())
+) -> anyhow::Result<(u64, Bytes)> {
+    let file = File::open(get_file_path(directory, group, name)?)?;
+    let start = match seek(&file, SeekFrom::Data(offset)) {
+        Err(Errno::NXIO) => return Ok((file.metadata()?.len(), Bytes::new())),
+        result => result?,
+    };
+    let length = (seek(&file, SeekFrom::Hole(start))? - start).min(MAX_CHUNK_BYTES);
+    let mut bytes = vec![0; length as usize];
+    file.read_exact_at(&mut bytes, start)?;
+    Ok((start, bytes.into()))
 }
 
 pub fn read_history(
@@ -76,6 +82,20 @@ pub fn read_history(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reading_a_sparse_file_skips_its_holes() {
+        let guard = tempfile::tempdir().unwrap();
+        let directory = RunDirectory::new(guard.path());
+        std::fs::create_dir(directory.image_directory()).unwrap();
+        let file = File::create(directory.image_directory().join("a")).unwrap();
+        file.set_len(1 << 30).unwrap();
+        file.write_all_at(b"data", 1 << 29).unwrap();
+        let read_from = |offset| read_file(&directory, FileGroup::Images, "a", offset).unwrap();
+        let (offset, bytes) = read_from(0);
+        assert!(offset == 1 << 29 && bytes.starts_with(b"data"));
+        assert_eq!(read_from(offset + bytes.len() as u64), (1 << 30, Bytes::new()));
+    }
 
     #[test]
     fn file_names_cannot_leave_their_group() {
