@@ -91,7 +91,7 @@ fn pjdfstest_passes_every_case_that_needs_no_file_data() {
         "mkdir a/suite secondary; pjdfstest -c pjdfstest.toml -p $PWD/a/suite -s $PWD/secondary",
     );
     assert!(output.contains(" 0 failed, 26 skipped, 365 passed, 7 expected failures"), "{output}");
-    // The read-only cases run alone, because an expected failure leaks a writable descriptor. They
+    // The read-only cases run alone, because an earlier case leaks a writable descriptor. They
     // remount the filesystem of `a/suite`, with `-i` because the helper `mount.fuse` cannot remount.
     let output = mounts.run_script(
         r#"printf '#!/bin/sh\nexec %s -i "$@"\n' "$(command -v mount)" > mount
@@ -176,7 +176,11 @@ fn second_mount_sees_each_rename_at_once_and_lists_across_pages() {
             mv a/file a/remote/file
             test ! -e b/file -a -e b/remote/file
             mv a/remote/file a/file
-        done",
+        done
+        mkdir a/removed
+        cd b/removed
+        rmdir ../../a/removed
+        test $(stat -c %h .) = 0",
     );
     let options = "--interface mount --count 20 --outstanding 4 --mountpoint";
     run_command(

@@ -118,8 +118,9 @@ impl Filesystem {
         reply: ReplyEntry,
         operation: impl Future<Output = Result<Attributes, Error>> + Send + 'static,
     ) {
-        let timeout = self.cache_timeout;
+        let (state, timeout) = (self.state.clone(), self.cache_timeout);
         self.spawn_request(Target::Name, reply, operation, move |reply, attributes| {
+            state.add_lookup(attributes);
             reply.entry(&timeout, &to_file_attr(&attributes), GENERATION);
         });
     }
@@ -169,8 +170,12 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let client = self.get_root_client();
-        self.spawn_attributes(reply, async move { client.getattr(InodeId(inode.0)).await });
+        let state = self.state.clone();
+        self.spawn_attributes(reply, async move { state.fetch_attributes(InodeId(inode.0)).await });
+    }
+
+    fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
+        self.state.remove_lookups(InodeId(inode.0), lookup_count);
     }
 
     /// `ENOSYS` makes the kernel use getattr, which has every stored attribute.
@@ -327,7 +332,9 @@ impl fuser::Filesystem for Filesystem {
         let operation = async move {
             match client.create(InodeId(parent.0), name?, mode.bits()).await {
                 Ok(Mutation { value, .. }) => {
-                    Ok(Some((to_file_attr(&value), state.open_file(&client, value.id).await?)))
+                    let handle = state.open_file(&client, value.id).await?;
+                    state.add_lookup(value);
+                    Ok(Some((to_file_attr(&value), handle)))
                 }
                 Err(Error::Errno(Errno::EEXIST)) if flags.0 & libc::O_EXCL == 0 => Ok(None),
                 Err(error) => Err(error),

@@ -22,11 +22,19 @@ struct Inner {
     client: Client,
     last_handle: u64,
     handles: FxHashMap<u64, Handle>,
+    /// The inodes that the kernel refers to. Its inode cache limits their number.
+    inodes: FxHashMap<InodeId, KnownInode>,
+}
+
+struct KnownInode {
+    lookup_count: u64,
+    last_attributes: Attributes,
 }
 
 impl MountState {
     pub(crate) fn new(client: Client) -> Self {
-        Self(Arc::new(Mutex::new(Inner { client, last_handle: 0, handles: FxHashMap::default() })))
+        let (handles, inodes) = Default::default();
+        Self(Arc::new(Mutex::new(Inner { client, last_handle: 0, handles, inodes })))
     }
 
     pub(crate) fn get_client(&self, caller: Credentials) -> Client {
@@ -43,6 +51,36 @@ impl MountState {
             inner.client = inner.client.open_session();
         }
         fuser::Errno::from_i32(error.to_posix().1)
+    }
+
+    /// Must precede each reply that gives the kernel a reference to an inode.
+    pub(crate) fn add_lookup(&self, last_attributes: Attributes) {
+        let inodes = &mut self.lock_inner().inodes;
+        let lookup_count =
+            inodes.get(&last_attributes.id).map_or(1, |known| known.lookup_count + 1);
+        inodes.insert(last_attributes.id, KnownInode { lookup_count, last_attributes });
+    }
+
+    pub(crate) fn remove_lookups(&self, inode: InodeId, lookup_count: u64) {
+        let inodes = &mut self.lock_inner().inodes;
+        match inodes.get_mut(&inode) {
+            Some(known) if known.lookup_count > lookup_count => known.lookup_count -= lookup_count,
+            _ => drop(inodes.remove(&inode)),
+        }
+    }
+
+    /// A deleted inode has its last attributes and no links, as on a local filesystem. The kernel
+    /// asks for one that is a working directory or an open FIFO, or was replaced after its lookup.
+    pub(crate) async fn fetch_attributes(&self, inode: InodeId) -> Result<Attributes, Error> {
+        let result = self.get_client(Credentials::default()).getattr(inode).await;
+        match (&result, self.lock_inner().inodes.get_mut(&inode)) {
+            (Ok(attributes), Some(known)) => known.last_attributes = *attributes,
+            (Err(Error::Errno(Errno::ENOENT)), Some(known)) => {
+                return Ok(Attributes { link_count: 0, ..known.last_attributes });
+            }
+            _ => {}
+        }
+        result
     }
 
     pub(crate) fn insert_handle(&self, handle: Handle) -> FileHandle {
