@@ -2,11 +2,10 @@
 
 use tokio::sync::oneshot;
 
-/// Polls `future` now, and afterwards on whichever thread wakes it, which for client operations is
-/// the I/O thread. That saves two thread wakeups per operation, so `future` must never block.
+/// Like [`spawn_detached`], with a result.
 ///
 /// It runs to its end even if the returned future is dropped.
-pub fn spawn_inline<F>(future: F) -> impl Future<Output = F::Output>
+pub(crate) fn spawn_inline<F>(future: F) -> impl Future<Output = F::Output>
 where
     F: Future<Output: Send> + Send + 'static,
 {
@@ -15,7 +14,8 @@ where
     async { receiver.await.expect("the task runs to its end unless it panics") }
 }
 
-/// Like [`spawn_inline`], for a future whose result is not needed.
+/// Polls `future` now, and afterwards on whichever thread wakes it, which for client operations is
+/// the I/O thread. `future` must never block.
 pub fn spawn_detached(future: impl Future<Output: Send> + Send + 'static) {
     // A tokio task that is out of budget would make `future` wake itself, and so recurse.
     let future = tokio::task::unconstrained(future);

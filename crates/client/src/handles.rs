@@ -5,8 +5,9 @@ use flushline_protocol::{InodeId, Operation, Sequence, Success};
 use tokio::sync::broadcast;
 use tokio::sync::broadcast::error::RecvError;
 
+use crate::executor::spawn_inline;
 use crate::operations::execute_typed;
-use crate::{Client, Mutation, Result, spawn_detached, spawn_inline};
+use crate::{Client, Mutation, Result, spawn_detached};
 
 /// A watcher that falls further behind gets [`WatchEvent::Gap`] instead of the oldest events.
 pub const MAX_QUEUED_WATCH_EVENTS: usize = 16_384;

@@ -49,7 +49,7 @@ mod provisional_directories;
 pub use client::{Client, to_file_time};
 pub use driver::{Cluster, Driver, DriverError, generate_client_id};
 pub use error::{ConnectError, Error, Result};
-pub use executor::{spawn_detached, spawn_inline};
+pub use executor::spawn_detached;
 pub use flushline_client_core::{Config, Failure, Response, UnsavedOperation, WatchEvent};
 pub use flushline_protocol::{
     AttributeChanges, Attributes, Child, Credentials, DirectoryEntry, Durability, Errno, FileKind,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use flushline_client::{
     Attributes, Client, Errno, Error, FinalSymlink, MAX_QUEUED_WATCH_EVENTS, Mutation, OpenFile,
-    Watcher, XattrMode, spawn_inline,
+    Watcher, XattrMode,
 };
 use futures_util::FutureExt;
 use serde_json::{Value, json};
@@ -50,12 +50,10 @@ pub async fn run_batch(client: &Client) -> anyhow::Result<Exit> {
             Ok(Line { request, durability, caller }) => {
                 let caller = caller.unwrap_or_else(|| client.caller().clone());
                 let client = client.with_caller(caller).with_durability(durability);
-                let result;
-                (result, handles) = spawn_inline(async move {
-                    (handles.execute_request(&client, request).await, handles)
-                })
-                .await;
-                result.map_err(|error| encode_error(&error))
+                handles
+                    .execute_request(&client, request)
+                    .await
+                    .map_err(|error| encode_error(&error))
             }
             Err(message) => {
                 Err(json!({"error": "EINVAL", "message": format!("line {line_number}: {message}")}))
