@@ -1,11 +1,12 @@
-//! Real ext4 and XFS on `flushline disk serve`. They are correct on a real drive, so a failure here
-//! points to a crash state that no real drive leaves. ext4 without barriers is the negative control.
+//! Real ext4 and XFS on `flushline disk serve`, as witnesses that the crash states are realistic.
+//! ext4 without barriers is the negative control. The atomic unit is 4 KiB, because neither file
+//! system always survives a torn metadata block (`journal/crash-states.md`).
 //!
 //! Needs root, FUSE, loop devices, e2fsprogs and xfsprogs. `FLUSHLINE_CRASH_COUNT` sets the number of
 //! power losses in each test.
 
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -18,18 +19,15 @@ const WRITER_COUNT: u64 = 3;
 struct Filesystem {
     name: &'static str,
     size_mib: u64,
-    atomic_write_bytes: &'static str,
     mkfs_command: &'static str,
     fsck_command: &'static str,
     mount_options: &'static str,
     has_barriers: bool,
 }
 
-/// ext4 checksums its 1 KiB superblock and overwrites it in place, so it needs a larger atomic unit.
 const EXT4: Filesystem = Filesystem {
     name: "ext4",
     size_mib: 128,
-    atomic_write_bytes: "4096",
     mkfs_command: "mkfs.ext4 -q -b 4096 -E lazy_itable_init=0,lazy_journal_init=0",
     fsck_command: "e2fsck -f -n",
     mount_options: "loop,errors=remount-ro",
@@ -39,8 +37,7 @@ const EXT4: Filesystem = Filesystem {
 const XFS: Filesystem = Filesystem {
     name: "xfs",
     size_mib: 320,
-    atomic_write_bytes: "512",
-    mkfs_command: "mkfs.xfs -q -s size=512",
+    mkfs_command: "mkfs.xfs -q -s size=4096",
     fsck_command: "xfs_repair -n -f",
     mount_options: "loop,nouuid",
     has_barriers: true,
@@ -52,6 +49,14 @@ fn run_program(directory: &Path, program: &str, arguments: &str) -> Result<(), S
     let output = output.map_err(|error| format!("{program}: {error}"))?;
     let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     if output.status.success() { Ok(()) } else { Err(format!("{program} {arguments}: {text}")) }
+}
+
+#[derive(Debug)]
+struct SyncedFile {
+    id: u64,
+    /// False if the directory's fsync may have returned after the power loss, which no real process
+    /// could observe. XFS reports success for that call once it has shut down.
+    is_rename_synced: bool,
 }
 
 struct Mount(PathBuf);
@@ -107,7 +112,7 @@ impl Filesystem {
         &self,
         directory: &Path,
         crash_id: u64,
-        synced_ids: &[u64],
+        synced_files: &[SyncedFile],
     ) -> Result<(), String> {
         run_program(directory, FLUSHLINE, &format!("replay . --crash {crash_id} --image crashed"))
             .unwrap();
@@ -117,10 +122,12 @@ impl Filesystem {
             Self::run_tool(directory, self.fsck_command, "crashed")?;
         }
         let mount = self.mount_image(directory, "crashed")?;
-        for id in synced_ids {
-            if !fs::read(mount.0.join(id.to_string()))
-                .is_ok_and(|data| data == generate_content(*id))
-            {
+        for &SyncedFile { id, is_rename_synced } in synced_files {
+            let mut content = fs::read(mount.0.join(id.to_string()));
+            if content.is_err() && !is_rename_synced {
+                content = fs::read(mount.0.join(format!("{id}.new/file")));
+            }
+            if content.ok() != Some(generate_content(id)) {
                 return Err(format!("fsynced file {id} is missing or differs"));
             }
         }
@@ -139,12 +146,7 @@ impl Server {
         let directory = filesystem.create_base().unwrap();
         let process = Command::new(FLUSHLINE)
             .args(["disk", "serve", "served", "--base", "base", "--output", "."])
-            .args([
-                "--seed",
-                &seed.to_string(),
-                "--atomic-write-bytes",
-                filesystem.atomic_write_bytes,
-            ])
+            .args(["--seed", &seed.to_string(), "--atomic-write-bytes", "4096"])
             .env("FLUSHLINE_LOG", "off")
             .current_dir(&directory)
             .stderr(Stdio::piped())
@@ -161,13 +163,16 @@ impl Server {
     }
 
     fn get_status(&self) -> serde_json::Value {
-        serde_json::from_slice(&fs::read(self.directory.path().join("served/control")).unwrap())
-            .unwrap()
+        // One read is atomic; a second could see a longer status.
+        let mut control = File::open(self.directory.path().join("served/control")).unwrap();
+        let mut buffer = [0; 1024];
+        let length = control.read(&mut buffer).unwrap();
+        serde_json::from_slice(&buffer[..length]).unwrap()
     }
 
     /// Runs the workload until the power fails, and returns the files whose fsync succeeded. One
     /// power loss in five comes early, usually within the recovery from the previous one.
-    fn run_until_power_loss(&self, filesystem: &Filesystem, seed: u64) -> Vec<u64> {
+    fn run_until_power_loss(&self, filesystem: &Filesystem, seed: u64) -> Vec<SyncedFile> {
         let mut random = Random::new(seed);
         let max_command_number = if random.sample_bool(0.2) { 20 } else { 600 };
         self.send_request("power-on");
@@ -179,7 +184,7 @@ impl Server {
             std::thread::scope(|scope| {
                 let root = &mount.0;
                 let start_writer =
-                    |index| scope.spawn(move || write_files(root, derive_seed(seed, index)));
+                    |index| scope.spawn(move || write_files(self, root, derive_seed(seed, index)));
                 let writers: Vec<_> = (0..WRITER_COUNT).map(start_writer).collect();
                 writers.into_iter().flat_map(|writer| writer.join().unwrap()).collect()
             })
@@ -203,7 +208,7 @@ fn generate_content(file_id: u64) -> Vec<u8> {
 }
 
 /// Saves files until an operation fails. Unsynced writes and deletions run between them.
-fn write_files(root: &Path, seed: u64) -> Vec<u64> {
+fn write_files(server: &Server, root: &Path, seed: u64) -> Vec<SyncedFile> {
     let save_file = |id: u64| -> io::Result<()> {
         let directory = root.join(format!("{id}.new"));
         fs::create_dir(&directory)?;
@@ -217,7 +222,9 @@ fn write_files(root: &Path, seed: u64) -> Vec<u64> {
         }
         File::open(root)?.sync_all()
     };
-    (0..).map(|index| derive_seed(seed, index)).take_while(|id| save_file(*id).is_ok()).collect()
+    let ids = (0..).map(|index| derive_seed(seed, index)).take_while(|id| save_file(*id).is_ok());
+    ids.map(|id| SyncedFile { id, is_rename_synced: server.get_status()["is_powered"] == true })
+        .collect()
 }
 
 /// Returns the failures, or `None` if this machine cannot run the test.
@@ -236,19 +243,19 @@ fn run_crashes(filesystem: &Filesystem, crashes_per_disk: u64) -> Option<Vec<Str
     let (mut failures, mut file_count, mut lossy_crash_count) = (Vec::new(), 0, 0);
     for first_seed in (0..crash_count).step_by(crashes_per_disk as usize) {
         let server = Server::start(filesystem, first_seed);
-        let mut synced_ids = Vec::new();
+        let mut synced_files = Vec::new();
         for (crash_id, seed) in (1..=crashes_per_disk).zip(first_seed..crash_count) {
-            synced_ids.extend(server.run_until_power_loss(filesystem, seed));
+            synced_files.extend(server.run_until_power_loss(filesystem, seed));
             lossy_crash_count +=
                 u64::from(server.get_status()["last_crash"]["lost_write_count"] != 0);
             if let Err(failure) =
-                filesystem.verify_crash(server.directory.path(), crash_id, &synced_ids)
+                filesystem.verify_crash(server.directory.path(), crash_id, &synced_files)
             {
                 failures.push(format!("seed {seed}, {}: {failure}", server.get_status()));
                 break;
             }
         }
-        file_count += synced_ids.len();
+        file_count += synced_files.len();
     }
     report(format!(
         "{} failures in {crash_count} crashes; {lossy_crash_count} with lost writes; {file_count} fsynced files",

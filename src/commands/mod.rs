@@ -13,6 +13,7 @@ mod explore;
 mod fault;
 mod fs;
 mod fsck;
+mod fuse_session;
 mod history;
 mod load;
 mod mount;

@@ -5,6 +5,7 @@ use flushline_disk::{AtomicUnit, DiskModel, Image};
 use flushline_disk_fuse::{ServedDisk, mount_disk};
 use flushline_history::RunDirectory;
 
+use crate::commands::fuse_session::serve_session;
 use crate::exit::{Exit, reject_input};
 
 /// Expose a simulated disk as the file MOUNTPOINT/disk, where fsync is a flush
@@ -45,17 +46,9 @@ impl Arguments {
             return Err(reject_input(format!("mountpoint {mountpoint} is not a directory")));
         }
         let disk = self.create_disk().map_err(reject_input)?;
-        let mut session = mount_disk(disk, &self.mountpoint)
+        let session = mount_disk(disk, &self.mountpoint)
             .with_context(|| format!("cannot mount {mountpoint}"))?;
-        let mut unmounter = session.unmount_callable();
-        ctrlc::set_handler(move || {
-            // Exiting ends the connection even if a loop device still has the disk open.
-            let exit = if unmounter.unmount().is_ok() { Exit::Success } else { Exit::Error };
-            std::process::exit(exit as i32);
-        })?;
-        eprintln!("serving {mountpoint}/disk");
-        session.run()?;
-        Ok(Exit::Success)
+        serve_session(session, &format!("serving {mountpoint}/disk"))
     }
 
     fn create_disk(&self) -> anyhow::Result<ServedDisk> {
