@@ -108,8 +108,7 @@ impl Compactor {
     ) -> Option<usize> {
         // Inputs that a snapshot pins are not freed, so compacting them could fill the disk.
         let is_pinned = tree.snapshot_pins.iter().any(|pin| pin.strong_count() > 0);
-        if self.is_compacted || is_pinned && volume.allocator.free_bytes() < config.reserved_bytes()
-        {
+        if self.is_compacted || is_pinned && volume.allocator.spare_bytes() == 0 {
             return None;
         }
         let unfinished_index = tree.runs.iter().position(|run| run.input_count > 0);
@@ -156,7 +155,8 @@ impl Compactor {
             }
             JobKind::Compaction { output_index } if is_exhausted || !job.tables.is_empty() => {
                 let table_count = job.extend_output(tree, output_index, is_exhausted);
-                if is_exhausted || table_count.is_multiple_of(TABLES_PER_COMMIT) {
+                let is_commit_due = is_exhausted || table_count.is_multiple_of(TABLES_PER_COMMIT);
+                if is_commit_due || volume.allocator.spare_bytes() == 0 {
                     volume.io.mark_crash_point(CrashPoint::CompactionTablesWritten);
                     return Ok(Some(CrashPoint::CompactionManifestWritten));
                 }

@@ -52,11 +52,6 @@ impl StoreConfig {
         }
     }
 
-    /// The free space that snapshots must leave for checkpoints and compaction.
-    pub(crate) fn reserved_bytes(&self) -> u64 {
-        self.capacity_bytes / 16
-    }
-
     /// Adopts the ring size of a formatted disk, and leaves the ring space to make progress.
     pub(crate) fn limit_to_log(&mut self, log_bytes: u64) {
         self.log_bytes = log_bytes;

@@ -14,6 +14,7 @@ use crate::StoreError;
 
 /// The alignment of every region and extent: the largest supported sector.
 pub const ALIGNMENT_BYTES: u64 = 4096;
+const RESERVE_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
@@ -80,7 +81,9 @@ impl Allocator {
         self.region.start + lengths.sum::<u64>()
     }
 
-    pub fn free_bytes(&self) -> u64 {
-        self.region.end.saturating_sub(self.used_bytes())
+    /// The free space, without the reserve for checkpoints and compaction.
+    pub fn spare_bytes(&self) -> u64 {
+        let reserved_bytes = (self.region.end - self.region.start) / RESERVE_DIVISOR;
+        self.region.end.saturating_sub(self.used_bytes() + reserved_bytes)
     }
 }

@@ -126,7 +126,9 @@ impl Store {
             self.rotate_memtable();
         }
         let Self { config, tree, volume, compactor, .. } = self;
-        if let Some(crash_point) = compactor.run_step(config, tree, volume)? {
+        if !self.committer.is_reclaiming_space()
+            && let Some(crash_point) = compactor.run_step(config, tree, volume)?
+        {
             self.committer.request_commit(Some(crash_point));
         }
         compactor.schedule_job(config, tree, volume);
@@ -137,7 +139,9 @@ impl Store {
     /// Whether `advance` should be called again without waiting for an input.
     pub fn has_pending_work(&self) -> bool {
         let is_running = self.is_open() && !self.volume.io.has_failed();
-        is_running && self.compactor.can_run_step(&self.volume)
+        is_running
+            && !self.committer.is_reclaiming_space()
+            && self.compactor.can_run_step(&self.volume)
     }
 
     pub fn poll_output(&mut self) -> Option<StoreOutput> {
@@ -205,6 +209,12 @@ impl Store {
         let quarter_bytes = self.config.log_bytes / 4;
         unapplied_bytes > quarter_bytes
             || end_offset - self.log_writer.start_offset() > 3 * quarter_bytes
+    }
+
+    /// Whether the tree has grown into the reserve for compaction. A leader should then refuse
+    /// mutations that add records: the store fails with `NoSpace` when the reserve is used up.
+    pub fn is_low_on_space(&self) -> bool {
+        self.committer.is_low_on_space
     }
 
     /// Applies the committed entry at `position`, which need not be flushed locally.

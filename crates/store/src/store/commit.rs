@@ -47,11 +47,18 @@ pub struct Committer {
     request: Option<BTreeSet<CrashPoint>>,
     commit: Option<Commit>,
     flush: Option<Flush>,
+    /// As of the last commit.
+    pub is_low_on_space: bool,
 }
 
 impl Committer {
     pub fn new(superblock: Superblock, manifest: Manifest) -> Self {
         Self { superblock, manifest, ..Self::default() }
+    }
+
+    /// Whether background work must wait for the space that the current commit releases.
+    pub fn is_reclaiming_space(&self) -> bool {
+        self.is_low_on_space && (self.commit.is_some() || self.request.is_some())
     }
 
     pub fn request_commit(&mut self, crash_point: Option<CrashPoint>) {
@@ -161,6 +168,7 @@ impl Store {
         self.log.truncate_prefix(self.select_memory_base(log_start));
         self.log_writer.commit_start(log_start);
         (self.committer.superblock, self.committer.manifest) = (commit.superblock, commit.manifest);
+        self.committer.is_low_on_space = self.volume.allocator.spare_bytes() == 0;
         self.volume.cache.retain_extents(&self.volume.allocator.collect_used_ids());
     }
 }

@@ -106,6 +106,7 @@ impl Store {
         self.unapplied_offset = self.memtable_offset;
         self.compactor = Compactor::default();
         self.committer = Committer::new(superblock, manifest);
+        self.committer.is_low_on_space = self.volume.allocator.spare_bytes() == 0;
         self.install = None;
         if !self.log_writer.has_space() {
             let required_bytes = FRAME_OVERHEAD_BYTES as u64;

@@ -125,10 +125,9 @@ impl Store {
     pub fn begin_install(&mut self, size_bytes: u64) -> Result<(), StoreError> {
         self.assert_open();
         self.abort_install();
-        let required_bytes = size_bytes.saturating_add(self.config.reserved_bytes());
         // `size_bytes` overestimates, so an empty store attempts the install regardless.
-        if !self.tree.runs.is_empty() && required_bytes > self.volume.allocator.free_bytes() {
-            return Err(StoreError::NoSpace { required_bytes });
+        if !self.tree.runs.is_empty() && size_bytes > self.volume.allocator.spare_bytes() {
+            return Err(StoreError::NoSpace { required_bytes: size_bytes });
         }
         let builder = TableBuilder::new(self.config, &mut self.volume.allocator, true);
         self.install = Some(Install { builder, run: Run::default(), chunk_count: 0 });

@@ -140,11 +140,15 @@ fn overwrites_fit_on_a_disk_that_cannot_hold_two_copies() {
 #[test]
 fn full_disk_is_an_error_and_keeps_the_flushed_log() {
     let mut store = load_store(25_000);
+    assert!(!store.store.is_low_on_space());
+    let mut warning_count = 0;
     let error = (25_000..100_000).find_map(|key| {
+        warning_count += u64::from(store.store.is_low_on_space());
         put_record(&mut store.store, key);
         store.run_step().err()
     });
     assert!(matches!(error, Some(StoreError::NoSpace { .. })), "{error:?}");
+    assert!(warning_count > 1000, "{warning_count}");
     let flushed = store.store.flushed_state().last;
     assert!(
         BlockingStore::open(store.device, build_config()).unwrap().store.log().contains(flushed)
