@@ -107,7 +107,7 @@ impl Compactor {
         volume: &Volume,
     ) -> Option<usize> {
         // Inputs that a snapshot pins are not freed, so compacting them could fill the disk.
-        let is_pinned = tree.snapshot_pins.iter().any(|pin| pin.strong_count() > 0);
+        let is_pinned = Arc::strong_count(&tree.snapshot_pin) > 1;
         if self.is_compacted || is_pinned && volume.allocator.spare_bytes() == 0 {
             return None;
         }

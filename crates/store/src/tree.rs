@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use flushline_protocol::LogPosition;
@@ -17,13 +17,6 @@ use crate::volume::Volume;
 /// The read-ahead of a range scan, in blocks.
 const SCAN_READ_AHEAD_COUNT: usize = 7;
 
-/// Exists as long as its snapshot does.
-pub struct SnapshotPin {
-    pub position: LogPosition,
-    /// The log offset of the first entry after `position`.
-    pub log_offset: u64,
-}
-
 #[derive(Default)]
 pub struct Tree {
     pub memtable: Memtable,
@@ -33,8 +26,8 @@ pub struct Tree {
     pub runs: Vec<Arc<Run>>,
     /// `runs` hold exactly the entries up to this position.
     pub checkpoint: LogPosition,
-    /// Oldest first.
-    pub snapshot_pins: Vec<Weak<SnapshotPin>>,
+    /// Each snapshot holds a reference.
+    pub snapshot_pin: Arc<()>,
 }
 
 impl Tree {

@@ -8,21 +8,16 @@
 //! old manifest, its tables and the log prefix released.
 
 use std::collections::BTreeSet;
-use std::sync::Weak;
 
 use flushline_disk::IoId;
 use flushline_faults::{CrashPoint, Mutant};
-use flushline_protocol::Lsn;
 
 use super::Store;
 use super::opening::Phase;
 use crate::io::Purpose;
 use crate::log_writer::LogPrefix;
-use crate::manifest::{LogStart, Manifest, Superblock};
+use crate::manifest::{Manifest, Superblock};
 use crate::{StoreError, StoreOutput};
-
-/// Bounds the memory of the entries that a snapshot pins.
-const MAX_PINNED_RING_CYCLES: u64 = 3;
 
 struct Flush {
     /// `None` if the flush covers no new frame.
@@ -146,26 +141,13 @@ impl Store {
         commit.crash_points.iter().for_each(|point| self.volume.io.mark_crash_point(*point));
     }
 
-    /// Returns the last entry to drop from memory when the log on disk starts at `start`. The
-    /// receiver of a snapshot needs the entries after it, however long the transfer took. So they
-    /// stay while it exists, and are then dropped at twice the rate of the log on disk.
-    fn select_memory_base(&self, start: &LogStart) -> Lsn {
-        let truncated_count = start.base.lsn.0 - self.committer.manifest.log_start.base.lsn.0;
-        let paced_lsn =
-            Lsn(self.log.base_position().lsn.0.saturating_add(truncated_count.saturating_mul(2)));
-        let max_pinned_bytes = MAX_PINNED_RING_CYCLES * self.config.log_bytes;
-        (self.tree.snapshot_pins.iter().filter_map(Weak::upgrade))
-            .filter(|pin| pin.log_offset + max_pinned_bytes >= start.link.offset)
-            .fold(paced_lsn.min(start.base.lsn), |lsn, pin| lsn.min(pin.position.lsn))
-    }
-
     pub(super) fn complete_commit(&mut self) {
         let commit = self.committer.commit.take().expect("no commit is in progress");
         let log_start = &commit.manifest.log_start;
         if log_start.link.offset > self.log_writer.start_offset() {
             self.volume.io.mark_crash_point(CrashPoint::CheckpointLogTruncated);
         }
-        self.log.truncate_prefix(self.select_memory_base(log_start));
+        self.log.truncate_prefix(log_start.base.lsn);
         self.log_writer.commit_start(log_start);
         (self.committer.superblock, self.committer.manifest) = (commit.superblock, commit.manifest);
         self.committer.is_low_on_space = self.volume.allocator.spare_bytes() == 0;

@@ -14,13 +14,14 @@ use crate::log::Log;
 use crate::memtable::Memtable;
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
 use crate::table::{Run, TableBuilder};
-use crate::tree::{SnapshotPin, Tree};
+use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{CacheMiss, MalformedData, StoreError};
 
 /// The tree at one position, and a cursor in it. Its tables stay allocated until it is dropped.
 pub struct Snapshot {
-    pin: Arc<SnapshotPin>,
+    position: LogPosition,
+    _pin: Arc<()>,
     memtables: Vec<Arc<Memtable>>,
     runs: Vec<Arc<Run>>,
     incarnation: u64,
@@ -31,7 +32,7 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub fn position(&self) -> LogPosition {
-        self.pin.position
+        self.position
     }
 
     /// An estimate of the disk space that the installed snapshot needs.
@@ -65,20 +66,15 @@ impl Install {
 }
 
 impl Store {
-    /// Pins the tree at the applied position, and the log after it, until the result is dropped.
+    /// Pins the tree at the applied position until the result is dropped.
     pub fn create_snapshot(&mut self) -> Snapshot {
         self.assert_open();
         if !self.tree.memtable.is_empty() {
             self.rotate_memtable();
         }
-        let pin = Arc::new(SnapshotPin {
-            position: self.applied_position(),
-            log_offset: self.memtable_offset,
-        });
-        self.tree.snapshot_pins.retain(|pin| pin.strong_count() > 0);
-        self.tree.snapshot_pins.push(Arc::downgrade(&pin));
         Snapshot {
-            pin,
+            position: self.applied_position(),
+            _pin: self.tree.snapshot_pin.clone(),
             memtables: self.tree.immutable_memtables.iter().cloned().collect(),
             runs: self.tree.runs.clone(),
             incarnation: self.committer.superblock.incarnation,

@@ -156,20 +156,6 @@ fn full_disk_is_an_error_and_keeps_the_flushed_log() {
 }
 
 #[test]
-fn snapshot_retains_the_entries_after_it_until_it_is_dropped() {
-    let mut store = load_store(0);
-    let mut snapshot = Some(store.store.create_snapshot());
-    for index in 0..2500 {
-        put_record(&mut store.store, index % 50);
-        store.run_step().unwrap();
-        if let Some(snapshot) = snapshot.take_if(|_| index == 1000) {
-            assert!(store.store.log().contains(snapshot.position()));
-        }
-    }
-    assert!(store.store.log().iter().count() < 100);
-}
-
-#[test]
 fn missing_repeated_or_damaged_snapshot_chunk_is_rejected() {
     let chunks = export_chunks(&mut load_store(100));
     let mut store = load_store(3);
