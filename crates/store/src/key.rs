@@ -1,0 +1,44 @@
+//! Keys that can usually be compared without following a pointer.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The first 20 bytes of a key, padded with zeros. Most comparisons need no more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct KeyPrefix([u32; 5]);
+
+impl KeyPrefix {
+    pub fn new(key: &[u8]) -> Self {
+        let mut words = [[0; 4]; 5];
+        let length = key.len().min(size_of::<Self>());
+        words.as_flattened_mut()[..length].copy_from_slice(&key[..length]);
+        Self(words.map(u32::from_be_bytes))
+    }
+}
+
+/// An owned key with its prefix inline.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Bytes", into = "Bytes")]
+pub struct PrefixedKey {
+    prefix: KeyPrefix,
+    bytes: Bytes,
+}
+
+impl PrefixedKey {
+    /// `prefix` must be that of `key`.
+    pub fn is_below(&self, key: &[u8], prefix: KeyPrefix) -> bool {
+        (self.prefix, &*self.bytes) < (prefix, key)
+    }
+}
+
+impl From<Bytes> for PrefixedKey {
+    fn from(bytes: Bytes) -> Self {
+        Self { prefix: KeyPrefix::new(&bytes), bytes }
+    }
+}
+
+impl From<PrefixedKey> for Bytes {
+    fn from(key: PrefixedKey) -> Self {
+        key.bytes
+    }
+}
