@@ -15,6 +15,7 @@ mod describe;
 mod execution;
 mod explanation;
 mod faults;
+mod final_checks;
 mod final_status;
 mod measure;
 mod model;

@@ -2,6 +2,7 @@
 
 use flushline_history::{Event, HarnessEvent, Record, Sent, ServerEvent, Source};
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
+use rustc_hash::FxHashMap;
 
 use crate::clients::Clients;
 use crate::faults::FaultTimeline;
@@ -14,6 +15,13 @@ pub(crate) type Inbox = Vec<(Timestamp, ShardInput)>;
 
 pub(crate) struct Router {
     replica_count: u8,
+    /// The records to route next.
+    pub batch: Vec<(Source, Record)>,
+    record_count: u64,
+    /// The time of the latest record.
+    pub now: Timestamp,
+    /// The same for each stream.
+    pub stream_ends: FxHashMap<Source, Timestamp>,
     /// Indexed by shard.
     pub inboxes: Vec<Inbox>,
     pub clients: Clients,
@@ -35,6 +43,10 @@ impl Router {
         let shards = 0..config.shard_count;
         Self {
             replica_count: config.replica_count,
+            batch: Vec::new(),
+            record_count: 0,
+            now: Timestamp(0),
+            stream_ends: FxHashMap::default(),
             inboxes: shards.clone().map(|_| Inbox::new()).collect(),
             clients: Clients::default(),
             faults: FaultTimeline::new(config.shard_count),
@@ -44,7 +56,18 @@ impl Router {
         }
     }
 
-    pub fn route_record(&mut self, source: Source, Record { time, event }: Record) {
+    pub fn route_batch(&mut self) {
+        let mut batch = std::mem::take(&mut self.batch);
+        self.record_count += batch.len() as u64;
+        for (source, record) in batch.drain(..) {
+            self.now = self.now.max(record.time);
+            self.stream_ends.insert(source, record.time);
+            self.route_record(source, record);
+        }
+        self.batch = batch;
+    }
+
+    fn route_record(&mut self, source: Source, Record { time, event }: Record) {
         let (replica, input) = match (source, event) {
             (Source::Server(replica), Event::Server(event)) if self.contains(replica) => {
                 self.observe_server_event(time, replica, &event);
@@ -143,8 +166,8 @@ impl Router {
         }
     }
 
-    pub fn abandon_operations(&mut self, end: Timestamp) {
-        let route = |shard, input| route_input(&mut self.inboxes, end, shard, input);
+    pub fn abandon_operations(&mut self) {
+        let route = |shard, input| route_input(&mut self.inboxes, self.now, shard, input);
         // Scans take time during which the clients are no longer running.
         let load_end = self.final_statuses.get_load_end().unwrap_or_default();
         self.clients.abandon_operations(load_end, &self.faults, route);
@@ -152,6 +175,7 @@ impl Router {
 
     pub fn take_measurements(&mut self) -> Measurements {
         let mut measurements = Measurements {
+            record_count: self.record_count,
             operations: std::mem::take(&mut self.clients.counts),
             lock_chain_depth: self.waits.measure_max_depth(),
             ..Measurements::default()

@@ -124,6 +124,9 @@ impl ShardChecker {
                 audit.process.is_leading = true;
                 self.check_leader(time, replica, term);
             }
+            ServerEvent::FormattingForSpace => {
+                audit.disk.iter_mut().for_each(DiskAudit::discard_log)
+            }
             ServerEvent::StoppedLeading => audit.process.is_leading = false,
             ServerEvent::LockWaitStarted { .. } | ServerEvent::LockWaitEnded { .. } => {}
         }

@@ -133,3 +133,63 @@ impl ShardCheck<'_> {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use flushline_dataset::{Dataset, NamespaceConfig};
+    use flushline_protocol::{DirectoryEntry, FileTime, ShardId};
+
+    use super::*;
+    use crate::model::Effect;
+
+    /// No history can make the model damage its own state, so these tests apply effects directly.
+    /// `build_effects` receives a subdirectory of the root.
+    fn list_messages(build_effects: fn(DirectoryEntry) -> Vec<Effect>) -> Vec<String> {
+        let dataset = Dataset::new(&NamespaceConfig::with_files(10), 1, 0);
+        let mut state = ShardState::new(ShardId(0), Arc::new(dataset));
+        let entry = state.list_entries(InodeId::ROOT, None, 1).remove(0);
+        build_effects(entry).into_iter().for_each(|effect| state.apply_effect(effect));
+        let violations = check_tree(&[&state], Timestamp(0), &Workers::default()).take_violations();
+        violations.into_iter().map(|violation| violation.message).collect()
+    }
+
+    /// Adds or removes the subdirectory `entry`, with the matching update of `parent`.
+    fn change_entry(parent: InodeId, entry: &DirectoryEntry, change: i32) -> Vec<Effect> {
+        let (name, child) = (entry.name.clone(), (change > 0).then_some(entry.child));
+        let (time, size_change) = (FileTime(0), change.into());
+        vec![
+            Effect::SetEntry { parent, name, child },
+            Effect::UpdateContents { directory: parent, time, size_change, link_change: change },
+        ]
+    }
+
+    #[track_caller]
+    fn assert_reported(expected: &str, build_effects: fn(DirectoryEntry) -> Vec<Effect>) {
+        let messages = list_messages(build_effects);
+        assert!(messages.len() == 1 && messages[0].contains(expected), "{messages:?}");
+    }
+
+    #[test]
+    fn directory_without_a_name_is_reported() {
+        assert_reported("has 0 names", |entry| change_entry(InodeId::ROOT, &entry, -1));
+    }
+
+    #[test]
+    fn uncounted_removal_is_reported() {
+        assert_reported("entries and subdirectories", |entry| {
+            vec![Effect::SetEntry { parent: InodeId::ROOT, name: entry.name, child: None }]
+        });
+    }
+
+    #[test]
+    fn cycle_is_reported() {
+        assert_reported("is not below the root", |entry| {
+            let directory = entry.child.id;
+            let pointer = vec![Effect::SetParent { directory, parent: Some(directory) }];
+            [change_entry(InodeId::ROOT, &entry, -1), change_entry(directory, &entry, 1), pointer]
+                .concat()
+        });
+    }
+}

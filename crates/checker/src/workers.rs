@@ -1,17 +1,22 @@
-//! Runs per-shard work on a thread pool, or on the calling thread.
+//! Runs work on a thread pool, or on the calling thread.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, sync_channel};
 
 use rayon::prelude::*;
 
 /// The default has no threads.
-#[derive(Default)]
-pub(crate) struct Workers(Option<rayon::ThreadPool>);
+#[derive(Clone, Default)]
+pub(crate) struct Workers(Option<Arc<rayon::ThreadPool>>);
 
 impl Workers {
     /// Falls back to the calling thread if the system refuses to start threads.
     pub fn new(thread_count: usize) -> Self {
         let builder =
             rayon::ThreadPoolBuilder::new().thread_name(|index| format!("checker-{index}"));
-        Self((thread_count > 1).then(|| builder.num_threads(thread_count).build().ok()).flatten())
+        // The stage that waits for a task reports its panic.
+        let builder = builder.num_threads(thread_count).panic_handler(drop);
+        Self((thread_count > 1).then(|| builder.build().ok().map(Arc::new)).flatten())
     }
 
     /// Spares the calls of [`Self::map_items`] inside `function` a thread switch each.
@@ -31,5 +36,44 @@ impl Workers {
             Some(pool) => pool.install(|| items.par_iter_mut().map(function).collect()),
             None => items.iter_mut().map(function).collect(),
         }
+    }
+}
+
+/// A value that a worker thread can take for one task, so that the stages of a pipeline overlap.
+pub(crate) struct Stage<T> {
+    idle: Option<T>,
+    running: Option<Receiver<T>>,
+}
+
+impl<T: Send + 'static> Stage<T> {
+    pub fn new(value: T) -> Self {
+        Self { idle: Some(value), running: None }
+    }
+
+    /// Without threads, `task` runs before this returns.
+    pub fn start_task(&mut self, workers: &Workers, task: impl FnOnce(&mut T) + Send + 'static) {
+        let Some(pool) = &workers.0 else { return task(self.wait_until_idle()) };
+        let mut value = self.take_value();
+        let (sender, receiver) = sync_channel(1);
+        self.running = Some(receiver);
+        pool.spawn(move || {
+            task(&mut value);
+            // The checker may have been dropped meanwhile.
+            sender.send(value).ok();
+        });
+    }
+
+    pub fn wait_until_idle(&mut self) -> &mut T {
+        let value = self.take_value();
+        self.idle.insert(value)
+    }
+
+    pub fn into_value(mut self) -> T {
+        self.take_value()
+    }
+
+    fn take_value(&mut self) -> T {
+        let value = self.idle.take().or_else(|| self.running.take()?.recv().ok());
+        value.expect("a thread of the checker panicked")
     }
 }

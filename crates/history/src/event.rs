@@ -161,6 +161,9 @@ pub enum ServerEvent {
     LockWaitEnded {
         waiter: RequestId,
     },
+    /// The replica is about to format its intact disk, because a snapshot does not fit beside its
+    /// data. It rejoins as after an empty disk.
+    FormattingForSpace,
 }
 
 /// What a log entry claims to be. It carries no arguments or results: those come from the clients.

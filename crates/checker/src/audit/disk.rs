@@ -69,9 +69,11 @@ impl DiskAudit {
                 self.log.abandon_pending_frames();
             }
             DiskEvent::Replaced => {
-                let crashes = std::mem::take(&mut self.crashes);
-                *self = Self { crashes, ..Self::new(self.replica) };
+                self.trace = Trace::default();
+                self.image_checksums.clear();
+                self.corrupted_sectors.clear();
                 self.log.is_damaged = true;
+                self.discard_log();
             }
             DiskEvent::Corrupted { sector } => {
                 self.corrupted_sectors.insert(sector);
@@ -80,6 +82,12 @@ impl DiskAudit {
             }
         }
         Ok(())
+    }
+
+    /// The next frame starts another log.
+    pub fn discard_log(&mut self) {
+        self.log.abandon_pending_frames();
+        self.log.is_discarded = true;
     }
 
     fn verify_crash(

@@ -40,6 +40,9 @@ pub(super) struct FlushedLog {
     recent_flushes: VecDeque<Flush>,
     /// After a labelled fault, recovery may find anything, however much later.
     pub is_damaged: bool,
+    /// Takes effect at the next incarnation, because the last messages that relied on the old log
+    /// may have the same timestamp and follow in the merged history.
+    pub is_discarded: bool,
 }
 
 fn describe_mark(mark: &LogMark) -> String {
@@ -59,6 +62,9 @@ impl FlushedLog {
         mark: LogMark,
         findings: &mut Findings,
     ) {
+        if self.is_discarded && mark.frame_number == 0 {
+            *self = Self { is_damaged: self.is_damaged, ..Self::new(self.replica) };
+        }
         let is_same_incarnation = |frame: &Frame| frame.mark.incarnation == mark.incarnation;
         let previous = self.pending.back().copied().or(self.durable).filter(is_same_incarnation);
         if mark.frame_number == 0 && !self.durable.as_ref().is_some_and(is_same_incarnation) {

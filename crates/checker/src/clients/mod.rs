@@ -113,7 +113,7 @@ impl Clients {
         self.findings.report_gap(format!("the events of {id} are repeated or lack an invocation"));
     }
 
-    fn start_operation(&mut self, operation: PendingOperation) {
+    fn start_operation(&mut self, mut operation: PendingOperation) {
         self.counts.invoked += 1;
         if operation.invoked.time - operation.scheduled > MAX_SCHEDULE_DELAY
             && !operation.is_mutation
@@ -122,7 +122,7 @@ impl Clients {
             self.last_starved = Some(operation.invoked.time);
         }
         let session = self.sessions.entry(operation.id.client).or_default();
-        session.order.add_invocation(&operation);
+        session.order.add_invocation(&mut operation);
         if let Some(repeated) = session.pending.insert(operation.id.sequence, operation) {
             self.report_unmatched(repeated.id);
         }
@@ -142,7 +142,7 @@ impl Clients {
         operation.provisional = Some(now);
         operation.update_exposure(session.blocked_until, faults);
         self.latency.record_result(operation.scheduled, now.time, !operation.is_faulted);
-        session.order.add_provisional(now);
+        session.order.add_provisional(operation, now);
         session.fsyncs.add_provisional(id, now);
         let is_grant = operation.kind == OperationKind::GrantIds;
         if is_grant || !operation.is_async || !operation.is_mutation {
@@ -225,14 +225,15 @@ impl Clients {
     ) {
         // Only a read that met no lock is known to have needed no shard but its own.
         let is_isolated = !operation.is_mutation && !operation.has_waited_for_lock;
-        let invoked = operation.invoked.time;
+        // The client's timeout runs from here, also while it waits for an id grant.
+        let start = operation.scheduled;
         let available =
-            faults.find_longest_availability(is_isolated.then_some(operation.shard), invoked..time);
+            faults.find_longest_availability(is_isolated.then_some(operation.shard), start..time);
         let (required, predicate) = match rule {
-            Rule::UnexplainedTimeout => (MAX_SERVICE_TIME.min(time - invoked), "timed out"),
+            Rule::UnexplainedTimeout => (MAX_SERVICE_TIME.min(time - start), "timed out"),
             _ => (MAX_SERVICE_TIME, "was still pending"),
         };
-        if available >= required && self.last_starved >= Some(invoked) {
+        if available >= required && self.last_starved >= Some(start) {
             self.findings.report_gap(format!(
                 "operations timed out while the load ran more than {MAX_SCHEDULE_DELAY:?} behind its \
                  schedule, so liveness cannot be judged"
@@ -242,7 +243,7 @@ impl Clients {
                 let message = format!(
                     "{operation} {predicate} after {:.1?}, although no fault affected it for \
                      {available:.1?}",
-                    time - invoked
+                    time - start
                 );
                 (
                     message,

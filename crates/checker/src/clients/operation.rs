@@ -28,6 +28,8 @@ pub(super) struct PendingOperation {
     pub scheduled: Timestamp,
     pub invoked: Moment,
     pub provisional: Option<Moment>,
+    /// Where the order audit keeps the invocation and the provisional reply, if it does.
+    pub order_indexes: [Option<usize>; 2],
     pub has_waited_for_lock: bool,
     /// It needed a faulted shard: directly, through a lock wait or through client order.
     pub is_faulted: bool,
@@ -57,6 +59,7 @@ impl PendingOperation {
             scheduled: Timestamp(invoked.time.0.saturating_sub(schedule_delay.as_nanos() as u64)),
             invoked,
             provisional: None,
+            order_indexes: [None; 2],
             has_waited_for_lock: false,
             is_faulted: false,
         }

@@ -26,22 +26,28 @@ struct Outcome {
 pub(super) struct OrderAudit {
     /// Provisional replies, and the invocations while any of those was unresolved.
     events: VecDeque<(Moment, Option<Outcome>)>,
+    replayed_count: usize,
     /// The replayed provisional mutations that can still constrain an invocation.
     predecessors: Vec<Outcome>,
 }
 
 impl OrderAudit {
     /// Without an unresolved predecessor, real-time order already implies everything.
-    pub fn add_invocation(&mut self, operation: &PendingOperation) {
+    pub fn add_invocation(&mut self, operation: &mut PendingOperation) {
         // A client requests ids by itself, outside the application's order.
         let is_ordered = operation.is_mutation && operation.kind != OperationKind::GrantIds;
         if is_ordered && !self.events.is_empty() {
-            self.events.push_back((operation.invoked, None));
+            operation.order_indexes[0] = Some(self.add_event(operation.invoked));
         }
     }
 
-    pub fn add_provisional(&mut self, provisional: Moment) {
-        self.events.push_back((provisional, None));
+    pub fn add_provisional(&mut self, operation: &mut PendingOperation, provisional: Moment) {
+        operation.order_indexes[1] = Some(self.add_event(provisional));
+    }
+
+    fn add_event(&mut self, moment: Moment) -> usize {
+        self.events.push_back((moment, None));
+        self.replayed_count + self.events.len() - 1
     }
 
     pub fn add_completion(
@@ -51,16 +57,14 @@ impl OrderAudit {
         completion: &Completion,
         findings: &mut Findings,
     ) {
-        for moment in [Some(operation.invoked), operation.provisional].into_iter().flatten() {
-            if let Ok(index) = self.events.binary_search_by_key(&moment, |event| event.0) {
-                let (position, is_lost) =
-                    (get_reply_position(completion), *completion == Completion::Lost);
-                self.events[index].1 =
-                    Some(Outcome { operation: *operation, completed, position, is_lost });
-            }
+        let (position, is_lost) = (get_reply_position(completion), *completion == Completion::Lost);
+        for index in operation.order_indexes.into_iter().flatten() {
+            self.events[index - self.replayed_count].1 =
+                Some(Outcome { operation: *operation, completed, position, is_lost });
         }
         while let Some(&(moment, Some(outcome))) = self.events.front() {
             self.events.pop_front();
+            self.replayed_count += 1;
             self.predecessors.retain(|predecessor| predecessor.completed > moment);
             if moment == outcome.operation.invoked {
                 self.predecessors.iter().for_each(|first| check_pair(first, &outcome, findings));

@@ -61,6 +61,11 @@ impl AccessTable {
             .max_by_key(|(access, _)| access.lsn)
     }
 
+    /// Returns the operation that last wrote `object`, for an explanation.
+    pub fn find_last_writer(&self, object: Object) -> Option<RequestId> {
+        Some(self.objects.get(&object)?.source.request)
+    }
+
     /// Returns an access from `prepare` on that does not commute with `footprint`.
     pub fn find_conflict(&self, prepare: Lsn, footprint: &Footprint) -> Option<Conflict> {
         let find_access = |object: Object, is_write: bool| {

@@ -378,14 +378,17 @@ impl Executor {
             && source.lsn > frontier
         {
             let Access { lsn, request: other, .. } = source;
+            let own = self.accesses.find_last_writer(object).filter(|&writer| writer != other);
+            let path = own.map_or(object.to_string(), |own| format!("{object} and {own}"));
             let message = format!(
-                "{replica} replied provisionally to {}, which depends through {object} on {other} at \
+                "{replica} replied provisionally to {}, which depends through {path} on {other} at \
                  LSN {lsn}, while a quorum had flushed the log only to LSN {frontier}",
                 request.describe_call()
             );
             let text = format!("the provisional reply to {}; saved to LSN {frontier}", request.id);
             let reply = Step::new(time, Actor::Server(replica), text);
             let mut evidence = self.explain_execution(other);
+            evidence.extend(own.into_iter().flat_map(|own| self.explain_execution(own)));
             evidence.push(request.explain_invocation());
             evidence.push(reply.with_peer(Actor::Client(request.id.client)));
             self.report_mismatch(Mismatch { rule: Rule::EarlyProvisionalReply, message, evidence });

@@ -3,11 +3,11 @@
 //! Positions alone do not show this: a read that such a mutation does not affect may be placed
 //! before it.
 
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
 use flushline_protocol::{ClientId, RequestId, Timestamp};
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use super::results::Mismatch;
 use crate::Rule;
@@ -17,7 +17,7 @@ use crate::request::Request;
 #[derive(Default)]
 struct Overtaken {
     /// The provisional mutations that the model has not reached, by the time of their replies.
-    mutations: SmallVec<[(Timestamp, RequestId); 2]>,
+    mutations: VecDeque<(Timestamp, RequestId)>,
     /// The reads that were invoked after one of them, with what they observed.
     reads: Vec<(Box<Request>, Vec<Object>)>,
 }
@@ -27,7 +27,7 @@ pub(super) struct OwnWriteAudit(FxHashMap<ClientId, Overtaken>);
 
 impl OwnWriteAudit {
     pub fn add_provisional(&mut self, time: Timestamp, id: RequestId) {
-        self.0.entry(id.client).or_default().mutations.push((time, id));
+        self.0.entry(id.client).or_default().mutations.push_back((time, id));
     }
 
     pub fn add_read(&mut self, read: Box<Request>, objects: &[Object]) {
@@ -60,7 +60,7 @@ impl OwnWriteAudit {
             ),
             evidence: [mutation.explain_exchange(), read.explain_exchange()].concat(),
         });
-        match mutations.first() {
+        match mutations.front() {
             Some(&(earliest, _)) => reads.retain(|(read, _)| read.invoked > earliest),
             None => drop(slot.remove()),
         }

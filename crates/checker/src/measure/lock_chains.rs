@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 const MAX_PATH_LENGTH: usize = 256;
 /// How many edges may be visited per edge added. A large graph is therefore sampled, and the result
 /// is a lower bound: a depth that is reported did occur.
-const VISITS_PER_EDGE: i64 = 64;
+const VISITS_PER_EDGE: i64 = 16;
 
 #[derive(Default)]
 pub(crate) struct WaitGraph {

@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Effect;
 
-/// In the overlay maps, `None` marks a deleted record.
+/// In the overlay maps, `None` marks a deleted record of the initial namespace.
 pub(crate) struct ShardState {
     pub shard: ShardId,
     pub initial: Arc<dyn InitialNamespace>,
@@ -69,7 +69,7 @@ impl ShardState {
         })
     }
 
-    /// Returns the key of every record that was ever written.
+    /// Returns the key of every record that may differ from the initial namespace.
     pub fn list_written_keys(&self) -> impl Iterator<Item = RecordKey> {
         let entries = self.entries.iter().flat_map(|(&parent, entries)| {
             entries.keys().map(move |name| RecordKey::Entry(parent, name.clone()))
@@ -123,11 +123,20 @@ impl ShardState {
     pub fn apply_effect(&mut self, effect: Effect) {
         match effect {
             Effect::SetEntry { parent, name, child } => {
-                self.entries.entry(parent).or_default().insert(name, child);
+                let entries = self.entries.entry(parent).or_default();
+                if child.is_some() || self.initial.get_entry(parent, &name).is_some() {
+                    entries.insert(name, child);
+                } else if entries.remove(&name).is_some() && entries.is_empty() {
+                    self.entries.remove(&parent);
+                }
             }
             Effect::SetInode { id, inode } => {
                 self.inode_count += u64::from(inode.is_some());
-                let previous = self.inodes.insert(id, inode);
+                let previous = if inode.is_some() || self.initial.get_inode(id).is_some() {
+                    self.inodes.insert(id, inode)
+                } else {
+                    self.inodes.remove(&id)
+                };
                 let previous = previous.unwrap_or_else(|| self.initial.get_inode(id));
                 self.inode_count -= u64::from(previous.is_some());
             }
@@ -142,6 +151,11 @@ impl ShardState {
                         (attributes.mtime, attributes.ctime) = (time, time);
                     }
                 }
+            }
+            Effect::SetParent { directory, parent: None }
+                if self.initial.get_parent(directory).is_none() =>
+            {
+                self.parents.remove(&directory);
             }
             Effect::SetParent { directory, parent } => {
                 self.parents.insert(directory, parent);

@@ -1,6 +1,6 @@
 //! Claims about a disk, recovery and crash states.
 
-use flushline_history::{DiskEvent, LogMark, Sent};
+use flushline_history::{DiskEvent, LogMark, Sent, ServerEvent};
 use flushline_protocol::{ConsensusClaim, LogPosition, Lsn, ReplicaIndex, Term};
 
 use crate::builder::{FOLLOWER, History, to_position};
@@ -13,6 +13,7 @@ super::define_scenarios! {
     UnflushedClaim: send_unflushed_vote,
     UnflushedClaim: report_unflushed_position,
     WrongRecovery: recover_less_than_flushed,
+    WrongRecovery: format_intact_disk,
     WrongRecovery: recover_unwritten_entry,
     UnreachableState: restore_replaced_version,
     UnreachableState: leave_wrong_content,
@@ -82,6 +83,16 @@ fn recover_less_than_flushed(history: &mut History, is_faulty: bool) {
         history.record_disk(FOLLOWER, DiskEvent::Corrupted { sector: 0 });
     }
     write_frame(history, (2, 0), 1, to_position(0, 0));
+}
+
+/// An announcement excuses one format.
+fn format_intact_disk(history: &mut History, is_faulty: bool) {
+    history.record_server(FOLLOWER, ServerEvent::FormattingForSpace);
+    for incarnation in 2..=2 + u64::from(is_faulty) {
+        write_frame(history, (incarnation, 0), 1, to_position(0, 0));
+        write_frame(history, (incarnation, 1), 1, to_position(1, 1));
+        history.flush_disk(FOLLOWER);
+    }
 }
 
 fn recover_unwritten_entry(history: &mut History, is_faulty: bool) {

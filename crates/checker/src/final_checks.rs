@@ -1,0 +1,118 @@
+//! The checks that need the whole history, and the assembly of the report.
+
+use flushline_history::Source;
+use flushline_protocol::ShardId;
+
+use crate::audit::TransactionAudit;
+use crate::router::Router;
+use crate::rule::Findings;
+use crate::shard::ShardChecker;
+use crate::tree::check_tree;
+use crate::workers::Workers;
+use crate::{CheckReport, Config, CrashSummary, Measurements, Violation};
+
+/// The stages after their last batch.
+pub(crate) struct FinalChecks {
+    pub config: Config,
+    pub workers: Workers,
+    pub router: Router,
+    pub shards: Vec<ShardChecker>,
+    pub transactions: TransactionAudit,
+    pub findings: Findings,
+    pub is_incomplete: bool,
+}
+
+impl FinalChecks {
+    pub fn build_report(mut self) -> CheckReport {
+        self.check_final_state();
+        let measurements = self.take_measurements();
+        let mut violations = self.take_violations();
+        for violation in &mut violations {
+            self.add_context(violation, &measurements.crashes);
+        }
+        // Freeing a large model on one thread would delay the verdict.
+        let mut shards: Vec<_> = self.shards.into_iter().map(Some).collect();
+        self.workers.map_items(&mut shards, |shard| *shard = None);
+        CheckReport { violations, gaps: self.findings.gaps, measurements }
+    }
+
+    fn check_final_state(&mut self) {
+        if let Some(index) = self.shards.iter().position(|shard| shard.log.has_gap()) {
+            self.is_incomplete = true;
+            self.findings
+                .report_gap(format!("no replica of s{index} recorded some committed entries"));
+        }
+        let statuses = &self.router.final_statuses;
+        if !self.shards.iter().any(|shard| shard.log.is_divergent) {
+            self.transactions
+                .check_remainder(self.router.now, |shard| statuses.claims_nothing_in_doubt(shard));
+        }
+        let is_drained = self.shards.iter().all(|shard| shard.executor.is_drained());
+        if !is_drained {
+            let reason = "re-execution ended at a violation or an unresolved transaction, so later \
+                          results and the final scans are unchecked";
+            self.findings.report_gap(reason.into());
+        }
+        for shard in (0..self.config.shard_count).map(ShardId) {
+            statuses.check_shard(shard, &mut self.findings);
+        }
+        if is_drained {
+            self.workers.map_items(&mut self.shards, ShardChecker::check_final_state);
+            let states: Vec<_> = self.shards.iter().map(|shard| &shard.executor.state).collect();
+            self.findings.merge_findings(check_tree(&states, self.router.now, &self.workers));
+        }
+    }
+
+    fn take_measurements(&mut self) -> Measurements {
+        let mut measurements = self.router.take_measurements();
+        let operations = &mut measurements.operations;
+        for shard in &mut self.shards {
+            measurements.crashes.extend(shard.take_crashes());
+            operations.cross_shard += shard.executor.cross_shard_count;
+            for (&kind, count) in &shard.executor.checked_counts {
+                *operations.by_kind.entry(kind).or_default() += count;
+            }
+        }
+        operations.checked = operations.by_kind.values().sum();
+        measurements.crashes.sort_by_key(|crash| (crash.time, crash.crash_id));
+        measurements
+    }
+
+    fn take_violations(&mut self) -> Vec<Violation> {
+        let shards = self.shards.iter_mut();
+        let parts = shards.flat_map(|shard| [&mut shard.findings, &mut shard.executor.findings]);
+        for part in
+            parts.chain([&mut self.router.clients.findings, &mut self.transactions.findings])
+        {
+            self.findings.merge_findings(std::mem::take(part));
+        }
+        let mut violations = self.findings.take_violations();
+        if self.is_incomplete {
+            // Every stream that exists is complete up to its last record.
+            let streams =
+                self.router.stream_ends.iter().filter(|(source, _)| **source != Source::Harness);
+            let complete_until = streams.map(|(_, &end)| end).min().unwrap_or_default();
+            violations.retain(|violation| {
+                let is_before_loss =
+                    violation.time + self.config.clock_uncertainty < complete_until;
+                violation.rule.needs_no_other_record()
+                    || (is_before_loss && !violation.rule.needs_every_stream())
+            });
+        }
+        violations
+    }
+
+    /// Adds the faults and the crash that preceded `violation` on its shard.
+    fn add_context(&self, violation: &mut Violation, crashes: &[CrashSummary]) {
+        let Some(shard) = violation.shard else { return };
+        let is_earlier =
+            |crash: &&CrashSummary| crash.replica.shard == shard && crash.time <= violation.time;
+        let earlier = crashes.iter().filter(is_earlier);
+        violation.crash = earlier.max_by_key(|crash| (crash.time, !crash.is_reachable)).cloned();
+        let start = violation.evidence.first().map_or(violation.time, |step| step.time);
+        let mut evidence = self.router.faults.explain_actions(shard, start..=violation.time);
+        evidence.append(&mut violation.evidence);
+        evidence.sort_by_key(|step| step.time);
+        violation.evidence = evidence;
+    }
+}
