@@ -31,3 +31,10 @@ new leader. A provisional request therefore names the term for which it is meant
 Piggybacking the frontier on later replies looks free. But a nightly client sends 20 operations a second across 16
 shards, so nearly every provisional mutation would need its own query before the client's next mutation. A second
 reply costs one message instead of two.
+
+## A loss is state too
+
+Simulation seed 20274 found a missed dependency. A replay was recorded as lost, and a read of the same client then
+returned at the frontier, because it had observed no unsaved object. A power loss dropped the unsaved record, and the
+next leader replayed the mutation successfully: the client had read past its own write. A read now waits for the entry
+that records the loss of its predecessor.

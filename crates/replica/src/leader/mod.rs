@@ -27,7 +27,7 @@ use flushline_protocol::{
     ConnectionId, InDoubtTransaction, Lock, Lsn, Refusal, ReplicaStatus, RequestId, Timestamp,
 };
 use flushline_store::ReadToken;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use self::locks::{LockDuration, LockTable};
 pub use self::overlay::IndependenceProof;
@@ -47,6 +47,9 @@ const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// How often decisions retire, and idle sessions and their handles are cleaned up.
 const CLEANUP_INTERVAL: Duration = Duration::from_millis(500);
 
+/// An origin repeats its begin at least once a second, for as long as its client waits.
+const BEGIN_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// The most woken tasks that run between two turns of consensus, so that heartbeats stay on time.
 const MAX_TASKS_PER_ADVANCE: usize = 2048;
 
@@ -62,8 +65,8 @@ pub struct Leader {
     router: Router,
     tasks: Tasks,
     parked_requests: FxHashMap<RequestId, TaskId>,
-    /// The proposals that are parked or prepared here.
-    active_proposals: FxHashSet<ProposalKey>,
+    /// The proposals that are parked or prepared here, and when their last copy arrived.
+    active_proposals: FxHashMap<ProposalKey, Timestamp>,
     /// Whether the stored prepares hold their locks again. Nothing executes before that.
     is_loaded: bool,
     is_reclaiming: bool,
@@ -91,7 +94,7 @@ impl Leader {
             router: Router::new(host.config.shard_count),
             tasks,
             parked_requests: FxHashMap::default(),
-            active_proposals: FxHashSet::default(),
+            active_proposals: FxHashMap::default(),
             is_loaded: false,
             is_reclaiming: false,
             first_mutation: None,
@@ -259,10 +262,18 @@ impl Leader {
     }
 
     /// Cancels the requests whose connection has closed or whose time has run out. A transaction
-    /// that one of them began still runs to its end.
+    /// that one of them began is cancelled too, unless a participant has prepared it.
     pub fn unwind_abandoned(&mut self, host: &mut Host, is_closed: impl Fn(ConnectionId) -> bool) {
-        let now = host.now;
-        let is_abandoned = |task: &Task| matches!(task, Task::Request(task) if is_closed(task.connection) || now >= task.deadline);
+        let is_abandoned = |task: &Task| match task {
+            Task::Request(task) => is_closed(task.connection) || host.now >= task.deadline,
+            Task::Participate(proposal) if proposal.prepares.is_empty() => {
+                let repeated_at =
+                    self.active_proposals.get(&ProposalKey::new(proposal, host.config.shard));
+                !self.parked_requests.contains_key(&proposal.request.id)
+                    && repeated_at.is_none_or(|time| host.now - *time >= BEGIN_TIMEOUT)
+            }
+            _ => false,
+        };
         for (task_id, task) in self.tasks.take_if(is_abandoned) {
             if !Mutant::WaiterLeaksLock.is_active() {
                 self.leave_lock_queues(host, task_id);

@@ -38,7 +38,8 @@ fn is_origin(host: &Host, proposal: &Proposal) -> bool {
 impl Leader {
     /// Starts work on `proposal`, unless this shard is already working on a copy of it.
     pub(super) fn admit_proposal(&mut self, host: &mut Host, proposal: Proposal) {
-        if self.active_proposals.insert(ProposalKey::new(&proposal, host.config.shard)) {
+        let key = ProposalKey::new(&proposal, host.config.shard);
+        if self.active_proposals.insert(key, host.now).is_none() {
             self.spawn_task(host, Task::Participate(proposal));
         }
     }
@@ -122,7 +123,7 @@ impl Leader {
         ) {
             host.record_event(ServerEvent::LockWaitEnded { waiter: proposal.request.id });
         }
-        self.active_proposals.insert(ProposalKey::new(proposal, host.config.shard));
+        self.active_proposals.insert(ProposalKey::new(proposal, host.config.shard), host.now);
 
         let next_shard = list_participants(proposal)[proposal.prepares.len()];
         let mutant = if proposal.prepares.len() == 1 {

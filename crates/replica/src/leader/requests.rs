@@ -148,7 +148,17 @@ impl Leader {
                 host.gate.send_when_saved(position.lsn, task.build_reply(position, outcome));
                 Ok(())
             }
-            _ if !is_mutation => self.run_read(host, task_id, task),
+            _ if !is_mutation => {
+                // The read observes that its client's mutation is lost. Until that is saved, a later
+                // leader could still replay the mutation.
+                let loss = predecessor.filter(|record| record.is_lost);
+                self.run_read(
+                    host,
+                    task_id,
+                    task,
+                    loss.map_or(Lsn(0), |record| record.position.lsn),
+                )
+            }
             (_, Some(Predecessor { is_lost: true, .. })) => {
                 self.log_mutation(host, task_id, task, Vec::new(), None)
             }
@@ -161,13 +171,19 @@ impl Leader {
         }
     }
 
-    fn run_read(&mut self, host: &mut Host, task_id: TaskId, task: &RequestTask) -> TaskResult {
+    fn run_read(
+        &mut self,
+        host: &mut Host,
+        task_id: TaskId,
+        task: &RequestTask,
+        dependency: Lsn,
+    ) -> TaskResult {
         let Request { id, ref call, .. } = task.request;
         let Evaluation { locks, execution } = self.evaluate_call(host, id, call, &[])?;
         self.acquire_locks(host, task_id, id, &locks, LockDuration::Instant)?;
         let mut result = execution.expect("a read stays on its origin shard").result;
         let mut position = host.node.frontier();
-        position.lsn = position.lsn.max(self.overlay.find_dependency(&locks));
+        position.lsn = position.lsn.max(dependency).max(self.overlay.find_dependency(&locks));
         match call.operation {
             _ if result.is_err() => {}
             Operation::Statfs { .. } => result = Ok(read_usage(host)?),

@@ -89,3 +89,19 @@ fn an_unlinked_file_lives_until_its_silent_client_is_evicted() {
         [Err(Refusal::Evicted)]
     );
 }
+
+#[test]
+fn a_read_waits_until_the_loss_of_its_predecessor_is_saved() {
+    let mut cluster = Cluster::start(1);
+    cluster.stall_flushes(0);
+    let mode = ReplyMode::Replay { expected: Box::new(Success::Removed(InodeId(10))) };
+    assert_eq!(cluster.call(Request { mode, ..build_request(1, 1, build_unlink("f")) }), []);
+    let lookup =
+        Request { after: Some(Sequence(1)), ..build_request(1, 2, build_lookup(ROOT, "f")) };
+    assert_eq!(cluster.call(lookup), []);
+    cluster.resume_flushes(0);
+    assert_eq!(
+        cluster.run_for(Duration::from_millis(10)),
+        [Ok(Outcome::Lost), Ok(Outcome::Failed(Errno::ENOENT))]
+    );
+}
