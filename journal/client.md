@@ -40,6 +40,16 @@ stuck for 20 s at 500,000 operations/s.
   synchronous. The client resolves its own unsettled directories locally. The cost: if the confirmation is delayed and
   another client renames the directory in that time, the path still resolves to it.
 
+## Timeouts inside a provisional chain
+
+The first version dropped a provisional mutation at its timeout and treated it like a lost one: its successors kept naming
+it. The simulator found two bugs in that. If the mutation was in fact saved, a successor that still named it overtook the
+replays in between (`--set load.operation_deadline_s=0.3`). If it was not, nobody replayed it, and its successors got
+`PredecessorMissing` from a healthy shard until their own timeouts (`--set schedule.power_off_s=25`, 11% of the seeds).
+
+Failing the whole chain as unknown would turn results that the shard can give into timeouts. Instead a timeout now only
+ends the application's wait. The mutation stays in the chain and is replayed until the shard answers.
+
 ## Cost
 
 `cargo run --release -p flushline-client-core --example core_throughput`, one run, nanoseconds per mutation:

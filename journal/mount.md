@@ -34,8 +34,8 @@ have changed by the time of the mutation. Both check.
 The kernel looks up a name and then asks about the inode, which a rename may have deleted in between. `ENOENT` would be a
 wrong answer for a name that always existed, so the mount says `ESTALE`, and the kernel resolves the path again. It does
 so only once: against a mount that replaced the file continuously, 1 of 1,548 stats failed. The mount now keeps the last
-attributes of each inode that the kernel refers to, and reports a deleted one with no links. An open can still lose the
-race twice. Closing that gap needs an open by name in the protocol.
+attributes of each inode that the kernel refers to, and reports a deleted one with no links. Then 0 of 5,019 stats
+failed, but 6 of 3,576 opens still lost the race twice. Closing that gap needs an open by name in the protocol.
 
 ## pjdfstest
 

@@ -10,14 +10,16 @@ use flushline_protocol::{LogPosition, MAX_UNACKNOWLEDGED_MUTATIONS, Sequence};
 #[derive(Default)]
 pub(crate) struct MutationWindow {
     entries: VecDeque<Entry>,
-    /// The unsettled provisional mutations, in the order of their first execution.
+    /// The unresolved provisional mutations, in the order of their first execution.
     pub(crate) replay_order: BTreeSet<(LogPosition, Sequence)>,
+    /// Those of `replay_order` whose timeout has not been reported.
+    pub(crate) unsettled_count: usize,
 }
 
 struct Entry {
     sequence: Sequence,
     pin_count: u32,
-    /// It returned provisionally, and then was lost or ended with an unknown outcome.
+    /// It returned provisionally, and then the shard failed it.
     has_failed: bool,
 }
 

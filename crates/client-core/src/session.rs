@@ -6,14 +6,17 @@
 //! - Only a server can declare a sent mutation lost; one that was never sent fails locally.
 //! - All operations have the same timeout, so the oldest expires first, and an fsync or a waiting
 //!   mutation never outlasts its own deadline while it waits for earlier operations.
+//! - A mutation that is provisional or follows a provisional one is still sent after its timeout
+//!   was reported. Its successors can get a definite result, in order, only through its own.
 
 mod leases;
+mod resolve;
 mod transmit;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use flushline_history::{ClientEvent, Completion};
+use flushline_history::ClientEvent;
 use flushline_protocol::{
     Call, ClientId, Credentials, Durability, FileTime, LogPosition, Operation, OperationResult,
     Outcome, Reply, RequestId, Sequence, ShardId, Success, Term, Timestamp,
@@ -24,7 +27,7 @@ use self::leases::Leases;
 use self::transmit::RETRANSMIT_CHECK_INTERVAL;
 use crate::id_pool::{choose_shard, find_unassigned_id};
 use crate::mutation_window::MutationWindow;
-use crate::shared::{GrantEvent, Shared, Timer};
+use crate::shared::{Shared, Timer};
 use crate::{ConnectionGroup, Failure, Output, Response, UnsavedOperation};
 
 pub(crate) struct Session<T> {
@@ -62,7 +65,8 @@ struct PendingOperation<T> {
     context: Option<T>,
     /// The submission time less the schedule delay.
     scheduled_time: Timestamp,
-    deadline: Timestamp,
+    /// `None` once the timeout was reported.
+    deadline: Option<Timestamp>,
     stage: Stage,
     /// The predecessor that the latest attempt named.
     after: Option<Sequence>,
@@ -85,6 +89,7 @@ enum Stage {
     Sent(Term),
 }
 
+#[derive(Clone)]
 struct ProvisionalReply {
     ordinal: u64,
     position: LogPosition,
@@ -111,16 +116,6 @@ impl<T> PendingOperation<T> {
             durability,
             schedule_delay,
         });
-    }
-
-    fn to_completion(&self, resolution: &Resolution) -> Completion {
-        match resolution {
-            Resolution::Finished(position, result) => Completion::from_result(*position, result),
-            Resolution::Failed(Failure::Lost) => Completion::Lost,
-            Resolution::Failed(Failure::TimedOut) => Completion::TimedOut,
-            Resolution::Failed(Failure::Evicted) if self.is_sent() => Completion::Evicted,
-            Resolution::Failed(_) => Completion::NotSent,
-        }
     }
 }
 
@@ -164,13 +159,14 @@ impl<T> Session<T> {
         let rejection = self.find_rejection(shared, &mut call.operation, context.is_some());
         let (shard, is_mutation) = (call.operation.origin_shard(), call.operation.is_mutation());
         let delay = if context.is_some() { shared.schedule_delay } else { Duration::ZERO };
+        let deadline = shared.now + shared.config.operation_timeout;
         let operation = Box::new(PendingOperation {
             call,
             shard,
             durability: if is_mutation { durability } else { Durability::Sync },
             context,
             scheduled_time: Timestamp(shared.now.0.saturating_sub(delay.as_nanos() as u64)),
-            deadline: shared.now + shared.config.operation_timeout,
+            deadline: Some(deadline),
             stage: Stage::Incomplete,
             after: None,
             pinned: is_mutation.then_some(id.sequence),
@@ -186,7 +182,7 @@ impl<T> Session<T> {
             self.windows.entry(shard).or_default().push_mutation(id.sequence);
             self.may_have_unsent_mutations = true;
         }
-        self.schedule_timer(shared, operation.deadline.min(shared.now + RETRANSMIT_CHECK_INTERVAL));
+        self.schedule_timer(shared, deadline.min(shared.now + RETRANSMIT_CHECK_INTERVAL));
         self.leases.handle_submission(&operation.call);
         self.operations.insert(id.sequence, operation);
         shared.add_operation(shard);
@@ -256,19 +252,21 @@ impl<T> Session<T> {
 
     pub(crate) fn handle_timer(&mut self, shared: &mut Shared<T>) {
         self.timer = None;
-        while let Some((&sequence, oldest)) = self.operations.first_key_value()
-            && oldest.deadline <= shared.now
-        {
-            let failure = if oldest.is_sent() { Failure::TimedOut } else { Failure::Unavailable };
-            self.resolve_operation(shared, sequence, Resolution::Failed(failure));
-        }
         let now = shared.now;
+        let is_due = |deadline| deadline <= now;
+        for sequence in self.find_operations(|operation| operation.deadline.is_some_and(is_due)) {
+            self.expire_operation(shared, sequence);
+        }
         for sequence in self.find_operations(|operation| operation.retry_time <= now) {
             self.retry_if_due(shared, sequence);
         }
         self.renew_leases(shared);
-        if let Some((_, oldest)) = self.operations.first_key_value() {
-            self.schedule_timer(shared, oldest.deadline.min(now + RETRANSMIT_CHECK_INTERVAL));
+        if !self.operations.is_empty() {
+            let deadlines = self.operations.values().filter_map(|operation| operation.deadline);
+            self.schedule_timer(
+                shared,
+                deadlines.take(1).fold(now + RETRANSMIT_CHECK_INTERVAL, Ord::min),
+            );
         }
     }
 
@@ -327,7 +325,7 @@ impl<T> Session<T> {
         }
         operation.record_invocation(shared, id);
         if operation.call.operation.is_mutation()
-            && self.unsettled_ordinals.len() > self.windows[&operation.shard].replay_order.len()
+            && self.unsettled_ordinals.len() > self.windows[&operation.shard].unsettled_count
         {
             operation.stage = Stage::AwaitingOtherShards;
             self.order_waiters.push_back((self.provisional_count, OrderWaiter::Mutation(sequence)));
@@ -356,146 +354,11 @@ impl<T> Session<T> {
         self.unsettled_ordinals.insert(ordinal);
         let window = self.windows.get_mut(&operation.shard).expect("a mutation pins its window");
         window.replay_order.insert((position, id.sequence));
+        window.unsettled_count += 1;
         let reply = ProvisionalReply { ordinal, position, success: success.clone() };
         operation.provisional = Some(Box::new(reply));
         shared.record_event(|| ClientEvent::Provisional { id, position, success: success.clone() });
         let result = Ok(Response { success, position, is_saved: false });
         shared.outputs.push_back(Output::Returned { id, context, result });
-    }
-
-    fn resolve_operation(
-        &mut self,
-        shared: &mut Shared<T>,
-        sequence: Sequence,
-        resolution: Resolution,
-    ) {
-        let Some(operation) = self.operations.remove(&sequence) else { return };
-        let (shard, pinned) = (operation.shard, operation.pinned);
-        shared.remove_operation(shard);
-        let mut successor_failure = None;
-        if let Some(provisional) = &operation.provisional {
-            successor_failure = match resolution {
-                Resolution::Finished(_, Ok(_)) => None,
-                Resolution::Failed(Failure::TimedOut) => Some(Failure::Unavailable),
-                Resolution::Failed(Failure::Evicted) => Some(Failure::Evicted),
-                _ => Some(Failure::Lost),
-            };
-            self.unsettled_ordinals.remove(&provisional.ordinal);
-            let window = self.windows.get_mut(&shard).expect("a mutation pins its window");
-            window.replay_order.remove(&(provisional.position, sequence));
-            if successor_failure.is_some() {
-                window.mark_failed(sequence);
-            }
-        }
-        self.report_result(
-            shared,
-            RequestId { client: self.client, sequence },
-            *operation,
-            resolution,
-        );
-        if let Some(failure) = successor_failure {
-            self.fail_unsent_mutations(shared, failure);
-        }
-        if let Some(pinned) = pinned {
-            self.remove_pin(shared, shard, pinned);
-        }
-        self.release_order_waiters(shared);
-    }
-
-    fn report_result(
-        &mut self,
-        shared: &mut Shared<T>,
-        id: RequestId,
-        pending: PendingOperation<T>,
-        resolution: Resolution,
-    ) {
-        if pending.stage == Stage::Incomplete {
-            pending.record_invocation(shared, id);
-        }
-        shared.record_event(|| ClientEvent::Completed {
-            id,
-            completion: pending.to_completion(&resolution),
-        });
-        let result = match resolution {
-            Resolution::Finished(position, Ok(success)) => {
-                Ok(Response { success, position, is_saved: true })
-            }
-            Resolution::Finished(_, Err(errno)) => Err(Failure::Errno(errno)),
-            Resolution::Failed(failure) => Err(failure),
-        };
-        let operation = pending.call.operation;
-        self.update_leases(shared, &operation, &result);
-        if let Some(context) = pending.context {
-            shared.outputs.push_back(Output::Returned { id, context, result });
-        } else if pending.provisional.is_some() {
-            if let Err(failure) = result {
-                let operation = operation.clone();
-                self.unsaved.push(UnsavedOperation { sequence: id.sequence, operation, failure });
-            }
-            let result = result.map(|response| response.position);
-            shared.outputs.push_back(Output::Settled { id, operation, result });
-        } else if let Operation::GrantIds { shard, .. } = operation {
-            if let Ok(Response { success: Success::Granted { first, count }, .. }) = result {
-                shared.id_pool_mut(shard).add_range(first, count);
-            }
-            shared.grant_events.push_back(GrantEvent::Completed(shard, result.map(drop)));
-        }
-    }
-
-    fn fail_unsent_mutations(&mut self, shared: &mut Shared<T>, failure: Failure) {
-        if !std::mem::take(&mut self.may_have_unsent_mutations) {
-            return;
-        }
-        let sequences = self
-            .find_operations(|pending| !pending.is_sent() && pending.call.operation.is_mutation());
-        // Remove all before the first pin is released, which could send one of the others.
-        let mut pins = Vec::new();
-        for sequence in sequences {
-            let operation = self.operations.remove(&sequence).expect("it was just found");
-            shared.remove_operation(operation.shard);
-            pins.push((operation.shard, sequence));
-            let id = RequestId { client: self.client, sequence };
-            self.report_result(shared, id, *operation, Resolution::Failed(failure));
-        }
-        for (shard, sequence) in pins {
-            self.remove_pin(shared, shard, sequence);
-        }
-    }
-
-    fn remove_pin(&mut self, shared: &mut Shared<T>, shard: ShardId, pinned: Sequence) {
-        let window = self.windows.get_mut(&shard).expect("a pinned window exists");
-        let admitted = window.remove_pin(pinned);
-        if window.first_sequence().is_none() {
-            self.windows.remove(&shard);
-        }
-        for sequence in admitted {
-            self.send_request(shared, sequence);
-        }
-    }
-
-    fn release_order_waiters(&mut self, shared: &mut Shared<T>) {
-        while let Some((limit, _)) = self.order_waiters.front()
-            && self.unsettled_ordinals.first().is_none_or(|ordinal| ordinal >= limit)
-        {
-            match self.order_waiters.pop_front().expect("the queue is not empty").1 {
-                OrderWaiter::Mutation(sequence) => {
-                    if let Some(operation) = self.operations.get_mut(&sequence) {
-                        operation.stage = Stage::Ready;
-                        self.send_request(shared, sequence);
-                    }
-                }
-                OrderWaiter::Fsync(sequence, context) => {
-                    let id = RequestId { client: self.client, sequence };
-                    let unsaved = std::mem::take(&mut self.unsaved);
-                    self.pending_fsync.take_if(|latest| *latest == sequence);
-                    shared.pending_count -= 1;
-                    shared.record_event(|| {
-                        let unsaved = unsaved.iter().map(|operation| operation.sequence).collect();
-                        ClientEvent::FsyncCompleted { id, unsaved }
-                    });
-                    shared.outputs.push_back(Output::FsyncReturned { id, context, unsaved });
-                }
-            }
-        }
     }
 }

@@ -120,6 +120,35 @@ fn unconfirmed_mutation_times_out_as_unknown_and_not_as_lost() {
 }
 
 #[test]
+fn timed_out_mutation_is_still_replayed_in_order_but_delays_no_other_shard() {
+    let mut fixture = Fixture::new();
+    let expired = fixture.execute_provisional(0);
+    fixture.advance_ms(TIMEOUT_MS / 2);
+    let pending = fixture.submit_async(build_mutation(0));
+    fixture.take_all_requests();
+    let tail = fixture.execute_provisional(0);
+    fixture.advance_ms(TIMEOUT_MS / 2);
+    assert_eq!(fixture.take_observed(), [Settled(expired.id.sequence, Err(Failure::TimedOut))]);
+
+    fixture.take_all_requests();
+    fixture.hints[0] = build_hint(2, 1);
+    fixture.send_message(ShardId(0), ServerMessage::Leader(fixture.hints[0].unwrap()));
+    assert_eq!(
+        fixture.take_requests().map(|request| (request.id.sequence, request.after)),
+        [
+            (expired.id.sequence, None),
+            (tail.id.sequence, Some(expired.id.sequence)),
+            (pending, Some(tail.id.sequence)),
+        ]
+    );
+    fixture.send_success(&tail);
+    fixture.submit_sync(build_mutation(1));
+    let [_] = fixture.take_requests();
+    fixture.send_success(&expired);
+    assert_eq!(fixture.take_observed(), [Settled(tail.id.sequence, Ok(()))]);
+}
+
+#[test]
 fn missing_predecessor_causes_one_replay_before_the_retries() {
     let mut fixture = Fixture::new();
     let provisional = fixture.execute_provisional(0);
