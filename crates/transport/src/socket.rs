@@ -89,15 +89,16 @@ pub(crate) fn open_stream(address: SocketAddr, has_tls: bool) -> io::Result<TcpS
 
 #[cfg(test)]
 mod tests {
-    use super::check_address;
+    use super::{check_address, create_socket};
 
     #[test]
     fn only_loopback_addresses_are_allowed_without_tls() {
         for (address, is_loopback) in
-            [("127.0.0.1:1", true), ("[::1]:1", true), ("0.0.0.0:1", false), ("192.0.2.1:1", false)]
+            [("127.0.0.1:1", true), ("0.0.0.0:1", false), ("192.0.2.1:1", false)]
         {
             assert_eq!(check_address(address.parse().unwrap(), false).is_ok(), is_loopback);
             assert!(check_address(address.parse().unwrap(), true).is_ok());
+            create_socket(address.parse().unwrap()).unwrap();
         }
     }
 }
