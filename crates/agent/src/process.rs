@@ -7,6 +7,7 @@
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
+use std::os::fd::OwnedFd;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -15,7 +16,8 @@ use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
 
 const PANIC_EXIT_CODE: i32 = 101;
@@ -145,6 +147,23 @@ impl ChildProcess {
         let cause: String = lines.flat_map(|line| [line, " "]).collect();
         let prefix = if is_panic(status) { "panic: " } else { "" };
         format!("{prefix}{cause}({status}; see {})", self.log_path.display())
+    }
+}
+
+/// Detects the exit of a process that need not be a child.
+pub(crate) struct ExitWatch(OwnedFd);
+
+impl ExitWatch {
+    pub fn open(pid: u32) -> Option<Self> {
+        process::pidfd_open(Pid::from_raw(pid as i32)?, PidfdFlags::empty()).ok().map(Self)
+    }
+
+    pub fn wait(self) -> anyhow::Result<()> {
+        let timeout = EXIT_TIMEOUT.try_into()?;
+        let mut descriptors = [PollFd::new(&self.0, PollFlags::IN)];
+        let ready_count = rustix::io::retry_on_intr(|| poll(&mut descriptors, Some(&timeout)))?;
+        anyhow::ensure!(ready_count == 1, "a process did not exit within {EXIT_TIMEOUT:?}");
+        Ok(())
     }
 }
 

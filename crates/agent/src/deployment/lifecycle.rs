@@ -14,7 +14,7 @@ use super::clocks::ClockEstimate;
 use super::links::AgentLinks;
 use super::manifest::Manifest;
 use crate::message::{AgentRequest, WorkRequest};
-use crate::process::ChildProcess;
+use crate::process::{ChildProcess, ExitWatch};
 use crate::service::lock_directory;
 use crate::{AgentError, DeploymentConfig, Inventory};
 
@@ -94,13 +94,19 @@ impl Deployment {
     pub fn stop(&self) -> Result<(), AgentError> {
         let stop_results = self.call_each::<()>(&WorkRequest::StopServers.into());
         let download_result = if self.is_detached { Ok(()) } else { self.download_run_files() };
+        let agent_exit = self.watch_private_agent();
         let close_results = self.call_each::<()>(&AgentRequest::Close);
-        // A private agent exits after its reply, and then a further call fails.
-        while self.manifest.has_private_agent && self.measure_clocks().is_ok() {}
+        agent_exit.map_or(Ok(()), ExitWatch::wait).map_err(AgentError::from_failure)?;
         let results = stop_results.into_iter().chain([download_result]).chain(close_results);
         results
             .filter(|result| !self.is_detached || *result != Err(AgentError::NotRunning))
             .collect()
+    }
+
+    /// Returns `None` if there is no such agent, or it does not answer.
+    fn watch_private_agent(&self) -> Option<ExitWatch> {
+        let statuses = self.manifest.has_private_agent.then(|| self.get_status())?.ok()?;
+        ExitWatch::open(statuses.first()?.pid)
     }
 
     fn open(directory: &RunDirectory, mut manifest: Manifest) -> anyhow::Result<Self> {

@@ -80,7 +80,6 @@ struct ActiveDeployment {
 }
 
 pub struct Agent {
-    /// First, so that the lock is free by the time a controller sees its connection close.
     directory_lock: File,
     config: AgentConfig,
     secrets: Secrets,
