@@ -190,6 +190,7 @@ fn campaign_passes_on_an_inventory_and_a_lost_agent_is_an_error() {
     let mut run = TestRun::start(Some(SHORT_CAMPAIGN), &options);
     assert_eq!(run.wait_for_report(0).crashes.len(), 6);
     run_command(&mut run.build_command("check"), 0);
+    run_command(&mut run.build_command("replay"), 0);
 
     let mut run = TestRun::start(Some(ENDLESS_CAMPAIGN), &options);
     let stderr_path = run.directory.path().join("stderr");
@@ -211,9 +212,7 @@ fn a_mutant_violates_each_customer_promise() {
         ("reordered-overwrite", "reachability"),
         ("success-while-frozen", "barrier"),
     ] {
-        // An unreachable crash state can leave a shard unable to recover.
-        let options = format!("--mutant {mutant} --set schedule.recovery_timeout_s=15");
-        let report = TestRun::start(None, &options).wait_for_report(1);
+        let report = TestRun::start(None, &format!("--mutant {mutant}")).wait_for_report(1);
         let mut promises = report.violations.iter().map(|violation| violation.promise.to_string());
         assert!(promises.any(|violated| violated == promise), "{mutant}:\n{report}");
     }

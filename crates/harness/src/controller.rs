@@ -31,6 +31,8 @@ use crate::run::join_thread;
 const MAX_STEP_INTERVAL: Duration = Duration::from_millis(5);
 const FAST_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const SLOW_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a run may take to end after a violation, which may have left a shard unable to recover.
+const VIOLATION_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 
 struct Controller<'scope, 'run> {
@@ -45,6 +47,7 @@ struct Controller<'scope, 'run> {
     observations: Receiver<Observation>,
     /// Present from the start of the load.
     scheduler: Option<Scheduler>,
+    abort_time: Option<Timestamp>,
     actions: Vec<RunningAction<'scope>>,
     statuses: BTreeMap<ReplicaId, ReplicaStatus>,
     poll_intervals: BTreeMap<ShardId, Duration>,
@@ -80,6 +83,7 @@ pub fn control_run(
             results,
             observations,
             scheduler: None,
+            abort_time: None,
             actions: Vec::new(),
             statuses: BTreeMap::new(),
             poll_intervals: BTreeMap::new(),
@@ -103,7 +107,7 @@ impl Controller<'_, '_> {
         self.wait_until_drained()?;
         self.run_load()?;
         self.wait_until_drained()?;
-        if self.has_failed_shard() {
+        if self.is_aborted() {
             // Their operations cannot complete, which the checker must not report as well.
             let count = self.campaign.load.clients;
             self.loads.call_all(LoadRequest::KillClients { count, seed: 0 })?;
@@ -112,7 +116,7 @@ impl Controller<'_, '_> {
         if !self.wait_until_idle(IDLE_TIMEOUT)? {
             self.write_status_dump()?;
         }
-        if self.has_failed_shard() { Ok(()) } else { self.record_final_state() }
+        if self.is_aborted() { Ok(()) } else { self.record_final_state() }
     }
 
     /// Runs the load until the faults and the phases have ended.
@@ -184,7 +188,7 @@ impl Controller<'_, '_> {
         })
     }
 
-    /// Runs the event loop. Returns false at the timeout, or once a shard has failed.
+    /// Runs the event loop. Returns false at the timeout, or once the run is aborted.
     fn wait_until(
         &mut self,
         timeout: Duration,
@@ -192,7 +196,7 @@ impl Controller<'_, '_> {
     ) -> anyhow::Result<bool> {
         let deadline = read_clock() + timeout;
         loop {
-            if self.has_failed_shard() || read_clock() >= deadline {
+            if self.is_aborted() || read_clock() >= deadline {
                 return Ok(false);
             }
             if is_reached(self)? {
@@ -202,10 +206,11 @@ impl Controller<'_, '_> {
         }
     }
 
-    fn has_failed_shard(&self) -> bool {
-        self.scheduler
-            .as_ref()
-            .is_some_and(|scheduler| !scheduler.get_report().violations.is_empty())
+    /// Whether a shard has failed, or the run has not ended soon after a violation.
+    fn is_aborted(&self) -> bool {
+        let has_failed = |scheduler: &Scheduler| !scheduler.get_report().violations.is_empty();
+        self.scheduler.as_ref().is_some_and(has_failed)
+            || self.abort_time.is_some_and(|time| time <= read_clock())
     }
 
     fn run_step(&mut self) -> anyhow::Result<()> {
@@ -257,6 +262,7 @@ impl Controller<'_, '_> {
         });
         if counts.check.violation_count > 0 && !self.options.continues_after_violation {
             scheduler.cancel_remaining_faults();
+            self.abort_time.get_or_insert(now + VIOLATION_TIMEOUT);
         }
         scheduler.advance(now);
         while let Some(output) = scheduler.poll_output() {
