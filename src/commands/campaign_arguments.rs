@@ -23,7 +23,7 @@ pub struct CampaignArguments {
 
     /// Activate a seeded bug from `flushline mutants`; needs a build with `--features mutants`
     #[arg(long, value_name = "NAME", hide_possible_values = true)]
-    #[arg(value_parser = PossibleValuesParser::new(Mutant::VARIANTS).try_map(|name| name.parse::<Mutant>()))]
+    #[arg(value_parser = build_mutant_parser())]
     pub mutant: Option<Mutant>,
 }
 
@@ -48,6 +48,10 @@ impl CampaignArguments {
         words.extend(self.mutant.iter().flat_map(|name| ["--mutant".to_owned(), name.to_string()]));
         shlex::try_join(words.iter().map(String::as_str)).expect("arguments contain no NUL")
     }
+}
+
+pub fn build_mutant_parser() -> impl TypedValueParser<Value = Mutant> {
+    PossibleValuesParser::new(Mutant::VARIANTS).try_map(|name| name.parse::<Mutant>())
 }
 
 /// Creates `path`, or accepts it if it is empty. Earlier results are never overwritten.

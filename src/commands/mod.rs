@@ -20,6 +20,7 @@ mod mount;
 mod mutants;
 mod replay;
 mod run;
+mod scenario;
 mod server;
 mod sim;
 
@@ -34,6 +35,7 @@ pub enum Command {
     Agent(agent::Arguments),
     Server(server::Arguments),
     Sim(sim::Arguments),
+    Scenario(scenario::Arguments),
     Check(check::Arguments),
     Explain(explain::Arguments),
     History(history::Arguments),
@@ -58,6 +60,7 @@ impl Command {
             Self::Agent(arguments) => arguments.run(),
             Self::Server(arguments) => arguments.run(),
             Self::Sim(arguments) => arguments.run(),
+            Self::Scenario(arguments) => arguments.run(),
             Self::Check(arguments) => arguments.run(),
             Self::Explain(arguments) => arguments.run(),
             Self::History(arguments) => arguments.run(),

@@ -56,14 +56,7 @@ impl Arguments {
         if let Some(path) = &self.inventory {
             command += &format!(" --inventory {}", shlex::try_quote(&path.to_string_lossy())?);
         }
-        let directory = match &self.output {
-            Some(path) => create_output_directory(path)?,
-            None => {
-                create_numbered_directory(Path::new(DEFAULT_OUTPUT_PARENT)).with_context(|| {
-                    format!("cannot create a directory in {DEFAULT_OUTPUT_PARENT}; pass --output")
-                })?
-            }
-        };
+        let directory = create_run_directory(self.output.as_deref())?;
         let options = RunOptions {
             command,
             start_time,
@@ -76,6 +69,16 @@ impl Arguments {
         let report = run_campaign(&campaign, &options);
         write!(io::stdout(), "{:<16} {}\n{report}", "output", options.directory.path().display())?;
         Ok(report.verdict.into())
+    }
+}
+
+/// Creates `output`, or else the next numbered directory.
+pub fn create_run_directory(output: Option<&Path>) -> anyhow::Result<RunDirectory> {
+    match output {
+        Some(path) => create_output_directory(path),
+        None => create_numbered_directory(Path::new(DEFAULT_OUTPUT_PARENT)).with_context(|| {
+            format!("cannot create a directory in {DEFAULT_OUTPUT_PARENT}; pass --output")
+        }),
     }
 }
 

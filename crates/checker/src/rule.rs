@@ -66,6 +66,9 @@ pub enum Rule {
     /// Reported by the fault scheduler, as is the next.
     RecoveryTimeout,
     ServerExit,
+    /// Reported by the scenario interpreter, as is the next.
+    ScenarioResult,
+    ScenarioTimeout,
 }
 
 impl Rule {
@@ -98,6 +101,8 @@ impl Rule {
             RepeatedExecution | UnexpectedExecution => Promise::ExactlyOnce,
             EarlyGrant | WrongGrant => Promise::UniqueIds,
             TreeShape | LinkCount => Promise::Namespace,
+            ScenarioResult => Promise::Linearizability,
+            ScenarioTimeout => Promise::Liveness,
             UnexplainedTimeout | NoResult | NotIdle | RecoveryTimeout | ServerExit => {
                 Promise::Liveness
             }

@@ -11,6 +11,7 @@ mod progress;
 mod recorder;
 mod run;
 
+pub use live_check::check_finished_history;
 pub use run::{RunOptions, run_campaign};
 
 /// The campaign that `flushline run` runs without a file.

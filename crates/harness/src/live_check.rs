@@ -90,6 +90,17 @@ impl LiveCheck<'_> {
     }
 }
 
+/// Checks the complete history of a run on this machine whose clients share one stream.
+pub fn check_finished_history(
+    campaign: &Campaign,
+    directory: &RunDirectory,
+) -> anyhow::Result<(CheckReport, CrashPointCounts)> {
+    let progress = &Progress::new(std::time::Instant::now());
+    let check = LiveCheck { campaign, directory, load_process_count: 1, progress };
+    let (_, end) = mpsc::channel();
+    check.check_history(Duration::ZERO, end)
+}
+
 fn send_available_records(
     history: &mut HistoryReader,
     sender: &SyncSender<Batch>,

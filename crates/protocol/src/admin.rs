@@ -133,6 +133,20 @@ pub struct ReplicaStatus {
     pub crash_point_counts: Vec<(CrashPoint, u64)>,
 }
 
+impl std::fmt::Display for ReplicaStatus {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { is_serving, is_frozen, waiter_count, lock_count, in_doubt_count, .. } = self;
+        let LogStatus { role, term, appended, flushed, frontier, .. } = self.log;
+        let awaited: Vec<_> = self.log.awaited_replicas.iter().map(|index| index.0).collect();
+        write!(
+            formatter,
+            "{role} in term {term}, serving {is_serving}, frozen {is_frozen}, appended {appended}, \
+             flushed {flushed}, frontier {frontier}, awaits replicas {awaited:?}, {waiter_count} \
+             waiters, {lock_count} locks, {in_doubt_count} in doubt"
+        )
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockWait {
     pub waiter: RequestId,

@@ -114,3 +114,8 @@ impl NamespaceRecord {
         }
     }
 }
+
+pub fn parse_mode(text: &str) -> Result<u16, &'static str> {
+    let mode = u16::from_str_radix(text, 8).ok().filter(|mode| *mode <= 0o7777);
+    mode.ok_or("expected an octal mode from 0 to 7777")
+}

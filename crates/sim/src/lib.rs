@@ -12,6 +12,7 @@ mod sweep;
 
 pub use campaign::{EMBEDDED_CAMPAIGN, RunOptions, is_mutant_detected, run_seed};
 pub use cluster::{Cluster, ClusterEvent};
+pub use panics::catch_panic;
 pub use sweep::{SweepReport, run_seeds};
 
 /// A failure of the simulator or of the machine, as opposed to one of the simulated system.

@@ -45,8 +45,9 @@ impl Submission {
 }
 
 /// The target that an operation yields if it succeeds.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) enum Effect {
+    #[default]
     None,
     Entry(EntryKey),
     /// With `is_chained`, another rename has `destination` as its source. If this one replaces an

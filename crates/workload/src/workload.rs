@@ -65,7 +65,7 @@ impl std::iter::Sum for LoadCounts {
 }
 
 /// What the workload attaches to each operation in the client core.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Context {
     effect: Effect,
     is_watch: bool,

@@ -5,12 +5,8 @@ use std::fmt::Write;
 use flushline_client::{
     Attributes, Error, FileKind, Operation, UnsavedOperation, Usage, WatchEvent,
 };
+pub use flushline_protocol::parse_mode;
 use serde_json::{Value, json};
-
-pub fn parse_mode(text: &str) -> Result<u16, &'static str> {
-    let mode = u16::from_str_radix(text, 8).ok().filter(|mode| *mode <= 0o7777);
-    mode.ok_or("expected an octal mode from 0 to 7777")
-}
 
 /// Escapes backslashes, control characters and invalid UTF-8, so that a name is one line.
 pub fn escape_bytes(bytes: &[u8]) -> String {

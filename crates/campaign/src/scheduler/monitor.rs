@@ -51,23 +51,7 @@ impl ReplicaMonitor {
     }
 
     pub fn describe_status(&self) -> String {
-        let Some(status) = &self.status else { return "does not answer".to_owned() };
-        let log = &status.log;
-        let awaited: Vec<_> = log.awaited_replicas.iter().map(|index| index.0).collect();
-        format!(
-            "{} in term {}, serving {}, frozen {}, appended {}, flushed {}, frontier {}, awaits \
-             replicas {awaited:?}, {} waiters, {} locks, {} in doubt",
-            log.role,
-            log.term,
-            status.is_serving,
-            status.is_frozen,
-            log.appended,
-            log.flushed,
-            log.frontier,
-            status.waiter_count,
-            status.lock_count,
-            status.in_doubt_count,
-        )
+        self.status.as_ref().map_or("does not answer".to_owned(), ToString::to_string)
     }
 }
 

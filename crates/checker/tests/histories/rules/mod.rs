@@ -44,7 +44,8 @@ fn assert_detected(rule: Rule, write_scenario: fn(&mut History, bool)) {
 
 #[test]
 fn every_rule_has_a_scenario() {
-    let scheduler_rules = &[Rule::ServerExit, Rule::RecoveryTimeout];
+    let scheduler_rules =
+        &[Rule::ServerExit, Rule::RecoveryTimeout, Rule::ScenarioResult, Rule::ScenarioTimeout];
     let covered = [
         client_order::RULES,
         disks::RULES,

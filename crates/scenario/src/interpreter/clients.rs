@@ -1,0 +1,263 @@
+//! The named clients. Each has its own core, connections and knowledge of the leaders.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flushline_client_core::{Config, ConnectionGroup, Failure, Output, WatchEvent};
+use flushline_protocol::{AdminReply, AdminRequest, ClientId, Errno, RequestId};
+
+use super::requests::{KnownNames, NameChange};
+use super::{Interpreter, LineResult, Stop};
+use crate::driver::Driver;
+use crate::outcome::{Expectation, Outcome};
+use crate::statement::{ClientCall, ClientCommand, ClusterCommand, Path, Statement};
+
+/// How long `pending` requires that no result arrives. It exceeds the interval of retransmissions.
+const PENDING_DURATION: Duration = Duration::from_millis(300);
+/// Separates the client ids of the load, of the named clients, and of their id grants.
+const CLIENT_ID_STRIDE: u64 = 10_000_000;
+
+#[derive(Default)]
+pub struct Clients {
+    live: BTreeMap<String, Client>,
+    started_count: u64,
+    pub names: KnownNames,
+    /// What each outstanding request does to `names` if it succeeds.
+    pub name_changes: BTreeMap<RequestId, NameChange>,
+    /// Results that no line has taken yet.
+    pub outcomes: BTreeMap<RequestId, Outcome>,
+    background_jobs: BTreeMap<ClientId, Vec<Job>>,
+    watch_events: BTreeMap<ClientId, Vec<WatchEvent>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Client {
+    pub id: ClientId,
+    pub core_index: usize,
+    pub clock_offset_ms: i32,
+    grant_id: ClientId,
+}
+
+/// A submitted request, or the failure to resolve its paths.
+pub type Job = Result<RequestId, Failure>;
+
+impl Clients {
+    pub fn handle_output<T>(&mut self, output: Output<T>) {
+        match output {
+            Output::Returned { id, result, .. } => {
+                self.names.apply_result(id, self.name_changes.remove(&id), &result);
+                self.outcomes.insert(id, Outcome::from_result(&result, &self.names.created_paths));
+            }
+            Output::FsyncReturned { id, unsaved, .. } => {
+                self.outcomes.insert(id, Outcome::from_fsync(&unsaved));
+            }
+            Output::Watch { client, event, .. } => {
+                self.watch_events.entry(client).or_default().push(event)
+            }
+            _ => {}
+        }
+    }
+
+    fn describe_events(&self, client: ClientId) -> Outcome {
+        let (mut names, mut gap_count) = (Vec::new(), 0);
+        for event in self.watch_events.get(&client).into_iter().flatten() {
+            match event {
+                WatchEvent::Changed(notice) => names.push(notice.name.to_string()),
+                WatchEvent::Gap | WatchEvent::Ended(_) => gap_count += 1,
+            }
+        }
+        let (count, names) = (names.len(), names.join(","));
+        Outcome(vec![
+            format!("count={count}"),
+            format!("gaps={gap_count}"),
+            format!("names={names}"),
+        ])
+    }
+}
+
+impl<D: Driver> Interpreter<'_, D> {
+    /// Starts every client before the first fault, so that no create waits for an id grant.
+    pub(super) fn start_clients(&mut self) -> LineResult {
+        for line in &self.case.lines {
+            if let Statement::Client { name, .. } = &line.statement {
+                self.get_or_start_client(name)?;
+            }
+        }
+        self.wait_until_drained()
+    }
+
+    /// With `joins_jobs`, background operations that no line has joined must succeed.
+    pub(super) fn end_clients(&mut self, joins_jobs: bool) -> LineResult {
+        let jobs = std::mem::take(&mut self.clients.background_jobs).into_values().flatten();
+        for job in jobs.filter(|_| joins_jobs) {
+            self.join_job(job, &Expectation::default())?;
+        }
+        self.wait_until_drained()?;
+        // Otherwise a subscription could be renewed, and still lack its result, when the run ends.
+        for client in std::mem::take(&mut self.clients.live).into_values() {
+            self.kill_client(client);
+        }
+        self.sleep(Duration::ZERO)
+    }
+
+    pub(super) fn run_client_call(&mut self, name: &str, call: &ClientCall) -> LineResult {
+        let client = self.get_or_start_client(name)?;
+        let expectation = &call.expectation;
+        match &call.command {
+            ClientCommand::Request(request) => {
+                let job = self.submit_request(client, request, call.is_async)?;
+                if !call.is_background {
+                    return self.join_job(job, expectation);
+                }
+                self.clients.background_jobs.entry(client.id).or_default().push(job);
+            }
+            ClientCommand::Join => {
+                for job in self.list_background_jobs(client)? {
+                    self.join_job(job, expectation)?;
+                }
+                self.clients.background_jobs.remove(&client.id);
+            }
+            ClientCommand::Pending => self.check_pending(client)?,
+            ClientCommand::Exists { first, second } => {
+                let word = match (
+                    self.check_existence(client, first)?,
+                    self.check_existence(client, second)?,
+                ) {
+                    (true, true) => "both",
+                    (true, false) => "first",
+                    (false, true) => "second",
+                    (false, false) => "neither",
+                };
+                compare_outcome(expectation, Outcome(vec![word.to_owned()]))?;
+            }
+            ClientCommand::Events => self.wait_until(expectation, |this| {
+                let outcome = this.clients.describe_events(client.id);
+                if expectation.is_met_by(&outcome) { Ok(()) } else { Err(outcome.to_string()) }
+            })?,
+            ClientCommand::Die => {
+                // Its requests leave before its connections close.
+                self.sleep(Duration::ZERO)?;
+                self.clients.live.remove(name);
+                self.kill_client(client);
+            }
+            ClientCommand::Evict => self.evict_client(client)?,
+            ClientCommand::Reconnect => self.driver.close_connections(client.core_index),
+            &ClientCommand::SkewClock { milliseconds: clock_offset_ms } => {
+                self.clients.live.insert(name.to_owned(), Client { clock_offset_ms, ..client });
+            }
+        }
+        Ok(())
+    }
+
+    fn get_or_start_client(&mut self, name: &str) -> LineResult<Client> {
+        if let Some(&client) = self.clients.live.get(name) {
+            return Ok(client);
+        }
+        let mut statements = self.case.lines.iter().map(|line| &line.statement);
+        let has_load =
+            statements.any(|it| matches!(it, Statement::Cluster(ClusterCommand::StartLoad)));
+        self.clients.started_count += 1;
+        let id = ClientId(self.clients.started_count + u64::from(has_load) * CLIENT_ID_STRIDE);
+        let (grant_id, cluster) = (ClientId(id.0 + CLIENT_ID_STRIDE), self.campaign.cluster);
+        let core_index = self.driver.add_core(Config {
+            operation_timeout: Duration::from_secs_f64(self.campaign.load.operation_deadline_s),
+            ..Config::new(cluster.shards, cluster.replicas, grant_id)
+        })?;
+        self.driver.call_core(core_index, |now, core| {
+            core.open_session(id, ConnectionGroup::default());
+            core.prefetch_ids(now);
+        });
+        let client = Client { id, core_index, clock_offset_ms: 0, grant_id };
+        self.clients.live.insert(name.to_owned(), client);
+        Ok(client)
+    }
+
+    fn kill_client(&mut self, client: Client) {
+        self.clients.background_jobs.remove(&client.id);
+        self.driver.call_core(client.core_index, |_, core| {
+            core.abandon_session(client.id);
+            core.abandon_session(client.grant_id);
+        });
+        self.driver.close_connections(client.core_index);
+    }
+
+    fn evict_client(&mut self, client: Client) -> LineResult {
+        self.campaign.cluster.list_shards().try_for_each(|shard| {
+            self.wait_until(format!("s{shard} saves the eviction"), |this| {
+                let leader = this.find_leader(shard)?;
+                match this.driver.call_admin(leader, AdminRequest::EvictClient(client.id)) {
+                    Some(AdminReply::Done) => Ok(()),
+                    reply => Err(format!("{leader} answers {reply:?}")),
+                }
+            })
+        })
+    }
+
+    fn list_background_jobs(&self, client: Client) -> LineResult<Vec<Job>> {
+        let jobs = self.clients.background_jobs.get(&client.id).cloned();
+        jobs.ok_or_else(|| {
+            Stop::from_mismatch("an operation that this client started with `&`", "none")
+        })
+    }
+
+    fn check_pending(&mut self, client: Client) -> LineResult {
+        self.sleep(PENDING_DURATION)?;
+        for job in self.list_background_jobs(client)? {
+            if job.ok().is_none_or(|id| self.clients.outcomes.contains_key(&id)) {
+                return Err(Stop::from_mismatch(
+                    "no result yet",
+                    self.take_outcome(job, "a result")?,
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_existence(&mut self, client: Client, path: &Path) -> LineResult<bool> {
+        match self.look_up_path(client, path)? {
+            Ok(_) => Ok(true),
+            Err(Failure::Errno(Errno::ENOENT)) => Ok(false),
+            Err(failure) => Err(Stop::from_mismatch(format!("ok or ENOENT for {path}"), failure)),
+        }
+    }
+
+    fn join_job(&mut self, job: Job, expectation: &Expectation) -> LineResult {
+        compare_outcome(expectation, self.take_outcome(job, expectation)?)
+    }
+
+    pub(super) fn take_outcome(
+        &mut self,
+        job: Job,
+        expected: impl ToString,
+    ) -> LineResult<Outcome> {
+        match job {
+            Ok(id) => self.wait_until(expected, |this| {
+                this.clients.outcomes.remove(&id).ok_or_else(|| format!("{id} has no result"))
+            }),
+            Err(failure) => Ok(Outcome::from_result(&Err(failure), &BTreeMap::new())),
+        }
+    }
+
+    fn wait_until_drained(&mut self) -> LineResult {
+        let mut cores: Vec<_> =
+            self.clients.live.values().map(|client| client.core_index).collect();
+        cores.extend(self.load.as_ref().map(|(core_index, _)| core_index));
+        self.wait_until("every operation has a result", |this| {
+            let counts = cores
+                .iter()
+                .map(|&index| this.driver.call_core(index, |_, core| core.pending_count()));
+            match counts.sum::<usize>() {
+                0 => Ok(()),
+                count => Err(format!("{count} operations are pending")),
+            }
+        })
+    }
+}
+
+fn compare_outcome(expectation: &Expectation, outcome: Outcome) -> LineResult {
+    if expectation.is_met_by(&outcome) {
+        Ok(())
+    } else {
+        Err(Stop::from_mismatch(expectation, outcome))
+    }
+}

@@ -1,0 +1,294 @@
+//! The lines that address replicas, and `recover`.
+//!
+//! For the checker, a fault lasts from its line until `recover` has seen every replica catch up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use flushline_campaign::{Action, ActionResult, DiskContent, is_shard_idle};
+use flushline_checker::Rule;
+use flushline_history::HarnessEvent;
+use flushline_protocol::{
+    AdminRequest, LogPosition, NetworkRule, ReplicaId, ReplicaStatus, Role, ShardId,
+};
+
+use super::{Interpreter, LineResult, Stop};
+use crate::driver::Driver;
+use crate::statement::{Condition, ReplicaCommand};
+use crate::target::{Selector, Target};
+
+#[derive(Default)]
+pub struct Faults {
+    /// Faults are numbered from 1.
+    started_count: u32,
+    ended_count: u32,
+    network_rules: Vec<NetworkRule>,
+    /// The actions that end those applied so far, whether or not a line has already done so.
+    undo_actions: Vec<Action>,
+    /// The replicas with a disk fault, which explains an exit.
+    damaged: BTreeSet<ReplicaId>,
+    exited: BTreeSet<ReplicaId>,
+}
+
+impl Faults {
+    pub(super) fn handle_exit(&mut self, replica: ReplicaId, reason: String) -> LineResult {
+        self.exited.insert(replica);
+        if self.damaged.contains(&replica) && !reason.starts_with("panic") {
+            return Ok(());
+        }
+        let (expected, actual) =
+            (format!("{replica} keeps running"), format!("it exited: {reason}"));
+        Err(Stop::Mismatch { rule: Rule::ServerExit, expected, actual })
+    }
+
+    fn track_action(&mut self, action: &Action) {
+        let disarm = |replica| Action::ArmCrashPoints {
+            replica,
+            crash_points: Vec::new(),
+            participant: None,
+        };
+        let undo_actions = match *action {
+            Action::PowerOff { .. } | Action::Kill(_) => {
+                action.replicas().iter().copied().map(build_restart).collect()
+            }
+            Action::ArmCrashPoints { replica, .. } => vec![disarm(replica), Action::Thaw(replica)],
+            Action::PowerOn { replica, ref crash_points, .. } if !crash_points.is_empty() => {
+                vec![disarm(replica), Action::Thaw(replica)]
+            }
+            Action::Pause(replica) => vec![Action::Resume(replica)],
+            Action::Freeze(replica) => vec![Action::Thaw(replica)],
+            Action::StallFlush(replica) => vec![Action::ResumeFlush(replica)],
+            Action::SetDiskFull { replica, is_full: true } => {
+                vec![Action::SetDiskFull { replica, is_full: false }]
+            }
+            Action::SetNetworkRules(_) => vec![Action::SetNetworkRules(Vec::new())],
+            _ => Vec::new(),
+        };
+        self.undo_actions.extend(undo_actions);
+        match action {
+            Action::SetNetworkRules(rules) => self.network_rules.clone_from(rules),
+            Action::PowerOn { replica, .. } => _ = self.exited.remove(replica),
+            Action::FailFlush(_) | Action::SetDiskFull { .. } | Action::CorruptBlock { .. } => {
+                self.damaged.extend(action.replicas());
+            }
+            _ => {}
+        }
+    }
+}
+
+impl<D: Driver> Interpreter<'_, D> {
+    pub(super) fn run_replica_command(
+        &mut self,
+        targets: &[Target],
+        command: &ReplicaCommand,
+        description: String,
+    ) -> LineResult {
+        // The leader may have changed since the start of the fault that this line ends.
+        let ignores_roles = matches!(command, ReplicaCommand::Fault(fault) if fault.is_recovery());
+        let replicas = self.select_replicas(targets, ignores_roles)?;
+        match command {
+            ReplicaCommand::Wait(condition) => self.wait_for_condition(&replicas, condition),
+            ReplicaCommand::Lead => {
+                self.start_fault(targets, description)?;
+                replicas.into_iter().try_for_each(|replica| self.transfer_leadership(replica))
+            }
+            ReplicaCommand::Fault(fault) => {
+                self.start_fault(targets, description)?;
+                let rules = self.faults.network_rules.clone();
+                let mut is_applied = false;
+                for action in fault.build_actions(&replicas, rules, self.random.next_u64()) {
+                    is_applied |= self.apply_action(action)? == ActionResult::Applied;
+                }
+                is_applied.then_some(()).ok_or_else(|| {
+                    let expected = format!("{fault} applies to a replica");
+                    Stop::from_mismatch(expected, self.describe_replicas(replicas))
+                })
+            }
+        }
+    }
+
+    /// Ends every fault, and waits until each replica has caught up with a serving leader.
+    pub(super) fn recover_cluster(&mut self) -> LineResult {
+        let mut actions = std::mem::take(&mut self.faults.undo_actions);
+        // A paused process answers no other action.
+        actions.sort_by_key(|action| !matches!(action, Action::Resume(_)));
+        for action in actions {
+            self.apply_action(action)?;
+        }
+        self.faults.undo_actions.clear();
+        let mut restarted = BTreeSet::new();
+        while let Some(replica) = self.wait_for_recovery_or_exit()? {
+            // The first exit may precede this line, and an armed flush failure causes one more.
+            if !restarted.insert(replica) {
+                self.faults.damaged.remove(&replica);
+            }
+            self.apply_action(build_restart(replica))?;
+        }
+        while self.faults.ended_count < self.faults.started_count {
+            self.faults.ended_count += 1;
+            self.driver
+                .record_event(HarnessEvent::FaultEnded { fault_id: self.faults.ended_count })?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn wait_until_idle(&mut self) -> LineResult {
+        let cluster = self.campaign.cluster;
+        self.driver.discard_statuses();
+        self.wait_until("every shard has a leader, and no lock or waiter", |this| {
+            let busy_shard = cluster.list_shards().find(|&shard| {
+                !is_shard_idle(
+                    cluster.list_shard_replicas(shard).map(|it| this.driver.get_status(it)),
+                )
+            });
+            busy_shard.map_or(Ok(()), |shard| Err(this.describe_shard(shard)))
+        })
+    }
+
+    /// Returns the leader with the highest term, which may be frozen.
+    pub(super) fn find_leader(&self, shard: ShardId) -> Result<ReplicaId, String> {
+        let leaders = self.campaign.cluster.list_shard_replicas(shard).filter_map(|replica| {
+            let log = self.driver.get_status(replica)?.log;
+            (log.role == Role::Leader).then_some((log.term, replica))
+        });
+        leaders.max().map(|(_, leader)| leader).ok_or_else(|| self.describe_shard(shard))
+    }
+
+    /// Returns a replica that has exited, if there is one.
+    fn wait_for_recovery_or_exit(&mut self) -> LineResult<Option<ReplicaId>> {
+        let mut frontiers = BTreeMap::new();
+        self.driver.discard_statuses();
+        self.wait_until("every replica follows a serving leader", |this| {
+            if let Some(&replica) = this.faults.exited.first() {
+                return Ok(Some(replica));
+            }
+            for shard in this.campaign.cluster.list_shards() {
+                this.check_recovery(shard, frontiers.entry(shard).or_default())?;
+            }
+            Ok(None)
+        })
+    }
+
+    /// Under load the frontier keeps moving, so replicas must reach `required`, which is its first
+    /// observed value in the leader's term.
+    fn check_recovery(&self, shard: ShardId, required: &mut LogPosition) -> Result<(), String> {
+        let leader = self.driver.get_status(self.find_leader(shard)?).filter(|it| it.is_serving);
+        let frontier = leader.ok_or_else(|| self.describe_shard(shard))?.log.frontier;
+        if required.term != frontier.term {
+            *required = frontier;
+        }
+        let has_caught_up = |ReplicaStatus { log, is_frozen, .. }| {
+            matches!(log.role, Role::Leader | Role::Follower)
+                && !is_frozen
+                && log.term == required.term
+                && log.frontier >= *required
+                && log.flushed >= required.lsn
+        };
+        let mut replicas = self.campaign.cluster.list_shard_replicas(shard);
+        let is_recovered = replicas.all(|it| self.driver.get_status(it).is_some_and(has_caught_up));
+        if is_recovered { Ok(()) } else { Err(self.describe_shard(shard)) }
+    }
+
+    /// Waits until one of `replicas` meets `condition`.
+    fn wait_for_condition(&mut self, replicas: &[ReplicaId], condition: &Condition) -> LineResult {
+        self.driver.discard_statuses();
+        self.wait_until("one of the replicas meets the condition", |this| {
+            let is_met = replicas.iter().any(|&replica| this.meets_condition(replica, condition));
+            if is_met { Ok(()) } else { Err(this.describe_replicas(replicas.iter().copied())) }
+        })
+    }
+
+    fn meets_condition(&self, replica: ReplicaId, condition: &Condition) -> bool {
+        let status = self.driver.get_status(replica).unwrap_or_default();
+        match condition {
+            Condition::Frozen => status.is_frozen,
+            Condition::Serving => status.is_serving && !status.is_frozen,
+            Condition::Exited => self.faults.exited.contains(&replica),
+            Condition::Reached { crash_point } => {
+                status.crash_point_counts.iter().any(|(point, _)| crash_point.0.contains(point))
+            }
+            Condition::Waiters { count } => status.waiter_count >= *count,
+            Condition::ParkedFsyncs { count } => status.parked_fsync_count >= *count,
+            Condition::InDoubt { count } => status.in_doubt_count >= *count,
+        }
+    }
+
+    fn transfer_leadership(&mut self, successor: ReplicaId) -> LineResult {
+        self.driver.discard_statuses();
+        self.wait_until(format!("{successor} leads"), |this| {
+            let leader = this.find_leader(successor.shard)?;
+            if leader != successor {
+                this.driver
+                    .call_admin(leader, AdminRequest::TransferLeadership { to: successor.index });
+            } else if this.meets_condition(leader, &Condition::Serving) {
+                return Ok(());
+            }
+            Err(this.describe_shard(successor.shard))
+        })
+    }
+
+    fn select_replicas(
+        &mut self,
+        targets: &[Target],
+        ignores_roles: bool,
+    ) -> LineResult<Vec<ReplicaId>> {
+        let (cluster, mut replicas) = (self.campaign.cluster, Vec::new());
+        for &Target { shard, selector } in targets {
+            match selector {
+                Selector::Index(index) => replicas.push(ReplicaId { shard, index }),
+                Selector::Role(role) if !ignores_roles => {
+                    let expected = format!("s{shard} has a leader");
+                    let leader = self.wait_until(expected, |this| this.find_leader(shard))?;
+                    replicas.extend(role.select_replicas(leader, cluster));
+                }
+                _ => replicas.extend(cluster.list_shard_replicas(shard)),
+            }
+        }
+        Ok(replicas)
+    }
+
+    fn start_fault(&mut self, targets: &[Target], description: String) -> LineResult {
+        // The requests of earlier lines leave before the fault, as they do in the simulator.
+        self.sleep(Duration::ZERO)?;
+        self.faults.started_count += 1;
+        let shards = targets.iter().map(|target| target.shard).collect();
+        let fault_id = self.faults.started_count;
+        Ok(self.driver.record_event(HarnessEvent::FaultStarted {
+            fault_id,
+            description,
+            shards,
+        })?)
+    }
+
+    fn apply_action(&mut self, action: Action) -> LineResult<ActionResult> {
+        self.faults.track_action(&action);
+        let name: &str = (&action).into();
+        self.driver.start_action(self.faults.started_count, action);
+        let mut wait_for_result = || {
+            self.wait_until(format!("{name} completes"), |this| {
+                this.action_result.take().ok_or_else(|| "it has no result".to_owned())
+            })
+        };
+        // An unexpected exit fails the line, but the action must end before the next one starts.
+        wait_for_result().inspect_err(|_| _ = wait_for_result())
+    }
+
+    fn describe_shard(&self, shard: ShardId) -> String {
+        self.describe_replicas(self.campaign.cluster.list_shard_replicas(shard))
+    }
+
+    fn describe_replicas(&self, replicas: impl IntoIterator<Item = ReplicaId>) -> String {
+        let describe_replica = |replica| match self.driver.get_status(replica) {
+            Some(status) => format!("\n      {replica}: {status}"),
+            None => format!("\n      {replica}: does not answer"),
+        };
+        format!(
+            "the statuses are{}",
+            replicas.into_iter().map(describe_replica).collect::<String>()
+        )
+    }
+}
+
+fn build_restart(replica: ReplicaId) -> Action {
+    Action::PowerOn { replica, disk: DiskContent::Same, crash_points: Vec::new() }
+}

@@ -1,0 +1,107 @@
+//! Runs one case on one driver, and keeps its run directory if it fails.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, anyhow};
+use flushline_campaign::{Campaign, Report, RunResults, Verdict};
+use flushline_dataset::Dataset;
+use flushline_faults::Mutant;
+use flushline_history::RunDirectory;
+use flushline_sim::{Cluster, catch_panic};
+
+use crate::Case;
+use crate::driver::ProcessDriver;
+use crate::interpreter::Interpreter;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, strum::Display)]
+#[strum(serialize_all = "lowercase")]
+pub enum DriverKind {
+    /// The deterministic simulator
+    #[default]
+    Sim,
+    /// Real server processes on this machine
+    Process,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunOptions {
+    /// [`DriverKind::Process`] requires that the current executable is `flushline`.
+    pub driver: DriverKind,
+    /// By default, the one that the scenario sets, or 0.
+    pub seed: Option<u64>,
+    pub mutant: Option<Mutant>,
+}
+
+/// Runs `case` on the calling thread. `output_directory` must not exist, and afterwards it is a run
+/// directory unless the verdict is `pass`.
+pub fn run_case(
+    case: &Case,
+    options: RunOptions,
+    output_directory: &Path,
+) -> anyhow::Result<Report> {
+    let campaign = case.campaign.resolve(options.seed.unwrap_or(case.campaign.seed))?;
+    // A simulation repeats exactly, so only a failed one needs to write files.
+    if options.driver == DriverKind::Sim {
+        let report = build_report(case, &campaign, options, None);
+        if report.verdict == Verdict::Pass {
+            return Ok(report);
+        }
+    }
+    let format_path = || output_directory.display().to_string();
+    std::fs::create_dir(output_directory).with_context(format_path)?;
+    let directory = RunDirectory::new(output_directory);
+    let report = build_report(case, &campaign, options, Some(&directory));
+    match report.verdict {
+        Verdict::Pass => std::fs::remove_dir_all(output_directory).with_context(format_path)?,
+        _ => report.write_file(&directory).with_context(format_path)?,
+    }
+    Ok(report)
+}
+
+fn build_report(
+    case: &Case,
+    campaign: &Campaign,
+    options: RunOptions,
+    directory: Option<&RunDirectory>,
+) -> Report {
+    let start_time = Instant::now();
+    let results = catch_panic(|| collect_results(case, campaign, options, directory));
+    let results = results.map_err(|panic| anyhow!(panic)).flatten().unwrap_or_else(|error| {
+        RunResults { errors: vec![format!("{error:#}")], ..RunResults::default() }
+    });
+    let path = case.path.to_string_lossy();
+    let mut command = format!(
+        "flushline scenario {} --row {} --driver {} --seed {}",
+        shlex::try_quote(&path).unwrap_or_default(),
+        case.row_number,
+        options.driver,
+        campaign.seed
+    );
+    command.extend(options.mutant.map(|mutant| format!(" --mutant {mutant}")));
+    Report::new(campaign, RunResults { command, wall_time: start_time.elapsed(), ..results })
+}
+
+fn collect_results(
+    case: &Case,
+    campaign: &Campaign,
+    options: RunOptions,
+    directory: Option<&RunDirectory>,
+) -> anyhow::Result<RunResults> {
+    let dataset =
+        Arc::new(Dataset::new(&campaign.namespace, campaign.cluster.shards, campaign.seed));
+    if options.driver == DriverKind::Process {
+        let directory = directory.expect("processes always have a run directory");
+        let driver = ProcessDriver::start(campaign, options.mutant, directory)?;
+        return Interpreter::new(case, campaign, dataset, driver).run_case();
+    }
+    let simulate = || {
+        let cluster = Cluster::new(campaign, dataset.clone(), directory.cloned())?;
+        Interpreter::new(case, campaign, dataset, cluster).run_case()
+    };
+    match options.mutant {
+        Some(mutant) => mutant.activate_during(simulate)?,
+        None => simulate(),
+    }
+}
