@@ -272,7 +272,12 @@ impl Node {
             {
                 State::Joined(Box::new(Member::new(context, query)))
             }
-            State::Damaged(query) if query.allows_format(context) => return self.format_store(),
+            State::Damaged(query) if query.allows_format(context) => {
+                if context.raft.store().error().is_none() {
+                    context.outputs.push_back(NodeOutput::FormattingForSpace);
+                }
+                return self.format_store();
+            }
             state => state,
         };
         if let State::Damaged(query) | State::Restarting(query) = &mut self.state {

@@ -31,6 +31,8 @@ pub enum NodeOutput {
     BlockLoaded(ReadToken),
     /// Every earlier output precedes this protocol step, and every later output follows it.
     CrashPoint(CrashPoint),
+    /// An intact disk is about to be formatted, because a snapshot does not fit beside its tree.
+    FormattingForSpace,
     /// The last output. The process must exit.
     Fatal(NodeError),
 }

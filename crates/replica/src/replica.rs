@@ -240,6 +240,9 @@ impl Replica {
                     host.gate.unwind_all();
                 }
                 NodeOutput::ReadRoundConfirmed(round) => host.gate.confirm_round(round),
+                NodeOutput::FormattingForSpace => {
+                    host.record_event(ServerEvent::FormattingForSpace)
+                }
                 NodeOutput::BlockLoaded(token) => {
                     self.scans.resume(host, token);
                     if let Some(leader) = &mut self.leader {

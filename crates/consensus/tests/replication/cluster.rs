@@ -342,7 +342,7 @@ impl Cluster {
                 replica.fatal_error = Some(error);
                 self.kill_process(index);
             }
-            NodeOutput::BlockLoaded(_) => {}
+            NodeOutput::BlockLoaded(_) | NodeOutput::FormattingForSpace => {}
         }
     }
 
