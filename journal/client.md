@@ -48,7 +48,8 @@ replays in between (`--set load.operation_deadline_s=0.3`). If it was not, nobod
 `PredecessorMissing` from a healthy shard until their own timeouts (`--set schedule.power_off_s=25`, 11% of the seeds).
 
 Failing the whole chain as unknown would turn results that the shard can give into timeouts. Instead a timeout now only
-ends the application's wait. The mutation stays in the chain and is replayed until the shard answers.
+ends the application's wait. The mutation stays in the chain and is replayed until the shard answers. That left 2 of
+300 seeds, in which a read waited behind such a replay, so a read now ignores a chain that has timed out entirely.
 
 ## Cost
 

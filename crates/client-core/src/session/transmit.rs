@@ -44,6 +44,8 @@ impl<T> PendingOperation<T> {
         }
         let predecessor = match &self.provisional {
             Some(reply) => window.replay_order.range(..(reply.position, sequence)).next_back(),
+            // A read need not wait for mutations whose outcome was reported as unknown.
+            None if window.unsettled_count == 0 && !self.call.operation.is_mutation() => None,
             None => window.replay_order.last(),
         };
         self.after = predecessor.map(|(_, sequence)| *sequence);

@@ -143,7 +143,8 @@ fn timed_out_mutation_is_still_replayed_in_order_but_delays_no_other_shard() {
     );
     fixture.send_success(&tail);
     fixture.submit_sync(build_mutation(1));
-    let [_] = fixture.take_requests();
+    fixture.submit_sync(build_read(0));
+    assert_eq!(fixture.take_requests().map(|request| request.after), [None, None]);
     fixture.send_success(&expired);
     assert_eq!(fixture.take_observed(), [Settled(tail.id.sequence, Ok(()))]);
 }
