@@ -86,7 +86,8 @@ impl Arguments {
         })?;
         let passed_count = results.iter().filter(|result| result.0 == Verdict::Pass).count();
         if passed_count == cases.len() && self.output.is_none() {
-            std::fs::remove_dir(output.path())?;
+            // Removing the parent fails if it holds other runs.
+            _ = output.path().ancestors().take(2).try_for_each(std::fs::remove_dir);
         }
         writeln!(
             io::stdout(),

@@ -69,6 +69,8 @@ pub enum Mutant {
     OldDiskVotes,
     /// A crash state holds a version that a durable write had replaced.
     ReorderedOverwrite,
+    /// A delayed copy of a request executes after its reply record was released.
+    LateCopyExecutes,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -127,7 +129,7 @@ impl Mutant {
             | Self::HopChecksExecutedLsn => Promise::Dependency,
             Self::EarlyIdGrant => Promise::UniqueIds,
             Self::PrepareLostAtTruncation | Self::AbortOnTimeout => Promise::Atomicity,
-            Self::ReplyNotPersisted => Promise::ExactlyOnce,
+            Self::ReplyNotPersisted | Self::LateCopyExecutes => Promise::ExactlyOnce,
             Self::NoCycleCheck => Promise::Namespace,
             Self::StaleRead => Promise::Linearizability,
             Self::SuccessWhileFrozen => Promise::Barrier,

@@ -120,7 +120,8 @@ impl Leader {
                     task.build_reply(record.position, record.outcome.clone()),
                 );
                 return Ok(());
-            } else if session.is_acknowledged(id.sequence) {
+            } else if session.is_acknowledged(id.sequence) && !Mutant::LateCopyExecutes.is_active()
+            {
                 return task.refuse(host, Refusal::Acknowledged);
             } else if !session.has_capacity_for(id.sequence) && !task.prediction.is_proposed() {
                 return task.refuse(host, Refusal::Overloaded);

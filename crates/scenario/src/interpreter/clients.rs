@@ -86,16 +86,21 @@ impl<D: Driver> Interpreter<'_, D> {
         self.wait_until_drained()
     }
 
-    /// With `joins_jobs`, background operations that no line has joined must succeed.
-    pub(super) fn end_clients(&mut self, joins_jobs: bool) -> LineResult {
-        let jobs = std::mem::take(&mut self.clients.background_jobs).into_values().flatten();
-        for job in jobs.filter(|_| joins_jobs) {
-            self.join_job(job, &Expectation::default())?;
-        }
+    /// Background operations that no line has joined must succeed.
+    pub(super) fn join_remaining_jobs(&mut self) -> LineResult {
+        let mut jobs = std::mem::take(&mut self.clients.background_jobs).into_values().flatten();
+        jobs.try_for_each(|job| self.join_job(job, &Expectation::default()))
+    }
+
+    pub(super) fn end_clients(&mut self) -> LineResult {
         self.wait_until_drained()?;
         // Otherwise a subscription could be renewed, and still lack its result, when the run ends.
         for client in std::mem::take(&mut self.clients.live).into_values() {
             self.kill_client(client);
+        }
+        if let Some((core_index, workload)) = &mut self.load {
+            let count = self.campaign.load.clients;
+            self.driver.call_core(*core_index, |_, core| workload.kill_clients(count, 0, core));
         }
         self.sleep(Duration::ZERO)
     }

@@ -105,7 +105,12 @@ impl<'a, D: Driver> Interpreter<'a, D> {
         self.report_stop(&location, result)?;
 
         self.stop_load();
-        let result = self.recover_cluster().and_then(|()| self.end_clients(has_passed));
+        let recovery = self.recover_cluster();
+        if has_passed && recovery.is_ok() {
+            let result = self.join_remaining_jobs();
+            self.report_stop("end", result)?;
+        }
+        let result = recovery.and_then(|()| self.end_clients());
         let is_drained = result.is_ok();
         self.report_stop("end", result)?;
         if is_drained {

@@ -1,0 +1,45 @@
+//! `flushline scenario` on real processes. `crates/scenario` tests the language in the simulator.
+
+mod common;
+
+use common::{build_command, list_processes, run_command};
+
+#[test]
+fn selected_scenarios_pass_on_processes_and_leave_nothing_behind() {
+    let output_directory = tempfile::tempdir().unwrap();
+    let mut command = build_command("scenario --driver process --jobs 1 --row 2 --output");
+    command.arg(output_directory.path());
+    for name in [
+        "bugs/frontier-after-failed-flush",
+        "cross-shard/two-shards",
+        "load/failovers",
+        "messages/lost-before-failover",
+        "replay/one-mutation",
+    ] {
+        command.arg(format!("scenarios/{name}.scenario"));
+    }
+    let output = run_command(&mut command, 0);
+    assert!(output.contains("5 passed, 0 failed"), "{output}");
+    assert_eq!(output_directory.path().read_dir().unwrap().count(), 0);
+    assert!(list_processes(output_directory.path()).is_empty());
+}
+
+#[test]
+fn failed_case_keeps_a_run_directory_on_both_drivers() {
+    for driver in ["sim", "process"] {
+        let directory = tempfile::tempdir().unwrap();
+        let text = "c1: create /f\ns0: power-off\nrecover\nc2: stat /f -> ENOENT\n";
+        std::fs::write(directory.path().join("wrong.scenario"), text).unwrap();
+        let mut command = build_command(&format!("scenario wrong.scenario --driver {driver}"));
+        let output = command.current_dir(&directory).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        let message = "wrong.scenario:4\n    expected: ENOENT\n    actual:   ok saved kind=file";
+        assert!(String::from_utf8_lossy(&output.stdout).contains(message), "{output:?}");
+
+        for (subcommand, expected) in [("explain", message), ("check", "pass:"), ("replay", "crash 3")] {
+            let mut command = build_command(&format!("{subcommand} flushline-runs/1/1-wrong"));
+            let output = run_command(command.current_dir(&directory), 0);
+            assert!(output.contains(expected), "{subcommand} printed {output}");
+        }
+    }
+}
