@@ -70,7 +70,8 @@ pub fn read_cases(path: &Path) -> Result<Vec<Case>, ScenarioError> {
 
 /// Parses `text` as the content of the file `path`.
 pub fn parse_cases(path: &Path, text: &str) -> Result<Vec<Case>, ScenarioError> {
-    let cases = Sections::split_text(text).and_then(|sections| sections.build_cases(path));
+    let text = text.replace("\r\n", "\n").replace('\r', "\n");
+    let cases = Sections::split_text(&text).and_then(|sections| sections.build_cases(path));
     cases.map_err(|(number, message)| ScenarioError {
         location: format!("{}:{number}", path.display()),
         message,
