@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use flushline_dataset::{ConfigError, NamespaceConfig, check_range};
-use flushline_protocol::{MAX_SHARD_COUNT, ReplicaId, ReplicaIndex, ShardId};
+use flushline_protocol::{Errno, MAX_SHARD_COUNT, OperationKind, ReplicaId, ReplicaIndex, ShardId};
 use flushline_store::StoreConfig;
-use flushline_workload::{LoadConfig, PhaseConfig};
+use flushline_workload::{LoadConfig, PhaseConfig, RenamePattern};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::FaultConfig;
@@ -177,17 +177,48 @@ pub struct Requirements {
     pub crashes_losing_writes_percent: Option<f64>,
     pub ops_per_s: Option<f64>,
     pub renames_per_s: Option<f64>,
+    pub cross_shard_rename_percent: Option<f64>,
+    pub rename_patterns: BTreeMap<RenamePattern, u64>,
+    pub errnos: BTreeMap<OperationKind, BTreeMap<Errno, u64>>,
+    /// By the `name` of a fault.
+    pub faults: BTreeMap<String, FaultRequirements>,
     pub parked_waiters: Option<u64>,
     /// The number of freezes that must each reach `parked_waiters`.
     pub parked_waiter_freezes: Option<u64>,
     pub lock_chain_depth: Option<u64>,
     pub pending_writes: Option<u64>,
+    pub pending_overwrites: Option<u64>,
+    /// The number of verified crashes that must each reach `pending_writes` and `pending_overwrites`.
+    pub pending_write_crashes: Option<u64>,
+    pub replayed_crashes_percent: Option<f64>,
+    pub max_timeouts: Option<u64>,
+    pub max_frozen_status_gap_ms: Option<u64>,
+    pub max_server_thread_growth: Option<u64>,
+    pub max_leaked_descriptors: Option<u64>,
     pub max_server_threads: Option<u64>,
     pub max_server_rss_bytes: Option<u64>,
     pub max_spurious_elections: Option<u64>,
     pub max_stall_ms: PercentileLimits,
     pub max_latency_ms: PercentileLimits,
     pub max_healthy_latency_ms: PercentileLimits,
+    pub max_healthy_p99_ratio: Option<f64>,
+    pub max_fsync_recovery_ms: PercentileLimits,
+}
+
+/// At least `count` effective occurrences of a fault must each reach all the other minimums.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct FaultRequirements {
+    pub count: u64,
+    pub parked_waiters: u64,
+    pub killed_waiters: u64,
+    pub lock_chain_depth: u32,
+}
+
+impl Default for FaultRequirements {
+    fn default() -> Self {
+        Self { count: 1, parked_waiters: 0, killed_waiters: 0, lock_chain_depth: 0 }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -199,17 +230,26 @@ pub struct PercentileLimits {
 }
 
 impl Requirements {
-    fn validate(&self) -> Result<(), ConfigError> {
+    fn validate(&self, faults: &[FaultConfig]) -> Result<(), ConfigError> {
+        let names: Vec<_> = faults.iter().filter_map(|fault| fault.name.as_ref()).collect();
+        if let Some(name) = self.faults.keys().find(|name| !names.contains(name)) {
+            let message = format!("expected the name of a fault, one of {names:?}");
+            return Err(ConfigError { key: format!("require.faults.{name}"), message });
+        }
         let check_key = |key: &str, value: Option<f64>, accepted| {
             check_range(format!("require.{key}"), value.unwrap_or_default(), accepted)
         };
         check_key("offered_load_percent", self.offered_load_percent, PERCENT)?;
         check_key("crashes_losing_writes_percent", self.crashes_losing_writes_percent, PERCENT)?;
+        check_key("cross_shard_rename_percent", self.cross_shard_rename_percent, PERCENT)?;
+        check_key("replayed_crashes_percent", self.replayed_crashes_percent, PERCENT)?;
+        check_key("max_healthy_p99_ratio", self.max_healthy_p99_ratio, 0.0..=1e9)?;
         check_key("ops_per_s", self.ops_per_s, 0.0..=1e9)?;
         check_key("renames_per_s", self.renames_per_s, 0.0..=1e9)?;
         for (key, limits) in [
             ("max_stall_ms", self.max_stall_ms),
             ("max_latency_ms", self.max_latency_ms),
+            ("max_fsync_recovery_ms", self.max_fsync_recovery_ms),
             ("max_healthy_latency_ms", self.max_healthy_latency_ms),
         ] {
             for (name, limit) in [("p50", limits.p50), ("p99", limits.p99), ("max", limits.max)] {
@@ -264,7 +304,7 @@ impl Campaign {
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(&format!("faults.{index}"), self)?;
         }
-        self.require.validate()
+        self.require.validate(&self.faults)
     }
 }
 

@@ -71,6 +71,8 @@ pub enum Direction {
 #[serde(deny_unknown_fields)]
 pub struct FaultConfig {
     pub kind: FaultKind,
+    /// How `[require.faults]` refers to this entry.
+    pub name: Option<String>,
     #[serde(default)]
     pub target: Target,
     pub count: Option<u32>,
@@ -86,6 +88,8 @@ pub struct FaultConfig {
     pub background: Option<bool>,
 
     pub flush_stall_s: Option<f64>,
+    /// The targets' peers stall their flushes too, until the targets are frozen.
+    pub stall_peers: Option<bool>,
     pub freeze_s: Option<f64>,
     /// The processes are killed and restarted this long before the power loss.
     pub kill_s: Option<f64>,
@@ -107,7 +111,7 @@ pub struct FaultConfig {
 }
 
 const COMMON_KEYS: &[&str] =
-    &["kind", "target", "count", "shards", "servers_percent", "at_s", "every_s"];
+    &["kind", "name", "target", "count", "shards", "servers_percent", "at_s", "every_s"];
 
 const EXCLUSIVE_KEYS: [(&str, &str); 5] = [
     ("pending_writes", "crash_point"),
@@ -124,6 +128,7 @@ impl FaultKind {
             Self::PowerLoss => &[
                 "duration_s",
                 "flush_stall_s",
+                "stall_peers",
                 "freeze_s",
                 "kill_s",
                 "crash_point",
@@ -134,7 +139,7 @@ impl FaultKind {
                 "killed_clients",
             ],
             Self::Kill => &["duration_s", "flush_stall_s"],
-            Self::Freeze => &["duration_s", "flush_stall_s", "killed_clients"],
+            Self::Freeze => &["duration_s", "flush_stall_s", "stall_peers", "killed_clients"],
             Self::FlushStall => &["duration_s", "background", "killed_clients"],
             Self::Pause => &["duration_s", "background"],
             Self::FlushFailure | Self::DiskFull | Self::RollingRestart => &["duration_s"],
@@ -217,6 +222,10 @@ impl FaultConfig {
             if is_set(key) && is_set(other) {
                 return reject_key(key, format!("expected only without {other}"));
             }
+        }
+        let is_freeze = self.kind == FaultKind::Freeze || is_set("freeze_s");
+        if is_set("stall_peers") && !(is_freeze && is_set("flush_stall_s")) {
+            return reject_key("stall_peers", "expected only with flush_stall_s before a freeze");
         }
         if self.leader_down == Some(true) && self.target != Target::Follower {
             return reject_key("leader_down", "expected only with target \"follower\"");

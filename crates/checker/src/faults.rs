@@ -20,17 +20,22 @@ struct Fault {
     end: Timestamp,
 }
 
+#[derive(Default)]
 pub(crate) struct FaultTimeline {
     /// In the order of their starts. A fault in progress ends at the greatest timestamp.
     faults: Vec<Fault>,
     /// The latest end among the faults of each shard.
     ends: Vec<Option<Timestamp>>,
+    /// The maximum of `ends`.
+    latest_end: Option<Timestamp>,
+    /// When a leader started to serve or was thawed, in that order.
+    service_starts: Vec<(Timestamp, ShardId)>,
     actions: Vec<(Timestamp, u32, ReplicaId, String)>,
 }
 
 impl FaultTimeline {
     pub fn new(shard_count: u16) -> Self {
-        Self { faults: Vec::new(), ends: vec![None; shard_count.into()], actions: Vec::new() }
+        Self { ends: vec![None; shard_count.into()], ..Self::default() }
     }
 
     pub fn start_fault(
@@ -58,6 +63,22 @@ impl FaultTimeline {
                 *end = faults.map(|fault| fault.end).max();
             }
         }
+        self.latest_end = self.ends.iter().flatten().copied().max();
+    }
+
+    /// Returns `None` before the first fault.
+    pub fn get_latest_end(&self) -> Option<Timestamp> {
+        self.latest_end
+    }
+
+    pub fn add_service_start(&mut self, time: Timestamp, shard: ShardId) {
+        self.service_starts.push((time, shard));
+    }
+
+    /// Returns the first time after `since` at which a leader of `shard` started to serve again.
+    pub fn find_service_start(&self, shard: ShardId, since: Timestamp) -> Option<Timestamp> {
+        let later_starts = self.service_starts.iter().rev().take_while(|start| start.0 > since);
+        later_starts.filter(|start| start.1 == shard).map(|start| start.0).min()
     }
 
     pub fn add_action(

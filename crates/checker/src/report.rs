@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_faults::Promise;
-use flushline_protocol::{ClientId, OperationKind, ReplicaId, ShardId, Term, Timestamp};
+use flushline_protocol::{ClientId, Errno, OperationKind, ReplicaId, ShardId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Rule;
@@ -109,6 +109,15 @@ pub struct Measurements {
     /// The same for operations that needed no faulted shard: directly, through lock waits or
     /// through client order.
     pub healthy_latency: Latency,
+    /// The part of `healthy_latency` that overlapped a fault on another shard.
+    pub healthy_latency_during_faults: Latency,
+    /// The operations that overlapped no fault. Those before the first fault are left out, because
+    /// they open connections and fill caches.
+    pub latency_between_faults: Latency,
+    /// For each fsync that waited through an election or a thaw: the time from then to its result.
+    pub fsync_recovery: Latency,
+    /// By fault id.
+    pub fault_coverage: BTreeMap<u32, FaultCoverage>,
     /// `latency` for each [`TIMELINE_INTERVAL`] in which a result arrived, by its start.
     pub timeline: Vec<(Timestamp, Latency)>,
     pub stalls: Vec<Stall>,
@@ -117,6 +126,15 @@ pub struct Measurements {
     /// The longest path of simultaneous wait-for edges on distinct shards.
     pub lock_chain_depth: u32,
     pub crashes: Vec<CrashSummary>,
+}
+
+/// The conditions on the shards of one fault.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultCoverage {
+    /// Clients that died while their fsync waited for one of the shards.
+    pub killed_waiters: u64,
+    /// The deepest lock chain with an operation on one of the shards, at the instant of an action.
+    pub lock_chain_depth: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -138,6 +156,9 @@ pub struct OperationCounts {
     pub provisional_lost: u64,
     pub timed_out: u64,
     pub cross_shard: u64,
+    /// Renames with a result whose directories are on different shards.
+    pub cross_shard_renames: u64,
+    pub errnos: BTreeMap<OperationKind, BTreeMap<Errno, u64>>,
     /// Divides `checked`.
     pub by_kind: BTreeMap<OperationKind, u64>,
 }

@@ -136,9 +136,14 @@ impl Router {
                     self.faults.find_cause(replica.shard, time),
                 );
                 self.waits.remove_waits(|other| other.shard == replica.shard);
+                self.faults.add_service_start(time, replica.shard);
             }
             ServerEvent::StoppedLeading => self.waits.remove_waits(|other| other == replica),
             ServerEvent::Frozen { .. } => drop(failovers.stop_replica(time, replica)),
+            ServerEvent::Thawed if failovers.is_leader(replica) => {
+                failovers.resume_replica(replica);
+                self.faults.add_service_start(time, replica.shard);
+            }
             ServerEvent::Started | ServerEvent::Thawed => failovers.resume_replica(replica),
             _ => {}
         }
@@ -153,6 +158,10 @@ impl Router {
                 if let Some(failovers) = self.failovers.get_mut(usize::from(replica.shard.0)) {
                     failovers.apply_action(time, fault_id, replica, &action);
                 }
+                let is_on_shard = |id| self.clients.is_pending_on(id, replica.shard);
+                let depth = self.waits.measure_current_depth(is_on_shard);
+                let coverage = self.clients.fault_coverage.entry(fault_id).or_default();
+                coverage.lock_chain_depth = coverage.lock_chain_depth.max(depth);
                 if matches!(action.as_str(), "power-off" | "kill") {
                     self.waits.remove_waits(|other| other == replica);
                 }

@@ -25,6 +25,7 @@ use crate::RunOptions;
 use crate::load_group::LoadGroup;
 use crate::progress::Progress;
 use crate::recorder::Recorder;
+use crate::resources::ResourceSample;
 use crate::run::join_thread;
 
 /// Bounds the delay between the end of an action and the next step of its fault.
@@ -33,6 +34,8 @@ const FAST_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const SLOW_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a run may take to end after a violation, which may have left a shard unable to recover.
 const VIOLATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long servers may take to close the connections of clients that have left.
+const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 
 struct Controller<'scope, 'run> {
@@ -103,6 +106,10 @@ impl Controller<'_, '_> {
             self.write_status_dump()?;
             bail!("the cluster did not start within {start_timeout:?}");
         }
+        let require = &self.campaign.require;
+        let growth_limit = require.max_server_thread_growth.or(require.max_leaked_descriptors);
+        let idle_resources =
+            growth_limit.map(|_| ResourceSample::read(self.deployment)).transpose()?;
         self.loads.spawn_processes(self.campaign)?;
         self.wait_until_drained()?;
         self.run_load()?;
@@ -116,7 +123,17 @@ impl Controller<'_, '_> {
         if !self.wait_until_idle(IDLE_TIMEOUT)? {
             self.write_status_dump()?;
         }
-        if self.is_aborted() { Ok(()) } else { self.record_final_state() }
+        if self.is_aborted() {
+            return Ok(());
+        }
+        if let Some(idle) = idle_resources {
+            let mut growth = None;
+            self.wait_until(DISCONNECT_TIMEOUT, |controller| {
+                Ok(growth.insert(idle.measure_growth(controller.deployment)?).descriptor_count == 0)
+            })?;
+            self.results.resource_growth = growth;
+        }
+        self.record_final_state()
     }
 
     /// Runs the load until the faults and the phases have ended.
@@ -148,6 +165,7 @@ impl Controller<'_, '_> {
         self.results.load_time = read_clock() - start_time;
         self.results.scheduled_operation_count = counts.scheduled;
         self.results.offered_operation_count = counts.offered;
+        self.results.pattern_counts = counts.patterns;
         result.map(drop)
     }
 
@@ -192,7 +210,7 @@ impl Controller<'_, '_> {
     fn wait_until(
         &mut self,
         timeout: Duration,
-        is_reached: impl Fn(&Self) -> anyhow::Result<bool>,
+        mut is_reached: impl FnMut(&Self) -> anyhow::Result<bool>,
     ) -> anyhow::Result<bool> {
         let deadline = read_clock() + timeout;
         loop {

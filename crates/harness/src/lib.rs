@@ -9,6 +9,7 @@ mod live_check;
 mod load_group;
 mod progress;
 mod recorder;
+mod resources;
 mod run;
 
 pub use live_check::check_finished_history;

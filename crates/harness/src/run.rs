@@ -9,9 +9,11 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use flushline_agent::{Deployment, DeploymentConfig, Inventory, ProcessStatistics};
 use flushline_campaign::{Campaign, Report, RunResults};
+use flushline_disk::{CrashSummary, list_crash_chains};
 use flushline_faults::Mutant;
 use flushline_history::{HarnessEvent, RunDirectory};
 use flushline_transport::{raise_descriptor_limit, read_clock};
+use rayon::prelude::*;
 
 use crate::controller::control_run;
 use crate::live_check::LiveCheck;
@@ -93,7 +95,21 @@ fn collect_results(
         progress.print_line("checking again, because the clock uncertainty has grown");
         (results.check, _) = check.check_history(final_uncertainty, mpsc::channel().1)?;
     }
+    if campaign.require.replayed_crashes_percent.is_some() && !results.crashes.is_empty() {
+        progress.print_line("replaying the crashes");
+        results.replayed_crash_count = Some(count_replayed_crashes(directory, &results.crashes)?);
+    }
     Ok(())
+}
+
+/// Counts those of `crashes` whose image can be rebuilt from the records in `directory`.
+fn count_replayed_crashes(
+    directory: &RunDirectory,
+    crashes: &[CrashSummary],
+) -> anyhow::Result<u64> {
+    let chains = list_crash_chains(&directory.crash_directory())?;
+    let replayed = chains.par_iter().flat_map_iter(|chain| chain.replay().flatten());
+    Ok(replayed.filter(|crash| crashes.contains(&crash.summary)).count() as u64)
 }
 
 /// Controls the run, and ends every process and stream even if that fails.

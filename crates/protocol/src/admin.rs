@@ -77,6 +77,8 @@ pub struct ServerCounters {
     /// The longest time between the end of one wait for input and the start of the next.
     pub max_loop_iteration: Duration,
     pub open_connection_count: u64,
+    /// The part of `open_connection_count` that leads to other servers.
+    pub peer_connection_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]

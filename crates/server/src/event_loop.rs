@@ -149,6 +149,8 @@ impl Server {
             AdminRequest::GetCounters => {
                 let mut counters = Box::new(self.recorder.counters.clone());
                 counters.open_connection_count = self.network.endpoint.connection_count() as u64;
+                counters.peer_connection_count =
+                    self.network.endpoint.count_server_connections() as u64;
                 return Some(AdminReply::Counters(counters));
             }
             _ if !self.is_test => return None,

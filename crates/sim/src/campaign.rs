@@ -153,6 +153,7 @@ impl Simulation {
             load_time: load_end - load_start,
             scheduled_operation_count: counts.scheduled,
             offered_operation_count: counts.offered,
+            pattern_counts: counts.patterns,
             schedule: self.scheduler.get_report().clone(),
             ..self.cluster.finish()
         }

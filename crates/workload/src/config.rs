@@ -102,6 +102,7 @@ pub enum MixOperation {
     Serialize,
     Deserialize,
     strum::Display,
+    strum::EnumCount,
     strum::EnumIter,
 )]
 #[serde(rename_all = "snake_case")]
@@ -116,6 +117,9 @@ pub enum RenamePattern {
     /// The removal of a directory, a create in it and a rename into it.
     RmdirRace,
 }
+
+/// Indexed by [`RenamePattern`].
+pub type PatternCounts = [u64; <RenamePattern as strum::EnumCount>::COUNT];
 
 /// A set of directories that takes a share of the load, uniformly.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

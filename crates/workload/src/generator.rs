@@ -11,10 +11,10 @@ use flushline_protocol::{
     RequestId, ShardId, Success, TimeChange, XattrMode,
 };
 
-use crate::MixOperation;
 use crate::pool::Pool;
 use crate::sampling::sample_weighted;
 use crate::targets::{Directory, Entry, EntryKey, OwnedInode, Targets};
+use crate::{MixOperation, PatternCounts};
 
 const READDIR_LIMIT: u32 = 64;
 const XATTR_NAME: Bytes = Bytes::from_static(b"user.checksum");
@@ -68,6 +68,7 @@ pub(crate) struct Generator {
     handles: Pool<(RequestId, InodeId)>,
     /// Rename arrivals whose operations a pattern has already issued.
     pub early_rename_count: usize,
+    pub pattern_counts: PatternCounts,
 }
 
 impl Generator {
@@ -77,6 +78,7 @@ impl Generator {
             xattr_inodes: Pool::new(MAX_TRACKED_XATTRS),
             handles: Pool::new(MAX_TRACKED_HANDLES),
             early_rename_count: 0,
+            pattern_counts: PatternCounts::default(),
         }
     }
 

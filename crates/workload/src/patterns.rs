@@ -89,6 +89,7 @@ impl Generator {
     }
 
     fn build_pattern(&mut self, pattern: RenamePattern, entries: Vec<Entry>) -> Vec<Submission> {
+        self.pattern_counts[pattern as usize] += 1;
         let rename_onto = |source: &Entry, target: &Entry| {
             build_tracked_rename(source.clone(), target.key.clone(), true)
         };

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::generator::{Effect, Generator, Submission, build_fsync};
 use crate::schedule::{Schedule, Step};
 use crate::targets::Targets;
-use crate::{ConnectionMode, LoadConfig, PhaseConfig};
+use crate::{ConnectionMode, LoadConfig, PatternCounts, PhaseConfig};
 
 /// While the client core has this many unresolved operations, arrivals are dropped and counted.
 const MAX_PENDING_OPERATIONS: usize = 1 << 18;
@@ -51,6 +51,8 @@ pub struct LoadCounts {
     /// Those that returned, with any result.
     pub returned: u64,
     pub succeeded: u64,
+    /// The rename patterns that were issued.
+    pub patterns: PatternCounts,
 }
 
 impl std::iter::Sum for LoadCounts {
@@ -60,6 +62,7 @@ impl std::iter::Sum for LoadCounts {
             offered: sum.offered + next.offered,
             returned: sum.returned + next.returned,
             succeeded: sum.succeeded + next.succeeded,
+            patterns: std::array::from_fn(|index| sum.patterns[index] + next.patterns[index]),
         })
     }
 }
@@ -170,7 +173,7 @@ impl Workload {
     }
 
     pub fn counts(&self) -> LoadCounts {
-        self.counts
+        LoadCounts { patterns: self.generator.pattern_counts, ..self.counts }
     }
 
     /// A deadline in the past means that work remains.

@@ -11,7 +11,9 @@ use flushline_checker::{CheckReport, Latency, Measurements, Violation};
 use flushline_disk::CrashSummary;
 use flushline_faults::CrashPoint;
 use flushline_history::RunDirectory;
+use flushline_workload::{PatternCounts, RenamePattern};
 use serde::{Deserialize, Serialize};
+use strum::IntoEnumIterator;
 
 pub use self::requirements::RequirementResult;
 use crate::{Campaign, FaultRecord, ScheduleReport};
@@ -46,12 +48,15 @@ pub struct RunResults {
     pub scheduled_operation_count: u64,
     /// The arrivals that were submitted to a client.
     pub offered_operation_count: u64,
+    pub pattern_counts: PatternCounts,
     pub schedule: ScheduleReport,
     pub check: CheckReport,
     pub crashes: Vec<CrashSummary>,
     /// How often each crash point froze a replica.
     pub fired_crash_points: BTreeMap<CrashPoint, u64>,
     pub max_server_thread_count: u64,
+    pub resource_growth: Option<ResourceGrowth>,
+    pub replayed_crash_count: Option<u64>,
     pub cpu_s: CpuSeconds,
     pub storage: Storage,
     pub trace_digest: Option<String>,
@@ -82,6 +87,10 @@ pub struct Report {
     pub coverage: Coverage,
     pub cpu_s: CpuSeconds,
     pub storage: Storage,
+    /// Measured only if `[require]` limits it.
+    pub resource_growth: Option<ResourceGrowth>,
+    /// Crashes whose record gives the reported image. Measured only if `[require]` asks for it.
+    pub replayed_crash_count: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trace_digest: Option<String>,
     pub faults: Vec<FaultRecord>,
@@ -116,14 +125,44 @@ pub struct HealthyLatency {
     pub fraction: f64,
 }
 
-/// Measured maxima, and the number of times that each crash point fired.
+/// Measured maxima, and the number of times that each crash point and rename pattern occurred.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coverage {
     pub parked_waiters: u64,
     pub server_threads: u64,
     pub lock_chain_depth: u64,
     pub pending_writes: u64,
+    pub pending_overwrites: u64,
     pub crash_points: BTreeMap<String, u64>,
+    pub rename_patterns: BTreeMap<RenamePattern, u64>,
+}
+
+impl Coverage {
+    fn new(results: &RunResults) -> Self {
+        let measurements = &results.check.measurements;
+        let parked_waiters = results.schedule.faults.iter().map(|fault| fault.parked_waiters);
+        let pending_writes = results.crashes.iter().map(|crash| crash.pending_write_count);
+        let overwrites = measurements.crashes.iter().map(|crash| crash.overwrite_count);
+        let crash_points = results.fired_crash_points.iter();
+        Self {
+            parked_waiters: parked_waiters.max().unwrap_or(0),
+            server_threads: results.max_server_thread_count,
+            lock_chain_depth: measurements.lock_chain_depth.into(),
+            pending_writes: pending_writes.max().unwrap_or(0),
+            pending_overwrites: overwrites.max().unwrap_or(0),
+            crash_points: crash_points.map(|(point, &count)| (point.to_string(), count)).collect(),
+            rename_patterns: RenamePattern::iter().zip(results.pattern_counts).collect(),
+        }
+    }
+}
+
+/// The largest increase of any server over its idle values before the load.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResourceGrowth {
+    /// At any time.
+    pub thread_count: u64,
+    /// After the clients have left.
+    pub descriptor_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -163,6 +202,7 @@ impl FromIterator<Duration> for Percentiles {
 impl Report {
     /// Evaluates the requirements of `campaign` and decides the verdict.
     pub fn new(campaign: &Campaign, results: RunResults) -> Self {
+        let coverage = Coverage::new(&results);
         let CheckReport { mut violations, gaps, measurements } = results.check;
         violations.extend(results.schedule.violations);
         violations.sort_by_key(|violation| violation.time);
@@ -170,8 +210,6 @@ impl Report {
         let Measurements { operations, latency, healthy_latency, .. } = &measurements;
         let stalls = measurements.stalls.iter().filter(|stall| stall.is_quorum_intact);
         let elections = measurements.leader_changes.iter().filter(|it| it.fault_id.is_none());
-        let pending_writes = results.crashes.iter().map(|crash| crash.pending_write_count);
-        let crash_points = results.fired_crash_points.into_iter();
         let mut report = Self {
             version: REPORT_VERSION,
             verdict: Verdict::Error,
@@ -203,17 +241,11 @@ impl Report {
                     latency.operation_count as f64,
                 ),
             },
-            coverage: Coverage {
-                parked_waiters: faults.iter().map(|fault| fault.parked_waiters).max().unwrap_or(0),
-                server_threads: results.max_server_thread_count,
-                lock_chain_depth: measurements.lock_chain_depth.into(),
-                pending_writes: pending_writes.max().unwrap_or(0),
-                crash_points: crash_points
-                    .map(|(point, count)| (point.to_string(), count))
-                    .collect(),
-            },
+            coverage,
             cpu_s: results.cpu_s,
             storage: results.storage,
+            resource_growth: results.resource_growth,
+            replayed_crash_count: results.replayed_crash_count,
             trace_digest: results.trace_digest,
             faults,
             crashes: results.crashes,

@@ -6,7 +6,7 @@ use flushline_protocol::OperationKind;
 use serde::{Deserialize, Serialize};
 
 use super::{Report, divide_count};
-use crate::Requirements;
+use crate::{FaultRecord, FaultRequirements, Requirements};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RequirementResult {
@@ -41,62 +41,137 @@ impl fmt::Display for RequirementResult {
     }
 }
 
+/// A key, its required value if it is set, and its measured value if there is one.
+type Comparison<T> = (String, Option<T>, Option<T>);
+
 impl Requirements {
     pub(super) fn evaluate(&self, report: &Report) -> Vec<RequirementResult> {
-        let Report { operations, coverage, .. } = report;
+        let to_float = |count: Option<u64>| count.map(|count| count as f64);
+        let counts = self.compare_counts(report).chain(self.compare_tables(report));
+        counts
+            .map(|(key, required, measured)| (key, to_float(required), to_float(measured)))
+            .chain(self.compare_ratios(report))
+            .chain(self.compare_percentiles(report))
+            .filter_map(|(key, required, measured)| {
+                Some(RequirementResult::new(key, required?, measured))
+            })
+            .collect()
+    }
+
+    fn compare_counts(&self, report: &Report) -> impl Iterator<Item = Comparison<u64>> {
+        let Report { coverage, measurements, faults, resource_growth, .. } = report;
         let waiter_minimum = self.parked_waiters.unwrap_or(1);
-        let freezes = report.faults.iter().filter(|fault| fault.parked_waiters >= waiter_minimum);
+        let freezes = faults.iter().filter(|fault| fault.parked_waiters >= waiter_minimum);
+        let large_crashes = measurements.crashes.iter().filter(|crash| {
+            crash.is_reachable
+                && crash.pending_write_count >= self.pending_writes.unwrap_or(1)
+                && crash.overwrite_count >= self.pending_overwrites.unwrap_or(0)
+        });
+        let rss_bytes = report.storage.max_server_rss_bytes;
         let counts = [
             ("failovers", self.failovers, report.failover_count),
             ("parked_waiters", self.parked_waiters, coverage.parked_waiters),
             ("parked_waiter_freezes", self.parked_waiter_freezes, freezes.count() as u64),
             ("lock_chain_depth", self.lock_chain_depth, coverage.lock_chain_depth),
             ("pending_writes", self.pending_writes, coverage.pending_writes),
+            ("pending_overwrites", self.pending_overwrites, coverage.pending_overwrites),
+            ("pending_write_crashes", self.pending_write_crashes, large_crashes.count() as u64),
+            ("max_timeouts", self.max_timeouts, measurements.operations.timed_out),
             ("max_server_threads", self.max_server_threads, coverage.server_threads),
-            (
-                "max_server_rss_bytes",
-                self.max_server_rss_bytes,
-                report.storage.max_server_rss_bytes,
-            ),
+            ("max_server_rss_bytes", self.max_server_rss_bytes, rss_bytes),
             ("max_spurious_elections", self.max_spurious_elections, report.spurious_election_count),
         ];
-
-        let offered_percent = divide_count(100 * operations.offered, operations.scheduled as f64);
-        let losing_percent =
-            divide_count(100 * report.count_crashes_losing_writes(), report.crashes.len() as f64);
-        let rename_count = report.measurements.operations.by_kind.get(&OperationKind::Rename);
-        let renames_per_s = divide_count(rename_count.copied().unwrap_or(0), report.load_s);
-        let ratios = [
-            ("offered_load_percent", self.offered_load_percent, offered_percent),
-            ("crashes_losing_writes_percent", self.crashes_losing_writes_percent, losing_percent),
-            ("ops_per_s", self.ops_per_s, operations.per_s),
-            ("renames_per_s", self.renames_per_s, renames_per_s),
+        let status_gap_ms = faults.iter().filter_map(|fault| fault.frozen_status_gap_ms).max();
+        let (thread_growth, descriptor_growth) =
+            resource_growth.map(|growth| (growth.thread_count, growth.descriptor_count)).unzip();
+        let optional_counts = [
+            ("max_frozen_status_gap_ms", self.max_frozen_status_gap_ms, status_gap_ms),
+            ("max_server_thread_growth", self.max_server_thread_growth, thread_growth),
+            ("max_leaked_descriptors", self.max_leaked_descriptors, descriptor_growth),
         ];
+        let counts = counts.into_iter().map(|(key, required, count)| (key, required, Some(count)));
+        counts
+            .chain(optional_counts)
+            .map(|(key, required, count)| (key.to_owned(), required, count))
+    }
 
-        let mut results = Vec::new();
-        let mut add_result = |key: &str, required: Option<f64>, measured| {
-            results.extend(required.map(|it| RequirementResult::new(key.to_owned(), it, measured)));
-        };
-        for (key, required, measured) in counts {
-            add_result(key, required.map(|count| count as f64), Some(measured as f64));
-        }
-        for (key, required, measured) in ratios {
-            add_result(key, required, Some(measured));
-        }
-        for (key, limits, measured) in [
+    fn compare_tables(&self, report: &Report) -> impl Iterator<Item = Comparison<u64>> {
+        let patterns = self.rename_patterns.iter().map(|(pattern, &required)| {
+            let count = report.coverage.rename_patterns[pattern];
+            (format!("rename_patterns.{pattern}"), required, count)
+        });
+        let errnos = self.errnos.iter().flat_map(|(kind, minimums)| {
+            let counts = report.measurements.operations.errnos.get(kind);
+            minimums.iter().map(move |(errno, &required)| {
+                let count = counts.and_then(|counts| counts.get(errno).copied());
+                (format!("errnos.{kind}.{errno}"), required, count.unwrap_or(0))
+            })
+        });
+        let faults = self.faults.iter().map(|(name, minimums)| {
+            let occurrences = report.faults.iter().filter(|fault| {
+                fault.name.as_ref() == Some(name) && minimums.is_met_by(fault, report)
+            });
+            (format!("faults.{name}.count"), minimums.count, occurrences.count() as u64)
+        });
+        let comparisons = patterns.chain(errnos).chain(faults);
+        comparisons.map(|(key, required, count)| (key, Some(required), Some(count)))
+    }
+
+    fn compare_ratios(&self, report: &Report) -> impl Iterator<Item = Comparison<f64>> {
+        let Report { operations, measurements, .. } = report;
+        let to_percent = |count: u64, total: u64| Some(divide_count(100 * count, total as f64));
+        let crash_count = report.crashes.len() as u64;
+        let offered = to_percent(operations.offered, operations.scheduled);
+        let losing = to_percent(report.count_crashes_losing_writes(), crash_count);
+        let replayed = report.replayed_crash_count.and_then(|count| to_percent(count, crash_count));
+        let rename_count =
+            *measurements.operations.by_kind.get(&OperationKind::Rename).unwrap_or(&0);
+        let cross_shard = to_percent(measurements.operations.cross_shard_renames, rename_count);
+        let [faulted, fault_free] =
+            [measurements.healthy_latency_during_faults, measurements.latency_between_faults];
+        let p99_ratio = (faulted.operation_count > 0 && !fault_free.p99.is_zero())
+            .then(|| faulted.p99.div_duration_f64(fault_free.p99));
+        let ratios = [
+            ("offered_load_percent", self.offered_load_percent, offered),
+            ("crashes_losing_writes_percent", self.crashes_losing_writes_percent, losing),
+            ("replayed_crashes_percent", self.replayed_crashes_percent, replayed),
+            ("ops_per_s", self.ops_per_s, Some(operations.per_s)),
+            ("renames_per_s", self.renames_per_s, Some(divide_count(rename_count, report.load_s))),
+            ("cross_shard_rename_percent", self.cross_shard_rename_percent, cross_shard),
+            ("max_healthy_p99_ratio", self.max_healthy_p99_ratio, p99_ratio),
+        ];
+        ratios.into_iter().map(|(key, required, ratio)| (key.to_owned(), required, ratio))
+    }
+
+    fn compare_percentiles(&self, report: &Report) -> impl Iterator<Item = Comparison<f64>> {
+        let healthy_latency = report.healthy_latency_ms.percentiles;
+        let fsync_recovery = report.measurements.fsync_recovery.into();
+        let distributions = [
             ("max_stall_ms", self.max_stall_ms, report.stall_ms),
             ("max_latency_ms", self.max_latency_ms, report.latency_ms),
-            (
-                "max_healthy_latency_ms",
-                self.max_healthy_latency_ms,
-                report.healthy_latency_ms.percentiles,
-            ),
-        ] {
-            let has_samples = measured.count > 0;
-            add_result(&format!("{key}.p50"), limits.p50, has_samples.then_some(measured.p50));
-            add_result(&format!("{key}.p99"), limits.p99, has_samples.then_some(measured.p99));
-            add_result(&format!("{key}.max"), limits.max, has_samples.then_some(measured.max));
-        }
-        results
+            ("max_healthy_latency_ms", self.max_healthy_latency_ms, healthy_latency),
+            ("max_fsync_recovery_ms", self.max_fsync_recovery_ms, fsync_recovery),
+        ];
+        distributions.into_iter().flat_map(|(key, limits, measured)| {
+            let percentiles = [
+                ("p50", limits.p50, measured.p50),
+                ("p99", limits.p99, measured.p99),
+                ("max", limits.max, measured.max),
+            ];
+            percentiles.map(|(name, limit, value)| {
+                (format!("{key}.{name}"), limit, (measured.count > 0).then_some(value))
+            })
+        })
+    }
+}
+
+impl FaultRequirements {
+    fn is_met_by(&self, fault: &FaultRecord, report: &Report) -> bool {
+        let coverage =
+            report.measurements.fault_coverage.get(&fault.id).copied().unwrap_or_default();
+        !fault.is_ineffective
+            && fault.parked_waiters >= self.parked_waiters
+            && coverage.killed_waiters >= self.killed_waiters
+            && coverage.lock_chain_depth >= self.lock_chain_depth
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use flushline_protocol::{NetworkRule, ReplicaId, ShardId, Term, Timestamp};
+use flushline_protocol::{NetworkRule, ReplicaId, ReplicaStatus, ShardId, Term, Timestamp};
 use flushline_random::Random;
 
 use super::monitor::ClusterMonitor;
@@ -75,6 +75,8 @@ pub(super) struct RunningFault {
     steps: VecDeque<Step>,
     outstanding_actions: BTreeMap<ActionId, Action>,
     wait: Option<Wait>,
+    /// When each replica that this fault keeps frozen last reported its status.
+    frozen_status_times: BTreeMap<ReplicaId, Timestamp>,
 }
 
 impl RunningFault {
@@ -103,6 +105,34 @@ impl RunningFault {
             steps,
             outstanding_actions: BTreeMap::new(),
             wait: None,
+            frozen_status_times: BTreeMap::new(),
+        }
+    }
+
+    pub fn handle_status(&mut self, now: Timestamp, replica: ReplicaId, status: &ReplicaStatus) {
+        if status.is_frozen && self.record.targets.contains(&replica) {
+            self.record.parked_waiters = self.record.parked_waiters.max(status.parked_fsync_count);
+            if self.end_status_gap(now, replica) {
+                self.frozen_status_times.insert(replica, now);
+            }
+        }
+    }
+
+    /// Returns whether this fault kept `replica` frozen until `now`.
+    fn end_status_gap(&mut self, now: Timestamp, replica: ReplicaId) -> bool {
+        let previous_time = self.frozen_status_times.remove(&replica);
+        let gap_ms = previous_time.map(|time| (now - time).as_millis() as u64);
+        self.record.frozen_status_gap_ms = self.record.frozen_status_gap_ms.max(gap_ms);
+        previous_time.is_some()
+    }
+
+    fn track_freeze(&mut self, now: Timestamp, action: &Action) {
+        for &replica in action.replicas() {
+            match action {
+                Action::Freeze(_) => _ = self.frozen_status_times.insert(replica, now),
+                Action::Thaw(_) | Action::PowerOff { .. } => _ = self.end_status_gap(now, replica),
+                _ => {}
+            }
         }
     }
 
@@ -176,7 +206,10 @@ impl RunningFault {
         let deadline = now + STEP_TIMEOUT;
         match step {
             Step::Apply(actions) => {
-                actions.into_iter().for_each(|action| self.apply_action(action, context));
+                for action in actions {
+                    self.track_freeze(now, &action);
+                    self.apply_action(action, context);
+                }
             }
             Step::Sleep(duration) => self.wait = Some(Wait::Time(now + duration)),
             Step::SetNetworkRules(rules) => {

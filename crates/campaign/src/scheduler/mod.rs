@@ -47,6 +47,7 @@ pub enum SchedulerOutput {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FaultRecord {
     pub id: u32,
+    pub name: Option<String>,
     pub description: String,
     pub targets: Vec<ReplicaId>,
     pub start_s: f64,
@@ -54,6 +55,8 @@ pub struct FaultRecord {
     pub failover_count: u64,
     /// The most fsyncs that were parked at once on one frozen target.
     pub parked_waiters: u64,
+    /// The longest time for which a frozen target reported no status.
+    pub frozen_status_gap_ms: Option<u64>,
     /// The crash point was not reached, or an expected failover did not happen.
     pub is_ineffective: bool,
 }
@@ -120,11 +123,8 @@ impl Scheduler {
     pub fn handle_observation(&mut self, now: Timestamp, observation: Observation) {
         match observation {
             Observation::Status { replica, status } => {
-                for record in self.running.iter_mut().map(|fault| &mut fault.record) {
-                    if status.is_frozen && record.targets.contains(&replica) {
-                        record.parked_waiters =
-                            record.parked_waiters.max(status.parked_fsync_count);
-                    }
+                for fault in &mut self.running {
+                    fault.handle_status(now, replica, &status);
                 }
                 let shard = self.context.monitor.get_shard_mut(replica.shard);
                 shard.handle_status(now, replica.index, status);
@@ -260,6 +260,7 @@ impl Scheduler {
         self.started_fault_count += 1;
         let record = FaultRecord {
             id: self.started_fault_count,
+            name: fault.name.clone(),
             description: fault.to_string(),
             targets: targets.clone(),
             start_s: (now - self.start_time).as_secs_f64(),

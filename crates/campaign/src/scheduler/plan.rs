@@ -8,7 +8,7 @@ use flushline_protocol::{EndpointSet, NetworkRule, ReplicaId, ShardId, Timestamp
 use flushline_random::Random;
 
 use super::monitor::ClusterMonitor;
-use super::target::select_expendable;
+use super::target::{list_shards, select_expendable};
 use crate::{Action, Direction, DiskContent, FaultConfig, FaultKind, Target, Trigger};
 
 /// How long a power loss without a trigger of its own waits for one pending write.
@@ -59,7 +59,9 @@ impl Planner<'_> {
             FaultKind::Pause => self.plan_interval(Action::Pause, Action::Resume),
             FaultKind::Freeze => {
                 self.stall_flushes();
-                self.plan_interval(Action::Freeze, Action::Thaw);
+                self.freeze_targets();
+                self.sleep_and_kill_clients(self.duration);
+                self.apply_to_targets(Action::Thaw);
                 self.resume_flushes();
             }
             FaultKind::FlushStall => self.plan_interval(Action::StallFlush, Action::ResumeFlush),
@@ -201,7 +203,7 @@ impl Planner<'_> {
             return self.plan_cut_at_crash_point(CrashPoint::find_matches(pattern));
         }
         if self.fault.freeze_s.is_some() {
-            self.apply_to_targets(Action::Freeze);
+            self.freeze_targets();
         }
         self.sleep_and_kill_clients(Duration::from_secs_f64(self.fault.freeze_s.unwrap_or(0.0)));
         let trigger = match self.fault.pending_writes {
@@ -288,7 +290,22 @@ impl Planner<'_> {
     fn stall_flushes(&mut self) {
         if let Some(flush_stall_s) = self.fault.flush_stall_s {
             self.apply_to_targets(Action::StallFlush);
+            self.apply_to_stalled_peers(Action::StallFlush);
             self.add_sleep(Duration::from_secs_f64(flush_stall_s));
+        }
+    }
+
+    fn freeze_targets(&mut self) {
+        self.apply_to_targets(Action::Freeze);
+        self.apply_to_stalled_peers(Action::ResumeFlush);
+    }
+
+    fn apply_to_stalled_peers(&mut self, build_action: fn(ReplicaId) -> Action) {
+        if self.fault.stall_peers == Some(true) {
+            let shards = list_shards(&self.targets).into_iter();
+            let replicas = shards.flat_map(|shard| self.monitor.get_shard(shard).rank_replicas());
+            let peers = replicas.filter(|replica| !self.targets.contains(replica));
+            self.steps.push_back(Step::Apply(peers.map(build_action).collect()));
         }
     }
 

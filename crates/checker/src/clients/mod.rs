@@ -4,6 +4,7 @@ mod fsync;
 mod operation;
 mod order;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_history::{ClientEvent, Completion};
@@ -20,7 +21,7 @@ use crate::measure::LatencyRecorder;
 use crate::request::{ProvisionalResult, Request, get_reply_position};
 use crate::rule::Findings;
 use crate::shard::ShardInput;
-use crate::{OperationCounts, Rule};
+use crate::{FaultCoverage, OperationCounts, Rule};
 
 /// An operation must finish within a period of this length that no fault disturbs.
 const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
@@ -37,6 +38,19 @@ struct Session {
     fsyncs: FsyncAudit,
     /// When the last faulted mutation ended for which later ones may have had to wait.
     blocked_until: Option<Timestamp>,
+    /// Where a provisional mutation last ended. An fsync that returns has waited for that shard.
+    last_settled_shard: ShardId,
+}
+
+impl Session {
+    /// Returns a fault on the shard of a mutation that a pending fsync covers.
+    fn find_fault_blocking_fsync(&self, time: Timestamp, faults: &FaultTimeline) -> Option<u32> {
+        let operations = self.pending.values();
+        let fsyncs = operations.clone().filter(|operation| operation.kind == OperationKind::Fsync);
+        let invoked = fsyncs.map(|fsync| fsync.invoked).max()?;
+        let covered = operations.filter(|it| it.provisional.is_some_and(|reply| reply < invoked));
+        covered.filter_map(|mutation| faults.find_cause(mutation.shard, time)).max()
+    }
 }
 
 #[derive(Default)]
@@ -47,6 +61,7 @@ pub(crate) struct Clients {
     faulted_mutations: [FxHashSet<RequestId>; 2],
     pub counts: OperationCounts,
     pub latency: LatencyRecorder,
+    pub fault_coverage: BTreeMap<u32, FaultCoverage>,
     pub findings: Findings,
 }
 
@@ -101,6 +116,9 @@ impl Clients {
             }
             ClientEvent::Died(client) => {
                 let session = self.sessions.remove(&client).unwrap_or_default();
+                if let Some(fault_id) = session.find_fault_blocking_fsync(time, faults) {
+                    self.fault_coverage.entry(fault_id).or_default().killed_waiters += 1;
+                }
                 for PendingOperation { id, shard, .. } in session.pending.into_values() {
                     route(shard, ShardInput::Completed(id, Completion::TimedOut));
                 }
@@ -141,7 +159,7 @@ impl Clients {
             .filter(|operation| operation.provisional.is_none())?;
         operation.provisional = Some(now);
         operation.update_exposure(session.blocked_until, faults);
-        self.latency.record_result(operation.scheduled, now.time, !operation.is_faulted);
+        self.latency.record_result(operation.scheduled, now.time, !operation.is_faulted, faults);
         session.order.add_provisional(operation, now);
         session.fsyncs.add_provisional(id, now);
         let is_grant = operation.kind == OperationKind::GrantIds;
@@ -170,8 +188,14 @@ impl Clients {
         session.order.add_completion(&operation, now, completion, &mut self.findings);
         if operation.provisional.is_some() {
             session.fsyncs.add_outcome(id, now.time, get_reply_position(completion).is_some());
+            session.last_settled_shard = operation.shard;
         } else if *completion != Completion::NotSent {
-            self.latency.record_result(operation.scheduled, now.time, !operation.is_faulted);
+            self.latency.record_result(
+                operation.scheduled,
+                now.time,
+                !operation.is_faulted,
+                faults,
+            );
         }
         if operation.is_faulted && operation.is_mutation {
             if operation.is_async || operation.kind == OperationKind::GrantIds {
@@ -185,6 +209,14 @@ impl Clients {
         }
         self.counts.completed += 1;
         match completion {
+            Completion::Finished { result, .. } => {
+                let PendingOperation { kind, shard, other_shard, .. } = operation;
+                self.counts.cross_shard_renames +=
+                    u64::from(kind == OperationKind::Rename && shard != other_shard);
+                if let Err(errno) = *result {
+                    *self.counts.errnos.entry(kind).or_default().entry(errno).or_default() += 1;
+                }
+            }
             Completion::Lost => {
                 self.counts.lost += 1;
                 self.counts.provisional_lost += u64::from(operation.provisional.is_some());
@@ -209,7 +241,12 @@ impl Clients {
         let mut fsync = session.pending.remove(&id.sequence)?;
         session.fsyncs.check_fsync(&fsync, time, unsaved, &mut self.findings);
         fsync.update_exposure(session.blocked_until, faults);
-        self.latency.record_result(fsync.scheduled, time, !fsync.is_faulted);
+        self.latency.record_result(fsync.scheduled, time, !fsync.is_faulted, faults);
+        if let Some(start) =
+            faults.find_service_start(session.last_settled_shard, fsync.invoked.time)
+        {
+            self.latency.record_fsync_recovery(time - start);
+        }
         self.counts.completed += 1;
         *self.counts.by_kind.entry(OperationKind::Fsync).or_default() += 1;
         Some(())
@@ -255,6 +292,12 @@ impl Clients {
 
     fn find_operation(&mut self, id: RequestId) -> Option<&mut PendingOperation> {
         self.sessions.get_mut(&id.client)?.pending.get_mut(&id.sequence)
+    }
+
+    /// Whether `id` is pending, and its arguments name `shard`.
+    pub fn is_pending_on(&self, id: RequestId, shard: ShardId) -> bool {
+        let operation = self.sessions.get(&id.client).and_then(|it| it.pending.get(&id.sequence));
+        operation.is_some_and(|operation| [operation.shard, operation.other_shard].contains(&shard))
     }
 
     /// `shards` take part in the transaction of `id`.

@@ -24,7 +24,7 @@ pub(super) struct PendingOperation {
     /// The origin. It means nothing for an fsync.
     pub shard: ShardId,
     /// The other shard that the arguments name, or else `shard`.
-    other_shard: ShardId,
+    pub other_shard: ShardId,
     pub scheduled: Timestamp,
     pub invoked: Moment,
     pub provisional: Option<Moment>,

@@ -87,6 +87,10 @@ impl FailoverTracker {
         self.stopped_replicas.remove(&replica);
     }
 
+    pub fn is_leader(&self, replica: ReplicaId) -> bool {
+        self.leader.is_some_and(|(leader, _)| leader == replica)
+    }
+
     fn has_quorum(&self) -> bool {
         2 * self.stopped_replicas.len() < usize::from(self.replica_count)
     }

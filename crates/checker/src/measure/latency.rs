@@ -5,6 +5,7 @@ use std::time::Duration;
 use flushline_protocol::Timestamp;
 use hdrhistogram::Histogram;
 
+use crate::faults::FaultTimeline;
 use crate::{Latency, Measurements, TIMELINE_INTERVAL};
 
 /// Microseconds, to two significant digits.
@@ -39,13 +40,22 @@ impl Distribution {
 pub(crate) struct LatencyRecorder {
     all: Distribution,
     healthy: Distribution,
+    healthy_during_faults: Distribution,
+    between_faults: Distribution,
+    fsync_recovery: Distribution,
     interval: Distribution,
     interval_start: Timestamp,
     timeline: Vec<(Timestamp, Latency)>,
 }
 
 impl LatencyRecorder {
-    pub fn record_result(&mut self, scheduled: Timestamp, now: Timestamp, is_healthy: bool) {
+    pub fn record_result(
+        &mut self,
+        scheduled: Timestamp,
+        now: Timestamp,
+        is_healthy: bool,
+        faults: &FaultTimeline,
+    ) {
         const INTERVAL_NS: u64 = TIMELINE_INTERVAL.as_nanos() as u64;
         if now.0.saturating_sub(self.interval_start.0) >= INTERVAL_NS {
             self.close_interval();
@@ -54,7 +64,16 @@ impl LatencyRecorder {
         self.interval.record_latency(now - scheduled);
         if is_healthy {
             self.healthy.record_latency(now - scheduled);
+            match faults.get_latest_end() {
+                Some(end) if end < scheduled => self.between_faults.record_latency(now - scheduled),
+                Some(_) => self.healthy_during_faults.record_latency(now - scheduled),
+                None => {}
+            }
         }
+    }
+
+    pub fn record_fsync_recovery(&mut self, delay: Duration) {
+        self.fsync_recovery.record_latency(delay);
     }
 
     fn close_interval(&mut self) {
@@ -73,6 +92,9 @@ impl LatencyRecorder {
         self.close_interval();
         measurements.latency = self.all.to_summary();
         measurements.healthy_latency = self.healthy.to_summary();
+        measurements.healthy_latency_during_faults = self.healthy_during_faults.to_summary();
+        measurements.latency_between_faults = self.between_faults.to_summary();
+        measurements.fsync_recovery = self.fsync_recovery.to_summary();
         measurements.timeline = self.timeline;
     }
 }

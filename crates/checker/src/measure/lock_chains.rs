@@ -59,16 +59,33 @@ impl WaitGraph {
             return;
         }
         self.has_grown = false;
-        for first in self.edges.values() {
-            let path = std::iter::successors(Some(first), |edge| self.edges.get(&edge.0));
-            let mut shards = SmallVec::<[ShardId; 16]>::new();
-            for (_, replica) in path.take(MAX_PATH_LENGTH) {
-                self.visit_budget -= 1;
-                if !shards.contains(&replica.shard) {
-                    shards.push(replica.shard);
-                }
-            }
-            self.max_depth = self.max_depth.max(shards.len() as u32);
+        for &waiter in self.edges.keys() {
+            let mut visit_count = 0;
+            self.max_depth = self.max_depth.max(self.measure_chain(waiter, |_| visit_count += 1));
+            self.visit_budget -= visit_count;
         }
+    }
+
+    /// Returns the depth of the longest current chain with a request that `is_relevant`.
+    pub fn measure_current_depth(&self, is_relevant: impl Fn(RequestId) -> bool) -> u32 {
+        let depths = self.edges.keys().filter_map(|&waiter| {
+            let mut is_match = is_relevant(waiter);
+            let depth = self.measure_chain(waiter, |id| is_match = is_match || is_relevant(id));
+            is_match.then_some(depth)
+        });
+        depths.max().unwrap_or(0)
+    }
+
+    /// Returns the depth of the chain that starts at `waiter`.
+    fn measure_chain(&self, waiter: RequestId, mut visit_blocker: impl FnMut(RequestId)) -> u32 {
+        let path = std::iter::successors(self.edges.get(&waiter), |edge| self.edges.get(&edge.0));
+        let mut shards = SmallVec::<[ShardId; 16]>::new();
+        for &(blocker, replica) in path.take(MAX_PATH_LENGTH) {
+            visit_blocker(blocker);
+            if !shards.contains(&replica.shard) {
+                shards.push(replica.shard);
+            }
+        }
+        shards.len() as u32
     }
 }

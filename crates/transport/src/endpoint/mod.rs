@@ -101,6 +101,14 @@ impl Endpoint {
         self.connections.len()
     }
 
+    /// Counts the outgoing connections, and those that a server opened.
+    pub fn count_server_connections(&self) -> usize {
+        let origins = self.connections.values().map(|connection| connection.origin);
+        origins
+            .filter(|it| matches!(it, Origin::Outgoing | Origin::Accepted(Identity::Peer(_))))
+            .count()
+    }
+
     /// Makes [`Self::wait`] also return each time `descriptor` gets new input (edge-triggered).
     pub fn register_descriptor(&self, descriptor: BorrowedFd<'_>) -> io::Result<()> {
         let descriptor = descriptor.as_raw_fd();
