@@ -18,9 +18,9 @@ use crate::request::Request;
 use crate::workers::Workers;
 use crate::{Actor, Rule, Step};
 
-/// A round executes a few entries of each shard. With fewer shards than this, waking other threads
-/// costs more than it gains.
-const MIN_PARALLEL_SHARD_COUNT: usize = 8;
+/// A round executes a few entries of each shard. With 16 shards, waking other threads cost as much
+/// as it gained (`journal/checker.md`).
+const MIN_PARALLEL_SHARD_COUNT: usize = 64;
 
 pub(super) struct OpenPrepare {
     entry: Entry,
