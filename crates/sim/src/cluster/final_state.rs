@@ -28,8 +28,9 @@ impl<T> Cluster<T> {
         true
     }
 
-    /// Call once all faults have ended and no operation is pending.
+    /// Call once all faults have ended. The clients stop for good.
     pub fn record_final_state(&mut self) {
+        self.stop_clients();
         self.wait_until_idle();
         for replica in self.config.list_replicas() {
             if let Some(status) = self.get_status(replica, true).map(Box::new) {
@@ -44,9 +45,16 @@ impl<T> Cluster<T> {
                 self.recorder.record_event(self.now(), Source::Scan(replica), Event::Scan(event));
             }
         }
-        // Clients renew their subscriptions by themselves, so one may have started meanwhile.
+    }
+
+    /// Clients renew subscriptions and resend timed-out mutations by themselves, and the network
+    /// may hold delayed copies. Any of these could otherwise take effect during the scans.
+    fn stop_clients(&mut self) {
         let deadline = self.now() + IDLE_TIMEOUT;
         while self.count_pending_operations() > 0 && self.run_next_event(deadline) {}
+        self.are_clients_stopped = true;
+        let last_arrival = self.network.last_arrival;
+        while self.run_next_event(last_arrival) {}
     }
 
     fn is_shard_idle(&self, shard: ShardId) -> bool {

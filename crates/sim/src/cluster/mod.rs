@@ -68,6 +68,7 @@ pub struct Cluster<T> {
     machines: Vec<Machine>,
     /// Each core stands for a client process, with its own knowledge of the leaders.
     client_cores: Vec<(ClientCore<T>, Timer)>,
+    are_clients_stopped: bool,
     pending_power_losses: Vec<PendingPowerLoss>,
     /// Each admin request has its own connection. Their ids count down from the maximum.
     admin_request_count: u64,
@@ -95,6 +96,7 @@ impl<T> Cluster<T> {
             machines: build_machines(campaign, &dataset, &mut random)?,
             random,
             client_cores: Vec::new(),
+            are_clients_stopped: false,
             pending_power_losses: Vec::new(),
             admin_request_count: 0,
             admin_reply: None,
@@ -229,6 +231,9 @@ impl<T> Cluster<T> {
         let Some(event) = self.queue.pop_event(deadline) else { return false };
         let now = self.now();
         match event {
+            Event::ClientTimer(_)
+            | Event::Arrival(Packet::ToClient { .. } | Packet::ClientReset(_))
+                if self.are_clients_stopped => {}
             Event::Arrival(packet) => self.handle_arrival(packet),
             Event::MachineTimer(replica) => {
                 if self.get_machine_mut(replica).timer.take_expiry(now) {

@@ -61,9 +61,11 @@ pub struct Connection {
 
 pub struct Network {
     pub filter: NetworkFilter,
+    /// When every packet sent so far will have arrived.
+    pub last_arrival: Timestamp,
     latency: Latency,
     random: Random,
-    last_arrivals: FxHashMap<Link, Timestamp>,
+    link_arrivals: FxHashMap<Link, Timestamp>,
     /// Indexed by id.
     connections: Vec<Connection>,
     open_connections: BTreeMap<(usize, Route), ConnectionId>,
@@ -73,9 +75,10 @@ impl Network {
     pub fn new(latency: Latency, random: &mut Random) -> Self {
         Self {
             filter: NetworkFilter::new(random.next_u64()),
+            last_arrival: Timestamp(0),
             latency,
             random: Random::new(random.next_u64()),
-            last_arrivals: FxHashMap::default(),
+            link_arrivals: FxHashMap::default(),
             connections: Vec::new(),
             open_connections: BTreeMap::new(),
         }
@@ -123,19 +126,21 @@ impl Network {
 
     pub(super) fn send_packet(&mut self, queue: &mut EventQueue<Event>, packet: Packet) {
         let (link, delivery) = self.route_packet(&packet);
-        let last_arrival = self.last_arrivals.entry(link).or_default();
+        let link_arrival = self.link_arrivals.entry(link).or_default();
         let arrival =
-            (queue.now() + self.latency.sample_duration(&mut self.random)).max(*last_arrival);
-        *last_arrival = arrival;
+            (queue.now() + self.latency.sample_duration(&mut self.random)).max(*link_arrival);
+        *link_arrival = arrival;
         let delay = match delivery {
             Delivery::Dropped => return,
             Delivery::Immediate => Duration::ZERO,
             Delivery::Delayed(delay) => delay,
             Delivery::Duplicated(first_delay, second_delay) => {
-                queue.push_event(arrival + first_delay, Event::Arrival(packet.clone()));
-                second_delay
+                let first_arrival = arrival + first_delay.min(second_delay);
+                queue.push_event(first_arrival, Event::Arrival(packet.clone()));
+                first_delay.max(second_delay)
             }
         };
+        self.last_arrival = self.last_arrival.max(arrival + delay);
         queue.push_event(arrival + delay, Event::Arrival(packet));
     }
 
