@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{FileTime, InodeId, Name};
 
@@ -59,7 +59,22 @@ pub struct Inode {
     /// Open handles. The inode exists until this and its link count are both 0.
     pub open_count: u32,
     pub symlink_target: Bytes,
+    #[serde(serialize_with = "serialize_pairs", deserialize_with = "deserialize_pairs")]
     pub xattrs: BTreeMap<Bytes, Bytes>,
+}
+
+/// JSON has no maps with bytes as keys. In postcard, a map and its pairs have the same encoding.
+fn serialize_pairs<S: Serializer>(
+    map: &BTreeMap<Bytes, Bytes>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(map)
+}
+
+fn deserialize_pairs<'a, D: Deserializer<'a>>(
+    deserializer: D,
+) -> Result<BTreeMap<Bytes, Bytes>, D::Error> {
+    Vec::<(Bytes, Bytes)>::deserialize(deserializer).map(BTreeMap::from_iter)
 }
 
 impl From<Attributes> for Inode {
