@@ -8,7 +8,7 @@ use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use crate::{Actor, Step};
 
 /// How long after the end of a fault clients may still be retrying, and timers still firing.
-const AFTERMATH: Duration = Duration::from_secs(2);
+pub(crate) const AFTERMATH: Duration = Duration::from_secs(2);
 /// How many fault actions an explanation shows.
 const EXPLAINED_ACTION_COUNT: usize = 4;
 

@@ -111,9 +111,9 @@ pub struct Measurements {
     pub healthy_latency: Latency,
     /// The part of `healthy_latency` that overlapped a fault on another shard.
     pub healthy_latency_during_faults: Latency,
-    /// The operations that overlapped no fault. Those before the first fault are left out, because
-    /// they open connections and fill caches.
-    pub latency_between_faults: Latency,
+    /// The operations that overlapped neither a fault nor the backlog after one. Those before the
+    /// first fault are left out too, because they open connections and fill caches.
+    pub fault_free_latency: Latency,
     /// For each fsync that waited through an election or a thaw: the time from then to its result.
     pub fsync_recovery: Latency,
     /// By fault id.

@@ -186,6 +186,7 @@ impl Router {
         let mut measurements = Measurements {
             record_count: self.record_count,
             operations: std::mem::take(&mut self.clients.counts),
+            fault_coverage: std::mem::take(&mut self.clients.fault_coverage),
             lock_chain_depth: self.waits.measure_max_depth(),
             ..Measurements::default()
         };

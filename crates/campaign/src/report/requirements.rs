@@ -128,7 +128,7 @@ impl Requirements {
             *measurements.operations.by_kind.get(&OperationKind::Rename).unwrap_or(&0);
         let cross_shard = to_percent(measurements.operations.cross_shard_renames, rename_count);
         let [faulted, fault_free] =
-            [measurements.healthy_latency_during_faults, measurements.latency_between_faults];
+            [measurements.healthy_latency_during_faults, measurements.fault_free_latency];
         let p99_ratio = (faulted.operation_count > 0 && !fault_free.p99.is_zero())
             .then(|| faulted.p99.div_duration_f64(fault_free.p99));
         let ratios = [

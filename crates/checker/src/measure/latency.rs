@@ -5,7 +5,7 @@ use std::time::Duration;
 use flushline_protocol::Timestamp;
 use hdrhistogram::Histogram;
 
-use crate::faults::FaultTimeline;
+use crate::faults::{AFTERMATH, FaultTimeline};
 use crate::{Latency, Measurements, TIMELINE_INTERVAL};
 
 /// Microseconds, to two significant digits.
@@ -41,7 +41,7 @@ pub(crate) struct LatencyRecorder {
     all: Distribution,
     healthy: Distribution,
     healthy_during_faults: Distribution,
-    between_faults: Distribution,
+    fault_free: Distribution,
     fsync_recovery: Distribution,
     interval: Distribution,
     interval_start: Timestamp,
@@ -65,9 +65,13 @@ impl LatencyRecorder {
         if is_healthy {
             self.healthy.record_latency(now - scheduled);
             match faults.get_latest_end() {
-                Some(end) if end < scheduled => self.between_faults.record_latency(now - scheduled),
-                Some(_) => self.healthy_during_faults.record_latency(now - scheduled),
-                None => {}
+                Some(end) if end >= scheduled => {
+                    self.healthy_during_faults.record_latency(now - scheduled)
+                }
+                Some(end) if scheduled - end >= AFTERMATH => {
+                    self.fault_free.record_latency(now - scheduled)
+                }
+                _ => {}
             }
         }
     }
@@ -93,7 +97,7 @@ impl LatencyRecorder {
         measurements.latency = self.all.to_summary();
         measurements.healthy_latency = self.healthy.to_summary();
         measurements.healthy_latency_during_faults = self.healthy_during_faults.to_summary();
-        measurements.latency_between_faults = self.between_faults.to_summary();
+        measurements.fault_free_latency = self.fault_free.to_summary();
         measurements.fsync_recovery = self.fsync_recovery.to_summary();
         measurements.timeline = self.timeline;
     }
