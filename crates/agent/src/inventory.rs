@@ -27,11 +27,13 @@ pub(crate) struct AgentEntry {
     pub roles: Vec<AgentRole>,
     /// Without one, the machine is its own failure domain.
     pub domain: Option<String>,
+    /// For firewalls: the servers take consecutive ports from here, instead of any free ones.
+    pub first_server_port: Option<u16>,
 }
 
 impl AgentEntry {
     pub fn new(address: SocketAddr) -> Self {
-        Self { address, roles: list_all_roles(), domain: None }
+        Self { address, roles: list_all_roles(), domain: None, first_server_port: None }
     }
 
     pub fn get_domain(&self) -> String {

@@ -4,6 +4,7 @@ use flushline_agent::{AgentError, Deployment};
 use flushline_campaign::Campaign;
 use flushline_load_process::{LoadProcessConfig, LoadRequest, LoadStatus};
 use flushline_workload::{ConnectionMode, LoadShare};
+use rayon::prelude::*;
 
 /// Leaves a process the spare CPU time to catch up after a failover.
 const MAX_PER_CLIENT_OPS_PER_S: f64 = 15_000.0;
@@ -19,7 +20,7 @@ pub struct LoadGroup<'a> {
 
 impl LoadGroup<'_> {
     pub fn spawn_processes(self, campaign: &Campaign) -> Result<(), AgentError> {
-        self.list_shares().try_for_each(|share| {
+        self.list_shares().par_bridge().try_for_each(|share| {
             self.deployment.start_load(LoadProcessConfig {
                 seed: campaign.seed,
                 share,

@@ -6,7 +6,8 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
-use flushline_history::{StreamCursor, StreamWriter};
+use flushline_history::{Source, StreamCursor, StreamWriter};
+use rayon::prelude::*;
 
 use super::Deployment;
 use crate::AgentError;
@@ -16,9 +17,11 @@ use crate::service::get_file_path;
 /// The base images of a larger namespace, above about 1 GB, stay on the agents.
 const MAX_DOWNLOADED_NAMESPACE_FILES: u64 = 20_000_000;
 
+/// The streams of one agent.
+pub type Mirrors = BTreeMap<Source, Mirror>;
+
 /// The local copy of a stream.
 pub struct Mirror {
-    agent: usize,
     cursor: StreamCursor,
     writer: StreamWriter,
 }
@@ -40,7 +43,7 @@ impl Deployment {
         }
         let download = || {
             while self.download_history()? > 0 {}
-            for mirror in std::mem::take(&mut *self.mirrors.lock()).into_values() {
+            for (_, mirror) in self.mirrors.lock().drain(..).flatten() {
                 mirror.writer.finish()?;
             }
             let has_small_images = self.config().namespace.files <= MAX_DOWNLOADED_NAMESPACE_FILES;
@@ -48,9 +51,15 @@ impl Deployment {
             for group in [FileGroup::Logs, FileGroup::Crashes].into_iter().chain(images) {
                 let listings: Vec<Vec<String>> =
                     self.call_all(&WorkRequest::ListFiles(group).into())?;
-                for (agent, names) in listings.iter().enumerate() {
-                    names.iter().try_for_each(|name| self.download_file(agent, group, name))?;
-                }
+                // The agents of a shard have identical base images, so any one copy will do.
+                let agent_by_name: BTreeMap<_, _> = listings
+                    .iter()
+                    .enumerate()
+                    .flat_map(|(agent, names)| names.iter().map(move |name| (name, agent)))
+                    .collect();
+                agent_by_name
+                    .into_par_iter()
+                    .try_for_each(|(name, agent)| self.download_file(agent, group, name))?;
             }
             anyhow::Ok(())
         };
@@ -59,40 +68,46 @@ impl Deployment {
 
     fn download_records(&self) -> anyhow::Result<usize> {
         let mut mirrors = self.mirrors.lock();
-        let mut cursors = vec![BTreeMap::new(); self.manifest.agents.len()];
-        for (&source, mirror) in mirrors.iter() {
-            cursors[mirror.agent].insert(source, mirror.cursor);
-        }
-        let requests =
-            cursors.into_iter().map(|cursors| WorkRequest::ReadHistory { cursors }.into());
+        mirrors.resize_with(self.manifest.agents.len(), Mirrors::new);
+        let requests = mirrors.iter().map(|mirrors| {
+            let cursors = mirrors.iter().map(|(&source, mirror)| (source, mirror.cursor)).collect();
+            WorkRequest::ReadHistory { cursors }.into()
+        });
+        let replies = self.start_calls(requests.enumerate());
+        let agents = replies.into_par_iter().zip(&mut *mirrors).enumerate();
+        agents
+            .map(|(agent, (reply, mirrors))| self.append_chunks(agent, reply.wait()?, mirrors))
+            .sum()
+    }
+
+    fn append_chunks(
+        &self,
+        agent: usize,
+        chunks: Vec<HistoryChunk>,
+        mirrors: &mut Mirrors,
+    ) -> anyhow::Result<usize> {
+        let clock = self.get_clock(agent);
         let mut record_count = 0;
-        for (agent, reply) in self.start_calls(requests.enumerate()).into_iter().enumerate() {
-            let clock = self.get_clock(agent);
-            for HistoryChunk { source, records, cursor, watermark } in reply.wait::<Vec<_>>()? {
-                let mirror = match mirrors.entry(source) {
-                    Entry::Occupied(entry) => entry.into_mut(),
-                    Entry::Vacant(entry) => {
-                        let writer = StreamWriter::open(&self.directory, source)?;
-                        entry.insert(Mirror { agent, cursor, writer })
-                    }
-                };
-                for record in &records {
-                    mirror.writer.append(clock.to_local_time(record.time), &record.event)?;
-                }
-                mirror.writer.advance_watermark(clock.to_local_time(watermark));
-                mirror.cursor = cursor;
-                record_count += records.len();
+        for HistoryChunk { source, records, cursor, watermark } in chunks {
+            let mirror = match mirrors.entry(source) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(Mirror {
+                    cursor,
+                    writer: StreamWriter::open(&self.directory, source)?,
+                }),
+            };
+            for record in &records {
+                mirror.writer.append(clock.to_local_time(record.time), &record.event)?;
             }
+            mirror.writer.advance_watermark(clock.to_local_time(watermark));
+            mirror.cursor = cursor;
+            record_count += records.len();
         }
         Ok(record_count)
     }
 
     fn download_file(&self, agent: usize, group: FileGroup, name: &str) -> anyhow::Result<()> {
         let path = get_file_path(&self.directory, group, name)?;
-        if path.exists() {
-            // The agents of a shard have identical base images.
-            return Ok(());
-        }
         fs::create_dir_all(path.parent().expect("a group has a directory"))?;
         let file = File::create(path)?;
         let mut offset = 0;

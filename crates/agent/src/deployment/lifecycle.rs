@@ -175,9 +175,11 @@ impl Deployment {
         for (replica, &agent) in cluster.list_replicas().zip(&self.manifest.assignment) {
             let previous_address =
                 previous.as_ref().and_then(|previous| previous.get_address(replica));
-            let port = previous_address.map_or(0, |address| address.port());
-            requested[agent]
-                .push((replica, (self.manifest.agents[agent].address.ip(), port).into()));
+            let (entry, servers) = (&self.manifest.agents[agent], &mut requested[agent]);
+            let next_port =
+                entry.first_server_port.map_or(0, |port| port.saturating_add(servers.len() as u16));
+            let port = previous_address.map_or(next_port, |address| address.port());
+            servers.push((replica, (entry.address.ip(), port).into()));
         }
         let build_request =
             |replicas| AgentRequest::Open { config: Box::new(self.config().clone()), replicas };

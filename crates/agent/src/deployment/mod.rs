@@ -14,7 +14,7 @@ use std::time::Duration;
 
 pub use actions::ActionOutcome;
 use flushline_campaign::{Observation, Placement};
-use flushline_history::{RunDirectory, Source};
+use flushline_history::RunDirectory;
 use flushline_load_process::{LoadProcessConfig, LoadRequest, LoadStatus};
 use flushline_protocol::{ReplicaId, ShardId};
 use flushline_transport::{Connector, Topology};
@@ -40,7 +40,7 @@ pub struct Deployment {
     is_detached: bool,
     /// By agent.
     clocks: Mutex<Vec<clocks::ClockEstimate>>,
-    mirrors: Mutex<BTreeMap<Source, download::Mirror>>,
+    mirrors: Mutex<Vec<download::Mirrors>>,
 }
 
 impl Deployment {

@@ -13,6 +13,7 @@ use flushline_protocol::{
 use super::Leader;
 use super::locks::LockDuration;
 use super::origin::Prediction;
+use super::overlay::Overlay;
 use super::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use super::view::Evaluation;
 use crate::WAITER_TIMEOUT;
@@ -187,7 +188,10 @@ impl Leader {
         position.lsn = position.lsn.max(dependency).max(self.overlay.find_dependency(&locks));
         match call.operation {
             _ if result.is_err() => {}
-            Operation::Statfs { .. } => result = Ok(read_usage(host)?),
+            Operation::Statfs { .. } => {
+                position = host.executed_position();
+                result = Ok(read_usage(host, &self.overlay)?);
+            }
             Operation::Unwatch { directory } => self.watches.unsubscribe(directory, id.client),
             Operation::Watch { directory } => {
                 // The reply follows every notice that it counts.
@@ -284,10 +288,9 @@ impl Leader {
     }
 }
 
-/// Reads the saved state, so that statfs does not wait for every mutation before it.
-fn read_usage(host: &mut Host) -> TaskResult<Success> {
+fn read_usage(host: &mut Host, overlay: &Overlay) -> TaskResult<Success> {
     let store = host.node.store_mut();
-    let inode_count = decode_counter(store.get(&Key::new(Table::InodeCount))?.as_deref())?;
+    let inode_count = decode_counter(overlay.get(store, &Key::new(Table::InodeCount))?.as_deref())?;
     let capacity_bytes = host.config.node.store.capacity_bytes;
     Ok(Success::Usage { inode_count, capacity_bytes, used_bytes: store.used_bytes() })
 }
