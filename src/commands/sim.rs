@@ -72,9 +72,13 @@ fn run_sweep(
     let print_progress = |sweep: &SweepReport| {
         if sweep.wall_s >= next_progress_s {
             next_progress_s = sweep.wall_s + PROGRESS_INTERVAL_S;
+            let first_failed = sweep.failed_seeds.keys().next();
             eprintln!(
-                "{} of {total_count} seeds, {} failed, {} failovers",
-                sweep.seed_count, sweep.failed_seed_count, sweep.failover_count
+                "{} of {total_count} seeds, {} failovers, {} failed{}",
+                sweep.seed_count,
+                sweep.failover_count,
+                sweep.failed_seed_count,
+                first_failed.map_or(String::new(), |seed| format!(" (first: seed {seed})"))
             );
         }
     };

@@ -1,0 +1,55 @@
+# The deterministic simulator
+
+**Problem.** A failure on real processes cannot be repeated, and a nightly tries only 400 failovers.
+
+**Choice.** One event queue drives the production state machines. What a seed varies is data (`[vary]` and
+`sampled_faults`), not code, so a seed's `campaign.toml` is an ordinary campaign and `--set` pins any dimension.
+
+The first version did 78 failovers/s per thread with the checker, above the goal of 50, and was not optimized. Its profile
+is flat: 10% `memmove`, 7% allocation, and no other function above 4%. Time goes to operations rather than to faults:
+`simulation-replays.toml` has 48 operations per failover instead of 140, and smaller clusters, and does about 350/s.
+
+## Making mutants visible
+
+Mutants that release a message early are caught in nearly every seed, because the checker audits each message when it is
+sent. The difficult ones need a particular fault:
+
+| Mutant | At first | Finding | Now |
+|---|---|---|---:|
+| `waiter-leaks-lock` | 0 of 20 seeds | The simulator never closed a client's connection, so no waiter was ever cancelled. Closing them gave 3%. The next failover drops a leaked lock, so some seeds now have only six faults, and more stalls kill clients. | 8% |
+| `stale-read` | 3% | See below. | 14% |
+
+We guessed that a leader paused for just over an election timeout would serve stale reads, and added such pauses. With
+six faults of one kind per seed, in 36 seeds:
+
+| Fault on the leader | Seeds with a stale read |
+|---|---:|
+| Pause of 0.255, 0.265, 0.28, 0.32 s | 1, 0, 0, 0 |
+| Freeze of 0.27 s | 0 |
+| Outbound partition from its peers | 0 |
+| 90% loss and up to 1 s delay towards its peers | 14 |
+| Full partition from its peers, clients connected | 18 |
+
+The embedded campaign now favours the last two.
+
+## What it found
+
+The first 1,500 seeds of the embedded campaign found no bug in the service. Sweeps with one extreme key each found two
+within minutes.
+
+| Found with | Bug |
+|---|---|
+| `operation_deadline_s=0.3`, 1 of 300 seeds | The client dropped a provisional mutation from its replays at the timeout, but successors kept naming it. One of them overtook a pending replay, and a later mutation was saved although that replay was lost. |
+| `power_off_s=25`, 11 of 100 seeds | The same cause: a healthy shard refused such a successor until its own timeout. |
+| The embedded campaign, 1 of 2,000 seeds | A read executed once its predecessor's replay was logged as lost, without waiting for that entry to be saved. A second power loss dropped the entry, the next replay succeeded, and the client had missed its own write. |
+| The embedded campaign, 7 of 860 seeds | The fix for that made `statfs` report its predecessor's position with the saved inode count. |
+| Flush p99 400 ms and network p99 150 ms, 7 of 200 seeds | Transactions still queued for locks 45 s after their clients had given up. |
+| A 4 MiB disk, 45 of 60 seeds | A replica whose disk really filled exited, instead of the leader answering `ENOSPC`. |
+| 8,000 operations/s on 40 files, 1 of 60 seeds | A rename got no result during 13 s without a fault. |
+
+The third needs two failovers within milliseconds of a lost replay. A campaign made of little else,
+`simulation-replays.toml`, hit that bug or the first in 17 of 500 seeds, so it ships beside the general one.
+
+False alarms: the checker required a read's position to follow its client's unrelated provisional mutations (95% of
+seeds); it took a deliberate format before a snapshot for a wrong recovery; and the simulator twice ended a history
+while clients were still sending by themselves.
