@@ -53,3 +53,7 @@ The third needs two failovers within milliseconds of a lost replay. A campaign m
 False alarms: the checker required a read's position to follow its client's unrelated provisional mutations (95% of
 seeds); it took a deliberate format before a snapshot for a wrong recovery; and the simulator twice ended a history
 while clients were still sending by themselves.
+
+Seed 6809 of the replay campaign timed out before its first fault. Its 0.1 s deadline is below what its slow disks
+sometimes need, which is sound only because faults never pause, and the load had started during a follower's 232 ms flush.
+A shard now counts as idle only once every replica has flushed.
