@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::MalformedData;
-use crate::encoding::{read_varint, write_value_tag, write_varint};
+use crate::encoding::{read_varints, write_value_tag, write_varint};
 
 /// Puts and deletes that apply atomically and in order. The empty batch encodes as no bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -30,8 +30,9 @@ impl WriteBatch {
     }
 }
 
+#[inline]
 fn read_write<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], Option<&'a [u8]>)> {
-    let (key_length, value_tag) = (read_varint(input)?, read_varint(input)?);
+    let [key_length, value_tag] = read_varints(input)?;
     let key = input.split_off(..key_length)?;
     let value = input.split_off(..value_tag.saturating_sub(1))?;
     Some((key, (value_tag > 0).then_some(value)))

@@ -4,13 +4,13 @@
 //! value. Every `RESTART_INTERVAL`th record shares nothing, and the block ends with the `u32`
 //! offsets of those records and their count. Decoding accepts arbitrary bytes.
 
-use std::cmp::Ordering;
 use std::ops::Range;
 
 use bytes::Bytes;
 
 use crate::MalformedData;
-use crate::encoding::{read_varint, write_value_tag, write_varint};
+use crate::encoding::{read_varints, write_value_tag, write_varint};
+use crate::key::{compare_keys, count_shared_bytes};
 
 const RESTART_INTERVAL: usize = 32;
 const CACHE_LINE_BYTES: usize = 64;
@@ -62,13 +62,6 @@ impl BlockBuilder {
     }
 }
 
-fn count_shared_bytes(left: &[u8], right: &[u8]) -> usize {
-    let words = std::iter::zip(left.as_chunks::<8>().0, right.as_chunks::<8>().0);
-    let start = 8 * words.take_while(|(left, right)| left == right).count();
-    let bytes = std::iter::zip(&left[start..], &right[start..]);
-    start + bytes.take_while(|(left, right)| left == right).count()
-}
-
 /// The location of one record's parts within its block.
 #[derive(Clone)]
 struct Record {
@@ -82,8 +75,7 @@ impl Record {
     #[inline(always)]
     fn decode(records: &[u8], offset: usize) -> Option<Self> {
         let mut input = records.get(offset..)?;
-        let shared_length = read_varint(&mut input)?;
-        let (suffix_length, value_tag) = (read_varint(&mut input)?, read_varint(&mut input)?);
+        let [shared_length, suffix_length, value_tag] = read_varints(&mut input)?;
         let start = records.len() - input.len();
         let suffix = start..start + suffix_length;
         let end = suffix.end + value_tag.saturating_sub(1);
@@ -123,7 +115,7 @@ fn seek_record(block: &[u8], target: &[u8]) -> Result<Option<Record>, MalformedD
         let middle = restarts.len() / 2;
         let restart = u32::from_le_bytes(restarts[middle]) as usize;
         let record = Record::decode(records, restart).ok_or(MALFORMED)?;
-        if records[record.suffix].cmp(target) == Ordering::Greater {
+        if compare_keys(&records[record.suffix], target).is_gt() {
             (end_offset, restarts) = (restart, &restarts[..middle]);
         } else {
             (offset, restarts) = (restart, &restarts[middle + 1..]);

@@ -28,6 +28,21 @@ pub fn read_varint(input: &mut &[u8]) -> Option<usize> {
     None
 }
 
+/// Consumes `N` LEB128 values, with one branch if each has one byte.
+#[inline(always)]
+pub fn read_varints<const N: usize>(input: &mut &[u8]) -> Option<[usize; N]> {
+    let (bytes, rest) = input.split_first_chunk::<N>()?;
+    let mut values = bytes.map(usize::from);
+    if bytes.iter().fold(0, |all, byte| all | byte) < 0x80 {
+        *input = rest;
+    } else {
+        for value in &mut values {
+            *value = read_varint(input)?;
+        }
+    }
+    Some(values)
+}
+
 /// Appends the length of `value` plus 1, or 0 for a deletion.
 #[inline]
 pub fn write_value_tag(output: &mut Vec<u8>, value: Option<&[u8]>) {

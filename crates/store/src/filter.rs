@@ -36,7 +36,10 @@ pub fn append_filter(output: &mut Vec<u8>, hashes: &[KeyHash]) {
     }
 }
 
+/// Tests all probes: an early exit is an unpredictable branch, after which the CPU cannot start
+/// loading the next run's filter.
 pub fn may_contain(filter: &[u8], hash: KeyHash) -> bool {
-    let mut probes = hash.list_probes(filter.len());
-    probes.all(|(index, mask)| filter.get(index).is_none_or(|byte| byte & mask != 0))
+    let probes = hash.list_probes(filter.len());
+    let unset_bits = probes.map(|(index, mask)| filter.get(index).map_or(0, |byte| mask & !byte));
+    unset_bits.fold(0, |all, bit| all | bit) == 0
 }

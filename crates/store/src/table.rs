@@ -41,7 +41,11 @@ impl Run {
 
     /// Returns the tables that hold keys at or above `key`.
     pub fn find_tables(&self, key: &[u8]) -> &[Table] {
-        let prefix = KeyPrefix::new(key);
+        self.find_tables_by_prefix(key, KeyPrefix::new(key))
+    }
+
+    /// `prefix` must be that of `key`.
+    pub fn find_tables_by_prefix(&self, key: &[u8], prefix: KeyPrefix) -> &[Table] {
         &self.tables[self.tables.partition_point(|table| table.last_key.is_below(key, prefix))..]
     }
 }

@@ -9,6 +9,7 @@ use flushline_protocol::LogPosition;
 
 use crate::CacheMiss;
 use crate::filter::KeyHash;
+use crate::key::{KeyPrefix, compare_keys};
 use crate::memtable::Memtable;
 use crate::merge::Merge;
 use crate::table::Run;
@@ -62,8 +63,9 @@ impl Tree {
         if let Some(value) = self.iter_memtables().find_map(|table| table.find_record(key, hash)) {
             return Ok(value.map(Bytes::copy_from_slice));
         }
-        for run in self.runs.iter().filter(|run| *run.start_key <= *key) {
-            if let Some(table) = run.find_tables(key).first()
+        let prefix = KeyPrefix::new(key);
+        for run in self.runs.iter().filter(|run| compare_keys(&run.start_key, key).is_le()) {
+            if let Some(table) = run.find_tables_by_prefix(key, prefix).first()
                 && let Some(value) = volume.find_record(table, key, hash)?
             {
                 return Ok(value);
