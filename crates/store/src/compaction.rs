@@ -194,6 +194,7 @@ impl Job {
     fn finish_checkpoint(self, tree: &mut Tree) {
         let memtable = tree.immutable_memtables.pop_back().expect("checkpoint has no memtable");
         tree.checkpoint = memtable.position;
+        tree.row_cache.clear();
         if !self.tables.is_empty() {
             tree.runs.insert(0, Arc::new(Run { tables: self.tables, ..Run::default() }));
         }

@@ -52,6 +52,11 @@ impl StoreConfig {
         }
     }
 
+    /// The size at which the row cache is emptied: 256 KiB in production, which fits in a CPU cache.
+    pub(crate) fn row_cache_bytes(&self) -> usize {
+        self.checkpoint_bytes as usize / 16
+    }
+
     /// Adopts the ring size of a formatted disk, and leaves the ring space to make progress.
     pub(crate) fn limit_to_log(&mut self, log_bytes: u64) {
         self.log_bytes = log_bytes;

@@ -240,6 +240,9 @@ impl Store {
 
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
         self.assert_open();
+        if self.tree.row_cache.size_bytes() >= self.config.row_cache_bytes() {
+            self.tree.row_cache.clear();
+        }
         self.tree.get(&mut self.volume, key)
     }
 

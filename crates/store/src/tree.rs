@@ -12,6 +12,7 @@ use crate::filter::KeyHash;
 use crate::key::{KeyPrefix, compare_keys};
 use crate::memtable::Memtable;
 use crate::merge::Merge;
+use crate::record_map::RecordMap;
 use crate::table::Run;
 use crate::volume::Volume;
 
@@ -25,6 +26,8 @@ pub struct Tree {
     pub immutable_memtables: VecDeque<Arc<Memtable>>,
     /// Newest first.
     pub runs: Vec<Arc<Run>>,
+    /// The results of recent lookups in `runs`. A checkpoint clears it; a compaction changes no result.
+    pub row_cache: RecordMap,
     /// `runs` hold exactly the entries up to this position.
     pub checkpoint: LogPosition,
     /// Each snapshot holds a reference.
@@ -39,7 +42,8 @@ impl Tree {
     /// Makes the memtable immutable, which queues it for a checkpoint.
     pub fn rotate_memtable(&mut self) {
         self.memtable.sort_keys();
-        let empty = Memtable::new(self.memtable.position);
+        let mut empty = Memtable::new(self.memtable.position);
+        empty.records = RecordMap::with_capacity_of(&self.memtable.records);
         self.immutable_memtables.push_front(Arc::new(std::mem::replace(&mut self.memtable, empty)));
     }
 
@@ -58,11 +62,26 @@ impl Tree {
         std::iter::once(&self.memtable).chain(self.immutable_memtables.iter().map(Arc::as_ref))
     }
 
-    pub fn get(&self, volume: &mut Volume, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
+    pub fn get(&mut self, volume: &mut Volume, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
         let hash = KeyHash::new(key);
-        if let Some(value) = self.iter_memtables().find_map(|table| table.find_record(key, hash)) {
+        let maps = self.iter_memtables().map(|memtable| &memtable.records);
+        if let Some(value) =
+            maps.chain([&self.row_cache]).find_map(|map| map.find_record(key, hash))
+        {
             return Ok(value.map(Bytes::copy_from_slice));
         }
+        let value = self.search_runs(volume, key, hash)?;
+        let id = self.row_cache.add_key(key, hash);
+        self.row_cache.set_value(id, value.as_deref());
+        Ok(value)
+    }
+
+    fn search_runs(
+        &self,
+        volume: &mut Volume,
+        key: &[u8],
+        hash: KeyHash,
+    ) -> Result<Option<Bytes>, CacheMiss> {
         let prefix = KeyPrefix::new(key);
         for run in self.runs.iter().filter(|run| compare_keys(&run.start_key, key).is_le()) {
             if let Some(table) = run.find_tables_by_prefix(key, prefix).first()
