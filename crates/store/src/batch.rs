@@ -28,6 +28,21 @@ impl WriteBatch {
         let mut input = &self.0[..];
         std::iter::from_fn(move || read_write(&mut input))
     }
+
+    /// Yields each key with the offset of its write.
+    pub fn iter_key_offsets(&self) -> impl Iterator<Item = (&[u8], usize)> {
+        let mut input = &self.0[..];
+        std::iter::from_fn(move || {
+            let offset = self.0.len() - input.len();
+            Some((read_write(&mut input)?.0, offset))
+        })
+    }
+
+    /// Returns the key and the value at an `offset` from [`Self::iter_key_offsets`].
+    #[inline]
+    pub fn get_write(&self, offset: usize) -> (&[u8], Option<&[u8]>) {
+        read_write(&mut &self.0[offset..]).expect("offset is not the start of a write")
+    }
 }
 
 #[inline]

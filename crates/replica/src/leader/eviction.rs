@@ -41,7 +41,7 @@ impl Leader {
     }
 
     fn evict_client(&mut self, host: &mut Host, client: ClientId) -> TaskResult {
-        if !self.sessions.load(host, &self.overlay, client)?.is_evicted {
+        if !self.sessions.load(host, &mut self.overlay, client)?.is_evicted {
             let mut draft = self.draft_entry(host, &[])?;
             self.sessions.record_eviction(&mut draft, client);
             self.append_entry(host, &EntryLabel::Evicted(client), draft);
@@ -69,7 +69,7 @@ impl Leader {
                 Ok(ControlFlow::Break(()))
             })?;
             let Some((client, inode, sequence)) = next_handle else { return Ok(()) };
-            let session = self.sessions.load(host, &self.overlay, client)?;
+            let session = self.sessions.load(host, &mut self.overlay, client)?;
             if session.is_evicted || host.now - session.active_at >= SESSION_TIMEOUT {
                 self.evict_client(host, client)?;
                 self.close_handle(host, task_id, inode, RequestId { client, sequence })?;

@@ -14,6 +14,7 @@ mod router;
 mod sessions;
 mod tasks;
 mod transactions;
+mod unsaved_writes;
 mod view;
 mod watches;
 

@@ -1,7 +1,7 @@
 //! The executed state: the store, overlaid with the entries above the durable frontier.
 
-use std::collections::{BTreeMap, VecDeque, btree_map, hash_map};
-use std::ops::{Bound, ControlFlow};
+use std::collections::{VecDeque, hash_map};
+use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use flushline_faults::Mutant;
@@ -10,6 +10,7 @@ use flushline_store::{CacheMiss, Store, WriteBatch};
 use rustc_hash::FxHashMap;
 
 use super::tasks::TaskResult;
+use super::unsaved_writes::UnsavedWrites;
 
 /// Shows that a mutation observed no unsaved state other than its own client's provisional
 /// mutations, which that client replays if they are lost.
@@ -24,9 +25,10 @@ struct UnsavedChange {
 
 #[derive(Default)]
 pub struct Overlay {
-    values: BTreeMap<Bytes, (Lsn, Option<Bytes>)>,
+    writes: UnsavedWrites,
     changes: FxHashMap<Object, UnsavedChange>,
-    entries: VecDeque<(Lsn, WriteBatch, Vec<Object>)>,
+    /// One for each batch of `writes`.
+    entries: VecDeque<(Lsn, Vec<Object>)>,
 }
 
 impl Overlay {
@@ -38,10 +40,7 @@ impl Overlay {
         objects: Vec<Object>,
         replaying_client: Option<ClientId>,
     ) {
-        let share = |bytes| batch.as_bytes().slice_ref(bytes);
-        for (key, value) in batch.iter() {
-            self.values.insert(share(key), (lsn, value.map(share)));
-        }
+        self.writes.push_batch(batch);
         for object in &objects {
             let change = self
                 .changes
@@ -50,22 +49,13 @@ impl Overlay {
             change.lsn = lsn;
             change.replaying_client.take_if(|client| Some(*client) != replaying_client);
         }
-        self.entries.push_back((lsn, batch, objects));
+        self.entries.push_back((lsn, objects));
     }
 
     /// Removes the entries that the store has applied.
     pub fn advance_frontier(&mut self, frontier: Lsn) {
-        while let Some((_, batch, objects)) =
-            self.entries.pop_front_if(|(lsn, ..)| *lsn <= frontier)
-        {
-            for (key, _) in batch.iter() {
-                if let btree_map::Entry::Occupied(value) =
-                    self.values.entry(batch.as_bytes().slice_ref(key))
-                    && value.get().0 <= frontier
-                {
-                    value.remove();
-                }
-            }
+        while let Some((_, objects)) = self.entries.pop_front_if(|(lsn, ..)| *lsn <= frontier) {
+            self.writes.pop_batch();
             for object in objects {
                 if let hash_map::Entry::Occupied(change) = self.changes.entry(object)
                     && change.get().lsn <= frontier
@@ -98,24 +88,22 @@ impl Overlay {
     }
 
     pub fn get(&self, store: &mut Store, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
-        match self.values.get(key) {
-            Some((_, value)) => Ok(value.clone()),
+        match self.writes.find_value(key) {
+            Some(value) => Ok(value.map(Bytes::copy_from_slice)),
             None => store.get(key),
         }
     }
 
     /// Visits in order the records from `start` on whose keys begin with `prefix`.
     pub fn scan(
-        &self,
+        &mut self,
         store: &mut Store,
         prefix: &[u8],
         start: &[u8],
         mut visit: impl FnMut(&[u8], &[u8]) -> TaskResult<ControlFlow<()>>,
     ) -> TaskResult {
         let end = find_prefix_end(prefix);
-        let unsaved =
-            self.values.range::<[u8], _>((Bound::Included(start), Bound::Excluded(&end[..])));
-        let mut unsaved = unsaved.map(|(key, (_, value))| (&key[..], value.as_deref())).peekable();
+        let mut unsaved = self.writes.iter_range(start, &end).peekable();
         let mut result = Ok(ControlFlow::Continue(()));
         let mut emit = |key: &[u8], value: Option<&[u8]>| {
             if let (Some(value), Ok(ControlFlow::Continue(()))) = (value, result) {

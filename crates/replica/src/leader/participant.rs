@@ -59,7 +59,7 @@ impl Leader {
             && (is_for_other_term(host, request)
                 || self
                     .sessions
-                    .load(host, &self.overlay, request.id.client)?
+                    .load(host, &mut self.overlay, request.id.client)?
                     .is_settled(request.id.sequence));
         match id {
             Some(id) if is_last => self.decide_transaction(host, task_id, id, proposal, is_settled),
@@ -263,7 +263,7 @@ impl Leader {
         let mut draft =
             self.draft_entry(host, decision.map_or(&[], |decision| &decision.effects))?;
         if let Some(outcome) = outcome.filter(|_| is_origin) {
-            self.sessions.load(host, &self.overlay, request.client)?;
+            self.sessions.load(host, &mut self.overlay, request.client)?;
             self.sessions.record_reply(&mut draft, request, outcome.clone());
         }
         let prepared = self.transactions.record_resolution(&mut draft, transaction);

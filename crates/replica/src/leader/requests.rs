@@ -103,7 +103,7 @@ impl Leader {
         task: &mut RequestTask,
     ) -> TaskResult {
         let Request { id, acknowledged_below, after, ref call, .. } = task.request;
-        let session = self.sessions.load(host, &self.overlay, id.client)?;
+        let session = self.sessions.load(host, &mut self.overlay, id.client)?;
         session.active_at = host.now;
         session.acknowledge_below(acknowledged_below);
         if session.is_evicted {

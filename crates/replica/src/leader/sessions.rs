@@ -87,7 +87,7 @@ impl Sessions {
     pub fn load(
         &mut self,
         host: &mut Host,
-        overlay: &Overlay,
+        overlay: &mut Overlay,
         client: ClientId,
     ) -> TaskResult<&mut Session> {
         let vacant_entry = match self.0.entry(client) {

@@ -27,15 +27,20 @@ pub struct Evaluation {
 
 impl Leader {
     pub(super) fn evaluate_call(
-        &self,
+        &mut self,
         host: &mut Host,
         id: RequestId,
         call: &Call,
         facts: &[Fact],
     ) -> TaskResult<Evaluation> {
         let (shard, store) = (host.config.shard, host.node.store_mut());
-        let mut view =
-            ShardView { shard, overlay: &self.overlay, store, facts, locks: Vec::with_capacity(8) };
+        let mut view = ShardView {
+            shard,
+            overlay: &mut self.overlay,
+            store,
+            facts,
+            locks: Vec::with_capacity(8),
+        };
         let execution = match execute_call(&mut view, id, call) {
             Ok(execution) => Ok(execution),
             Err(Interrupt::MissingFact(object)) => Err(object),
@@ -69,7 +74,7 @@ impl From<MalformedRecord> for Interrupt {
 
 struct ShardView<'a> {
     shard: ShardId,
-    overlay: &'a Overlay,
+    overlay: &'a mut Overlay,
     store: &'a mut Store,
     facts: &'a [Fact],
     locks: Vec<Lock>,
