@@ -1,7 +1,7 @@
 //! Reads ready connections and splits their bytes into frames.
 //!
-//! Clients are read after all other connections, round-robin, within a budget of bytes and of time
-//! per iteration. However much they send, a heartbeat waits for at most one such budget.
+//! Clients are read after all other connections, round-robin, within a budget of bytes, frames and
+//! time per iteration. However much they send, a heartbeat waits for at most one such budget.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -21,6 +21,9 @@ const READ_COST_BYTES: usize = 128;
 /// Includes the caller's time between events. Bytes alone do not bound that: a `readdir` request
 /// of 25 bytes can list 1,024 entries.
 const CLIENT_BUDGET_TIME: Duration = Duration::from_millis(4);
+/// Without this limit, all requests of a closed loop travel as one batch, and the leader, the
+/// followers and the client take turns. Smaller batches overlap; each costs a few system calls.
+const CLIENT_BUDGET_FRAMES: usize = 128;
 /// The most that a connection may send without authenticating, its TLS handshake included.
 const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
 const MAX_HANDSHAKE_READS_PER_ITERATION: usize = 64;
@@ -45,6 +48,7 @@ pub(super) struct InputState {
     handshake_queue: ReadQueue,
     client_queue: ReadQueue,
     client_budget_bytes: usize,
+    client_frame_count: usize,
     /// Set by the first client input of an iteration.
     client_deadline: Option<Timestamp>,
     /// The connection whose bytes are being parsed.
@@ -85,12 +89,14 @@ impl InputState {
             self.handshake_queue.ids.len().min(MAX_HANDSHAKE_READS_PER_ITERATION);
         self.client_queue.due_count = self.client_queue.ids.len();
         self.client_budget_bytes = CLIENT_BUDGET_BYTES;
+        self.client_frame_count = 0;
         self.client_deadline = None;
     }
 
-    fn is_client_time_exhausted(&mut self) -> bool {
+    fn is_client_budget_exhausted(&mut self) -> bool {
         let now = read_clock();
         now >= *self.client_deadline.get_or_insert(now + CLIENT_BUDGET_TIME)
+            || self.client_frame_count == CLIENT_BUDGET_FRAMES
     }
 
     fn pop_due(&mut self) -> Option<ConnectionId> {
@@ -184,7 +190,7 @@ impl Endpoint {
 
     fn parse_input(&mut self, id: ConnectionId) -> Result<Parsed, CloseReason> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(Parsed::Nothing) };
-        if connection.origin.is_client() && self.input.is_client_time_exhausted() {
+        if connection.origin.is_client() && self.input.is_client_budget_exhausted() {
             self.input.client_budget_bytes = 0;
             self.input.queue_read(id, connection);
             connection.unparsed_input = self.input.take_unparsed_bytes();
@@ -211,6 +217,7 @@ impl Endpoint {
             connection.origin = Origin::Accepted(identity);
             Parsed::Hello(identity)
         } else {
+            self.input.client_frame_count += usize::from(connection.origin.is_client());
             Parsed::Frame(connection.origin.to_identity(), start..end)
         };
         self.input.parse_offset = end;
