@@ -176,6 +176,24 @@ fn cluster_spans_agents_and_survives_the_loss_of_one() {
 }
 
 #[test]
+fn restarted_agents_resume_their_servers_until_the_cluster_is_down() {
+    let mut agents = TestAgents::start(3);
+    let cluster = TestCluster::start(&format!("--inventory {}", agents.inventory_path().display()));
+    let mut restart_agents = || {
+        (0..3).for_each(|index| agents.kill_agent(index));
+        (0..3).for_each(|index| agents.restart_agent(index));
+    };
+    let mut client = cluster.start_batch_client();
+    assert_eq!(client.call(json!({"op": "mkdir", "path": "/a"}))["saved"], true);
+    restart_agents();
+    assert_eq!(client.call(json!({"op": "readdir", "path": "/"}))["names"], json!(["a"]));
+    (0..3).for_each(|shard| _ = cluster.wait_until_healthy(shard));
+    cluster.run("cluster down");
+    restart_agents();
+    cluster.assert_fails("cluster status", 4, "not running");
+}
+
+#[test]
 fn completions_cover_nested_commands() {
     let script = common::run_command(&mut common::build_command("completions bash"), 0);
     assert!(script.contains("rolling-restart") && script.contains("--strategy"));

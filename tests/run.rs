@@ -1,6 +1,8 @@
 //! `flushline run`, end to end on real processes.
 
 mod common;
+#[path = "run/machines.rs"]
+mod machines;
 
 use std::fs::{self, File};
 use std::path::PathBuf;

@@ -51,6 +51,9 @@ impl Arguments {
             campaign.resolve(self.seed.unwrap_or(campaign.seed)).map_err(reject_input)?;
         let inventory = self.inventory.as_deref().map(Inventory::read_file);
         let inventory = inventory.transpose().map_err(reject_input)?;
+        if campaign.schedule.external_faults && inventory.is_none() {
+            return Err(reject_input("schedule.external_faults = true requires --inventory"));
+        }
         let mut command =
             format!("{} --seed {}", self.campaign.format_command("run"), campaign.seed);
         if let Some(path) = &self.inventory {

@@ -42,6 +42,11 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
         let campaign = self.campaign.read_campaign(EMBEDDED_CAMPAIGN)?;
+        if campaign.schedule.external_faults {
+            return Err(reject_input(
+                "schedule.external_faults = true requires `flushline run --inventory`",
+            ));
+        }
         let options = RunOptions {
             command: self.campaign.format_command("sim"),
             mutant: self.campaign.mutant,

@@ -186,26 +186,35 @@ impl Drop for TestCluster {
 /// Agents that stand for separate machines: each has its own directory, and all use TLS.
 pub struct TestAgents {
     pub processes: Vec<BackgroundProcess>,
+    addresses: Vec<String>,
     directory: TempDir,
 }
 
 impl TestAgents {
     pub fn start(agent_count: usize) -> Self {
-        let mut agents = Self { processes: Vec::new(), directory: TempDir::new().unwrap() };
+        Self::start_with_keys(&vec![""; agent_count])
+    }
+
+    /// Starts one agent for each element of `inventory_keys`, which is added to its inventory entry.
+    pub fn start_with_keys(inventory_keys: &[&str]) -> Self {
+        let mut agents = Self {
+            processes: Vec::new(),
+            addresses: Vec::new(),
+            directory: TempDir::new().unwrap(),
+        };
         let secrets = agents.path().join("secrets");
         run_command(build_command("cluster create-secrets --cluster").arg(&secrets), 0);
         let mut inventory = String::from("secrets = \"secrets\"\n");
-        for index in 0..agent_count {
-            let directory = agents.path().join(format!("agent{index}"));
+        for (index, keys) in inventory_keys.iter().enumerate() {
+            let directory = agents.agent_path(index);
             fs::create_dir(&directory).unwrap();
             for entry in secrets.read_dir().unwrap().flatten() {
                 fs::copy(entry.path(), directory.join(entry.file_name())).unwrap();
             }
-            let mut command = build_command("agent --listen 127.0.0.1:0 --directory");
-            let process =
-                BackgroundProcess::spawn(command.arg(directory).env("FLUSHLINE_LOG", "warn"));
-            inventory +=
-                &format!("[[agents]]\naddress = {:?}\n", process.read_line(TIMEOUT).unwrap());
+            let process = agents.spawn_agent(index, &format!("127.0.0.{}:0", index + 2));
+            let address = process.read_line(TIMEOUT).unwrap();
+            inventory += &format!("[[agents]]\naddress = {address:?}\n{keys}\n");
+            agents.addresses.push(address);
             agents.processes.push(process);
         }
         fs::write(agents.inventory_path(), inventory).unwrap();
@@ -214,6 +223,27 @@ impl TestAgents {
 
     pub fn path(&self) -> &Path {
         self.directory.path()
+    }
+
+    pub fn agent_path(&self, index: usize) -> PathBuf {
+        self.path().join(format!("agent{index}"))
+    }
+
+    /// Returns once the agent's servers have ended too.
+    pub fn kill_agent(&mut self, index: usize) {
+        self.processes[index].child.kill().unwrap();
+        self.processes[index].child.wait().unwrap();
+        wait_until("the servers end", || list_processes(&self.agent_path(index)).is_empty());
+    }
+
+    pub fn restart_agent(&mut self, index: usize) {
+        self.processes[index] = self.spawn_agent(index, &self.addresses[index]);
+        self.processes[index].read_line(TIMEOUT).expect("the agent did not start");
+    }
+
+    fn spawn_agent(&self, index: usize, address: &str) -> BackgroundProcess {
+        let mut command = build_command(&format!("agent --listen {address} --directory"));
+        BackgroundProcess::spawn(command.arg(self.agent_path(index)).env("FLUSHLINE_LOG", "warn"))
     }
 
     pub fn inventory_path(&self) -> PathBuf {

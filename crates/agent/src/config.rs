@@ -19,11 +19,14 @@ pub struct DeploymentConfig {
     pub allows_faults: bool,
     /// Requires `allows_faults`.
     pub records_history: bool,
+    /// Machines may lose power, so their servers record nothing, and their agents resume them.
+    #[serde(default)]
+    pub has_external_faults: bool,
     pub mutant: Option<Mutant>,
 }
 
 impl DeploymentConfig {
-    /// Returns a test cluster on simulated drives that records its history.
+    /// Returns a test cluster that records its history.
     pub fn from_campaign(campaign: &Campaign) -> Self {
         let DiskConfig { atomic_write_bytes, flush_latency_ms: latency, .. } = campaign.disk;
         let drive = DriveConfig {
@@ -37,11 +40,16 @@ impl DeploymentConfig {
             cluster: campaign.cluster,
             namespace: campaign.namespace.clone(),
             store: campaign.build_store_config(),
-            drive: Some(drive),
+            drive: (!campaign.schedule.external_faults).then_some(drive),
+            has_external_faults: campaign.schedule.external_faults,
             allows_faults: true,
             records_history: true,
             mutant: None,
         }
+    }
+
+    pub(crate) fn has_server_streams(&self) -> bool {
+        self.records_history && !self.has_external_faults
     }
 
     pub(crate) fn build_dataset(&self) -> Dataset {

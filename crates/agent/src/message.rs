@@ -41,7 +41,8 @@ pub(crate) enum AgentRequest {
     },
     /// Ends the deployment and its processes, as the close of the opening connection also does.
     Close,
-    /// Lets the deployment outlive its connection. The agent then restarts servers that exit.
+    /// Lets the deployment outlive its connection. The agent then restarts servers that exit,
+    /// and resumes those on real files after its own restart.
     Detach,
     /// Sends an [`AgentMessage::Observation`] on this connection for each status and exit.
     Subscribe,

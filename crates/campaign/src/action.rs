@@ -168,4 +168,8 @@ pub enum Observation {
     /// disk fault explains the exit, and reports a violation otherwise. Nothing explains a
     /// `reason` that starts with `panic`.
     Exited { replica: ReplicaId, reason: String },
+    /// With external faults only: the replica did not answer a poll.
+    Unreachable { replica: ReplicaId },
+    /// With external faults only: another process than before answered.
+    Restarted { replica: ReplicaId },
 }

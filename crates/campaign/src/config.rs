@@ -153,6 +153,8 @@ pub struct ScheduleConfig {
     pub max_attempts: u32,
     /// Runs only a seeded sample of this many faults.
     pub sampled_faults: Option<u32>,
+    /// The servers use real files, and the harness observes faults instead of injecting them.
+    pub external_faults: bool,
 }
 
 impl Default for ScheduleConfig {
@@ -164,6 +166,7 @@ impl Default for ScheduleConfig {
             recovery_timeout_s: 60.0,
             max_attempts: 10,
             sampled_faults: None,
+            external_faults: false,
         }
     }
 }
@@ -173,6 +176,8 @@ impl Default for ScheduleConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct Requirements {
     pub failovers: Option<u64>,
+    pub machine_restarts: Option<u64>,
+    pub whole_shard_outages: Option<u64>,
     pub offered_load_percent: Option<f64>,
     pub crashes_losing_writes_percent: Option<f64>,
     pub ops_per_s: Option<f64>,
@@ -301,6 +306,14 @@ impl Campaign {
         check_range("schedule.power_off_s", schedule.power_off_s, SECONDS)?;
         check_range("schedule.recovery_timeout_s", schedule.recovery_timeout_s, 1.0..=1e6)?;
         check_range("schedule.max_attempts", schedule.max_attempts, 1..=1000)?;
+        if schedule.external_faults {
+            // An outage is noticed with a delay, within which no operation may time out.
+            check_range("load.operation_deadline_s", self.load.operation_deadline_s, 5.0..=1e6)?;
+            if !self.faults.is_empty() {
+                let message = "expected false in a campaign with [[faults]]".to_owned();
+                return Err(ConfigError { key: "schedule.external_faults".to_owned(), message });
+            }
+        }
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(&format!("faults.{index}"), self)?;
         }

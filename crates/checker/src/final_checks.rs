@@ -37,12 +37,16 @@ impl FinalChecks {
     }
 
     fn check_final_state(&mut self) {
-        if let Some(index) = self.shards.iter().position(|shard| shard.log.has_gap()) {
+        let statuses = &self.router.final_statuses;
+        let lacks_entries = |shard: &ShardChecker| {
+            shard.log.has_gap()
+                || shard.log.last_lsn < statuses.get_frontier(shard.executor.state.shard)
+        };
+        if let Some(index) = self.shards.iter().position(lacks_entries) {
             self.is_incomplete = true;
             self.findings
                 .report_gap(format!("no replica of s{index} recorded some committed entries"));
         }
-        let statuses = &self.router.final_statuses;
         if !self.shards.iter().any(|shard| shard.log.is_divergent) {
             self.transactions
                 .check_remainder(self.router.now, |shard| statuses.claims_nothing_in_doubt(shard));
@@ -56,7 +60,8 @@ impl FinalChecks {
         for shard in (0..self.config.shard_count).map(ShardId) {
             statuses.check_shard(shard, &mut self.findings);
         }
-        if is_drained {
+        // A result after the end of an incomplete log has nothing to be compared with.
+        if is_drained && !self.shards.iter().any(lacks_entries) {
             self.workers.map_items(&mut self.shards, ShardChecker::check_final_state);
             let states: Vec<_> = self.shards.iter().map(|shard| &shard.executor.state).collect();
             self.findings.merge_findings(check_tree(&states, self.router.now, &self.workers));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use flushline_protocol::{ReplicaId, ReplicaIndex, ReplicaStatus, ShardId, Timestamp};
+use flushline_protocol::{Lsn, ReplicaId, ReplicaIndex, ReplicaStatus, ShardId, Timestamp};
 
 use crate::rule::Findings;
 use crate::{Actor, Rule, Step};
@@ -41,6 +41,12 @@ impl FinalStatuses {
             Ok((*time, replica, status))
         };
         replicas.map(find_status).collect()
+    }
+
+    /// Returns the highest frontier that a replica of `shard` reported.
+    pub fn get_frontier(&self, shard: ShardId) -> Lsn {
+        let statuses = self.list_statuses(shard).unwrap_or_default();
+        statuses.iter().map(|(_, _, status)| status.log.frontier.lsn).max().unwrap_or_default()
     }
 
     /// Whether the leader of `shard` reported that no transaction is in doubt.

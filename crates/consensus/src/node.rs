@@ -2,10 +2,11 @@
 
 use std::ops::ControlFlow;
 
+use bytes::Bytes;
 use flushline_disk::IoCompletion;
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    ConsensusMessage, LogPosition, LogStatus, Nonce, ReadRound, ReplicaIndex, RestartResponse,
+    ConsensusMessage, LogPosition, LogStatus, Lsn, Nonce, ReadRound, ReplicaIndex, RestartResponse,
     Role, Term, Timestamp,
 };
 use flushline_store::{Store, StoreError, StoreOutput, WriteBatch};
@@ -13,7 +14,7 @@ use flushline_store::{Store, StoreError, StoreOutput, WriteBatch};
 use crate::context::Context;
 use crate::leader::Leader;
 use crate::member::Member;
-use crate::payload::encode_payload;
+use crate::payload::{decode_payload, encode_payload};
 use crate::restart::RestartQuery;
 use crate::validation::is_well_formed;
 use crate::{NodeConfig, NodeError, NodeOutput, TransferError};
@@ -213,6 +214,15 @@ impl Node {
     /// The position of the last applied entry, or 0:0 while the store is not open.
     pub fn frontier(&self) -> LogPosition {
         if self.is_store_open() { self.store().applied_position() } else { LogPosition::default() }
+    }
+
+    /// Returns the labels of the applied entries after `after` that the log still retains.
+    pub fn iter_applied_labels(&self, after: Lsn) -> impl Iterator<Item = (LogPosition, Bytes)> {
+        let log = self.store().log();
+        (after.max(log.base_position().lsn).0..self.frontier().lsn.0).map_while(|previous| {
+            let entry = log.get_entry(Lsn(previous + 1))?;
+            Some((entry.position, decode_payload(entry.payload.clone())?.0))
+        })
     }
 
     pub fn get_status(&self) -> LogStatus {

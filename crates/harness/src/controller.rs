@@ -23,6 +23,7 @@ use rayon::prelude::*;
 
 use crate::RunOptions;
 use crate::load_group::LoadGroup;
+use crate::observer::Observer;
 use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::resources::ResourceSample;
@@ -48,6 +49,8 @@ struct Controller<'scope, 'run> {
     recorder: &'run mut Recorder,
     results: &'run mut RunResults,
     observations: Receiver<Observation>,
+    /// Present if the faults are external.
+    observer: Option<Observer<'scope>>,
     /// Present from the start of the load.
     scheduler: Option<Scheduler>,
     abort_time: Option<Timestamp>,
@@ -85,6 +88,8 @@ pub fn control_run(
             recorder,
             results,
             observations,
+            observer: (campaign.schedule.external_faults)
+                .then(|| Observer::start(scope, campaign, deployment, &options.directory)),
             scheduler: None,
             abort_time: None,
             actions: Vec::new(),
@@ -92,6 +97,7 @@ pub fn control_run(
             poll_intervals: BTreeMap::new(),
         };
         let result = controller.run_stages();
+        let result = result.and(controller.observer.map_or(Ok(()), Observer::stop));
         if let Some(scheduler) = controller.scheduler {
             controller.results.schedule = scheduler.get_report().clone();
         }
@@ -122,6 +128,9 @@ impl Controller<'_, '_> {
         self.loads.call_all(LoadRequest::Finish)?;
         if !self.wait_until_idle(IDLE_TIMEOUT)? {
             self.write_status_dump()?;
+        }
+        if self.observer.is_some() {
+            self.end_external_faults()?;
         }
         if self.is_aborted() {
             return Ok(());
@@ -167,6 +176,19 @@ impl Controller<'_, '_> {
         self.results.offered_operation_count = counts.offered;
         self.results.pattern_counts = counts.patterns;
         result.map(drop)
+    }
+
+    /// Waits for the connections to agents that have restarted.
+    fn end_external_faults(&mut self) -> anyhow::Result<()> {
+        if self.is_aborted() {
+            let reason = "the run ended early, so some labels may not have been read".to_owned();
+            self.recorder.record_event(read_clock(), HarnessEvent::RecordsLost { reason });
+        }
+        let deadline = read_clock() + IDLE_TIMEOUT;
+        while self.deployment.get_status().is_err() && read_clock() < deadline {
+            self.run_step()?;
+        }
+        Ok(())
     }
 
     fn record_final_state(&mut self) -> anyhow::Result<()> {
@@ -241,6 +263,10 @@ impl Controller<'_, '_> {
                 bail!("an agent ended its stream of statuses");
             }
         }
+        let polled = self.observer.as_mut().map(Observer::take_observations).transpose()?;
+        for observation in polled.unwrap_or_default() {
+            self.handle_observation(observation)?;
+        }
         // The scheduler must get every status that predates an action before the action's result.
         let finished: Vec<_> =
             self.actions.extract_if(.., |action| action.thread.is_finished()).collect();
@@ -259,6 +285,8 @@ impl Controller<'_, '_> {
     fn handle_observation(&mut self, observation: Observation) -> anyhow::Result<()> {
         if let Observation::Status { replica, status } = &observation {
             self.statuses.insert(*replica, (**status).clone());
+        } else if let Observation::Unreachable { replica } = &observation {
+            self.statuses.remove(replica);
         }
         match (&mut self.scheduler, observation) {
             (Some(scheduler), observation) => {

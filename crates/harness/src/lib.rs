@@ -7,6 +7,7 @@
 mod controller;
 mod live_check;
 mod load_group;
+mod observer;
 mod progress;
 mod recorder;
 mod resources;

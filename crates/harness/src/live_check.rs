@@ -77,8 +77,10 @@ impl LiveCheck<'_> {
         sender: &SyncSender<Batch>,
     ) -> Result<(), StreamError> {
         let replicas = self.campaign.cluster.list_replicas();
-        let replica_sources =
-            replicas.flat_map(|replica| [Source::Server(replica), Source::Disk(replica)]);
+        let has_disk_streams = !self.campaign.schedule.external_faults;
+        let replica_sources = replicas
+            .flat_map(|replica| [Source::Server(replica), Source::Disk(replica)])
+            .filter(|source| has_disk_streams || !matches!(source, Source::Disk(_)));
         let client_sources = (0..self.load_process_count).map(Source::Clients);
         let sources = replica_sources.chain(client_sources).chain([Source::Harness]);
         let mut history = HistoryReader::follow(self.directory, sources);

@@ -93,7 +93,8 @@ fn collect_results(
     let final_uncertainty = deployment.get_clock_uncertainty();
     if final_uncertainty > clock_uncertainty && !results.check.violations.is_empty() {
         progress.print_line("checking again, because the clock uncertainty has grown");
-        (results.check, _) = check.check_history(final_uncertainty, mpsc::channel().1)?;
+        let (_, end) = mpsc::channel();
+        (results.check, _) = check.check_history(final_uncertainty, end)?;
     }
     if campaign.require.replayed_crashes_percent.is_some() && !results.crashes.is_empty() {
         progress.print_line("replaying the crashes");

@@ -203,6 +203,13 @@ pub enum EntryLabel {
     },
 }
 
+impl EntryLabel {
+    /// The entries that consensus appends by itself have an empty label.
+    pub fn from_bytes(label: &[u8]) -> Self {
+        flushline_protocol::codec::decode(label).unwrap_or(Self::Internal)
+    }
+}
+
 /// The writes and flushes of a simulated disk, in the order in which it saw them. Ids are positive
 /// and unique within the stream. Sectors are atomic units, and checksums are their CRC-32C.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

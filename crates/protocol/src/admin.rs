@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use flushline_faults::CrashPoint;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,10 @@ pub enum AdminRequest {
     InjectFault(ServerFault),
     /// Answered by the process driver.
     GetCounters,
+    /// Reads a page of the applied entries after `after` that this replica's log still retains.
+    ReadLabels {
+        after: Lsn,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +63,16 @@ pub enum AdminReply {
     Status(Box<ReplicaStatus>),
     Records { applied: Lsn, records: Vec<NamespaceRecord>, is_last: bool },
     Counters(Box<ServerCounters>),
+    Labels(Box<LabelPage>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LabelPage {
+    /// Differs between the processes of a replica.
+    pub process_id: u64,
+    pub status: ReplicaStatus,
+    /// The encoded labels of consecutive entries.
+    pub labels: Vec<(LogPosition, Bytes)>,
 }
 
 /// What a server process has done since it started.

@@ -4,7 +4,9 @@ use std::ops::ControlFlow;
 
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_record;
-use flushline_protocol::{AdminReply, AdminRequest, ConnectionId, MAX_SCAN_RECORDS, ServerFault};
+use flushline_protocol::{
+    AdminReply, AdminRequest, ConnectionId, LabelPage, MAX_SCAN_RECORDS, ServerFault,
+};
 use flushline_store::{CacheMiss, ReadToken};
 
 use crate::Replica;
@@ -12,6 +14,7 @@ use crate::host::Host;
 
 /// A scan page ends after this many stored bytes, so that it fits in a frame.
 const MAX_SCAN_BYTES: usize = 512 << 10;
+const MAX_PAGE_LABELS: usize = 4096;
 
 impl Replica {
     pub(crate) fn handle_admin_request(&mut self, connection: ConnectionId, request: AdminRequest) {
@@ -34,6 +37,11 @@ impl Replica {
                 let limit = limit.clamp(1, MAX_SCAN_RECORDS) as usize;
                 return self.scans.run(host, Scan { connection, start, limit });
             }
+            AdminRequest::ReadLabels { after } => AdminReply::Labels(Box::new(LabelPage {
+                process_id: host.config.node.seed,
+                labels: host.node.iter_applied_labels(after).take(MAX_PAGE_LABELS).collect(),
+                status: self.get_status(self.host.now, false),
+            })),
             AdminRequest::TransferLeadership { to } => {
                 match host.node.transfer_leadership(host.now, to) {
                     Ok(()) => AdminReply::Done,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use flushline_consensus::{Node, NodeOutput};
 use flushline_history::{EntryLabel, ServerEvent};
 use flushline_protocol::{
-    ClientMessage, ConnectionId, PeerMessage, Refusal, ReplicaId, ReplicaStatus, Timestamp, codec,
+    ClientMessage, ConnectionId, PeerMessage, Refusal, ReplicaId, ReplicaStatus, Timestamp,
 };
 use rustc_hash::FxHashSet;
 
@@ -221,8 +221,7 @@ impl Replica {
                     .send_consensus(ReplicaId { shard: host.config.shard, index: to }, message),
                 NodeOutput::Applied { position, label } => {
                     if host.config.is_test {
-                        // The entries that the node appends by itself have no label.
-                        let entry = codec::decode(&label).unwrap_or(EntryLabel::Internal);
+                        let entry = EntryLabel::from_bytes(&label);
                         host.record_event(ServerEvent::Applied { position, entry });
                     }
                     host.gate.advance_frontier(position.lsn);

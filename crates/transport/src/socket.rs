@@ -13,8 +13,9 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 /// After a failover every client connects at once. The kernel caps this at `somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
 /// Closes a connection to a machine that has stopped acknowledging, so that recovery from a
-/// partition does not wait for TCP's exponential backoff.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(10);
+/// partition does not wait for TCP's exponential backoff. Retransmissions are then at most 2 s apart.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(5);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Raises the soft limit on open descriptors to the hard limit, and returns the result.
 pub fn raise_descriptor_limit() -> u64 {
@@ -52,8 +53,8 @@ fn create_socket(address: SocketAddr) -> io::Result<OwnedFd> {
     if !address.ip().is_loopback() {
         sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_TIMEOUT.as_millis() as u32)?;
         sockopt::set_socket_keepalive(&socket, true)?;
-        sockopt::set_tcp_keepidle(&socket, UNACKNOWLEDGED_TIMEOUT)?;
-        sockopt::set_tcp_keepintvl(&socket, UNACKNOWLEDGED_TIMEOUT)?;
+        sockopt::set_tcp_keepidle(&socket, KEEPALIVE_INTERVAL)?;
+        sockopt::set_tcp_keepintvl(&socket, KEEPALIVE_INTERVAL)?;
     }
     Ok(socket)
 }

@@ -63,7 +63,10 @@ impl Deployment {
         if self.manifest.has_private_agent {
             return Duration::ZERO;
         }
-        let max_error_ns = self.clocks.lock().iter().map(|clock| clock.max_error_ns).max();
+        // An agent that may restart, and so reset its clock, records only final scans.
+        let agents =
+            (0..self.manifest.agents.len()).filter(|&agent| !self.manifest.may_restart(agent));
+        let max_error_ns = agents.map(|agent| self.get_clock(agent).max_error_ns).max();
         2 * Duration::from_nanos(max_error_ns.unwrap_or(0) as u64)
     }
 
@@ -72,18 +75,22 @@ impl Deployment {
     }
 
     pub(super) fn calibrate_clocks(&self) -> Result<(), AgentError> {
-        (0..CALIBRATION_EXCHANGE_COUNT).try_for_each(|_| self.measure_clocks())?;
+        (0..CALIBRATION_EXCHANGE_COUNT).try_for_each(|_| self.measure_clocks(&|_| true))?;
         for clock in self.clocks.lock().iter_mut() {
             clock.max_error_ns = clock.get_error_ns() + INITIAL_MARGIN_NS;
         }
         Ok(())
     }
 
-    pub(super) fn measure_clocks(&self) -> Result<(), AgentError> {
+    pub(super) fn measure_clocks(
+        &self,
+        is_selected: &impl Fn(usize) -> bool,
+    ) -> Result<(), AgentError> {
         let start_exchange =
-            |agent| (read_clock(), self.links.start_call(agent, AgentRequest::ReadClock));
-        let exchanges: Vec<_> = (0..self.manifest.agents.len()).map(start_exchange).collect();
-        for (agent, (sent, reply)) in exchanges.into_iter().enumerate() {
+            |agent| (agent, read_clock(), self.links.start_call(agent, AgentRequest::ReadClock));
+        let agents = (0..self.manifest.agents.len()).filter(|&agent| is_selected(agent));
+        let exchanges: Vec<_> = agents.map(start_exchange).collect();
+        for (agent, sent, reply) in exchanges {
             let (remote, received) = reply.wait_with_arrival_time()?;
             self.clocks.lock()[agent].add_exchange(sent, remote, received);
         }

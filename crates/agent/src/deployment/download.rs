@@ -33,8 +33,8 @@ impl Deployment {
         if self.manifest.has_private_agent {
             return Ok(0);
         }
-        self.measure_clocks()?;
-        self.download_records().map_err(AgentError::from_failure)
+        self.download_records(|agent| !self.manifest.may_restart(agent))
+            .map_err(AgentError::from_failure)
     }
 
     pub(super) fn download_run_files(&self) -> Result<(), AgentError> {
@@ -42,7 +42,7 @@ impl Deployment {
             return Ok(());
         }
         let download = || {
-            while self.download_history()? > 0 {}
+            while self.download_records(|_| true)? > 0 {}
             for (_, mirror) in self.mirrors.lock().drain(..).flatten() {
                 mirror.writer.finish()?;
             }
@@ -66,17 +66,19 @@ impl Deployment {
         download().map_err(AgentError::from_failure)
     }
 
-    fn download_records(&self) -> anyhow::Result<usize> {
+    fn download_records(&self, is_selected: impl Fn(usize) -> bool) -> anyhow::Result<usize> {
+        self.measure_clocks(&is_selected)?;
         let mut mirrors = self.mirrors.lock();
         mirrors.resize_with(self.manifest.agents.len(), Mirrors::new);
-        let requests = mirrors.iter().map(|mirrors| {
+        let selected = mirrors.iter_mut().enumerate().filter(|&(agent, _)| is_selected(agent));
+        let calls = selected.map(|(agent, mirrors)| {
             let cursors = mirrors.iter().map(|(&source, mirror)| (source, mirror.cursor)).collect();
-            WorkRequest::ReadHistory { cursors }.into()
+            let request = WorkRequest::ReadHistory { cursors };
+            (agent, self.links.start_call(agent, request.into()), mirrors)
         });
-        let replies = self.start_calls(requests.enumerate());
-        let agents = replies.into_par_iter().zip(&mut *mirrors).enumerate();
-        agents
-            .map(|(agent, (reply, mirrors))| self.append_chunks(agent, reply.wait()?, mirrors))
+        Vec::from_iter(calls)
+            .into_par_iter()
+            .map(|(agent, reply, mirrors)| self.append_chunks(agent, reply.wait()?, mirrors))
             .sum()
     }
 

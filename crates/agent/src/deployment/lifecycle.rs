@@ -130,6 +130,10 @@ impl Deployment {
         self.manifest.store(&self.directory)?;
         self.call_all::<()>(&WorkRequest::StartServers(self.topology.clone()).into())?;
         ClusterDirectory::new(self.directory.path()).store_topology(&self.topology)?;
+        if self.config().has_external_faults {
+            let agents = BTreeSet::from_iter(self.manifest.assignment.iter().copied());
+            self.call_many::<()>(agents.into_iter().map(|agent| (agent, AgentRequest::Detach)))?;
+        }
         self.calibrate_clocks()
     }
 
@@ -153,11 +157,12 @@ impl Deployment {
     ) -> anyhow::Result<Self> {
         flushline_transport::raise_descriptor_limit();
         let connector = ClusterDirectory::new(directory.path()).load_connector(Identity::Admin)?;
-        let addresses = manifest.agents.iter().map(|agent| agent.address);
+        let agents = manifest.agents.iter().enumerate();
+        let agents = agents.map(|(index, agent)| (agent.address, manifest.may_restart(index)));
         Ok(Self {
             directory: directory.clone(),
             topology: Topology { shards: Vec::new() },
-            links: AgentLinks::connect(manifest.id, addresses, &connector)?,
+            links: AgentLinks::connect(manifest.id, agents, &connector)?,
             connector,
             private_agent,
             is_detached: false,

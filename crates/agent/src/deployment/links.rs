@@ -1,6 +1,7 @@
 //! One thread that holds the connections to all agents and matches replies to calls.
 //!
-//! A connection is never reopened: an agent that is lost has ended its processes, or soon will.
+//! A connection is reopened only to an agent that is expected to restart. Any other agent that is
+//! lost has ended its processes, or soon will.
 
 use std::collections::HashMap;
 use std::io;
@@ -51,25 +52,34 @@ pub struct AgentLinks {
 }
 
 impl AgentLinks {
+    /// Each element of `agents` is an address, and whether to reconnect to it.
     pub fn connect(
         deployment: DeploymentId,
-        addresses: impl Iterator<Item = SocketAddr>,
+        agents: impl Iterator<Item = (SocketAddr, bool)>,
         connector: &Connector,
     ) -> io::Result<Self> {
         let mut endpoint = Endpoint::new()?;
-        let open_link = |address| Link {
+        let open_link = |(address, reconnects)| Link {
             address,
+            reconnects,
             connection: Ok(endpoint.connect(address, connector)),
             last_input_time: read_clock(),
             pending_calls: HashMap::new(),
         };
-        let links: Vec<_> = addresses.map(open_link).collect();
+        let links: Vec<_> = agents.map(open_link).collect();
         let connections = links.iter().flat_map(|link| link.connection.clone());
         let link_indexes = connections.zip(0..).collect();
         let (commands, receiver) = mpsc::channel();
         let waker = endpoint.waker();
-        let worker =
-            Worker { deployment, endpoint, links, link_indexes, last_call_id: 0, subscriber: None };
+        let worker = Worker {
+            deployment,
+            endpoint,
+            connector: connector.clone(),
+            links,
+            link_indexes,
+            last_call_id: 0,
+            subscriber: None,
+        };
         let builder = std::thread::Builder::new().name("agent-links".into());
         Ok(Self { commands, waker, thread: Some(builder.spawn(move || worker.run(&receiver))?) })
     }
@@ -80,7 +90,7 @@ impl AgentLinks {
         PendingReply(receiver)
     }
 
-    /// The receiver disconnects when any agent becomes unreachable.
+    /// The receiver disconnects when an agent becomes permanently unreachable.
     pub fn subscribe(&self) -> Receiver<Observation> {
         let (sender, receiver) = mpsc::channel();
         self.send_command(Command::Subscribe(sender));
@@ -102,6 +112,7 @@ impl AgentLinks {
 
 struct Link {
     address: SocketAddr,
+    reconnects: bool,
     connection: Result<ConnectionId, AgentError>,
     last_input_time: Timestamp,
     pending_calls: HashMap<u64, ReplySender>,
@@ -110,6 +121,7 @@ struct Link {
 struct Worker {
     deployment: DeploymentId,
     endpoint: Endpoint,
+    connector: Connector,
     links: Vec<Link>,
     link_indexes: HashMap<ConnectionId, usize>,
     last_call_id: u64,
@@ -138,6 +150,9 @@ impl Worker {
                 for agent in 0..self.links.len() {
                     if start_time - self.links[agent].last_input_time > SILENCE_TIMEOUT {
                         self.fail_link(agent, format!("no heartbeat for {SILENCE_TIMEOUT:?}"));
+                    }
+                    if self.links[agent].reconnects && self.links[agent].connection.is_err() {
+                        self.reopen_link(agent);
                     }
                 }
             }
@@ -191,15 +206,24 @@ impl Worker {
         }
     }
 
+    fn reopen_link(&mut self, agent: usize) {
+        let link = &mut self.links[agent];
+        let connection = self.endpoint.connect(link.address, &self.connector);
+        (link.connection, link.last_input_time) = (Ok(connection), read_clock());
+        self.link_indexes.insert(connection, agent);
+        self.send_call(agent, AgentRequest::Subscribe, mpsc::channel().0);
+    }
+
     fn fail_link(&mut self, agent: usize, reason: String) {
         let link = &mut self.links[agent];
         let Ok(connection) = link.connection else { return };
         self.endpoint.close(connection);
+        self.link_indexes.remove(&connection);
         let error = AgentError::Unreachable { address: link.address, reason };
         for (_, sender) in link.pending_calls.drain() {
             let _ = sender.send(Err(error.clone()));
         }
         link.connection = Err(error);
-        self.subscriber = None;
+        self.subscriber.take_if(|_| !link.reconnects);
     }
 }

@@ -7,7 +7,7 @@ use flushline_history::RunDirectory;
 use flushline_transport::{FileError, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
-use crate::inventory::{AgentEntry, assign_replicas};
+use crate::inventory::{AgentEntry, AgentRole, assign_replicas};
 use crate::message::DeploymentId;
 use crate::{AgentError, DeploymentConfig, Inventory};
 
@@ -70,6 +70,11 @@ impl Manifest {
             return Err(FileError::new(&path, "`assignment` must name an agent for each replica"));
         }
         Ok(Some(manifest))
+    }
+
+    /// Whether a run expects to lose `agent` and to get it back.
+    pub fn may_restart(&self, agent: usize) -> bool {
+        self.config.has_external_faults && !self.agents[agent].roles.contains(&AgentRole::Load)
     }
 
     pub fn store(&self, directory: &RunDirectory) -> Result<(), FileError> {

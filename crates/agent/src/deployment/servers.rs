@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, codec};
-use flushline_transport::{Endpoint, Event, read_clock};
+use flushline_transport::{BlockingConnection, Endpoint, Event, read_clock};
 
 use super::Deployment;
 use crate::AgentError;
@@ -12,6 +12,15 @@ use crate::AgentError;
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Deployment {
+    pub fn create_server_connection(
+        &self,
+        replica: ReplicaId,
+    ) -> Result<BlockingConnection, AgentError> {
+        let address =
+            self.topology.get_address(replica).ok_or_else(|| self.reject_replica(replica))?;
+        BlockingConnection::new(address, &self.connector).map_err(AgentError::from_failure)
+    }
+
     pub fn call_server(
         &self,
         replica: ReplicaId,

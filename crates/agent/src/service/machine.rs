@@ -142,7 +142,7 @@ impl Machine {
     fn stop_servers(&self) -> anyhow::Result<()> {
         self.end_processes()?;
         run_in_parallel(self.servers.values(), |server| {
-            if self.context.config.records_history {
+            if self.context.config.has_server_streams() {
                 let source = Source::Server(server.replica);
                 StreamWriter::open(&self.context.directory, source)?.finish()?;
             }

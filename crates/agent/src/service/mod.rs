@@ -5,6 +5,7 @@ mod disks;
 mod files;
 mod machine;
 mod monitor;
+mod resume;
 mod scan;
 mod server;
 
@@ -24,7 +25,7 @@ use bytes::Bytes;
 use flushline_campaign::Observation;
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
-use flushline_protocol::{ConnectionId, ReplicaId, codec};
+use flushline_protocol::{ConnectionId, ReplicaId, Timestamp, codec};
 use flushline_transport::{
     ClusterDirectory, Endpoint, Event, Identity, Secrets, Waker, read_clock,
 };
@@ -41,6 +42,9 @@ use crate::{AgentError, DeploymentConfig};
 const MAX_RUNNING_REQUESTS: usize = 1024;
 /// A private agent exits if its controller has not opened a deployment by then.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A run with external faults ends if its controller stays disconnected for this long.
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(300);
+const DEPLOYMENTS_DIRECTORY: &str = "deployments";
 
 pub struct AgentConfig {
     /// Holds the secrets, and each deployment in a subdirectory.
@@ -77,6 +81,19 @@ struct ActiveDeployment {
     /// `None` once detached.
     owner: Option<ConnectionId>,
     subscriber: Option<ConnectionId>,
+    /// When the deployment was opened or its subscriber disconnected.
+    disconnect_time: Timestamp,
+}
+
+impl ActiveDeployment {
+    fn new(id: DeploymentId, machine: Arc<Machine>, owner: Option<ConnectionId>) -> Self {
+        Self { id, machine, owner, subscriber: None, disconnect_time: read_clock() }
+    }
+
+    /// Whether this is a run whose controller may yet reconnect. A new deployment replaces it.
+    fn awaits_controller(&self) -> bool {
+        self.machine.context.config.has_external_faults && self.owner.or(self.subscriber).is_none()
+    }
 }
 
 pub struct Agent {
@@ -120,7 +137,7 @@ impl Agent {
             .listen(config.address, secrets.create_acceptor()?)
             .with_context(|| format!("cannot listen on {}", config.address))?;
         let (sender, notifications) = mpsc::channel();
-        Ok(Self {
+        let mut agent = Self {
             directory_lock,
             config,
             secrets,
@@ -131,7 +148,9 @@ impl Agent {
             running_request_count: 0,
             deployment: None,
             has_ended_deployment: false,
-        })
+        };
+        agent.resume_deployment().context("cannot resume the previous deployment")?;
+        Ok(agent)
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -153,6 +172,11 @@ impl Agent {
                 heartbeat_time = now + HEARTBEAT_INTERVAL;
                 for &connection in &self.connections {
                     self.endpoint.send(connection, &AgentMessage::Heartbeat);
+                }
+                if self.deployment.as_ref().is_some_and(|active| {
+                    active.awaits_controller() && now - active.disconnect_time > CONTROLLER_TIMEOUT
+                }) {
+                    self.end_deployment();
                 }
                 if self.directory_lock.metadata()?.nlink() == 0 {
                     // Without its tokens, no command could stop the cluster any more.
@@ -185,11 +209,11 @@ impl Agent {
                 },
                 Event::Closed { connection, .. } => {
                     self.connections.remove(&connection);
-                    if self
-                        .deployment
-                        .as_ref()
-                        .is_some_and(|active| active.owner == Some(connection))
-                    {
+                    let Some(active) = &mut self.deployment else { continue };
+                    if active.subscriber == Some(connection) {
+                        (active.subscriber, active.disconnect_time) = (None, read_clock());
+                    }
+                    if active.owner == Some(connection) {
                         self.end_deployment();
                     }
                 }
@@ -233,17 +257,21 @@ impl Agent {
                 return Ok(Some(encode_reply(active.machine.list_addresses())));
             }
             (AgentRequest::Open { config, replicas }, None) => {
+                if self.deployment.as_ref().is_some_and(ActiveDeployment::awaits_controller) {
+                    self.end_deployment();
+                }
                 let machine = self.open_machine(call.deployment, *config, &replicas)?;
                 let reply = encode_reply(machine.list_addresses());
-                let (id, owner) = (call.deployment, Some(connection));
-                self.deployment = Some(ActiveDeployment { id, machine, owner, subscriber: None });
+                self.deployment =
+                    Some(ActiveDeployment::new(call.deployment, machine, Some(connection)));
                 return Ok(Some(reply));
             }
             (_, None) => return Err(AgentError::NotRunning.into()),
             (AgentRequest::Close, Some(_)) => self.end_deployment(),
             (AgentRequest::Detach, Some(active)) => {
-                active.owner = None;
+                active.subscriber = active.owner.take();
                 active.machine.context.is_detached.store(true, Ordering::Relaxed);
+                self.write_resume_file()?;
             }
             (AgentRequest::Subscribe, Some(active)) => active.subscriber = Some(connection),
             (AgentRequest::SetPollInterval { shard, interval }, Some(active)) => {
@@ -295,7 +323,7 @@ impl Agent {
             // It would stay active in this process, for the drives of later deployments too.
             return Err(reject_request("a mutant of the disk cannot run with an inventory"));
         } else {
-            path.push(format!("deployments/{}", id.0));
+            path.push(format!("{DEPLOYMENTS_DIRECTORY}/{}", id.0));
             ClusterDirectory::new(&path).store_secrets(&self.secrets)?;
         }
         tracing::info!(directory = %path.display(), "deployment opened");
@@ -306,7 +334,7 @@ impl Agent {
     fn end_deployment(&mut self) {
         let Some(active) = self.deployment.take() else { return };
         self.has_ended_deployment = true;
-        match active.machine.end_processes() {
+        match self.remove_resume_file().and(active.machine.end_processes()) {
             Ok(()) => tracing::info!("deployment ended"),
             Err(error) => tracing::error!("cannot end the deployment's processes: {error:#}"),
         }

@@ -192,7 +192,7 @@ impl ManagedServer {
             command.arg("--drive-socket").arg(self.get_drive_socket_path());
         }
         command.args(config.mutant.map(|mutant| format!("--mutant={mutant}")));
-        command.args(config.records_history.then_some("--record-history"));
+        command.args(config.has_server_streams().then_some("--record-history"));
         command.args(options.override_restart_rule.then_some("--override-restart-rule"));
         if config.allows_faults {
             let faults = [

@@ -134,6 +134,9 @@ pub struct Coverage {
     pub pending_writes: u64,
     pub pending_overwrites: u64,
     pub crash_points: BTreeMap<String, u64>,
+    /// Counted only with external faults.
+    pub machine_restarts: u64,
+    pub whole_shard_outages: u64,
     pub rename_patterns: BTreeMap<RenamePattern, u64>,
 }
 
@@ -146,6 +149,8 @@ impl Coverage {
         let crash_points = results.fired_crash_points.iter();
         Self {
             parked_waiters: parked_waiters.max().unwrap_or(0),
+            machine_restarts: results.schedule.machine_restart_count,
+            whole_shard_outages: results.schedule.whole_shard_outage_count,
             server_threads: results.max_server_thread_count,
             lock_chain_depth: measurements.lock_chain_depth.into(),
             pending_writes: pending_writes.max().unwrap_or(0),

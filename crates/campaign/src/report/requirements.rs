@@ -73,6 +73,8 @@ impl Requirements {
             ("parked_waiters", self.parked_waiters, coverage.parked_waiters),
             ("parked_waiter_freezes", self.parked_waiter_freezes, freezes.count() as u64),
             ("lock_chain_depth", self.lock_chain_depth, coverage.lock_chain_depth),
+            ("machine_restarts", self.machine_restarts, coverage.machine_restarts),
+            ("whole_shard_outages", self.whole_shard_outages, coverage.whole_shard_outages),
             ("pending_writes", self.pending_writes, coverage.pending_writes),
             ("pending_overwrites", self.pending_overwrites, coverage.pending_overwrites),
             ("pending_write_crashes", self.pending_write_crashes, large_crashes.count() as u64),

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use super::{Percentiles, Report, Verdict};
+use crate::FaultRecord;
 
 impl fmt::Display for Percentiles {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -26,7 +27,16 @@ impl Report {
         let Self { operations, coverage, storage, cpu_s, healthy_latency_ms: healthy, .. } = self;
         let ineffective_count = self.faults.iter().filter(|fault| fault.is_ineffective).count();
         let campaign = format!("{}, seed {}", self.campaign, self.seed);
-        let faults = format!("{} injected, {ineffective_count} ineffective", self.faults.len());
+        let faults = if self.faults.iter().any(FaultRecord::is_external) {
+            format!(
+                "{} outages observed, {} of a whole shard; {} machine restarts",
+                self.faults.len(),
+                coverage.whole_shard_outages,
+                coverage.machine_restarts
+            )
+        } else {
+            format!("{} injected, {ineffective_count} ineffective", self.faults.len())
+        };
         let failovers = format!(
             "{} verified, {} spurious elections",
             self.failover_count, self.spurious_election_count

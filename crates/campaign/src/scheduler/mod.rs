@@ -7,6 +7,7 @@
 
 mod interpreter;
 mod monitor;
+mod outages;
 mod plan;
 mod target;
 
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use self::interpreter::{Context, RunningFault, build_restart};
 use self::monitor::{ClusterMonitor, ShardMonitor};
+use self::outages::OutageTracker;
 use self::plan::Planner;
 pub use self::target::Placement;
 use self::target::{list_shards, select_fixed_targets, select_targets_by_role};
@@ -64,6 +66,10 @@ pub struct FaultRecord {
 #[derive(Clone, Debug, Default)]
 pub struct ScheduleReport {
     pub failover_count: u64,
+    /// How often all servers of a machine were seen to restart.
+    pub machine_restart_count: u64,
+    /// External outages in which all replicas of a shard were down at once, and restarted.
+    pub whole_shard_outage_count: u64,
     /// The attempts that have ended, in that order.
     pub faults: Vec<FaultRecord>,
     /// Shards that did not recover and processes that exited without a cause.
@@ -89,6 +95,7 @@ pub struct Scheduler {
     queue: VecDeque<QueuedFault>,
     running: Vec<RunningFault>,
     started_fault_count: u32,
+    outages: OutageTracker,
     context: Context,
     report: ScheduleReport,
 }
@@ -109,6 +116,7 @@ impl Scheduler {
             queue: build_queue(campaign, &placement, now, &mut random).into(),
             running: Vec::new(),
             started_fault_count: 0,
+            outages: OutageTracker::new(&placement),
             context: Context {
                 monitor: ClusterMonitor(cluster.list_shards().map(create_monitor).collect()),
                 random,
@@ -128,7 +136,13 @@ impl Scheduler {
                 }
                 let shard = self.context.monitor.get_shard_mut(replica.shard);
                 shard.handle_status(now, replica.index, status);
+                self.outages.mark_reachable(replica);
             }
+            Observation::Unreachable { replica } => self.handle_unreachable(now, replica),
+            Observation::Restarted { replica } => self.handle_restart(now, replica),
+            // A kill is an external fault, after which the agent starts the server again.
+            Observation::Exited { reason, .. }
+                if self.config.external_faults && reason.contains("SIGKILL") => {}
             Observation::ActionFinished { id, result } => {
                 for fault in &mut self.running {
                     fault.handle_result(id, result, &mut self.context);
@@ -154,6 +168,9 @@ impl Scheduler {
         self.now = now;
         if !self.report.violations.is_empty() {
             return;
+        }
+        if self.config.external_faults {
+            self.advance_outages();
         }
         self.restart_exited_replicas();
         loop {
@@ -188,9 +205,16 @@ impl Scheduler {
 
     /// Whether all faults and phases have ended and every shard is healthy, or a shard failed.
     pub fn is_finished(&self) -> bool {
+        // Nothing but a period without an outage shows that external faults have ended.
+        let min_healthy_s =
+            if self.config.external_faults { self.config.min_healthy_s } else { 0.0 };
+        let is_stable = |shard: &ShardMonitor| {
+            shard.is_healthy && (self.now - shard.stable_since).as_secs_f64() >= min_healthy_s
+        };
         let is_complete = self.remaining_fault_count() == 0
+            && !self.outages.has_outage()
             && self.now >= self.earliest_end_time
-            && self.context.monitor.0.iter().all(|shard| shard.is_healthy);
+            && self.context.monitor.0.iter().all(is_stable);
         is_complete || !self.report.violations.is_empty()
     }
 
@@ -201,6 +225,7 @@ impl Scheduler {
     /// Starts no more faults and skips the remaining phases, for example after a violation.
     pub fn cancel_remaining_faults(&mut self) {
         self.queue.clear();
+        self.config.min_healthy_s = 0.0;
         (self.earliest_end_time, self.config.max_attempts) = (self.now, 0);
     }
 

@@ -1,0 +1,122 @@
+//! Runs on several agents, whose machines fail.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use flushline_campaign::Report;
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::TestRun;
+use crate::common::{TestAgents, list_processes, run_command, send_signal, wait_until};
+
+const EXTERNAL_CAMPAIGN: &str = r#"
+cluster.shards = 2
+namespace.files = 1000
+load = { clients = 8, ops_per_s = 300, watching_clients = 1 }
+schedule = { external_faults = true, min_healthy_s = 5 }
+"#;
+const SERVER_AGENTS: [usize; 3] = [0, 1, 2];
+
+struct ExternalRun {
+    run: TestRun,
+    agents: TestAgents,
+}
+
+impl ExternalRun {
+    fn start(options: &str) -> Self {
+        let [server, load] = ["roles = ['server']", "roles = ['load']"];
+        let agents = TestAgents::start_with_keys(&[server, server, server, load]);
+        let options = format!("--inventory {} {options}", agents.inventory_path().display());
+        let external = Self { run: TestRun::start(Some(EXTERNAL_CAMPAIGN), &options), agents };
+        external.wait_for_progress();
+        external
+    }
+
+    /// Waits until every replica has applied further entries.
+    fn wait_for_progress(&self) {
+        let mut start_lsns = None;
+        wait_until("every replica applies entries", || {
+            let Some(lsns) = self.fetch_frontiers() else { return false };
+            let start_lsns = start_lsns.get_or_insert_with(|| lsns.clone());
+            lsns.iter().zip(start_lsns).all(|(&lsn, start_lsn)| lsn > *start_lsn + 50)
+        });
+    }
+
+    fn fetch_frontiers(&self) -> Option<Vec<u64>> {
+        let output = self.run.build_command("cluster status --json --cluster").output().unwrap();
+        let status: Value = serde_json::from_slice(&output.stdout).ok()?;
+        let shards = status["shards"].as_array()?.iter();
+        let replicas = shards.flat_map(|shard| shard["replicas"].as_array().unwrap());
+        let get_frontier = |replica: &Value| {
+            let is_member = replica["role"] == "leader" || replica["role"] == "follower";
+            replica["frontier"]["lsn"].as_u64().filter(|_| is_member)
+        };
+        replicas.map(get_frontier).collect()
+    }
+
+    /// Calls `while_down` with the disk file of the replica of shard 0 on each agent.
+    fn restart_agents(&mut self, indexes: &[usize], while_down: impl Fn(&Path)) {
+        indexes.iter().for_each(|&index| self.agents.kill_agent(index));
+        indexes.iter().for_each(|&index| while_down(&self.find_first_disk(index)));
+        indexes.iter().for_each(|&index| self.agents.restart_agent(index));
+    }
+
+    fn find_first_disk(&self, index: usize) -> PathBuf {
+        let find_first = |directory: PathBuf| {
+            directory.read_dir().unwrap().map(|entry| entry.unwrap().path()).min().unwrap()
+        };
+        find_first(find_first(self.agents.agent_path(index).join("deployments")).join("disks"))
+    }
+
+    fn finish(mut self, expected_code: i32) -> Report {
+        let report = self.run.wait_for_report(expected_code);
+        run_command(&mut self.run.build_command("check"), expected_code);
+        assert_eq!(list_processes(self.agents.path()).len(), self.agents.processes.len());
+        report
+    }
+}
+
+fn copy_sparse_file(source: &Path, target: &Path) {
+    run_command(Command::new("cp").arg("--sparse=always").arg(source).arg(target), 0);
+}
+
+#[test]
+fn external_outages_are_counted_and_lose_nothing() {
+    let mut external = ExternalRun::start("--set require.machine_restarts=8");
+    for indexes in [&[0][..], &[2], &[1], &[0, 1], &SERVER_AGENTS] {
+        external.restart_agents(indexes, |disk_path| {
+            // The logs are the only files that are written without an fsync.
+            fs::remove_dir_all(disk_path.ancestors().nth(2).unwrap().join("logs")).unwrap();
+        });
+        external.wait_for_progress();
+    }
+    let Report { coverage, operations, failover_count, .. } = external.finish(0);
+    assert_eq!((coverage.machine_restarts, coverage.whole_shard_outages), (8, 2));
+    assert!(failover_count >= 4, "{failover_count} failovers");
+    assert!(operations.offered > 1000 && operations.checked >= operations.offered);
+}
+
+#[test]
+fn older_disks_on_a_whole_shard_violate_durability() {
+    let mut external = ExternalRun::start("");
+    let get_copy_path = |path: &Path| path.with_extension("old");
+    external.restart_agents(&SERVER_AGENTS, |path| copy_sparse_file(path, &get_copy_path(path)));
+    external.wait_for_progress();
+    external.restart_agents(&SERVER_AGENTS, |path| fs::rename(get_copy_path(path), path).unwrap());
+    let report = external.finish(1);
+    let mut promises = report.violations.iter().map(|violation| violation.promise.to_string());
+    assert!(promises.any(|promise| promise == "durability"), "{report}");
+}
+
+#[test]
+fn labels_that_were_truncated_unread_are_inconclusive() {
+    let external = ExternalRun::start("--set store.preset=tiny");
+    let controller_pid = external.run.controller.child.id().into();
+    send_signal(controller_pid, Signal::STOP);
+    (0..5).for_each(|_| external.wait_for_progress());
+    send_signal(controller_pid, Signal::CONT);
+    let report = external.finish(3);
+    assert!(report.gaps.iter().any(|gap| gap.contains("some committed entries")), "{report}");
+}
