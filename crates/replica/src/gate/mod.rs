@@ -27,7 +27,7 @@ use crate::leader::IndependenceProof;
 use crate::{Output, WAITER_TIMEOUT};
 
 /// Where the answer to a request goes.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Requester {
     pub connection: ConnectionId,
     pub id: RequestId,
@@ -75,6 +75,20 @@ pub struct Gate {
 impl Gate {
     pub fn send_when_saved(&mut self, dependency: Lsn, message: Message) {
         self.admit_waiter(Waiter { message, dependency, deadline: None });
+    }
+
+    /// For a request that may be a retransmission, which must not take a second waiter.
+    pub fn send_once_when_saved(&mut self, dependency: Lsn, reply: Message) {
+        let index = dependency.0.checked_sub(self.frontier.0 + 1);
+        let waiters = index.and_then(|index| self.awaiting_frontier.get(index as usize));
+        let is_queued =
+            waiters.into_iter().flatten().any(|waiter| match (&waiter.message, &reply) {
+                (Message::Reply { to: queued, .. }, Message::Reply { to, .. }) => queued == to,
+                _ => false,
+            });
+        if !is_queued {
+            self.send_when_saved(dependency, reply);
+        }
     }
 
     /// For a result without a log entry, which a deposed leader could get wrong.

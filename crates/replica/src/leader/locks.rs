@@ -2,7 +2,7 @@
 //!
 //! Only prepared transactions hold locks. Everything else executes in one step, so it needs only to
 //! find no conflicting holder, and it cannot delay a waiter by going first. A task that is going to
-//! hold its locks also yields to conflicting waiters that arrived before it.
+//! hold its locks also yields to conflicting waiters with a lower [`TaskId`].
 //!
 //! There is no deadlock: a waiter holds nothing on this shard and waits for a holder or an earlier
 //! waiter, and a holder waits only on later shards.
@@ -88,7 +88,7 @@ impl LockTable {
                 let queue = self.queues.get(&lock.object)?;
                 let modes = list_conflicting_modes(lock.mode).iter().map(|mode| *mode as u8);
                 let candidates = modes.filter_map(|mode| {
-                    queue.range((state, mode, TaskId(0))..(state, mode, end)).next_back()
+                    queue.range((state, mode, TaskId::MIN)..(state, mode, end)).next_back()
                 });
                 let task = candidates.map(|(_, _, task)| *task).max()?;
                 Some(Blocker {
@@ -102,7 +102,7 @@ impl LockTable {
             LockDuration::Instant => None,
             LockDuration::UntilResolved => find_last_before(OwnerState::Waiting, task),
         };
-        waiter.or_else(|| find_last_before(OwnerState::Holding, TaskId(u64::MAX)))
+        waiter.or_else(|| find_last_before(OwnerState::Holding, TaskId::MAX))
     }
 
     /// Queues `task` behind `blocker`. Returns whether it gave up a position that it had before.
@@ -195,8 +195,8 @@ impl LockTable {
 
 #[cfg(test)]
 mod tests {
-    use flushline_protocol::InodeId;
     use flushline_protocol::LockMode::{Exclusive, Shared, Update};
+    use flushline_protocol::{FileTime, InodeId};
 
     use super::LockDuration::{Instant, UntilResolved};
     use super::*;
@@ -208,14 +208,15 @@ mod tests {
         mode: LockMode,
         duration: LockDuration,
     ) -> Option<u64> {
+        let task = TaskId(FileTime(0), task);
         let locks = [Lock { object: Object::Contents(InodeId::ROOT), mode }];
-        let blocker = table.find_blocker(TaskId(task), &locks, duration);
+        let blocker = table.find_blocker(task, &locks, duration);
         if let Some(blocker) = blocker.clone() {
-            table.enqueue(TaskId(task), RequestId::default(), &locks, blocker);
+            table.enqueue(task, RequestId::default(), &locks, blocker);
         } else if duration == UntilResolved {
-            table.hold(TaskId(task), RequestId::default(), &locks);
+            table.hold(task, RequestId::default(), &locks);
         }
-        blocker.map(|blocker| blocker.task.0)
+        blocker.map(|blocker| blocker.task.1)
     }
 
     #[test]
@@ -232,7 +233,7 @@ mod tests {
     fn a_reader_behind_an_overdue_holder_stops_nobody() {
         let table = &mut LockTable::default();
         request_lock(table, 1, Update, UntilResolved);
-        assert!(table.mark_overdue(TaskId(1)));
+        assert!(table.mark_overdue(TaskId(FileTime(0), 1)));
         assert_eq!(request_lock(table, 2, Shared, Instant), Some(1));
         assert_eq!(request_lock(table, 3, Update, UntilResolved), None);
     }
@@ -247,10 +248,10 @@ mod tests {
             );
         }
         for task in 1..4 {
-            table.release(TaskId(task));
+            table.release(TaskId(FileTime(0), task));
             assert_eq!(request_lock(table, task + 1, Exclusive, UntilResolved), None);
         }
-        table.release(TaskId(4));
+        table.release(TaskId(FileTime(0), 4));
         assert_eq!(table.object_count(), 0);
     }
 }

@@ -158,7 +158,7 @@ impl Leader {
     }
 
     fn spawn_task(&mut self, host: &mut Host, task: Task) {
-        let task_id = self.tasks.allocate_id();
+        let task_id = self.tasks.allocate_id_for(&task);
         self.run_task(host, task_id, task);
     }
 

@@ -116,7 +116,7 @@ impl Leader {
         let is_mutation = call.operation.is_mutation();
         if is_mutation {
             if let Some(record) = session.get_reply(id.sequence) {
-                host.gate.send_when_saved(
+                host.gate.send_once_when_saved(
                     record.position.lsn,
                     task.build_reply(record.position, record.outcome.clone()),
                 );
@@ -147,7 +147,7 @@ impl Leader {
             (Operation::Fsync { .. }, Some(Predecessor { position, is_lost })) => {
                 let outcome =
                     if is_lost { Outcome::Lost } else { Outcome::Succeeded(Success::Done) };
-                host.gate.send_when_saved(position.lsn, task.build_reply(position, outcome));
+                host.gate.send_once_when_saved(position.lsn, task.build_reply(position, outcome));
                 Ok(())
             }
             _ if !is_mutation => {

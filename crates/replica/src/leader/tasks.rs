@@ -6,16 +6,26 @@ use flushline_namespace::key::Key;
 use flushline_namespace::value::MalformedRecord;
 use flushline_protocol::codec::DecodeError;
 use flushline_protocol::{
-    ClientId, ConnectionId, Decision, Object, Proposal, ReplicaId, RequestId, TransactionId,
+    ClientId, ConnectionId, Decision, FileTime, Object, Proposal, ReplicaId, RequestId,
+    TransactionId,
 };
 use flushline_store::{CacheMiss, ReadToken};
 use rustc_hash::FxHashMap;
 
 use super::requests::RequestTask;
 
-/// Numbers tasks in order of arrival, which is also their order in the lock queues.
+/// Orders tasks in the lock queues: by the time of their call, then by arrival.
+///
+/// A call keeps its time on every participant, after an abort and under a new leader, so it waits
+/// only for older calls. By arrival alone it would wait for a whole queue each time, meanwhile
+/// holding locks on earlier shards. A wrong client clock changes only the order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TaskId(pub u64);
+pub struct TaskId(pub FileTime, pub u64);
+
+impl TaskId {
+    pub const MIN: Self = Self(FileTime(i64::MIN), 0);
+    pub const MAX: Self = Self(FileTime(i64::MAX), u64::MAX);
+}
 
 pub enum Task {
     /// Reads the stored transactions, from `cursor` on, before a new leader serves.
@@ -83,7 +93,7 @@ impl From<DecodeError> for Stop {
 
 #[derive(Default)]
 pub struct Tasks {
-    last_id: TaskId,
+    id_count: u64,
     parked: FxHashMap<TaskId, Task>,
     waiting: FxHashMap<Wait, Vec<TaskId>>,
     /// May name tasks that have since finished.
@@ -92,8 +102,17 @@ pub struct Tasks {
 
 impl Tasks {
     pub fn allocate_id(&mut self) -> TaskId {
-        self.last_id.0 += 1;
-        self.last_id
+        self.id_count += 1;
+        TaskId(FileTime::default(), self.id_count)
+    }
+
+    pub fn allocate_id_for(&mut self, task: &Task) -> TaskId {
+        let id = self.allocate_id();
+        match task {
+            Task::Request(RequestTask { request, .. })
+            | Task::Participate(Proposal { request, .. }) => TaskId(request.call.time, id.1),
+            _ => id,
+        }
     }
 
     pub fn park(&mut self, id: TaskId, task: Task, wait: Wait) {

@@ -102,6 +102,30 @@ fn an_in_doubt_entry_blocks_only_what_observes_it() {
 }
 
 #[test]
+fn older_call_takes_a_contended_lock_first_although_it_arrives_last() {
+    let (mut cluster, _) = prepare_three_shard_rename();
+    cluster.stall_flushes(2);
+    // A link that will fail holds the name while two others queue for it.
+    let name = build_name("contended");
+    let link = Operation::Link { parent: ROOT, name: name.clone(), inode: REPLACED };
+    let missing = InodeId::new(ShardId(2), 99);
+    assert_eq!(
+        cluster.call(build_request(3, 1, Operation::Link { parent: ROOT, name, inode: missing },)),
+        []
+    );
+    for (client, time) in [(4, 2), (5, 1)] {
+        let mut request = build_request(client, 1, link.clone());
+        request.call.time = FileTime(time);
+        cluster.send_request(request);
+    }
+    assert_eq!(cluster.run_for(Duration::from_millis(20)), []);
+    cluster.resume_flushes(2);
+    cluster.run_for(Duration::from_secs(1));
+    assert_succeeded(&cluster.call(build_request(5, 1, link.clone())));
+    assert_eq!(cluster.call(build_request(4, 1, link)), [Ok(Outcome::Failed(Errno::EEXIST))]);
+}
+
+#[test]
 fn damaged_transaction_messages_never_stop_a_replica() {
     for seed in 0..20 {
         let (mut cluster, rename) = prepare_three_shard_rename();

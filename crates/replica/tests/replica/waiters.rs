@@ -39,3 +39,28 @@ fn frozen_waiters_are_bounded_in_number_and_time() {
     assert_eq!(cluster.run_for(2 * WAITER_TIMEOUT), vec![Err(Refusal::Interrupted); MAX_WAITERS]);
     assert_eq!(cluster.get_status(0).waiter_count, 0);
 }
+
+#[test]
+fn retransmissions_during_a_flush_stall_take_no_further_waiters() {
+    let mut cluster = Cluster::start(1);
+    cluster.stall_flushes(0);
+    let create = build_request(1, 1, crate::build_create(InodeId::ROOT, "file", 11));
+    let fsync = build_request(1, 2, Operation::Fsync { shard: ShardId(0) });
+    for _ in 0..3 {
+        assert_eq!(cluster.call(create.clone()), []);
+        assert_eq!(
+            cluster.call(Request {
+                after: Some(Sequence(1)),
+                acknowledged_below: Sequence(1),
+                ..fsync.clone()
+            }),
+            []
+        );
+        assert_eq!(cluster.get_status(0).waiter_count, 2);
+    }
+    cluster.resume_flushes(0);
+    assert!(matches!(
+        cluster.run_for(STEP)[..],
+        [Ok(Outcome::Succeeded(_)), Ok(Outcome::Succeeded(_))]
+    ));
+}
