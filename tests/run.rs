@@ -12,7 +12,9 @@ use common::{
     BackgroundProcess, TestAgents, build_command, list_processes, run_command, send_signal,
     wait_until,
 };
-use flushline_campaign::{Report, Verdict};
+use flushline_campaign::{Campaign, PercentileLimits, Report, Requirements, Verdict};
+use flushline_protocol::OperationKind;
+use flushline_workload::{FsyncBurst, MixOperation};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -218,4 +220,74 @@ fn a_mutant_violates_each_customer_promise() {
         let mut promises = report.violations.iter().map(|violation| violation.promise.to_string());
         assert!(promises.any(|violated| violated == promise), "{mutant}:\n{report}");
     }
+}
+
+/// Reads a file of `campaigns/`, with less load and without the requirements on speed.
+fn read_reduced_campaign(name: &str) -> Campaign {
+    let path = PathBuf::from(format!("{}/campaigns/{name}.toml", env!("CARGO_MANIFEST_DIR")));
+    let mut campaign = Campaign::read_file(&path, &[]).unwrap();
+    campaign.namespace.files = 10_000;
+    (campaign.load.clients, campaign.load.ops_per_s) = (64, 600.0);
+    campaign.schedule.min_healthy_s = 0.2;
+    campaign.require = Requirements {
+        offered_load_percent: None,
+        renames_per_s: None,
+        max_frozen_status_gap_ms: None,
+        max_healthy_p99_ratio: None,
+        max_latency_ms: PercentileLimits::default(),
+        max_fsync_recovery_ms: PercentileLimits::default(),
+        ..campaign.require
+    };
+    campaign
+}
+
+#[test]
+fn reduced_fsync_freeze_campaign_passes() {
+    let mut campaign = read_reduced_campaign("fsync-freeze");
+    campaign.cluster.shards = 2;
+    campaign.load.mix_percent = [(MixOperation::Lookup, 90.0), (MixOperation::Create, 10.0)].into();
+    // Frequent bursts need no timetable, which a slow machine would miss.
+    campaign.phases.clear();
+    campaign.load.fsync_burst =
+        Some(FsyncBurst { clients: 64, interval_s: 0.2, delay_s: 0.1, shard: 0 });
+    for fault in &mut campaign.faults {
+        (fault.at_s, fault.every_s, fault.count) = (None, None, None);
+        fault.killed_clients = fault.killed_clients.map(|_| 32);
+    }
+    let require = &mut campaign.require;
+    (require.parked_waiters, require.parked_waiter_freezes) = (Some(32), Some(4));
+    require.faults.values_mut().for_each(|minimums| minimums.count = 1);
+
+    let report = TestRun::start(Some(&campaign.to_toml()), "").wait_for_report(0);
+    assert!(report.measurements.fsync_recovery.operation_count >= 4 * 32);
+    assert!(report.faults.iter().all(|fault| fault.frozen_status_gap_ms.is_some()));
+}
+
+#[test]
+fn reduced_rename_storm_campaign_passes() {
+    let mut campaign = read_reduced_campaign("rename-storm");
+    campaign.cluster.replicas = 1;
+    campaign.load.rename_pattern_percent.values_mut().for_each(|percent| *percent *= 2.5);
+    campaign.faults.iter_mut().for_each(|fault| fault.count = Some(2));
+    let require = &mut campaign.require;
+    require.failovers = Some(6);
+    for minimums in require.faults.values_mut() {
+        (minimums.count, minimums.lock_chain_depth) = (1, 2);
+    }
+    require.rename_patterns.values_mut().for_each(|count| *count = 5);
+    require.errnos.retain(|&kind, _| kind != OperationKind::Create);
+    require.errnos.values_mut().flat_map(|counts| counts.values_mut()).for_each(|count| *count = 1);
+    TestRun::start(Some(&campaign.to_toml()), "").wait_for_report(0);
+}
+
+#[test]
+fn reduced_flush_window_campaign_passes_and_replays() {
+    let mut campaign = read_reduced_campaign("flush-window");
+    campaign.cluster.shards = 3;
+    campaign.faults.iter_mut().for_each(|fault| fault.pending_writes = Some(200));
+    (campaign.require.pending_writes, campaign.require.pending_overwrites) = (Some(200), Some(20));
+    let mut run = TestRun::start(Some(&campaign.to_toml()), "");
+    let crash_count = run.wait_for_report(0).crashes.len();
+    let replay = run_command(&mut run.build_command("replay"), 0);
+    assert!(replay.contains(&format!("reproduced {crash_count} of {crash_count}")), "{replay}");
 }

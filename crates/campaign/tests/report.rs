@@ -2,25 +2,49 @@
 
 use std::time::Duration;
 
-use flushline_campaign::{Campaign, FaultRecord, Percentiles, Report, RunResults, Verdict};
+use flushline_campaign::{
+    Campaign, FaultRecord, Percentiles, Report, ResourceGrowth, RunResults, Verdict,
+};
+use flushline_checker::{FaultCoverage, Latency};
+use flushline_protocol::{Errno, OperationKind};
 
 fn build_results() -> RunResults {
     let mut results = RunResults {
         scheduled_operation_count: 1000,
         offered_operation_count: 990,
         max_server_thread_count: 4,
+        pattern_counts: [0, 7, 0, 0],
+        resource_growth: Some(ResourceGrowth { thread_count: 1, descriptor_count: 2 }),
         ..RunResults::default()
     };
     results.schedule.failover_count = 10;
-    let build_freeze = |parked_waiters| FaultRecord { parked_waiters, ..FaultRecord::default() };
+    let build_freeze = |parked_waiters| FaultRecord {
+        id: parked_waiters as u32,
+        name: (parked_waiters < 60).then(|| "thaw".to_owned()),
+        parked_waiters,
+        frozen_status_gap_ms: Some(30),
+        ..FaultRecord::default()
+    };
     results.schedule.faults = [50, 20, 60].map(build_freeze).into();
     let latency = &mut results.check.measurements.latency;
     (latency.operation_count, latency.p99) = (990, Duration::from_millis(20));
+    let latency = *latency;
+    let measurements = &mut results.check.measurements;
+    (measurements.fsync_recovery, measurements.healthy_latency_during_faults) = (latency, latency);
+    measurements.fault_free_latency = Latency { p99: latency.p99 / 2, ..latency };
+    measurements
+        .fault_coverage
+        .insert(20, FaultCoverage { killed_waiters: 5, lock_chain_depth: 8 });
+    measurements.operations.timed_out = 1;
+    measurements.operations.cross_shard_renames = 3;
+    measurements.operations.by_kind.insert(OperationKind::Rename, 4);
+    measurements.operations.errnos.insert(OperationKind::Rename, [(Errno::EINVAL, 2)].into());
     results
 }
 
 fn build_report(requirements: &str, results: RunResults) -> Report {
-    let text = format!("[require]\n{requirements}");
+    let text =
+        format!("faults = [{{ kind = 'freeze', name = 'thaw' }}]\n[require]\n{requirements}");
     Report::new(&Campaign::parse_text("test.toml", &text, &[]).unwrap(), results)
 }
 
@@ -33,6 +57,19 @@ fn requirement_is_met_at_its_bound_and_missed_beyond_it() {
         ("parked_waiters", "60", "61"),
         ("parked_waiters = 50\nparked_waiter_freezes", "2", "3"),
         ("max_server_threads", "4", "3"),
+        ("faults.thaw.count", "2", "3"),
+        ("faults.thaw.parked_waiters", "50", "51"),
+        ("faults.thaw.killed_waiters", "5", "6"),
+        ("faults.thaw.lock_chain_depth", "8", "9"),
+        ("rename_patterns.opposite_order", "7", "8"),
+        ("errnos.rename.EINVAL", "2", "3"),
+        ("cross_shard_rename_percent", "75", "76"),
+        ("max_timeouts", "1", "0"),
+        ("max_frozen_status_gap_ms", "30", "29"),
+        ("max_server_thread_growth", "1", "0"),
+        ("max_leaked_descriptors", "2", "1"),
+        ("max_healthy_p99_ratio", "2", "1.9"),
+        ("max_fsync_recovery_ms.p99", "20", "19.9"),
         ("max_latency_ms.p99", "20", "19.9"),
     ] {
         let get_verdict =

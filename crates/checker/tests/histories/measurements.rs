@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use flushline_checker::Rule;
-use flushline_history::{HarnessEvent, ServerEvent};
+use flushline_history::{ClientEvent, HarnessEvent, ServerEvent};
 use flushline_protocol::{
-    Durability, Errno, InodeId, OperationKind, ReplicaId, RequestId, Success, Term,
+    Durability, Errno, InodeId, OperationKind, ReplicaId, RequestId, Sequence, Success, Term,
 };
 
 use crate::builder::{FOLLOWER, History, LEADER, TICK, to_position, to_replica};
@@ -106,6 +106,68 @@ fn healthy_latency_excludes_waits_for_a_faulted_shard() {
     let operations = measurements.operations;
     assert_eq!((operations.checked, operations.cross_shard), (3, 1));
     assert_eq!(operations.by_kind[&OperationKind::Lookup], 2);
+}
+
+#[test]
+fn parked_fsync_counts_as_killed_or_recovers_from_the_election() {
+    let mut history = History::new();
+    history.start_fault(1, S0);
+    let [(_, killed_fsync), (mutation, fsync)] = [1, 2].map(|client| {
+        let id = history.invoke_operation(client, build_unlink(A, "f"), Durability::Async);
+        let (position, success) = (to_position(1, 2), Success::Done);
+        history.record_client(ClientEvent::Provisional { id, position, success });
+        let fsync = RequestId { sequence: Sequence(99), ..id };
+        history
+            .record_client(ClientEvent::FsyncInvoked { id: fsync, schedule_delay: Duration::ZERO });
+        (id, fsync)
+    });
+    let reader = history.invoke_operation(3, build_lookup(A, "f"), Durability::Sync);
+    history.record_client(ClientEvent::Died(reader.client));
+    history.record_client(ClientEvent::Died(killed_fsync.client));
+    history.advance_time(Duration::from_secs(5));
+    history.record_server(FOLLOWER, ServerEvent::StartedLeading { term: Term(2) });
+    let election_time = history.now;
+    history.advance_time(Duration::from_millis(300));
+    history.send_reply(mutation, to_position(2, 3), Ok(Success::Done));
+    history.record_client(ClientEvent::FsyncCompleted { id: fsync, unsaved: Vec::new() });
+    let expected = history.now - election_time;
+    history.run_fsync(Vec::new());
+
+    let measurements = history.check_history().measurements;
+    let recovery = measurements.fsync_recovery;
+    assert_eq!((recovery.operation_count, recovery.max), (1, expected));
+    assert_eq!(measurements.fault_coverage[&1].killed_waiters, 1);
+}
+
+#[test]
+fn fault_free_latency_excludes_the_start_and_the_backlog_after_a_fault() {
+    let mut history = History::new();
+    let run_lookup =
+        |history: &mut History| history.run_read(build_lookup(A, "x"), Err(Errno::ENOENT));
+    run_lookup(&mut history);
+    history.start_fault(1, S1);
+    (0..3).for_each(|_| run_lookup(&mut history));
+    history.record_harness(HarnessEvent::FaultEnded { fault_id: 1 });
+    run_lookup(&mut history);
+    history.advance_time(Duration::from_secs(2));
+    run_lookup(&mut history);
+    let measurements = history.check_history().measurements;
+    assert_eq!(measurements.healthy_latency_during_faults.operation_count, 3);
+    assert_eq!(measurements.fault_free_latency.operation_count, 1);
+}
+
+#[test]
+fn fault_covers_only_the_lock_chains_of_its_shard() {
+    for (shard, expected) in [(S0, 1), (S1, 0)] {
+        let mut history = History::new();
+        let [waiter, blocker] = [(); 2].map(|()| history.invoke_sync(build_unlink(A, "f")));
+        history.record_server(LEADER, ServerEvent::LockWaitStarted { waiter, blocker });
+        power_off(&mut history, to_replica(shard, 0));
+        assert_eq!(
+            history.check_history().measurements.fault_coverage[&1].lock_chain_depth,
+            expected
+        );
+    }
 }
 
 #[test]
