@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use flushline_campaign::Report;
+use flushline_history::{Event, HarnessEvent, RunDirectory, Source, StreamReader};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -119,4 +120,38 @@ fn labels_that_were_truncated_unread_are_inconclusive() {
     send_signal(controller_pid, Signal::CONT);
     let report = external.finish(3);
     assert!(report.gaps.iter().any(|gap| gap.contains("some committed entries")), "{report}");
+}
+
+#[test]
+fn faults_hit_whole_machines_and_domains_and_the_leaders_return() {
+    const CAMPAIGN: &str = r#"
+        cluster.shards = 6
+        namespace.files = 1000
+        load = { clients = 8, ops_per_s = 600 }
+        schedule = { min_healthy_s = 0.2, restore_leaders = true }
+        faults = [
+            { kind = "power-loss", target = "machine", count = 1 },
+            { kind = "power-loss", target = "domain", count = 1 },
+        ]
+    "#;
+    let domains = ["domain = 'a'", "domain = 'b'", "domain = 'c'"];
+    let agents = TestAgents::start_with_keys(&domains.repeat(2));
+    let options = format!("--inventory {}", agents.inventory_path().display());
+    let mut run = TestRun::start(Some(CAMPAIGN), &options);
+    let report = run.wait_for_report(0);
+    let mut target_counts: Vec<_> = report.faults.iter().map(|fault| fault.targets.len()).collect();
+    target_counts.sort();
+    target_counts.dedup();
+    assert_eq!(target_counts, [3, 6]);
+    assert!(report.failover_count > 0, "{report}");
+
+    let mut leaders = Vec::new();
+    let path = RunDirectory::new(run.output_path()).stream_path(Source::Harness);
+    let mut stream = StreamReader::open(&path).unwrap();
+    while let Some(record) = stream.read_record().unwrap() {
+        if let Event::Harness(HarnessEvent::FinalStatus { replica, status }) = record.event {
+            leaders.extend(status.is_serving.then_some(replica.index.0));
+        }
+    }
+    assert_eq!(leaders, [0, 1, 2, 0, 1, 2]);
 }

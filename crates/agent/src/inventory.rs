@@ -120,8 +120,7 @@ pub(crate) fn assign_replicas(
         let mut selected: Vec<_> = domains[..replica_count].iter_mut().map(take_agent).collect();
         selected.sort_by_key(|&agent| leader_counts[agent]);
         leader_counts[selected[0]] += 1;
-        selected
-            .rotate_right(flushline_server::get_preferred_leader(shard, cluster.replicas).0.into());
+        selected.rotate_right(shard.get_preferred_leader(cluster.replicas).0.into());
         assignment.extend(selected);
     }
     Ok(assignment)

@@ -155,6 +155,10 @@ pub struct ScheduleConfig {
     pub sampled_faults: Option<u32>,
     /// The servers use real files, and the harness observes faults instead of injecting them.
     pub external_faults: bool,
+    /// Ends each fault by returning its shards to their preferred leaders. That keeps the leaders
+    /// spread over an inventory's machines, but lengthens the fault and gains nothing on one
+    /// machine; see `journal/leader-balance.md`.
+    pub restore_leaders: bool,
 }
 
 impl Default for ScheduleConfig {
@@ -167,6 +171,7 @@ impl Default for ScheduleConfig {
             max_attempts: 10,
             sampled_faults: None,
             external_faults: false,
+            restore_leaders: false,
         }
     }
 }

@@ -55,6 +55,13 @@ define_id! {
 /// The number of shards that an [`InodeId`] can name.
 pub const MAX_SHARD_COUNT: u16 = 1 << (64 - InodeId::NUMBER_BITS);
 
+impl ShardId {
+    /// The replica that wins an election among equal logs. It varies so that the leaders are spread.
+    pub fn get_preferred_leader(self, replica_count: u8) -> ReplicaIndex {
+        ReplicaIndex((self.0 % u16::from(replica_count)) as u8)
+    }
+}
+
 impl InodeId {
     pub const NUMBER_BITS: u32 = 52;
     pub const ROOT: Self = Self(1);

@@ -19,7 +19,7 @@ use flushline_transport::{ClusterDirectory, FileError, read_clock, read_toml};
 
 use crate::network::{Network, Transfer};
 use crate::recorder::Recorder;
-use crate::{DiskLocation, ServerConfig, ServerError, get_preferred_leader, get_store_config_path};
+use crate::{DiskLocation, ServerConfig, ServerError, get_store_config_path};
 
 /// How often an idle server advances its history's watermark, and a busy one looks for a role
 /// change to log.
@@ -57,7 +57,7 @@ impl Server {
         let store = read_toml(&get_store_config_path(cluster.path()))?;
         let store = StoreConfig { capacity_bytes: disk.capacity_bytes(), ..store };
         let node = NodeConfig {
-            preferred_leader: get_preferred_leader(replica.shard, replica_count),
+            preferred_leader: replica.shard.get_preferred_leader(replica_count),
             override_restart_rule: config.override_restart_rule,
             ..NodeConfig::new(replica.index, replica_count, seed, store)
         };

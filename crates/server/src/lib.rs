@@ -11,17 +11,12 @@ use std::path::{Path, PathBuf};
 pub use event_loop::Server;
 use flushline_consensus::NodeError;
 use flushline_history::StreamError;
-use flushline_protocol::{ReplicaId, ReplicaIndex, ServerFault, ShardId};
+use flushline_protocol::{ReplicaId, ServerFault};
 use flushline_transport::{FileError, TlsError};
 
 /// The file in a cluster directory that holds its [`StoreConfig`](flushline_store::StoreConfig).
 pub fn get_store_config_path(cluster_directory: &Path) -> PathBuf {
     cluster_directory.join("store.toml")
-}
-
-/// The replica that wins an election among equal logs. It varies so that the leaders are spread.
-pub fn get_preferred_leader(shard: ShardId, replica_count: u8) -> ReplicaIndex {
-    ReplicaIndex((shard.0 % u16::from(replica_count)) as u8)
 }
 
 pub struct ServerConfig {

@@ -1,6 +1,7 @@
 //! The agent's event loop. It never blocks on a request, so it always notices a lost controller.
 
 mod actions;
+mod balance;
 mod disks;
 mod files;
 mod machine;

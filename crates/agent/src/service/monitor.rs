@@ -10,6 +10,7 @@ use flushline_protocol::{AdminReply, AdminRequest, ReplicaStatus, Timestamp};
 use flushline_transport::{BlockingConnection, read_clock};
 
 use super::Notification;
+use super::balance::LeaderBalancer;
 use super::server::{ManagedServer, ProcessSlot, StartOptions};
 use crate::ServerState;
 
@@ -22,6 +23,7 @@ const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
 pub fn start_monitor(server: &Arc<ManagedServer>) -> io::Result<()> {
     let mut monitor = Monitor {
         connection: server.create_connection()?,
+        balancer: LeaderBalancer::default(),
         sample_time: Timestamp(0),
         restart_time: Timestamp(0),
         restart_delay: Duration::ZERO,
@@ -46,6 +48,7 @@ pub fn fetch_status(connection: &mut BlockingConnection) -> Option<Box<ReplicaSt
 
 struct Monitor {
     connection: BlockingConnection,
+    balancer: LeaderBalancer,
     sample_time: Timestamp,
     restart_time: Timestamp,
     restart_delay: Duration,
@@ -89,6 +92,11 @@ impl Monitor {
                 if let Some(status) = status.filter(|_| slot.epoch == epoch) {
                     observe(Observation::Status { replica, status });
                 }
+            }
+            // A run with external faults would take a transfer for an outage.
+            ServerState::Running if !context.config.has_external_faults => {
+                drop(slot);
+                self.balancer.poll_server(now, server, &mut self.connection);
             }
             _ => {}
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use flushline_protocol::{NetworkRule, ReplicaId, ReplicaStatus, ShardId, Term, Timestamp};
 use flushline_random::Random;
 
-use super::monitor::ClusterMonitor;
+use super::monitor::{ClusterMonitor, ShardMonitor};
 use super::plan::{Step, plan_cancellation};
 use super::{FaultRecord, QueuedFault, SchedulerOutput};
 use crate::{Action, ActionId, ActionResult, DiskContent, Trigger};
@@ -56,6 +56,9 @@ enum Wait {
         term: Term,
         deadline: Timestamp,
         cuts_power: bool,
+    },
+    PreferredLeaders {
+        deadline: Timestamp,
     },
     FlushFailures {
         deadline: Timestamp,
@@ -179,6 +182,7 @@ impl RunningFault {
     pub fn next_deadline(&self) -> Option<Timestamp> {
         match self.wait? {
             Wait::Time(deadline)
+            | Wait::PreferredLeaders { deadline }
             | Wait::FlushFailures { deadline }
             | Wait::Successor { deadline, .. } => Some(deadline),
             Wait::Recovery { .. } => None,
@@ -242,6 +246,16 @@ impl RunningFault {
                     self.apply_action(action, context);
                 }
             }
+            Step::RestoreLeaders => {
+                // The transfers must not count as failovers.
+                self.record.failover_count = self.count_failovers(&context.monitor);
+                self.terms.values_mut().for_each(|term| *term = Term(u64::MAX));
+                let shards = self.terms.keys().map(|&shard| context.monitor.get_shard(shard));
+                for action in Vec::from_iter(shards.filter_map(ShardMonitor::plan_leader_return)) {
+                    self.apply_action(action, context);
+                }
+                self.wait = Some(Wait::PreferredLeaders { deadline });
+            }
             Step::WaitForFlushFailures => self.wait = Some(Wait::FlushFailures { deadline }),
             Step::WaitForRecovery => {
                 for &shard in self.terms.keys() {
@@ -256,6 +270,11 @@ impl RunningFault {
     fn poll_wait(&mut self, now: Timestamp, wait: Wait, context: &mut Context) -> bool {
         match wait {
             Wait::Time(deadline) => now >= deadline,
+            Wait::PreferredLeaders { deadline } => {
+                let mut shards = self.terms.keys().map(|&shard| context.monitor.get_shard(shard));
+                now >= deadline
+                    || shards.all(|shard| shard.is_healthy && shard.plan_leader_return().is_none())
+            }
             Wait::FlushFailures { deadline } => {
                 let mut targets =
                     self.record.targets.iter().map(|&id| context.monitor.get_replica(id));

@@ -303,7 +303,10 @@ impl Scheduler {
 
         let duration = Duration::from_secs_f64(fault.duration_s.unwrap_or(self.config.power_off_s));
         let planner = Planner { fault, targets, duration, now, monitor, random, steps: [].into() };
-        let steps = planner.plan_fault();
+        let mut steps = planner.plan_fault();
+        if self.config.restore_leaders && !fault.is_background() {
+            steps.push_back(plan::Step::RestoreLeaders);
+        }
         self.running.push(RunningFault::new(queued, record, steps, monitor));
     }
 

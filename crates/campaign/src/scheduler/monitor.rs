@@ -8,6 +8,8 @@ use flushline_protocol::{
     LogPosition, ReplicaId, ReplicaIndex, ReplicaStatus, Role, ShardId, Term, Timestamp,
 };
 
+use crate::Action;
+
 /// A crash point is frequent if two separate statuses within this window showed it advancing.
 const FREQUENT_POINT_WINDOW: Duration = Duration::from_secs(1);
 
@@ -114,6 +116,13 @@ impl ShardMonitor {
     /// Returns the leader if its term is later than `term`.
     pub fn find_successor(&self, term: Term) -> Option<(ReplicaId, &ReplicaStatus)> {
         self.find_leader().filter(|(_, status)| status.log.term > term)
+    }
+
+    /// Returns the transfer to the preferred leader, if another replica leads.
+    pub fn plan_leader_return(&self) -> Option<Action> {
+        let (leader, _) = self.find_leader()?;
+        let to = leader.shard.get_preferred_leader(self.replicas.len() as u8);
+        (to != leader.index).then_some(Action::TransferLeadership { leader, to })
     }
 
     /// Returns the replicas of a healthy shard: the leader, then the most advanced follower first.

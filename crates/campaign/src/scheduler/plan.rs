@@ -34,6 +34,8 @@ pub(super) enum Step {
     WaitForFlushFailures,
     /// Waits until every shard of the fault is healthy.
     WaitForRecovery,
+    /// Transfers each shard of the fault to its preferred leader. It must be the last step.
+    RestoreLeaders,
 }
 
 pub(super) struct Planner<'a> {

@@ -23,7 +23,7 @@ use flushline_drive::{Drive, DriveConfig, Latency};
 use flushline_history::{Event as HistoryEvent, HarnessEvent, RunDirectory, Source};
 use flushline_loader::load_shard;
 use flushline_protocol::{
-    AdminReply, AdminRequest, ConnectionId, ReplicaId, ReplicaIndex, ReplicaStatus, Timestamp,
+    AdminReply, AdminRequest, ConnectionId, ReplicaId, ReplicaStatus, Timestamp,
 };
 use flushline_random::{Random, derive_seed};
 use flushline_replica::{Input, ReplicaConfig};
@@ -321,7 +321,7 @@ fn build_machines(
     for shard in campaign.cluster.list_shards() {
         let mut image = Image::new(store.capacity_bytes);
         load_shard(dataset, shard, &mut image, store, random.next_u64())?;
-        let preferred_leader = ReplicaIndex((shard.0 % u16::from(replica_count)) as u8);
+        let preferred_leader = shard.get_preferred_leader(replica_count);
         for replica in campaign.cluster.list_shard_replicas(shard) {
             let drive = DriveConfig {
                 atomic_unit: AtomicUnit::try_from(u64::from(store.sector_bytes))

@@ -1,0 +1,95 @@
+//! Returns the leadership of a shard to its preferred replica, which keeps the leaders spread.
+
+use std::time::Duration;
+
+use flushline_protocol::{
+    AdminReply, AdminRequest, LogStatus, Lsn, ReplicaId, ReplicaIndex, Role, Term, Timestamp,
+};
+use flushline_transport::{BlockingConnection, ClusterDirectory};
+
+use super::monitor::fetch_status;
+use super::server::ManagedServer;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Limits how often an unstable machine can interrupt its shards.
+const REQUIRED_CHECK_COUNT: u32 = 30;
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct LeaderBalancer {
+    check_time: Timestamp,
+    /// The term and the end of the log at the previous check.
+    previous: (Term, Lsn),
+    /// Consecutive checks at which the replica followed one leader, and its flushes kept up.
+    passed_check_count: u32,
+}
+
+impl LeaderBalancer {
+    pub fn poll_server(
+        &mut self,
+        now: Timestamp,
+        server: &ManagedServer,
+        connection: &mut BlockingConnection,
+    ) {
+        let ReplicaId { shard, index } = server.replica;
+        let replica_count = server.context.config.cluster.replicas;
+        if now < self.check_time || index != shard.get_preferred_leader(replica_count) {
+            return;
+        }
+        self.check_time = now + CHECK_INTERVAL;
+        let status = fetch_status(connection).filter(|status| !status.is_frozen);
+        if let Some(index) = self.check_status(&status.unwrap_or_default().log)
+            && let Err(error) = request_leadership(server, ReplicaId { shard, index })
+        {
+            tracing::warn!(replica = %server.replica, "cannot request the leadership: {error:#}");
+        }
+    }
+
+    /// Returns the leader, if it is time to take over from it.
+    fn check_status(&mut self, log: &LogStatus) -> Option<ReplicaIndex> {
+        let (term, appended) = std::mem::replace(&mut self.previous, (log.term, log.appended));
+        let is_stable = log.role == Role::Follower && log.term == term && log.flushed >= appended;
+        self.passed_check_count = if is_stable { self.passed_check_count + 1 } else { 0 };
+        if self.passed_check_count < REQUIRED_CHECK_COUNT {
+            return None;
+        }
+        self.passed_check_count = 0;
+        log.leader
+    }
+}
+
+fn request_leadership(server: &ManagedServer, leader: ReplicaId) -> anyhow::Result<()> {
+    let topology = ClusterDirectory::new(server.context.directory.path()).load_topology()?;
+    let Some(address) = topology.get_address(leader) else {
+        anyhow::bail!("the topology has no replica {leader}")
+    };
+    let request = AdminRequest::TransferLeadership { to: server.replica.index };
+    let mut connection = BlockingConnection::new(address, &server.context.connector)?;
+    let reply: AdminReply = connection.call(&request, CALL_TIMEOUT)?;
+    anyhow::ensure!(reply == AdminReply::Done, "{leader} answered {reply:?}");
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_stable_follower_whose_disk_flushes_takes_over() {
+        let count_requests = |change_status: fn(&mut LogStatus)| {
+            let mut balancer = LeaderBalancer::default();
+            let check_status = |lsn| {
+                let (role, leader) = (Role::Follower, Some(ReplicaIndex(1)));
+                let mut log =
+                    LogStatus { role, leader, appended: lsn, flushed: lsn, ..Default::default() };
+                change_status(&mut log);
+                balancer.check_status(&log)
+            };
+            (0..100).map(Lsn).filter_map(check_status).count()
+        };
+        assert_eq!(count_requests(|_| ()), 3);
+        assert_eq!(count_requests(|log| log.flushed = Lsn(0)), 0);
+        assert_eq!(count_requests(|log| log.role = Role::Learner), 0);
+        assert_eq!(count_requests(|log| log.term = Term(log.appended.0 / 20)), 0);
+    }
+}
