@@ -3,6 +3,10 @@
 //! An agent reads its clock between the sending of a request and the arrival of the reply, so each
 //! exchange gives an interval that contains the offset. The known interval widens with time by the
 //! maximum drift, and is intersected with each new one. A slow exchange thus never makes it worse.
+//!
+//! The checker relies on the exact order of the streams of one machine, such as a flush completion
+//! and the acknowledgement after it. So the conversion is one increasing function per agent: it
+//! interpolates between exchanges, and never changes for times before the latest one.
 
 use std::time::Duration;
 
@@ -19,8 +23,10 @@ const MAX_DRIFT_PPM: i64 = 200;
 const INITIAL_MARGIN_NS: i64 = 1_000_000;
 
 /// An offset is the controller's clock minus the agent's, in nanoseconds.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct ClockEstimate {
+    /// The agent's time and `offset_ns` at the first and last exchange with each offset.
+    samples: Vec<(Timestamp, i64)>,
     /// Moves only when it leaves the interval, so that converted times stay smooth.
     offset_ns: i64,
     min_offset_ns: i64,
@@ -30,11 +36,20 @@ pub struct ClockEstimate {
 }
 
 impl ClockEstimate {
-    pub fn to_local_time(self, time: Timestamp) -> Timestamp {
-        Timestamp(time.0.saturating_add_signed(self.offset_ns))
+    pub fn to_local_time(&self, time: Timestamp) -> Timestamp {
+        let (before, after) =
+            self.samples.split_at(self.samples.partition_point(|sample| sample.0 <= time));
+        let offset_ns = match (before.last(), after.first()) {
+            (Some(&(start, start_ns)), Some(&(end, end_ns))) => {
+                let change = i128::from(end_ns - start_ns) * i128::from(time.0 - start.0);
+                start_ns + (change / i128::from(end.0 - start.0)) as i64
+            }
+            (before, after) => before.or(after).map_or(0, |sample| sample.1),
+        };
+        Timestamp(time.0.saturating_add_signed(offset_ns))
     }
 
-    fn get_error_ns(self) -> i64 {
+    fn get_error_ns(&self) -> i64 {
         (self.offset_ns - self.min_offset_ns).max(self.max_offset_ns - self.offset_ns)
     }
 
@@ -54,6 +69,14 @@ impl ClockEstimate {
         (self.min_offset_ns, self.max_offset_ns) = (min_ns, max_ns);
         self.max_error_ns = self.max_error_ns.max(self.get_error_ns());
         self.offset_ns = self.offset_ns.clamp(min_ns, max_ns);
+        // A machine that has rebooted reports earlier times again.
+        self.samples.truncate(self.samples.partition_point(|sample| sample.0 < remote));
+        if let [.., (_, first_ns), (_, last_ns)] = self.samples[..]
+            && [first_ns, last_ns] == [self.offset_ns; 2]
+        {
+            self.samples.pop();
+        }
+        self.samples.push((remote, self.offset_ns));
     }
 }
 
@@ -71,7 +94,7 @@ impl Deployment {
     }
 
     pub(super) fn get_clock(&self, agent: usize) -> ClockEstimate {
-        self.clocks.lock()[agent]
+        self.clocks.lock()[agent].clone()
     }
 
     pub(super) fn calibrate_clocks(&self) -> Result<(), AgentError> {
@@ -103,6 +126,25 @@ mod tests {
     use flushline_random::Random;
 
     use super::*;
+
+    #[test]
+    fn conversion_keeps_the_order_of_times_that_are_converted_after_different_exchanges() {
+        let (mut clock, mut random) = (ClockEstimate::default(), Random::new(1));
+        let mut conversions = Vec::new();
+        for sent in (1..500).map(|index| index * 100_000_000) {
+            let read = sent + random.sample_below(3_000_000);
+            let received = read + random.sample_below(3_000_000);
+            let remote = Timestamp(read + read / 10_000);
+            clock.add_exchange(Timestamp(sent), remote, Timestamp(received));
+            let time = Timestamp(remote.0 - 1000);
+            conversions.push((time, clock.to_local_time(time)));
+        }
+        assert!(clock.samples.len() > 10, "the offset must have moved");
+        for (time, converted) in conversions {
+            assert!(clock.to_local_time(Timestamp(time.0 - 10)) < converted);
+            assert!(clock.to_local_time(Timestamp(time.0 + 10)) > converted);
+        }
+    }
 
     #[test]
     fn reported_error_covers_drift_slow_exchanges_and_a_jump() {

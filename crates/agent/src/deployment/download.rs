@@ -67,7 +67,6 @@ impl Deployment {
     }
 
     fn download_records(&self, is_selected: impl Fn(usize) -> bool) -> anyhow::Result<usize> {
-        self.measure_clocks(&is_selected)?;
         let mut mirrors = self.mirrors.lock();
         mirrors.resize_with(self.manifest.agents.len(), Mirrors::new);
         let selected = mirrors.iter_mut().enumerate().filter(|&(agent, _)| is_selected(agent));
@@ -76,9 +75,15 @@ impl Deployment {
             let request = WorkRequest::ReadHistory { cursors };
             (agent, self.links.start_call(agent, request.into()), mirrors)
         });
-        Vec::from_iter(calls)
+        let replies = Vec::from_iter(calls)
             .into_par_iter()
-            .map(|(agent, reply, mirrors)| self.append_chunks(agent, reply.wait()?, mirrors))
+            .map(|(agent, reply, mirrors)| anyhow::Ok((agent, reply.wait()?, mirrors)));
+        let replies: Vec<_> = replies.collect::<Result<_, _>>()?;
+        // The conversion is final only for times before the latest exchange.
+        self.measure_clocks(&is_selected)?;
+        replies
+            .into_par_iter()
+            .map(|(agent, chunks, mirrors)| self.append_chunks(agent, chunks, mirrors))
             .sum()
     }
 
