@@ -12,6 +12,7 @@ mod gate;
 mod host;
 mod io;
 mod leader;
+mod prefetch;
 mod replica;
 
 use std::time::Duration;

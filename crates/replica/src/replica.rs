@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use flushline_consensus::{Node, NodeOutput};
 use flushline_history::{EntryLabel, ServerEvent};
+use flushline_namespace::key::Key;
 use flushline_protocol::{
     ClientMessage, ConnectionId, PeerMessage, Refusal, ReplicaId, ReplicaStatus, Timestamp,
 };
@@ -30,6 +31,8 @@ pub struct Replica {
     /// Everything that is dropped with leadership.
     pub(crate) leader: Option<Box<Leader>>,
     pub(crate) scans: Scans,
+    /// A reused buffer.
+    pub(crate) prefetch_keys: Vec<Key>,
     deferred: DeferredInputs,
     /// The state in which the inputs in `deferred` were deferred.
     deferral_state: ServingState,
@@ -52,6 +55,7 @@ impl Replica {
             host: Host { config, now, node: Node::new(config.node, now), gate: Gate::default() },
             leader: None,
             scans: Scans::default(),
+            prefetch_keys: Vec::new(),
             deferred: DeferredInputs::default(),
             deferral_state: ServingState::NotLeading,
             closed_connections: FxHashSet::default(),

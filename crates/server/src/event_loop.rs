@@ -24,6 +24,8 @@ use crate::{DiskLocation, ServerConfig, ServerError, get_store_config_path};
 /// How often an idle server advances its history's watermark, and a busy one looks for a role
 /// change to log.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// Enough to overlap CPU cache misses, and few enough that the loaded lines stay in the cache.
+const PREFETCH_INPUT_COUNT: usize = 16;
 /// The transport numbers connections from 1, so replies to this one are dropped.
 const NO_CONNECTION: ConnectionId = ConnectionId(0);
 
@@ -125,10 +127,18 @@ impl Server {
         for completion in self.disk_completions.drain(..) {
             self.replica.handle_input(now, Input::Disk(completion));
         }
-        while let Some(input) = self.network.poll_input() {
-            self.handle_input(input)?;
+        let mut inputs = Vec::new();
+        loop {
+            inputs.extend(
+                std::iter::from_fn(|| self.network.poll_input()).take(PREFETCH_INPUT_COUNT),
+            );
+            let is_last_batch = inputs.len() < PREFETCH_INPUT_COUNT;
+            self.replica.prefetch_records(&inputs);
+            inputs.drain(..).try_for_each(|input| self.handle_input(input))?;
+            if is_last_batch {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     fn handle_input(&mut self, input: Input) -> Result<(), ServerError> {

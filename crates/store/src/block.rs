@@ -96,32 +96,60 @@ fn split_block(block: &[u8]) -> Option<(&[u8], &[[u8; 4]])> {
     Some((records, restarts.as_chunks().0))
 }
 
-/// Loads the bytes at `offsets` independently, so that their CPU cache misses overlap. The search
-/// that follows would wait for them one at a time.
+/// Loads `bytes` independently, so that their CPU cache misses overlap. The search that follows
+/// would wait for them one at a time.
 #[inline]
-fn prefetch_bytes(data: &[u8], offsets: impl Iterator<Item = usize>) {
-    std::hint::black_box(
-        offsets.filter_map(|offset| data.get(offset)).fold(0, |all, byte| all | byte),
-    );
+pub fn prefetch_bytes<'a>(bytes: impl Iterator<Item = &'a u8>) {
+    std::hint::black_box(bytes.fold(0, |all, byte| all | byte));
 }
 
-/// Finds the first record whose key is at least `target`, without building any key. The result's
-/// key is `target[..shared_length]` followed by its suffix.
-fn seek_record(block: &[u8], target: &[u8]) -> Result<Option<Record>, MalformedData> {
+/// Yields the first byte of each restart record.
+fn iter_restart_bytes(block: &[u8]) -> impl Iterator<Item = &u8> {
+    let (records, restarts) = split_block(block).unwrap_or_default();
+    restarts.iter().filter_map(|restart| records.get(u32::from_le_bytes(*restart) as usize))
+}
+
+/// The records between two restarts.
+struct Interval<'a> {
+    records: &'a [u8],
+    range: Range<usize>,
+}
+
+impl Interval<'_> {
+    /// Yields one byte of each CPU cache line.
+    fn iter_line_bytes(&self) -> impl Iterator<Item = &u8> {
+        self.records.get(self.range.clone()).unwrap_or_default().iter().step_by(CACHE_LINE_BYTES)
+    }
+}
+
+/// Returns the interval in which a scan for `target` starts.
+fn find_interval<'a>(block: &'a [u8], target: &[u8]) -> Result<Interval<'a>, MalformedData> {
     let (records, mut restarts) = split_block(block).ok_or(MALFORMED)?;
-    let (mut offset, mut end_offset) = (0, records.len());
-    prefetch_bytes(records, restarts.iter().map(|restart| u32::from_le_bytes(*restart) as usize));
+    let mut range = 0..records.len();
     while !restarts.is_empty() {
         let middle = restarts.len() / 2;
         let restart = u32::from_le_bytes(restarts[middle]) as usize;
         let record = Record::decode(records, restart).ok_or(MALFORMED)?;
         if compare_keys(&records[record.suffix], target).is_gt() {
-            (end_offset, restarts) = (restart, &restarts[..middle]);
+            (range.end, restarts) = (restart, &restarts[..middle]);
         } else {
-            (offset, restarts) = (restart, &restarts[middle + 1..]);
+            (range.start, restarts) = (restart, &restarts[middle + 1..]);
         }
     }
-    prefetch_bytes(records, (offset..end_offset).step_by(CACHE_LINE_BYTES));
+    Ok(Interval { records, range })
+}
+
+/// Finds the first record whose key is at least `target`, without building any key. The result's
+/// key is `target[..shared_length]` followed by its suffix.
+fn seek_record(block: &[u8], target: &[u8]) -> Result<Option<Record>, MalformedData> {
+    prefetch_bytes(iter_restart_bytes(block));
+    let interval = find_interval(block, target)?;
+    prefetch_bytes(interval.iter_line_bytes());
+    scan_interval(interval, target)
+}
+
+fn scan_interval(interval: Interval, target: &[u8]) -> Result<Option<Record>, MalformedData> {
+    let (records, mut offset) = (interval.records, interval.range.start);
     // The previous key is below `target` and shares `matched_length` bytes with it. A record that
     // shares more with the previous key repeats the byte that made it smaller.
     let mut matched_length = 0;
@@ -146,14 +174,34 @@ pub struct Successor<'a> {
     pub value: Option<&'a [u8]>,
 }
 
+impl<'a> Successor<'a> {
+    fn new(block: &'a [u8], target: &[u8], record: Record) -> Self {
+        Self {
+            value: record.value_range().map(|range| &block[range]),
+            is_exact: block[record.suffix] == target[record.shared_length..],
+        }
+    }
+}
+
 pub fn find_successor<'a>(
     block: &'a [u8],
     target: &[u8],
 ) -> Result<Option<Successor<'a>>, MalformedData> {
-    Ok(seek_record(block, target)?.map(|record| Successor {
-        value: record.value_range().map(|range| &block[range]),
-        is_exact: block[record.suffix] == target[record.shared_length..],
-    }))
+    Ok(seek_record(block, target)?.map(|record| Successor::new(block, target, record)))
+}
+
+/// Like [`find_successor`] for each block and target, with the CPU cache misses of all blocks
+/// overlapping. A malformed block gives `None`.
+pub fn find_successors<'a>(targets: &[(&'a [u8], &[u8])]) -> Vec<Option<Successor<'a>>> {
+    prefetch_bytes(targets.iter().filter_map(|(block, _)| block.last()));
+    prefetch_bytes(targets.iter().flat_map(|(block, _)| iter_restart_bytes(block)));
+    let intervals =
+        Vec::from_iter(targets.iter().map(|(block, target)| find_interval(block, target).ok()));
+    prefetch_bytes(intervals.iter().flatten().flat_map(Interval::iter_line_bytes));
+    let successors = std::iter::zip(targets, intervals).map(|((block, target), interval)| {
+        Some(Successor::new(block, target, scan_interval(interval?, target).ok()??))
+    });
+    successors.collect()
 }
 
 /// Always positioned on a record.

@@ -4,6 +4,7 @@
 //! cached at once. Eviction (CLOCK) therefore skips every block used since the start of the oldest
 //! read that a caller may still be waiting for. Time is counted in rounds, one per `advance`.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -57,7 +58,7 @@ impl BlockId {
 
 struct CachedBlock {
     data: Bytes,
-    last_used_round: u64,
+    last_used_round: Cell<u64>,
 }
 
 /// A command that callers wait for: a read, or the write of `extent` if `handles` is empty.
@@ -85,9 +86,9 @@ pub struct BlockCache {
 }
 
 impl BlockCache {
-    pub fn get_block(&mut self, id: BlockId) -> Option<&Bytes> {
-        let block = self.blocks.get_mut(&id)?;
-        block.last_used_round = self.round;
+    pub fn get_block(&self, id: BlockId) -> Option<&Bytes> {
+        let block = self.blocks.get(&id)?;
+        block.last_used_round.set(self.round);
         Some(&block.data)
     }
 
@@ -100,7 +101,7 @@ impl BlockCache {
         self.blocks.entry(id).or_insert_with(|| {
             self.size_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
             self.clock.push_back((id, self.round));
-            CachedBlock { data: Bytes::copy_from_slice(data), last_used_round: self.round }
+            CachedBlock { data: Bytes::copy_from_slice(data), last_used_round: self.round.into() }
         });
     }
 
@@ -176,7 +177,7 @@ impl BlockCache {
             let is_over_capacity = self.size_bytes > capacity_bytes;
             let Some((id, round)) = self.clock.pop_front_if(|_| is_over_capacity) else { break };
             let block = &self.blocks[&id];
-            let is_needed = block.last_used_round >= protected_round.min(round + 1);
+            let is_needed = block.last_used_round.get() >= protected_round.min(round + 1);
             if is_needed && self.size_bytes <= capacity_bytes + MAX_EXCESS_BYTES {
                 self.clock.push_back((id, self.round));
             } else {

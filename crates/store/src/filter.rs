@@ -16,13 +16,17 @@ impl KeyHash {
         self.0 as u32
     }
 
+    fn get_line_offset(self, filter_bytes: usize) -> usize {
+        (((self.0 >> 32) as usize * (filter_bytes / LINE_BYTES)) >> 32) * LINE_BYTES
+    }
+
     /// Yields the byte index and the bit mask of each probe.
     fn list_probes(self, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
-        let line_index = ((self.0 >> 32) as usize * (filter_bytes / LINE_BYTES)) >> 32;
+        let line_offset = self.get_line_offset(filter_bytes);
         let bits = self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         (1..=PROBE_COUNT).map(move |probe| {
             let bit_index = (bits >> (64 - 9 * probe)) as usize % (8 * LINE_BYTES);
-            (line_index * LINE_BYTES + bit_index / 8, 1 << (bit_index % 8))
+            (line_offset + bit_index / 8, 1 << (bit_index % 8))
         })
     }
 }
@@ -34,6 +38,12 @@ pub fn append_filter(output: &mut Vec<u8>, hashes: &[KeyHash]) {
     for hash in hashes {
         hash.list_probes(filter_bytes).for_each(|(index, mask)| output[start + index] |= mask);
     }
+}
+
+/// Yields the first and the last byte of the line for `hash`, which may span two CPU cache lines.
+pub fn list_probed_bytes(filter: &[u8], hash: KeyHash) -> impl Iterator<Item = &u8> {
+    let offset = hash.get_line_offset(filter.len());
+    filter.get(offset).into_iter().chain(filter.get(offset + LINE_BYTES - 1))
 }
 
 /// Tests all probes: an early exit is an unpredictable branch, after which the CPU cannot start

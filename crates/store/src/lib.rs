@@ -23,6 +23,7 @@ mod log_writer;
 mod manifest;
 mod memtable;
 mod merge;
+mod prefetch;
 mod record_map;
 mod recovery;
 mod space;

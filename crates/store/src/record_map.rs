@@ -52,6 +52,12 @@ impl RecordMap {
         self.index.find(widen_hash(hash), is_match).map(|(_, id)| *id)
     }
 
+    pub fn set_record(&mut self, key: &[u8], hash: KeyHash, value: Option<&[u8]>) -> RecordId {
+        let id = self.find_id(key, hash).unwrap_or_else(|| self.add_key(key, hash));
+        self.set_value(id, value);
+        id
+    }
+
     /// Adds a tombstone for `key`, which must be absent.
     pub fn add_key(&mut self, key: &[u8], hash: KeyHash) -> RecordId {
         let header = [key.len() as u32, 0, 0].map(u32::to_ne_bytes);

@@ -239,11 +239,30 @@ impl Store {
     }
 
     pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
+        Ok(self.get_borrowed(key)?.map(Bytes::copy_from_slice))
+    }
+
+    pub fn get_borrowed(&mut self, key: &[u8]) -> Result<Option<&[u8]>, CacheMiss> {
+        self.prepare_lookup();
+        self.tree.get(&mut self.volume, key)
+    }
+
+    /// Speeds up the next lookups of `keys`, without any disk read. Calls `visit` with each key and
+    /// value that it finds, which may not be all that exist.
+    pub fn prefetch_records<'k>(
+        &mut self,
+        keys: impl Iterator<Item = &'k [u8]>,
+        visit: impl FnMut(&[u8], &[u8]),
+    ) {
+        self.prepare_lookup();
+        self.tree.prefetch_records(&self.volume.cache, keys, visit);
+    }
+
+    fn prepare_lookup(&mut self) {
         self.assert_open();
         if self.tree.row_cache.size_bytes() >= self.config.row_cache_bytes() {
             self.tree.row_cache.clear();
         }
-        self.tree.get(&mut self.volume, key)
     }
 
     /// Visits the records in `start..end` in key order. After a miss, `visit` has seen a prefix.

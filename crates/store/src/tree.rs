@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use flushline_protocol::LogPosition;
 
 use crate::CacheMiss;
@@ -13,7 +12,7 @@ use crate::key::{KeyPrefix, compare_keys};
 use crate::memtable::Memtable;
 use crate::merge::Merge;
 use crate::record_map::RecordMap;
-use crate::table::Run;
+use crate::table::{Run, Table};
 use crate::volume::Volume;
 
 /// The read-ahead of a range scan, in blocks.
@@ -32,6 +31,16 @@ pub struct Tree {
     pub checkpoint: LogPosition,
     /// Each snapshot holds a reference.
     pub snapshot_pin: Arc<()>,
+}
+
+/// Yields, newest first, the table of each run whose key range includes `key`.
+pub fn iter_candidate_tables<'a>(
+    runs: &'a [Arc<Run>],
+    key: &[u8],
+) -> impl Iterator<Item = &'a Table> {
+    let prefix = KeyPrefix::new(key);
+    let runs = runs.iter().filter(|run| compare_keys(&run.start_key, key).is_le());
+    runs.filter_map(move |run| run.find_tables_by_prefix(key, prefix).first())
 }
 
 impl Tree {
@@ -62,35 +71,28 @@ impl Tree {
         std::iter::once(&self.memtable).chain(self.immutable_memtables.iter().map(Arc::as_ref))
     }
 
-    pub fn get(&mut self, volume: &mut Volume, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
-        let hash = KeyHash::new(key);
-        let maps = self.iter_memtables().map(|memtable| &memtable.records);
-        if let Some(value) =
-            maps.chain([&self.row_cache]).find_map(|map| map.find_record(key, hash))
-        {
-            return Ok(value.map(Bytes::copy_from_slice));
-        }
-        let value = self.search_runs(volume, key, hash)?;
-        let id = self.row_cache.add_key(key, hash);
-        self.row_cache.set_value(id, value.as_deref());
-        Ok(value)
+    /// Newest first.
+    fn iter_record_maps(&self) -> impl Iterator<Item = &RecordMap> {
+        self.iter_memtables().map(|memtable| &memtable.records).chain([&self.row_cache])
     }
 
-    fn search_runs(
-        &self,
-        volume: &mut Volume,
-        key: &[u8],
-        hash: KeyHash,
-    ) -> Result<Option<Bytes>, CacheMiss> {
-        let prefix = KeyPrefix::new(key);
-        for run in self.runs.iter().filter(|run| compare_keys(&run.start_key, key).is_le()) {
-            if let Some(table) = run.find_tables_by_prefix(key, prefix).first()
-                && let Some(value) = volume.find_record(table, key, hash)?
-            {
-                return Ok(value);
-            }
+    /// Returns `None` if the result requires a search of the runs.
+    pub fn find_in_memory(&self, key: &[u8], hash: KeyHash) -> Option<Option<&[u8]>> {
+        self.iter_record_maps().find_map(|map| map.find_record(key, hash))
+    }
+
+    pub fn get(&mut self, volume: &mut Volume, key: &[u8]) -> Result<Option<&[u8]>, CacheMiss> {
+        let hash = KeyHash::new(key);
+        // The borrow checker rejects an early return of the value, so this keeps only its location.
+        let location = (self.iter_record_maps().enumerate())
+            .find_map(|(index, map)| Some((index, map.find_id(key, hash)?)));
+        if let Some((index, id)) = location {
+            return Ok(self.iter_record_maps().nth(index).and_then(|map| map.get_value(id)));
         }
-        Ok(None)
+        let record = iter_candidate_tables(&self.runs, key)
+            .find_map(|table| volume.find_record(table, key, hash).transpose());
+        let id = self.row_cache.set_record(key, hash, record.transpose()?.flatten().as_deref());
+        Ok(self.row_cache.get_value(id))
     }
 
     pub fn scan(

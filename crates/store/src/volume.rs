@@ -119,7 +119,7 @@ impl Volume {
     }
 }
 
-fn decode_handle(index_value: Option<&[u8]>) -> Option<BlockHandle> {
+pub fn decode_handle(index_value: Option<&[u8]>) -> Option<BlockHandle> {
     let mut input = index_value?;
     let mut read_field = || u32::try_from(read_varint(&mut input)?).ok();
     Some(BlockHandle { offset: read_field()?, length: read_field()? })

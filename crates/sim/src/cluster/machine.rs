@@ -71,6 +71,7 @@ impl Process {
 
     fn run_iteration(&mut self, now: Timestamp) {
         let local_time = now + self.clock_offset;
+        self.replica.prefetch_records(&self.inbox);
         for input in self.inbox.drain(..) {
             self.replica.handle_input(local_time, input);
         }

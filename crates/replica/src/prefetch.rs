@@ -1,0 +1,54 @@
+//! Looks up the records of several requests together, before the first of them executes.
+
+use flushline_namespace::key::{Key, Table, decode_integer};
+use flushline_namespace::value::decode_child;
+use flushline_protocol::{ClientMessage, InodeId, Operation, ShardId};
+
+use crate::{Input, Replica};
+
+impl Replica {
+    /// Speeds up the handling of `inputs`. It is optional, and changes no result.
+    pub fn prefetch_records(&mut self, inputs: &[Input]) {
+        if !self.is_serving() {
+            return;
+        }
+        let (shard, store) = (self.host.config.shard, self.host.node.store_mut());
+        let keys = &mut self.prefetch_keys;
+        keys.clear();
+        for input in inputs {
+            if let Input::Client { message: ClientMessage::Request(request), .. } = input {
+                append_named_keys(keys, &request.call.operation);
+            }
+        }
+        let mut children = Vec::new();
+        while !keys.is_empty() {
+            store.prefetch_records(keys.iter().map(|key| &**key), |key, value| {
+                children.extend(decode_local_child(shard, key, value));
+            });
+            keys.clear();
+            keys.extend(children.drain(..).map(Key::for_inode));
+        }
+    }
+}
+
+/// Covers the frequent operations only.
+fn append_named_keys(keys: &mut Vec<Key>, operation: &Operation) {
+    match operation {
+        Operation::Lookup { parent, name }
+        | Operation::Unlink { parent, name }
+        | Operation::Rename { parent, name, .. } => keys.push(Key::for_entry(*parent, name)),
+        Operation::Create { parent, name, id, .. } => {
+            keys.extend([Key::for_entry(*parent, name), Key::for_inode(*id)])
+        }
+        Operation::Getattr { inode } | Operation::Setattr { inode, .. } => {
+            keys.push(Key::for_inode(*inode))
+        }
+        _ => {}
+    }
+}
+
+/// Returns the inode that a record names, if it is an entry and the inode is on `shard`.
+fn decode_local_child(shard: ShardId, key: &[u8], value: &[u8]) -> Option<InodeId> {
+    let parent = decode_integer(key, 0).ok().filter(|_| key[0] == Table::Entry as u8)?;
+    Some(decode_child(InodeId(parent), value).ok()?.id).filter(|id| id.shard() == shard)
+}
