@@ -47,7 +47,7 @@ impl Client {
         let path = to_bytes(path.as_ref());
         let mut components = split_path(path)?;
         components.retain(|component| !component.is_empty());
-        let name = Name::try_from(components.pop().ok_or(Errno::EINVAL)?)?;
+        let name = Name::new(components.pop().ok_or(Errno::EINVAL)?)?;
         components.push(Bytes::new());
         let (parent, _) = self.walk_components(components, FinalSymlink::Follow).await?;
         if path.ends_with(b"/") {
@@ -233,7 +233,7 @@ impl Client {
                 b".." => current.id = self.lookup_parent(directory.id).await?,
                 _ => {
                     (current, attributes) =
-                        self.lookup_component(directory.id, component.try_into()?).await?
+                        self.lookup_component(directory.id, Name::new(component)?).await?
                 }
             }
             let is_followed = !components.is_empty() || final_symlink == FinalSymlink::Follow;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use flushline_protocol::{
     Append, ConsensusMessage, LogPosition, Lsn, ReadRound, ReplicaIndex, Term, Timestamp,
 };
@@ -26,6 +26,7 @@ pub struct Leader {
     peers: Vec<Peer>,
     /// Proposed since the last `advance`.
     proposals: Vec<Bytes>,
+    pub payload_buffer: BytesMut,
     heartbeat_deadline: Timestamp,
     stall_detector: FlushStallDetector,
     snapshot_count: u64,
@@ -118,6 +119,7 @@ impl Leader {
             phase: Phase::Starting,
             peers: context.config.iter_peers().map(create_peer).collect(),
             proposals: Vec::new(),
+            payload_buffer: BytesMut::new(),
             heartbeat_deadline: context.now(),
             stall_detector: FlushStallDetector::default(),
             snapshot_count: 0,

@@ -159,7 +159,8 @@ impl Node {
     pub fn propose(&mut self, label: &[u8], batch: &WriteBatch) -> LogPosition {
         let leader = self.state.as_serving_leader().expect("the node is not serving");
         let position = leader.next_position(&self.context);
-        leader.queue_proposal(encode_payload(label, batch));
+        let payload = encode_payload(&mut leader.payload_buffer, label, batch);
+        leader.queue_proposal(payload);
         position
     }
 

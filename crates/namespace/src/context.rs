@@ -1,6 +1,5 @@
 //! Typed access to a [`View`] during one execution.
 
-use bytes::Bytes;
 use flushline_protocol::{
     Attributes, Child, DirectoryEntry, Effect, Errno, FileKind, FileTime, Inode, InodeId, LockMode,
     Name, Object, codec,
@@ -22,7 +21,7 @@ pub trait View {
         &mut self,
         object: Object,
         mode: LockMode,
-    ) -> Result<Option<Bytes>, Self::Interrupt>;
+    ) -> Result<Option<&[u8]>, Self::Interrupt>;
 
     /// Returns up to `limit` entries with names greater than `after`.
     fn list_entries(
@@ -61,14 +60,14 @@ pub struct Context<'a, V> {
 }
 
 impl<V: View> Context<'_, V> {
-    pub fn read_object(&mut self, object: Object, mode: LockMode) -> Step<Option<Bytes>, V> {
+    pub fn read_object(&mut self, object: Object, mode: LockMode) -> Step<Option<&[u8]>, V> {
         self.view.read_object(object, mode).map_err(Stop::Interrupted)
     }
 
     /// Reads an inode. Of a directory, the parts in [`Object::Contents`] must not be used.
     pub fn read_inode(&mut self, id: InodeId, mode: LockMode) -> Step<Inode, V> {
         let value = self.read_object(Object::Inode(id), mode)?.ok_or(Errno::ENOENT)?;
-        Ok(value::decode_inode(id, &value)?)
+        Ok(value::decode_inode(id, value)?)
     }
 
     /// Reads an inode with all its attributes.
@@ -96,7 +95,7 @@ impl<V: View> Context<'_, V> {
         mode: LockMode,
     ) -> Step<Option<Child>, V> {
         let value = self.read_object(Object::Entry(parent, name.clone()), mode)?;
-        Ok(value.map(|value| value::decode_child(parent, &value)).transpose()?)
+        Ok(value.map(|value| value::decode_child(parent, value)).transpose()?)
     }
 
     /// Returns the searchable directory `parent` and its entry `name`.
@@ -112,7 +111,7 @@ impl<V: View> Context<'_, V> {
     /// Share-locks and returns the parent pointer of `directory`.
     pub fn read_parent(&mut self, directory: InodeId) -> Step<InodeId, V> {
         let value = self.read_object(Object::Parent(directory), LockMode::Shared)?;
-        Ok(codec::decode(&value.ok_or(Errno::ENOENT)?).map_err(MalformedRecord::from)?)
+        Ok(codec::decode(value.ok_or(Errno::ENOENT)?).map_err(MalformedRecord::from)?)
     }
 
     /// Writes back an exclusively locked inode, or deletes it if nothing refers to it.

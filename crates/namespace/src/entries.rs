@@ -156,7 +156,7 @@ impl<V: View> Context<'_, V> {
     fn check_fresh(&mut self, id: InodeId) -> Step<(), V> {
         // The counter only grows, so this check commutes with later grants.
         let next_number = self.read_object(Object::NextNumber(id.shard()), Update)?;
-        let granted_numbers = 1..value::decode_counter(next_number.as_deref())?;
+        let granted_numbers = 1..value::decode_counter(next_number)?;
         require(granted_numbers.contains(&id.number()), Errno::EINVAL)?;
         let existing = self.read_object(Object::Inode(id), Exclusive)?;
         Ok(require(existing.is_none(), Errno::EINVAL)?)

@@ -130,8 +130,7 @@ impl<V: View> Context<'_, V> {
 
     fn execute_grant(&mut self, shard: ShardId, count: u32) -> Step<Success, V> {
         require((1..=MAX_GRANT_IDS).contains(&count), Errno::EINVAL)?;
-        let first =
-            value::decode_counter(self.read_object(Object::NextNumber(shard), Update)?.as_deref())?;
+        let first = value::decode_counter(self.read_object(Object::NextNumber(shard), Update)?)?;
         let number = first + u64::from(count);
         require(number >> InodeId::NUMBER_BITS == 0, Errno::ENOSPC)?;
         self.effects.push(Effect::SetNextNumber { shard, number });

@@ -1,4 +1,5 @@
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -8,13 +9,21 @@ use crate::Errno;
 pub const MAX_NAME_BYTES: usize = 255;
 
 /// A directory entry name: 1 to 255 bytes without `/` or NUL, and neither `.` nor `..`.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
-#[serde(try_from = "Bytes")]
-pub struct Name(Bytes);
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Name(Arc<[u8]>);
 
 impl Name {
     pub fn new(bytes: impl AsRef<[u8]>) -> Result<Self, Errno> {
-        Bytes::copy_from_slice(bytes.as_ref()).try_into()
+        // Without an early exit, this loop is vectorized.
+        let has_reserved_byte = |name: &[u8]| {
+            name.iter().fold(false, |found, byte| found | (*byte == b'/') | (*byte == 0))
+        };
+        match bytes.as_ref() {
+            name if name.len() > MAX_NAME_BYTES => Err(Errno::ENAMETOOLONG),
+            b"" | b"." | b".." => Err(Errno::EINVAL),
+            name if has_reserved_byte(name) => Err(Errno::EINVAL),
+            name => Ok(Self(name.into())),
+        }
     }
 
     pub fn as_bytes(&self) -> &[u8] {
@@ -22,16 +31,14 @@ impl Name {
     }
 }
 
-impl TryFrom<Bytes> for Name {
-    type Error = Errno;
-
-    fn try_from(bytes: Bytes) -> Result<Self, Errno> {
-        match &bytes[..] {
-            name if name.len() > MAX_NAME_BYTES => Err(Errno::ENAMETOOLONG),
-            b"" | b"." | b".." => Err(Errno::EINVAL),
-            name if name.contains(&b'/') || name.contains(&0) => Err(Errno::EINVAL),
-            _ => Ok(Self(bytes)),
-        }
+impl<'de> Deserialize<'de> for Name {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let name = if deserializer.is_human_readable() {
+            Self::new(Bytes::deserialize(deserializer)?)
+        } else {
+            Self::new(<&[u8]>::deserialize(deserializer)?)
+        };
+        name.map_err(serde::de::Error::custom)
     }
 }
 

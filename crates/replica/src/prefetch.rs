@@ -9,7 +9,7 @@ use crate::{Input, Replica};
 impl Replica {
     /// Speeds up the handling of `inputs`. It is optional, and changes no result.
     pub fn prefetch_records(&mut self, inputs: &[Input]) {
-        if !self.is_serving() {
+        if !self.host.node.is_serving() {
             return;
         }
         let (shard, store) = (self.host.config.shard, self.host.node.store_mut());

@@ -20,6 +20,7 @@ use flushline_protocol::{
     Outcome, PeerMessage, ReadRound, Refusal, ReplicaId, Reply, RequestId, ServerMessage, Success,
     Timestamp, TransactionMessage,
 };
+use smallvec::SmallVec;
 
 pub use self::outbox::CrashScope;
 use self::outbox::Outbox;
@@ -66,7 +67,7 @@ pub struct Gate {
     pub outbox: Outbox,
     frontier: Lsn,
     /// Element `i` waits for the entry `frontier + 1 + i`.
-    awaiting_frontier: VecDeque<Vec<Waiter>>,
+    awaiting_frontier: VecDeque<SmallVec<[Waiter; 1]>>,
     /// Reads that first need their leadership confirmed, in round order.
     awaiting_round: VecDeque<(ReadRound, Vec<Waiter>)>,
     waiter_count: usize,
@@ -132,7 +133,7 @@ impl Gate {
         };
         let index = index as usize;
         if self.awaiting_frontier.len() <= index {
-            self.awaiting_frontier.resize_with(index + 1, Vec::new);
+            self.awaiting_frontier.resize_with(index + 1, SmallVec::new);
         }
         self.awaiting_frontier[index].push(waiter);
         self.waiter_count += 1;
@@ -173,9 +174,11 @@ impl Gate {
     }
 
     fn unwind_if(&mut self, mut predicate: impl FnMut(&mut Waiter) -> bool) {
-        let rounds = self.awaiting_round.iter_mut().map(|(_, waiters)| waiters);
         let mut unwound = Vec::new();
-        for waiters in self.awaiting_frontier.iter_mut().chain(rounds) {
+        for waiters in &mut self.awaiting_frontier {
+            unwound.extend(waiters.drain_filter(&mut predicate));
+        }
+        for (_, waiters) in &mut self.awaiting_round {
             unwound.extend(waiters.extract_if(.., &mut predicate));
         }
         self.waiter_count -= unwound.len();
@@ -196,8 +199,8 @@ impl Gate {
     }
 
     fn iter_messages(&self) -> impl Iterator<Item = &Message> {
-        let rounds = self.awaiting_round.iter().map(|(_, waiters)| waiters);
-        self.awaiting_frontier.iter().chain(rounds).flatten().map(|waiter| &waiter.message)
+        let rounds = self.awaiting_round.iter().flat_map(|(_, waiters)| waiters);
+        self.awaiting_frontier.iter().flatten().chain(rounds).map(|waiter| &waiter.message)
     }
 
     /// Counts the waiters that a client or an operator is waiting for.

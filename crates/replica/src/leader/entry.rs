@@ -7,11 +7,12 @@ use flushline_faults::Mutant;
 use flushline_history::EntryLabel;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::{self, MalformedRecord};
-use flushline_protocol::{Child, ClientId, Effect, InodeId, LogPosition, Lsn, Name, Object, codec};
+use flushline_protocol::{Child, ClientId, Effect, InodeId, LogPosition, Lsn, Name, codec};
 use flushline_store::WriteBatchBuilder;
 use serde::Serialize;
 
 use super::Leader;
+use super::overlay::{ObjectHash, ObjectHashes};
 use super::tasks::{Stop, TaskResult, Wait};
 use crate::gate::Message;
 use crate::host::Host;
@@ -23,7 +24,7 @@ pub struct DraftEntry {
     pub replaying_client: Option<ClientId>,
     batch: WriteBatchBuilder,
     value_buffer: Vec<u8>,
-    changed_objects: Vec<Object>,
+    changed_objects: ObjectHashes,
     watched_changes: Vec<(InodeId, Name, Option<Child>)>,
 }
 
@@ -78,7 +79,7 @@ impl Leader {
             replaying_client: None,
             batch: WriteBatchBuilder::with_capacity(384),
             value_buffer: Vec::with_capacity(128),
-            changed_objects: Vec::with_capacity(effects.len()),
+            changed_objects: ObjectHashes::new(),
             watched_changes: Vec::new(),
         };
         let (shard, store) = (host.config.shard, host.node.store_mut());
@@ -95,7 +96,7 @@ impl Leader {
                 Effect::UpdateContents { directory, time, size_change, link_change } => {
                     let key = Key::for_inode(*directory);
                     let stored = self.overlay.get(store, &key)?.ok_or(MalformedRecord)?;
-                    let mut inode = value::decode_inode(*directory, &stored)?;
+                    let mut inode = value::decode_inode(*directory, stored)?;
                     flushline_namespace::update_contents(
                         &mut inode.attributes,
                         *time,
@@ -109,11 +110,11 @@ impl Leader {
             if let Some(key) = Key::for_object(&object) {
                 draft.write_effect(&key, effect);
             }
-            draft.changed_objects.push(object);
+            draft.changed_objects.push(ObjectHash::new(&object));
         }
         if inode_count_change != 0 {
             let key = Key::new(Table::InodeCount);
-            let inode_count = value::decode_counter(self.overlay.get(store, &key)?.as_deref())?;
+            let inode_count = value::decode_counter(self.overlay.get(store, &key)?)?;
             draft.put(&key, &inode_count.saturating_add_signed(inode_count_change));
         }
         Ok(draft)
@@ -124,10 +125,12 @@ impl Leader {
         &mut self,
         host: &mut Host,
         label: &EntryLabel,
-        draft: DraftEntry,
+        mut draft: DraftEntry,
     ) -> LogPosition {
         let batch = draft.batch.finish();
-        let position = host.node.propose(&codec::encode(label), &batch);
+        draft.value_buffer.clear();
+        codec::encode_into(label, &mut draft.value_buffer);
+        let position = host.node.propose(&draft.value_buffer, &batch);
         assert_eq!(position, draft.position, "another entry was appended after the draft");
         if let EntryLabel::Executed(_)
         | EntryLabel::Decided { is_executed: true, .. }

@@ -1,13 +1,14 @@
 //! The executed state: the store, overlaid with the entries above the durable frontier.
 
 use std::collections::{VecDeque, hash_map};
+use std::hash::BuildHasher;
 use std::ops::ControlFlow;
 
-use bytes::Bytes;
 use flushline_faults::Mutant;
 use flushline_protocol::{ClientId, Lock, LockMode, Lsn, Object};
 use flushline_store::{CacheMiss, Store, WriteBatch};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use smallvec::SmallVec;
 
 use super::tasks::TaskResult;
 use super::unsaved_writes::UnsavedWrites;
@@ -15,6 +16,18 @@ use super::unsaved_writes::UnsavedWrites;
 /// Shows that a mutation observed no unsaved state other than its own client's provisional
 /// mutations, which that client replays if they are lost.
 pub struct IndependenceProof(());
+
+/// Stands for an object in dependency tracking. A collision only adds a needless dependency.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct ObjectHash(u64);
+
+pub type ObjectHashes = SmallVec<[ObjectHash; 4]>;
+
+impl ObjectHash {
+    pub fn new(object: &Object) -> Self {
+        Self(FxBuildHasher.hash_one(object))
+    }
+}
 
 struct UnsavedChange {
     /// The last entry that changed the object.
@@ -26,9 +39,9 @@ struct UnsavedChange {
 #[derive(Default)]
 pub struct Overlay {
     writes: UnsavedWrites,
-    changes: FxHashMap<Object, UnsavedChange>,
+    changes: FxHashMap<ObjectHash, UnsavedChange>,
     /// One for each batch of `writes`.
-    entries: VecDeque<(Lsn, Vec<Object>)>,
+    entries: VecDeque<(Lsn, ObjectHashes)>,
 }
 
 impl Overlay {
@@ -37,15 +50,13 @@ impl Overlay {
         &mut self,
         lsn: Lsn,
         batch: WriteBatch,
-        objects: Vec<Object>,
+        objects: ObjectHashes,
         replaying_client: Option<ClientId>,
     ) {
         self.writes.push_batch(batch);
         for object in &objects {
-            let change = self
-                .changes
-                .entry(object.clone())
-                .or_insert(UnsavedChange { lsn, replaying_client });
+            let change =
+                self.changes.entry(*object).or_insert(UnsavedChange { lsn, replaying_client });
             change.lsn = lsn;
             change.replaying_client.take_if(|client| Some(*client) != replaying_client);
         }
@@ -69,7 +80,7 @@ impl Overlay {
     /// A commutative update observes nothing, so it depends on nothing.
     fn iter_observed_changes(&self, locks: &[Lock]) -> impl Iterator<Item = &UnsavedChange> {
         let observed = locks.iter().filter(|lock| lock.mode != LockMode::Update);
-        observed.filter_map(|lock| self.changes.get(&lock.object))
+        observed.filter_map(|lock| self.changes.get(&ObjectHash::new(&lock.object)))
     }
 
     /// Returns the last unsaved entry that an execution with `locks` observed, or LSN 0.
@@ -87,11 +98,12 @@ impl Overlay {
         (is_independent || Mutant::EarlyLockRelease.is_active()).then_some(IndependenceProof(()))
     }
 
-    pub fn get(&self, store: &mut Store, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
-        match self.writes.find_value(key) {
-            Some(value) => Ok(value.map(Bytes::copy_from_slice)),
-            None => store.get(key),
-        }
+    pub fn get<'a>(
+        &'a self,
+        store: &'a mut Store,
+        key: &[u8],
+    ) -> Result<Option<&'a [u8]>, CacheMiss> {
+        self.writes.find_value(key).map_or_else(|| store.get_borrowed(key), Ok)
     }
 
     /// Visits in order the records from `start` on whose keys begin with `prefix`.

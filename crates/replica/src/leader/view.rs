@@ -55,7 +55,8 @@ impl Leader {
             .iter()
             .filter_map(|lock| Some((lock.object.clone(), Key::for_object(&lock.object)?)));
         keys.map(|(object, key)| {
-            Ok(Fact { object, value: self.overlay.get(host.node.store_mut(), &key)? })
+            let value = self.overlay.get(host.node.store_mut(), &key)?;
+            Ok(Fact { object, value: value.map(Bytes::copy_from_slice) })
         })
         .collect()
     }
@@ -87,16 +88,16 @@ impl View for ShardView<'_> {
         merge_lock(&mut self.locks, Lock { object, mode });
     }
 
-    fn read_object(&mut self, object: Object, mode: LockMode) -> Result<Option<Bytes>, Interrupt> {
+    fn read_object(&mut self, object: Object, mode: LockMode) -> Result<Option<&[u8]>, Interrupt> {
         let value = if object.shard() == self.shard {
             let key = Key::for_object(&object).expect("calls read only stored objects");
             self.overlay.get(self.store, &key).map_err(|miss| Interrupt::Stop(miss.into()))
         } else {
             let fact = self.facts.iter().find(|fact| fact.object == object);
-            fact.map(|fact| fact.value.clone())
+            fact.map(|fact| fact.value.as_deref())
                 .ok_or_else(|| Interrupt::MissingFact(object.clone()))
         };
-        self.lock_object(object, mode);
+        merge_lock(&mut self.locks, Lock { object, mode });
         value
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::LazyLock;
 
 use flushline_dataset::{Dataset, NamespaceConfig};
 use flushline_namespace::value::{self, MalformedRecord};
@@ -29,10 +30,12 @@ impl View for MemoryNamespace {
         &mut self,
         object: Object,
         _: LockMode,
-    ) -> Result<Option<Bytes>, MalformedRecord> {
+    ) -> Result<Option<&[u8]>, MalformedRecord> {
+        static NEXT_NUMBER: LazyLock<Vec<u8>> =
+            LazyLock::new(|| codec::encode(&(2 * FIRST_NEW_NUMBER)));
         Ok(match object {
-            Object::NextNumber(_) => Some(codec::encode(&(2 * FIRST_NEW_NUMBER)).into()),
-            _ => self.0.get(&object).cloned().map(Bytes::from),
+            Object::NextNumber(_) => Some(&NEXT_NUMBER),
+            _ => self.0.get(&object).map(Vec::as_slice),
         })
     }
 

@@ -114,6 +114,19 @@ impl Workload {
 
     fn run_read(&mut self, read: Read, store: &mut Store, oracle: &Oracle) -> Result<(), String> {
         let records = oracle.get_records(store.applied_position());
+        // Half of the keys, so that the others take the unbatched path.
+        if let Read::Get(key) = &read
+            && key.last().is_some_and(|byte| byte % 2 == 0)
+        {
+            let other_keys = records.keys().step_by(7).take(4).map(|key| &key[..]);
+            let mut is_correct = true;
+            store.prefetch_records(other_keys.chain([&key[..]]), |key, value| {
+                is_correct &= records.get(key).is_some_and(|expected| **expected == *value);
+            });
+            if !is_correct {
+                return Err(format!("the prefetch for {key:?} found a wrong value"));
+            }
+        }
         let result = match &read {
             Read::Get(key) => store
                 .get(key)
