@@ -23,9 +23,10 @@ pub enum Table {
     ResolvedBelow = 10,
 }
 
-/// A key or a key prefix. All but those with very long names stay on the stack.
+/// A key or a key prefix. All but those with very long names stay on the stack. At 128 bytes in
+/// all, a move still needs no call of `memcpy`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Key(SmallVec<[u8; 128]>);
+pub struct Key(SmallVec<[u8; 112]>);
 
 impl Key {
     pub fn new(table: Table) -> Self {
