@@ -68,8 +68,6 @@ pub struct Leader {
     parked_requests: FxHashMap<RequestId, TaskId>,
     /// The proposals that are parked or prepared here, and when their last copy arrived.
     active_proposals: FxHashMap<ProposalKey, Timestamp>,
-    /// The votes that the deciding shard has for each attempt.
-    votes: FxHashMap<(RequestId, u32), Vec<flushline_protocol::Proposal>>,
     /// Whether the stored prepares hold their locks again. Nothing executes before that.
     is_loaded: bool,
     is_reclaiming: bool,
@@ -98,7 +96,6 @@ impl Leader {
             tasks,
             parked_requests: FxHashMap::default(),
             active_proposals: FxHashMap::default(),
-            votes: FxHashMap::default(),
             is_loaded: false,
             is_reclaiming: false,
             first_mutation: None,

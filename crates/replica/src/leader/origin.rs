@@ -82,20 +82,19 @@ impl Leader {
             facts: facts.clone(),
             prepares: Vec::new(),
         };
-        let local_locks = list_local_locks(host, &proposal.locks);
-        proposal.facts.extend(self.read_facts(host, &local_locks)?);
-        let participants = list_participants(&proposal);
-        for &shard in &participants[..participants.len() - 1] {
-            if shard == host.config.shard {
-                self.admit_proposal(host, proposal.clone());
-            } else {
-                self.router.send_once(
-                    host,
-                    shard,
-                    dependency,
-                    TransactionMessage::Begin(proposal.clone()),
-                );
-            }
+        let first_shard = list_participants(&proposal)[0];
+        if first_shard == host.config.shard {
+            self.admit_proposal(host, proposal);
+        } else {
+            let local_locks = list_local_locks(host, &proposal.locks);
+            proposal.facts.extend(self.read_facts(host, &local_locks)?);
+            self.router.send_until_answered(
+                host,
+                exchange,
+                first_shard,
+                dependency,
+                TransactionMessage::Begin(proposal),
+            );
         }
         task.prediction.phase = Phase::Proposed;
         Err(Stop::Wait(Wait::Message))

@@ -44,53 +44,6 @@ impl Leader {
         }
     }
 
-    /// Merges the votes of all other participants into one proposal.
-    pub(super) fn collect_vote(&mut self, host: &mut Host, vote: Proposal) {
-        let (key, voter_count) =
-            ((vote.request.id, vote.attempt), list_participants(&vote).len() - 1);
-        let votes = self.votes.entry(key).or_default();
-        votes.retain(|other| other.prepares != vote.prepares);
-        votes.push(vote);
-        if votes.len() < voter_count {
-            return;
-        }
-        let mut votes = self.votes.remove(&key).expect("the entry exists");
-        votes.sort_by_key(|vote| vote.prepares[0].shard);
-        for vote in &mut votes {
-            vote.facts.retain(|fact| fact.object.shard() == vote.prepares[0].shard);
-        }
-        let mut merged = votes.remove(0);
-        for vote in votes {
-            vote.locks
-                .into_iter()
-                .filter(|lock| lock.object.shard() == vote.prepares[0].shard)
-                .for_each(|lock| merge_lock(&mut merged.locks, lock));
-            merged.facts.extend(vote.facts);
-            merged.prepares.extend(vote.prepares);
-        }
-        self.admit_proposal(host, merged);
-    }
-
-    /// Wait-die: a transaction waits only for a younger holder. Returns false if it must abort.
-    fn acquire_or_abort(
-        &mut self,
-        host: &mut Host,
-        task_id: TaskId,
-        proposal: &Proposal,
-        locks: &[Lock],
-    ) -> TaskResult<bool> {
-        let get_start = |proposal: &Proposal| (proposal.request.call.time, proposal.request.id);
-        if let Some(blocker) = self.locks.find_blocker(task_id, locks, LockDuration::Instant)
-            && self.transactions.prepared.values().any(|holder| {
-                holder.task == blocker.task && get_start(&holder.proposal) < get_start(proposal)
-            })
-        {
-            return Ok(false);
-        }
-        self.acquire_locks(host, task_id, proposal.request.id, locks, LockDuration::Instant)?;
-        Ok(true)
-    }
-
     pub(super) fn run_participant(
         &mut self,
         host: &mut Host,
@@ -120,7 +73,7 @@ impl Leader {
                 for lock in
                     self.evaluate_call(host, request.id, &request.call, &proposal.facts)?.locks
                 {
-                    if lock.object.shard() == shard {
+                    if participants[proposal.prepares.len()..].contains(&lock.object.shard()) {
                         merge_lock(&mut proposal.locks, lock);
                     }
                 }
@@ -138,7 +91,7 @@ impl Leader {
     ) -> TaskResult {
         let (shard, request) = (host.config.shard, proposal.request.id);
         let locks = list_local_locks(host, &proposal.locks);
-        let is_settled = is_settled || !self.acquire_or_abort(host, task_id, proposal, &locks)?;
+        self.acquire_locks(host, task_id, request, &locks, LockDuration::UntilResolved)?;
         let facts = self.read_facts(host, &locks)?;
         let mut draft = self.draft_entry(host, &[])?;
 
@@ -163,17 +116,16 @@ impl Leader {
     pub(super) fn hold_locks_and_vote(&mut self, host: &mut Host, id: TransactionId) {
         let prepared = &self.transactions.prepared[&id];
         let (proposal, lsn) = (&prepared.proposal, prepared.own_prepare().position.lsn);
-        let is_refusal = proposal.facts.iter().any(|fact| matches!(fact.object, Object::Reply(..)));
         if self.locks.hold(
             prepared.task,
             proposal.request.id,
-            &list_local_locks(host, if is_refusal { &[] } else { &proposal.locks }),
+            &list_local_locks(host, &proposal.locks),
         ) {
             host.record_event(ServerEvent::LockWaitEnded { waiter: proposal.request.id });
         }
         self.active_proposals.insert(ProposalKey::new(proposal, host.config.shard), host.now);
 
-        let next_shard = list_participants(proposal).pop().expect("a proposal has participants");
+        let next_shard = list_participants(proposal)[proposal.prepares.len()];
         let mutant = if proposal.prepares.len() == 1 {
             Mutant::EarlyVote
         } else {
@@ -208,9 +160,7 @@ impl Leader {
         evaluation.locks.push(build_reply_lock(request));
         let (local_locks, remote_locks): (Vec<_>, Vec<_>) =
             evaluation.locks.into_iter().partition(|lock| lock.object.shard() == host.config.shard);
-        let is_settled = is_settled
-            || facts.iter().any(|fact| matches!(fact.object, Object::Reply(..)))
-            || !self.acquire_or_abort(host, task_id, proposal, &local_locks)?;
+        self.acquire_locks(host, task_id, request.id, &local_locks, LockDuration::Instant)?;
 
         let may_execute = !is_settled
             && !facts.iter().any(|fact| matches!(fact.object, Object::Reply(..)))

@@ -11,8 +11,10 @@ use flushline_protocol::{
 };
 
 use super::Leader;
+use super::requests::build_reply_lock;
 use super::router::Router;
 use super::tasks::{Task, TaskResult, Wait};
+use super::transactions::list_participants;
 use crate::gate::Message;
 use crate::host::Host;
 
@@ -21,6 +23,16 @@ const DECISION_OVERDUE_AGE: Duration = Duration::from_millis(100);
 
 /// A decision that cannot retire after this long suggests that a participant has a new leader.
 const RETIREMENT_OVERDUE_AGE: Duration = Duration::from_secs(2);
+
+/// Whether `proposal` has visited the right shards, and this one is next.
+fn is_valid_proposal(host: &Host, proposal: &Proposal) -> bool {
+    let participants = list_participants(proposal);
+    let visited = proposal.prepares.iter().map(|prepare| prepare.shard).chain([host.config.shard]);
+    participants.len() >= 2
+        && participants.starts_with(&visited.collect::<Vec<_>>())
+        && participants.iter().all(|shard| shard.0 < host.config.shard_count)
+        && proposal.locks.contains(&build_reply_lock(&proposal.request))
+}
 
 impl Leader {
     pub fn handle_transaction_message(
@@ -38,16 +50,15 @@ impl Leader {
                 self.spawn_task(host, Task::Fetch { from, request, objects })
             }
             TransactionMessage::Fetched { request, facts } => self.handle_fetched(request, facts),
-            TransactionMessage::Begin(proposal) => self.admit_proposal(host, proposal),
-            TransactionMessage::Vote(vote) => self.collect_vote(host, vote),
-            TransactionMessage::Decision(decision) => {
-                let shard = host.config.shard;
-                if let Some(prepare) =
-                    decision.prepares.iter().find(|prepare| prepare.shard == shard)
-                {
-                    let id = flushline_protocol::TransactionId { shard, lsn: prepare.position.lsn };
-                    self.handle_decision(host, id, Some(decision));
+            TransactionMessage::Begin(proposal) | TransactionMessage::Vote(proposal) => {
+                if is_valid_proposal(host, &proposal) {
+                    self.admit_proposal(host, proposal);
+                } else {
+                    tracing::warn!(%from, request = %proposal.request.id, "dropped an invalid proposal");
                 }
+            }
+            TransactionMessage::Decision(decision) => {
+                self.handle_decision(host, decision.transaction, Some(decision))
             }
             TransactionMessage::Retired(id) => self.handle_decision(host, id, None),
             TransactionMessage::QueryResolved => {
