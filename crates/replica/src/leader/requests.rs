@@ -290,7 +290,7 @@ impl Leader {
 
 fn read_usage(host: &mut Host, overlay: &Overlay) -> TaskResult<Success> {
     let store = host.node.store_mut();
-    let inode_count = decode_counter(overlay.get(store, &Key::new(Table::InodeCount))?.as_deref())?;
+    let inode_count = decode_counter(overlay.get(store, &Key::new(Table::InodeCount))?)?;
     let capacity_bytes = host.config.node.store.capacity_bytes;
     Ok(Success::Usage { inode_count, capacity_bytes, used_bytes: store.used_bytes() })
 }
