@@ -27,14 +27,23 @@ enum OwnerState {
     Holding,
 }
 
+/// How late the decision of a holder is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lateness {
+    OnTime,
+    Overdue,
+    LongOverdue,
+}
+
 struct Owner {
     request: RequestId,
     state: OwnerState,
     locks: Vec<Lock>,
     /// Whom a waiter waits for.
     blocker: Option<Blocker>,
-    /// A holder whose decision is overdue.
-    is_overdue: bool,
+    lateness: Lateness,
+    /// A waiter that has given up its queue positions at least once.
+    has_yielded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,6 +92,12 @@ impl LockTable {
         locks: &[Lock],
         duration: LockDuration,
     ) -> Option<Blocker> {
+        if let Some(Owner { locks: positions, blocker: Some(blocker), .. }) = self.owners.get(&task)
+            && positions.is_empty()
+            && self.is_holding(blocker.task)
+        {
+            return Some(blocker.clone());
+        }
         let find_last_before = |state, end: TaskId| {
             locks.iter().find_map(|lock| {
                 let queue = self.queues.get(&lock.object)?;
@@ -115,7 +130,10 @@ impl LockTable {
     ) -> bool {
         // A wait for an overdue holder can last as long as another shard's outage. Keeping queue
         // positions meanwhile would extend that outage to objects that are not in doubt.
-        let locks = if self.owners[&blocker.task].is_overdue { &[] } else { locks };
+        // A waiter that yields every time starves behind a series of slow holders, though.
+        let has_yielded = self.owners.get(&task).is_some_and(|owner| owner.has_yielded);
+        let threshold = if has_yielded { Lateness::LongOverdue } else { Lateness::Overdue };
+        let locks = if self.owners[&blocker.task].lateness >= threshold { &[] } else { locks };
         let previous = self.insert_owner(task, request, locks, Some(blocker));
         previous.is_some_and(|previous| previous.locks != locks)
     }
@@ -134,10 +152,10 @@ impl LockTable {
         self.owners.get(&task).is_some_and(|owner| owner.state == OwnerState::Holding)
     }
 
-    /// Returns whether the holder `task` was not overdue before.
-    pub fn mark_overdue(&mut self, task: TaskId) -> bool {
+    /// Returns whether the holder `task` had another lateness before.
+    pub fn set_lateness(&mut self, task: TaskId, lateness: Lateness) -> bool {
         let owner = self.owners.get_mut(&task).expect("a prepared transaction holds locks");
-        !std::mem::replace(&mut owner.is_overdue, true)
+        std::mem::replace(&mut owner.lateness, lateness) != lateness
     }
 
     /// The number of objects that are held or waited for.
@@ -172,9 +190,17 @@ impl LockTable {
                 task,
             ));
         }
+        let has_yielded = locks.is_empty() || previous.as_ref().is_some_and(|it| it.has_yielded);
         self.owners.insert(
             task,
-            Owner { request, state, locks: locks.to_vec(), blocker, is_overdue: false },
+            Owner {
+                request,
+                state,
+                locks: locks.to_vec(),
+                blocker,
+                lateness: Lateness::OnTime,
+                has_yielded,
+            },
         );
         previous
     }
@@ -233,9 +259,26 @@ mod tests {
     fn a_reader_behind_an_overdue_holder_stops_nobody() {
         let table = &mut LockTable::default();
         request_lock(table, 1, Update, UntilResolved);
-        assert!(table.mark_overdue(TaskId(FileTime(0), 1)));
+        assert!(table.set_lateness(TaskId(FileTime(0), 1), Lateness::Overdue));
         assert_eq!(request_lock(table, 2, Shared, Instant), Some(1));
         assert_eq!(request_lock(table, 3, Update, UntilResolved), None);
+    }
+
+    #[test]
+    fn a_reader_yields_again_only_to_a_long_overdue_holder() {
+        for (lateness, expected) in [(Lateness::Overdue, Some(2)), (Lateness::LongOverdue, None)] {
+            let table = &mut LockTable::default();
+            let [first, second] = [1, 3].map(|number| TaskId(FileTime(0), number));
+            request_lock(table, 1, Update, UntilResolved);
+            table.set_lateness(first, Lateness::Overdue);
+            request_lock(table, 2, Shared, Instant);
+            request_lock(table, 3, Update, UntilResolved);
+            assert_eq!(request_lock(table, 2, Shared, Instant), Some(1));
+            table.set_lateness(second, lateness);
+            table.release(first);
+            assert_eq!(request_lock(table, 2, Shared, Instant), Some(3));
+            assert_eq!(request_lock(table, 4, Update, UntilResolved), expected);
+        }
     }
 
     #[test]

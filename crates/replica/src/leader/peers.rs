@@ -11,6 +11,7 @@ use flushline_protocol::{
 };
 
 use super::Leader;
+use super::locks::Lateness;
 use super::requests::build_reply_lock;
 use super::router::Router;
 use super::tasks::{Task, TaskResult, Wait};
@@ -20,6 +21,9 @@ use crate::host::Host;
 
 /// A prepare without a decision after this long probably waits for a shard that is down.
 const DECISION_OVERDUE_AGE: Duration = Duration::from_millis(100);
+
+/// The same for a waiter that was overtaken before. It exceeds the duration of a failover.
+const DECISION_LONG_OVERDUE_AGE: Duration = Duration::from_secs(1);
 
 /// A decision that cannot retire after this long suggests that a participant has a new leader.
 const RETIREMENT_OVERDUE_AGE: Duration = Duration::from_secs(2);
@@ -124,10 +128,16 @@ impl Leader {
             .prepared
             .iter()
             .filter(|(_, prepared)| host.now - prepared.prepared_at >= DECISION_OVERDUE_AGE);
-        for (id, task) in overdue.map(|(id, prepared)| (*id, prepared.task)).collect::<Vec<_>>() {
+        let overdue = overdue.map(|(id, it)| (*id, it.task, host.now - it.prepared_at));
+        for (id, task, age) in overdue.collect::<Vec<_>>() {
+            let lateness = if age < DECISION_LONG_OVERDUE_AGE {
+                Lateness::Overdue
+            } else {
+                Lateness::LongOverdue
+            };
             if Mutant::AbortOnTimeout.is_active() {
                 self.handle_decision(host, id, None);
-            } else if self.locks.mark_overdue(task) {
+            } else if self.locks.set_lateness(task, lateness) {
                 self.tasks.wake_waiters(Wait::LockRelease(task));
             }
         }
