@@ -35,7 +35,8 @@ missing. A first version also let it add shards. That is unsafe: a repeated vote
 reach a second decider. Participants now add locks only on shards that are already on the route.
 
 What remains: a rename can abort repeatedly while other renames keep replacing its target with inodes of an earlier or
-uninvolved shard. Each such abort means that another rename succeeded.
+uninvolved shard. Each such abort means that another rename succeeded. [scale-failures.md](scale-failures.md)
+measures it, and revises the queue order below.
 
 ## Locks
 

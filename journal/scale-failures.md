@@ -1,0 +1,48 @@
+# Provoking and proving the three scale failures
+
+All runs: seed 1 unless stated, 16 shards, 4,000 clients, a shared 32-core AMD EPYC machine.
+
+## Starvation: overload and unfairness
+
+A simulated rename timed out at 8,000 operations/s on 40 files (seed 10052). Without faults or deadlines, 3 s of a
+similar load took 26 to 37 s to drain, so the hot names are overloaded, and that seed still times out. But fair queues
+would finish the first second's calls after a third of the drain, and some finished last: a transaction went to the
+tail of a queue at every participant, abort and election. Seconds, for seeds 1, 2 and 3:
+
+| Queue order | Slowest call of the first second | Drained after |
+|---|---|---|
+| Arrival | 26.6, 35.8, 25.8 | 27.6, 36.8, 26.4 |
+| Arrival, and wake waiters in that order | 22.6, 34.4, 22.3 | 22.8, 36.2, 22.7 |
+| Retries of aborted transactions first | 18.2, 20.2, 9.3 | 18.8, 23.3, 19.6 |
+| Both | 23.5, 30.8, 27.8 | 24.3, 37.5, 29.4 |
+| **The call's timestamp** | 6.1, 9.9, 5.8 | 15.9, 25.9, 18.4 |
+| The same, and wake waiters in that order | 5.8, 9.1, 7.8 | 18.4, 29.3, 23.6 |
+| The same, never giving up queue positions | 7.9, 8.4, 7.4 | 21.3, 24.8, 19.5 |
+
+The timestamp needs no new state and survives elections. The guess that repeated aborts starve a rename was wrong: no
+call aborted more than 6 times in any variant. Aborts still have no bound.
+
+A waiter also gave up its queue positions behind every holder older than 100 ms, so a series of slow holders could
+overtake it forever. Now it does so a second time only behind a holder older than 1 s.
+
+## Measurements that would have proved nothing
+
+- With "between faults" as the latency baseline, the p99 ratio was 0.16: the baseline held each fault's backlog. It now
+  starts 2 s after a fault, and the campaign ends with a phase without faults or bursts.
+- Stalling only the leader's disk cannot park an fsync for long, because two followers save the entry. Hence
+  `stall_peers`.
+- A lock chain unwinds from its end, so a stall of its first shard met a chain of depth 1. The campaign stalls the last
+  shard meanwhile.
+- Each retransmission of an unsaved mutation took another waiter. By calculation, a stall at 3,000 mutations/s fills
+  all 65,536 in about 5 s, close to the time that 10,000 writes need. A copy now shares the waiter.
+
+## Failed runs
+
+None broke a safety promise. Load averages are those of the whole machine.
+
+| Campaign | Load average | Result | Cause |
+|---|---|---|---|
+| flush-window, twice | 89 to 157 | 470 and 1,346 pending writes; `unexplained-timeout` | 3 to 4 cores for the run: a server writes once per loop iteration. Before the fix for retransmissions. |
+| fsync-freeze, twice | 102 to 153 | 18 and 17 of 20 freezes; fsync recovery 1.3 and 4.0 s; p99 ratio 31 in the second | 6 cores. The first also failed to report killed waiters. |
+| rename-storm, six times | 47 to 157 | Timeouts, three times as `unexplained-timeout` | About 11 cores or fewer, of the 19 that it uses. Latency grows before the first fault. |
+| rename-storm | 20 to 31 | Slowest rename 9.5 s; deep chains in 2 of 5 first and middle faults | That rename waited for one name which 34 operations/s competed for, behind a waiter that kept yielding. Before the 1 s rule. |
