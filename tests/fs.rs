@@ -92,10 +92,10 @@ fn batch_answers_every_line_and_continues_after_invalid_ones() {
     run_script(
         batch,
         r#"
-        {"op":"mkdir","path":"/a","shard":1}      => {"ok":true,"id":4503599627370498,"saved":true}
+        {"op":"mkdir","path":"/a","shard":1}      => {"ok":true,"id":4503599627370497,"saved":true}
         {"op":"watch","path":"/a"}                => {"handle":1}
-        {"op":"create","path":"/a/f","durability":"async"} => {"id":4503599627370499,"saved":false}
-        {"op":"events","handle":1,"timeout_ms":50000} => {"events":[{"event":"set","name":"f","id":4503599627370499,"kind":"file"}]}
+        {"op":"create","path":"/a/f","durability":"async"} => {"id":4503599627370498,"saved":false}
+        {"op":"events","handle":1,"timeout_ms":50000} => {"events":[{"event":"set","name":"f","id":4503599627370498,"kind":"file"}]}
         {"op":"events","handle":1}                => {"events":[]}
         {"op":"rename","path":"/a/f","to":[255]}  => {"ok":true,"saved":true}
         {"op":"stat","path":"/a/f"}               => {"ok":false,"error":"ENOENT"}

@@ -229,10 +229,13 @@ impl InitialNamespace for Dataset {
 
     fn count_inodes(&self, shard: ShardId) -> u64 {
         let root_count = u64::from(shard == InodeId::ROOT.shard());
-        root_count + self.get_next_number(shard) - self.tree.numbers.start
+        root_count + (self.tree.numbers.end - self.tree.numbers.start) + self.count_files(shard)
     }
 
     fn get_next_number(&self, shard: ShardId) -> u64 {
+        if self.count_inodes(shard) == 0 {
+            return 1;
+        }
         self.tree.numbers.end + self.count_files(shard)
     }
 }
