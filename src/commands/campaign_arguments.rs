@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use flushline_campaign::{Campaign, Override, Verdict};
+use flushline_campaign::{Campaign, Override, Report, Verdict};
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
 use strum::VariantNames;
@@ -62,6 +62,12 @@ pub fn create_output_directory(path: &Path) -> anyhow::Result<RunDirectory> {
         return Err(reject_input(format!("{}: expected a new or empty directory", context())));
     }
     Ok(RunDirectory::new(path))
+}
+
+pub fn write_reports(report: &Report, directory: &RunDirectory) -> anyhow::Result<()> {
+    flushline_report::write_reports(report, directory).with_context(|| {
+        format!("cannot write report.html and junit.xml in {}", directory.path().display())
+    })
 }
 
 impl From<Verdict> for Exit {

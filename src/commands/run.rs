@@ -9,7 +9,7 @@ use flushline_agent::Inventory;
 use flushline_harness::{EMBEDDED_CAMPAIGN, RunOptions, run_campaign};
 use flushline_history::RunDirectory;
 
-use super::campaign_arguments::{CampaignArguments, create_output_directory};
+use super::campaign_arguments::{CampaignArguments, create_output_directory, write_reports};
 use crate::exit::{Exit, reject_input};
 
 const DEFAULT_OUTPUT_PARENT: &str = "flushline-runs";
@@ -71,6 +71,7 @@ impl Arguments {
         };
         let report = run_campaign(&campaign, &options);
         write!(io::stdout(), "{:<16} {}\n{report}", "output", options.directory.path().display())?;
+        write_reports(&report, &options.directory)?;
         Ok(report.verdict.into())
     }
 }

@@ -7,7 +7,7 @@ use anyhow::Context;
 use flushline_campaign::{Campaign, Verdict};
 use flushline_sim::{EMBEDDED_CAMPAIGN, RunOptions, SweepReport, run_seed, run_seeds};
 
-use super::campaign_arguments::{CampaignArguments, create_output_directory};
+use super::campaign_arguments::{CampaignArguments, create_output_directory, write_reports};
 use crate::exit::{Exit, reject_input};
 
 const PROGRESS_INTERVAL_S: f64 = 5.0;
@@ -58,6 +58,9 @@ impl Arguments {
             let seed = self.seed.unwrap_or(campaign.seed);
             let report = run_seed(&campaign, seed, &options).map_err(reject_input)?;
             write!(std::io::stdout(), "{report}")?;
+            if let Some(directory) = &options.output_directory {
+                write_reports(&report, directory)?;
+            }
             report.verdict
         };
         Ok(verdict.into())
@@ -90,6 +93,9 @@ fn run_sweep(
     let sweep = pool.install(|| run_seeds(campaign, seeds, options, print_progress));
     let sweep = sweep.map_err(reject_input)?;
     write!(std::io::stdout(), "{sweep}")?;
+    if let (Some(report), Some(directory)) = (&sweep.recorded_report, &options.output_directory) {
+        write_reports(report, directory)?;
+    }
     Ok(sweep.verdict)
 }
 

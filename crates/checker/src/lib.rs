@@ -28,6 +28,7 @@ mod shard;
 mod tree;
 mod workers;
 
+pub use audit::find_flushed_positions;
 pub use checker::{Checker, Config};
 pub use report::*;
 pub use rule::Rule;

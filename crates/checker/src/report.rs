@@ -97,7 +97,18 @@ pub struct CrashSummary {
     pub overwrite_count: u64,
     /// Pending writes with a sector that fell back to an earlier version.
     pub lost_write_count: u64,
+    /// The pending writes in submission order, run-length encoded.
+    pub write_outcomes: Vec<(WriteOutcome, u64)>,
     pub is_reachable: bool,
+}
+
+/// Whether none, some or all sectors of a pending write fell back to an earlier version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum WriteOutcome {
+    Kept,
+    Torn,
+    Lost,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

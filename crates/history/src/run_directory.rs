@@ -31,6 +31,11 @@ impl RunDirectory {
         self.0.join("report.json")
     }
 
+    /// The locks and waiters of a run that stopped making progress.
+    pub fn status_dump_path(&self) -> PathBuf {
+        self.0.join("status.json")
+    }
+
     pub fn crash_directory(&self) -> PathBuf {
         self.0.join("crashes")
     }

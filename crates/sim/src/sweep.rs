@@ -25,6 +25,9 @@ const MAX_PRINTED_SEEDS: usize = 10;
 /// The sum over a range of seeds. Apart from times, it does not depend on the number of threads.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct SweepReport {
+    /// The report of the seed whose run directory was written.
+    #[serde(skip)]
+    pub recorded_report: Option<Report>,
     /// The most severe verdict of any seed.
     pub verdict: Verdict,
     pub first_seed: u64,
@@ -85,6 +88,7 @@ pub fn run_seeds(
         let recorded = run_seed(campaign, seed, options)?;
         let recording_error = recorded.errors.first().cloned();
         sweep.verdict = sweep.verdict.max(recorded.verdict);
+        sweep.recorded_report = Some(recorded.clone());
         let write_error =
             sweep.write_file(recorded, directory).err().map(|error| error.to_string());
         if let Some(error) = recording_error.or(write_error) {

@@ -11,6 +11,7 @@ use flushline_checker::{CheckReport, Latency, Measurements, Violation};
 use flushline_disk::CrashSummary;
 use flushline_faults::CrashPoint;
 use flushline_history::RunDirectory;
+use flushline_protocol::Timestamp;
 use flushline_workload::{PatternCounts, RenamePattern};
 use serde::{Deserialize, Serialize};
 use strum::IntoEnumIterator;
@@ -73,6 +74,9 @@ pub struct Report {
     pub command: String,
     pub wall_s: f64,
     pub load_s: f64,
+    /// On the clock of the history.
+    pub load_start_time: Timestamp,
+    pub shard_count: u16,
     pub violations: Vec<Violation>,
     pub requirements: Vec<RequirementResult>,
     /// Why the history is incomplete.
@@ -223,6 +227,8 @@ impl Report {
             command: results.command,
             wall_s: results.wall_time.as_secs_f64(),
             load_s: results.load_time.as_secs_f64(),
+            load_start_time: results.schedule.load_start_time,
+            shard_count: campaign.cluster.shards,
             violations,
             requirements: Vec::new(),
             gaps,

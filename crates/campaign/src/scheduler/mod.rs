@@ -65,6 +65,7 @@ pub struct FaultRecord {
 
 #[derive(Clone, Debug, Default)]
 pub struct ScheduleReport {
+    pub load_start_time: Timestamp,
     pub failover_count: u64,
     /// How often all servers of a machine were seen to restart.
     pub machine_restart_count: u64,
@@ -124,7 +125,7 @@ impl Scheduler {
                 network_rules: BTreeMap::new(),
                 action_count: 0,
             },
-            report: ScheduleReport::default(),
+            report: ScheduleReport { load_start_time: now, ..ScheduleReport::default() },
         }
     }
 

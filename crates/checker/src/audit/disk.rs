@@ -1,7 +1,7 @@
 //! `reachability`: verifies every crash of one simulated disk against its trace.
 
-use flushline_history::{DiskEvent, SectorState};
-use flushline_protocol::{ReplicaId, Timestamp};
+use flushline_history::{DiskEvent, Event, Record, SectorState};
+use flushline_protocol::{LogPosition, ReplicaId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::flushed_log::FlushedLog;
@@ -110,6 +110,7 @@ impl DiskAudit {
             pending_write_count: counts.pending_write_count,
             overwrite_count: counts.overwrite_count,
             lost_write_count: counts.lost_write_count,
+            write_outcomes: counts.write_outcomes,
             is_reachable: result.is_ok(),
         });
         if let Err(error) = result {
@@ -144,4 +145,26 @@ impl DiskAudit {
         let page = self.image_checksums.entry(sector / PAGE_SECTORS).or_default();
         &mut page[(sector % PAGE_SECTORS) as usize]
     }
+}
+
+/// Returns the end of the flushed log of `replica` at each of the ascending `times`. `read_record`
+/// yields the records of its disk from the start.
+pub fn find_flushed_positions<E>(
+    replica: ReplicaId,
+    times: impl IntoIterator<Item = Timestamp>,
+    mut read_record: impl FnMut() -> Result<Option<Record>, E>,
+) -> Result<Vec<LogPosition>, E> {
+    let (mut audit, mut findings) = (DiskAudit::new(replica), Findings::default());
+    let mut next_record = read_record()?;
+    let mut positions = Vec::new();
+    for time in times {
+        while let Some(record) = next_record.take_if(|record| record.time <= time) {
+            if let Event::Disk(event) = record.event {
+                audit.handle_event(record.time, event, &mut findings);
+            }
+            next_record = read_record()?;
+        }
+        positions.push(audit.log.get_position());
+    }
+    Ok(positions)
 }

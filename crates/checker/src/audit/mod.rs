@@ -10,3 +10,4 @@ pub(crate) use self::disk::DiskAudit;
 pub(crate) use self::log::{CommittedLog, Entry};
 pub(crate) use self::output::{OutputAudit, ProvisionalSend};
 pub(crate) use self::transactions::TransactionAudit;
+pub use disk::find_flushed_positions;

@@ -4,6 +4,7 @@ use flushline_history::SectorState;
 use rustc_hash::FxHashMap;
 
 use super::{Trace, Version};
+use crate::WriteOutcome;
 
 /// Verifies states of one trace, each in time linear in its sectors and pending writes.
 #[derive(Clone, Debug, Default)]
@@ -54,6 +55,19 @@ pub(crate) struct WindowCounts {
     pub pending_write_count: u64,
     pub overwrite_count: u64,
     pub lost_write_count: u64,
+    pub write_outcomes: Vec<(WriteOutcome, u64)>,
+}
+
+impl WindowCounts {
+    fn add_write(&mut self, outcome: WriteOutcome, is_overwrite: bool) {
+        self.pending_write_count += 1;
+        self.overwrite_count += u64::from(is_overwrite);
+        self.lost_write_count += u64::from(outcome != WriteOutcome::Kept);
+        match self.write_outcomes.last_mut() {
+            Some((last, count)) if *last == outcome => *count += 1,
+            _ => self.write_outcomes.push((outcome, 1)),
+        }
+    }
 }
 
 impl Verifier {
@@ -193,18 +207,22 @@ impl Verifier {
         let mut is_dirty = vec![false; targets.len()];
         let mut indexes = 0u32..;
         for write in self.transfers.chunk_by(|a, b| a.version.write_id == b.version.write_id) {
-            let (mut is_pending, mut is_overwrite, mut is_lost) = (false, false, false);
+            let (mut is_kept, mut is_overwrite, mut is_lost) = (false, false, false);
             for (transfer, index) in write.iter().zip(&mut indexes) {
                 let slot = transfer.slot as usize;
                 if index >= durable_ends[slot] {
-                    is_pending = true;
+                    is_kept |= index < surviving_ends[slot];
                     is_overwrite |= std::mem::replace(&mut is_dirty[slot], true);
                     is_lost |= index >= surviving_ends[slot];
                 }
             }
-            counts.pending_write_count += u64::from(is_pending);
-            counts.overwrite_count += u64::from(is_overwrite);
-            counts.lost_write_count += u64::from(is_lost);
+            let outcome = match (is_kept, is_lost) {
+                (false, false) => continue,
+                (true, false) => WriteOutcome::Kept,
+                (true, true) => WriteOutcome::Torn,
+                (false, true) => WriteOutcome::Lost,
+            };
+            counts.add_write(outcome, is_overwrite);
         }
         counts
     }

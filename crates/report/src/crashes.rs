@@ -1,0 +1,74 @@
+//! The table of crashes, with the outcome of each pending write.
+
+use std::collections::BTreeMap;
+
+use flushline_campaign::Report;
+use flushline_checker::{CrashSummary, WriteOutcome};
+use maud::{Markup, html};
+
+use crate::plot::{format_count, render_legend, subtract_times};
+
+const OUTCOME_CLASSES: [(WriteOutcome, &str); 3] =
+    [(WriteOutcome::Kept, "kept"), (WriteOutcome::Torn, "torn"), (WriteOutcome::Lost, "lost")];
+const WRITE_WIDTH: u64 = 12;
+const MAX_STRIP_WIDTH: u64 = 360;
+
+pub fn render_crashes(report: &Report) -> Markup {
+    let recorded: BTreeMap<_, _> = report.crashes.iter().map(|crash| (crash.id, crash)).collect();
+    let mut crashes: Vec<_> = report.measurements.crashes.iter().collect();
+    crashes.sort_by_key(|crash| crash.crash_id);
+    let losing_count = crashes.iter().filter(|crash| crash.lost_write_count > 0).count();
+    html! {
+        section #crashes {
+            h2 { "Crashes " small { (crashes.len()) " disks, " (losing_count) " lost writes" } }
+            (render_legend(&[("kept", "survived"), ("torn", "lost some sectors"), ("lost", "lost every sector")]))
+            .scroll.long { table {
+                thead { tr {
+                    th.number { "Id" } th.number { "Time, s" } th { "Disk" } th { "Strategy" }
+                    th.number { "Pending" } th.number { "Lost" }
+                    th { "Pending writes in submission order" } th { "State" } th { "Image digest" }
+                } }
+                @for crash in crashes {
+                    @let record = recorded.get(&crash.crash_id);
+                    tr id={ "crash-" (crash.crash_id) } {
+                        td.number { (crash.crash_id) }
+                        td.number { (format!("{:.2}", subtract_times(crash.time, report.load_start_time))) }
+                        td { (crash.replica) }
+                        td { @if let Some(record) = record { (record.strategy) } }
+                        td.number { (format_count(crash.pending_write_count)) }
+                        td.number { (format_count(crash.lost_write_count)) }
+                        td { (render_writes(crash)) }
+                        @if crash.is_reachable { td { "reachable" } } @else { td.violation { "unreachable" } }
+                        td { @if let Some(record) = record { code { (format!("{:.12}", record.image_digest.to_string())) } } }
+                    }
+                }
+            } }
+        }
+    }
+}
+
+/// Draws one cell per pending write, with one path per outcome so that the page stays small.
+pub fn render_writes(crash: &CrashSummary) -> Markup {
+    let write_count = crash.pending_write_count;
+    let width = MAX_STRIP_WIDTH.min(write_count * WRITE_WIDTH);
+    let mut paths = BTreeMap::<_, String>::new();
+    let mut start = 0;
+    for &(outcome, count) in &crash.write_outcomes {
+        let path = paths.entry(outcome).or_default();
+        if width < MAX_STRIP_WIDTH {
+            path.extend((start..start + count).map(|x| format!("M{x} 0h.85v1H{x}")));
+        } else {
+            *path += &format!("M{start} 0h{count}v1H{start}");
+        }
+        start += count;
+    }
+    html! {
+        @if write_count > 0 {
+            svg width=(width) height="11" viewBox={ "0 0 " (write_count) " 1" } preserveAspectRatio="none" {
+                @for (outcome, class) in OUTCOME_CLASSES {
+                    @if let Some(path) = paths.get(&outcome) { path class=(class) d=(path) {} }
+                }
+            }
+        }
+    }
+}

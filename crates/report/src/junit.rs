@@ -1,0 +1,53 @@
+//! One test case for the harness, for each promise and for each requirement. Some case fails
+//! exactly if the verdict is not `pass`.
+
+use std::time::Duration;
+
+use flushline_campaign::Report;
+use flushline_faults::Promise;
+use quick_junit::{NonSuccessKind, TestCase, TestCaseStatus, TestSuite};
+use strum::IntoEnumIterator;
+
+use crate::{PromiseVerdict, evaluate_promise};
+
+pub fn build_junit_report(report: &Report) -> quick_junit::Report {
+    let mut suite = TestSuite::new(format!("flushline {}", report.campaign).trim_end());
+    let mut add_case = |class: &str, name: &str, status| {
+        let mut case = TestCase::new(name, status);
+        case.set_classname(class);
+        suite.add_test_case(case);
+    };
+    add_case("harness", "run", build_status(NonSuccessKind::Error, &report.errors));
+    add_case("harness", "complete_history", build_status(NonSuccessKind::Error, &report.gaps));
+    for promise in Promise::iter() {
+        let status = match evaluate_promise(report, promise) {
+            PromiseVerdict::Pass => TestCaseStatus::success(),
+            PromiseVerdict::Unverified => TestCaseStatus::skipped(),
+            PromiseVerdict::Violated(violations) => {
+                let mut status = build_status(NonSuccessKind::Failure, &violations);
+                status.set_message(&violations[0].message);
+                status
+            }
+        };
+        add_case("promise", &promise.to_string(), status);
+    }
+    for result in &report.requirements {
+        let problem = (!result.is_met).then_some(result);
+        add_case("require", &result.key, build_status(NonSuccessKind::Failure, problem.as_slice()));
+    }
+    let time = Duration::from_secs_f64(report.wall_s);
+    suite.set_time(time).set_system_out(report.to_string());
+    suite.add_property(("command", report.command.as_str()));
+    let mut junit = quick_junit::Report::new("flushline");
+    junit.set_time(time).add_test_suite(suite);
+    junit
+}
+
+/// Returns success if `problems` is empty.
+fn build_status(kind: NonSuccessKind, problems: &[impl ToString]) -> TestCaseStatus {
+    let problems: Vec<_> = problems.iter().map(ToString::to_string).collect();
+    let Some(first) = problems.first() else { return TestCaseStatus::success() };
+    let mut status = TestCaseStatus::non_success(kind);
+    status.set_message(first).set_description(problems.join("\n"));
+    status
+}

@@ -1,0 +1,92 @@
+//! The structure of the page, and its summary. What explains a failure comes first.
+
+use flushline_campaign::{Percentiles, Report};
+use flushline_faults::Promise;
+use flushline_history::RunDirectory;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+use strum::IntoEnumIterator;
+
+use crate::charts::{render_stalls, render_timelines};
+use crate::crashes::render_crashes;
+use crate::plot::format_count;
+use crate::tables::{render_coverage, render_faults, render_requirements, render_status_dump};
+use crate::violations::render_violation;
+use crate::{PromiseVerdict, evaluate_promise};
+
+pub fn render_page(report: &Report, directory: &RunDirectory) -> Markup {
+    let measurements = &report.measurements;
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { (report.verdict) ": Flushline " (report.campaign) " seed " (report.seed) }
+                style { (PreEscaped(include_str!("style.css"))) }
+            }
+            body {
+                (render_summary(report))
+                @if let Some(dump) = render_status_dump(directory) { (dump) }
+                @for violation in &report.violations { (render_violation(report, violation, directory)) }
+                @if !report.requirements.is_empty() { (render_requirements(report)) }
+                @if report.load_s > 0.0 { (render_timelines(report)) }
+                @if !measurements.stalls.is_empty() { (render_stalls(report)) }
+                @if report.operations.checked > 0 { (render_coverage(report)) }
+                @if !measurements.crashes.is_empty() { (render_crashes(report)) }
+                @if !report.faults.is_empty() { (render_faults(report)) }
+            }
+        }
+    }
+}
+
+fn render_summary(report: &Report) -> Markup {
+    let elections = format!("{} spurious elections", report.spurious_election_count);
+    let rate = format_count(report.operations.per_s.round() as u64);
+    html! {
+        header {
+            h1 {
+                span class={ "verdict " (report.verdict) } { (report.verdict) }
+                " Flushline " (report.campaign) " "
+                small { "seed " (report.seed) (format!(", verdict after {:.1} s", report.wall_s)) }
+            }
+            code { (report.command) }
+            @for (label, text) in report.list_problems().filter(|(label, _)| *label != "violation") {
+                p.problem { b { (label) ": " } (text) }
+            }
+        }
+        .figures {
+            (render_figure("Verified failovers", &format_count(report.failover_count), &elections))
+            (render_figure("Checked operations", &format_count(report.operations.checked), &format!("{rate}/s for {:.1} s", report.load_s)))
+            (render_percentiles("Stall p50, quorum intact", report.stall_ms))
+            (render_percentiles("Latency p50, healthy shards", report.healthy_latency_ms.percentiles))
+            (render_percentiles("Latency p50, all", report.latency_ms))
+        }
+        section #promises {
+            h2 { "Promises" }
+            ul.promises {
+                @for promise in Promise::iter() {
+                    @match evaluate_promise(report, promise) {
+                        PromiseVerdict::Pass => li.pass { b { "✓ " (promise) } small { "no violation" } },
+                        PromiseVerdict::Unverified => li.inconclusive { b { "? " (promise) } small { "not verified" } },
+                        PromiseVerdict::Violated(violations) => li.violation {
+                            b { "✗ " (promise) }
+                            @for violation in violations { a href={ "#" (violation.rule) } { (violation.rule) } }
+                        },
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_figure(label: &str, value: &str, detail: &str) -> Markup {
+    html! { div { small { (label) } b { (value) } small { (detail) } } }
+}
+
+fn render_percentiles(label: &str, Percentiles { count, p50, p99, max }: Percentiles) -> Markup {
+    if count == 0 {
+        return render_figure(label, "–", "no samples");
+    }
+    render_figure(label, &format!("{p50:.1} ms"), &format!("p99 {p99:.1} ms, max {max:.1} ms"))
+}

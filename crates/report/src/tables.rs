@@ -1,0 +1,134 @@
+//! The sections that are plain tables.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+
+use flushline_campaign::Report;
+use flushline_history::RunDirectory;
+use flushline_protocol::ReplicaStatus;
+use maud::{Markup, html};
+
+use crate::plot::format_count;
+
+/// Of each replica. `status.json` has all of them.
+const MAX_LISTED_WAITS: usize = 20;
+
+pub fn render_requirements(report: &Report) -> Markup {
+    html! {
+        section #requirements {
+            h2 { "Requirements" }
+            table {
+                @for result in &report.requirements {
+                    tr {
+                        @if result.is_met { td.pass { "✓ met" } } @else { td.violation { "✗ missed" } }
+                        td.event { (result) }
+                    }
+                }
+            }
+        }
+    }
+}
+
+pub fn render_coverage(report: &Report) -> Markup {
+    let (coverage, operations) = (&report.coverage, &report.measurements.operations);
+    let maxima = [
+        ("parked waiters", &coverage.parked_waiters),
+        ("lock chain depth", &coverage.lock_chain_depth),
+        ("pending writes", &coverage.pending_writes),
+        ("pending overwrites", &coverage.pending_overwrites),
+        ("server threads", &coverage.server_threads),
+    ];
+    let outcomes = [
+        ("completed", &operations.completed),
+        ("cross-shard", &operations.cross_shard),
+        ("provisional and lost", &operations.provisional_lost),
+        ("timed out", &operations.timed_out),
+    ];
+    html! {
+        section #coverage {
+            h2 { "Coverage " small { "counts of zero are omitted" } }
+            .columns {
+                (render_counts("Maxima", maxima))
+                (render_counts("Operations", outcomes))
+                (render_counts("Checked by kind", &operations.by_kind))
+                (render_counts("Crash points fired", &coverage.crash_points))
+                (render_counts("Rename patterns", &coverage.rename_patterns))
+            }
+        }
+    }
+}
+
+fn render_counts<'a>(
+    title: &str,
+    counts: impl IntoIterator<Item = (impl Display, &'a u64)>,
+) -> Markup {
+    let counts: Vec<_> = counts.into_iter().filter(|(_, count)| **count > 0).collect();
+    html! {
+        @if !counts.is_empty() {
+            table {
+                tr { th colspan="2" { (title) } }
+                @for (name, &count) in counts {
+                    tr { td { (name.to_string()) } td.number { (format_count(count)) } }
+                }
+            }
+        }
+    }
+}
+
+pub fn render_faults(report: &Report) -> Markup {
+    html! {
+        section #faults {
+            h2 { "Faults " small { (report.faults.len()) " attempts" } }
+            .scroll.long { table {
+                thead { tr {
+                    th.number { "Id" } th.number { "Start, s" } th.number { "Duration, s" }
+                    th.number { "Failovers" } th { "Fault" } th { "Targets" }
+                } }
+                @for fault in &report.faults {
+                    tr {
+                        td.number { (fault.id) }
+                        td.number { (format!("{:.2}", fault.start_s)) }
+                        td.number { (format!("{:.2}", fault.end_s - fault.start_s)) }
+                        td.number { (fault.failover_count) }
+                        td { (fault.description) @if fault.is_ineffective { span.inconclusive { " (ineffective)" } } }
+                        td.event { @for target in &fault.targets { (target) " " } }
+                    }
+                }
+            } }
+        }
+    }
+}
+
+/// Returns `None` unless the run left a status dump.
+pub fn render_status_dump(directory: &RunDirectory) -> Option<Markup> {
+    let bytes = std::fs::read(directory.status_dump_path()).ok()?;
+    let statuses: BTreeMap<String, Option<ReplicaStatus>> = serde_json::from_slice(&bytes).ok()?;
+    Some(html! {
+        section #locks {
+            h2 { "Locks and waiters " small { "when the run stopped making progress; status.json has the full lists" } }
+            .scroll.long { table {
+                @for (replica, status) in statuses {
+                    tr {
+                        td { (replica) }
+                        td.event { @if let Some(status) = status { (render_status(&status)) } @else { "no answer" } }
+                    }
+                }
+            } }
+        }
+    })
+}
+
+fn render_status(status: &ReplicaStatus) -> Markup {
+    html! {
+        (status)
+        @for wait in status.lock_waits.iter().take(MAX_LISTED_WAITS) {
+            div { (wait.waiter) " waits for " (wait.blocker) " on " code { (wait.object) } }
+        }
+        @for transaction in status.in_doubt.iter().take(MAX_LISTED_WAITS) {
+            div {
+                (transaction.request) " has waited " (transaction.age_ms)
+                " ms for the decision of s" (transaction.deciding_shard)
+            }
+        }
+    }
+}
