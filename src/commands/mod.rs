@@ -8,6 +8,7 @@ mod client_options;
 mod cluster;
 mod completions;
 mod disk;
+mod examples;
 mod explain;
 mod explore;
 mod fault;
@@ -46,6 +47,7 @@ pub enum Command {
     Explore(explore::Arguments),
     Cluster(cluster::Arguments),
     Fault(fault::Arguments),
+    Examples(examples::Arguments),
     Completions(completions::Arguments),
     Mutants(mutants::Arguments),
 }
@@ -71,6 +73,7 @@ impl Command {
             Self::Explore(arguments) => arguments.run(),
             Self::Cluster(arguments) => arguments.run(),
             Self::Fault(arguments) => arguments.run(),
+            Self::Examples(arguments) => arguments.run(),
             Self::Completions(arguments) => arguments.run(),
             Self::Mutants(arguments) => arguments.run(),
         }

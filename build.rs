@@ -1,0 +1,6 @@
+//! `flushline examples` embeds these directories, and Cargo would not notice a new file in them.
+
+fn main() {
+    println!("cargo::rerun-if-changed=campaigns");
+    println!("cargo::rerun-if-changed=scenarios");
+}

@@ -1,0 +1,39 @@
+use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use include_dir::{Dir, include_dir};
+
+use crate::exit::{Exit, reject_input};
+
+static DIRECTORIES: [(&str, Dir); 2] = [
+    ("campaigns", include_dir!("$CARGO_MANIFEST_DIR/campaigns")),
+    ("scenarios", include_dir!("$CARGO_MANIFEST_DIR/scenarios")),
+];
+
+/// Write the shipped campaigns and scenarios to DIR/campaigns and DIR/scenarios
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  flushline examples
+  flushline run campaigns/nightly.toml")]
+pub struct Arguments {
+    #[arg(value_name = "DIR", default_value = ".")]
+    output_directory: PathBuf,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<Exit> {
+        let targets =
+            DIRECTORIES.each_ref().map(|(name, files)| (self.output_directory.join(name), files));
+        if let Some((path, _)) = targets.iter().find(|(path, _)| path.exists()) {
+            return Err(reject_input(format!("{} exists; pass another DIR", path.display())));
+        }
+        for (path, files) in targets {
+            let result = fs::create_dir_all(&path).and_then(|()| files.extract(&path));
+            result.with_context(|| format!("cannot write {}", path.display()))?;
+            writeln!(std::io::stdout(), "{}", path.display())?;
+        }
+        Ok(Exit::Success)
+    }
+}
