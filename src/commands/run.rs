@@ -2,17 +2,20 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flushline_agent::Inventory;
-use flushline_harness::{EMBEDDED_CAMPAIGN, RunOptions, run_campaign};
+use flushline_harness::{EMBEDDED_CAMPAIGN, Resources, RunLimits, RunOptions, run_campaign};
 use flushline_history::RunDirectory;
 
 use super::campaign_arguments::{CampaignArguments, create_output_directory, write_reports};
 use crate::exit::{Exit, reject_input};
 
 const DEFAULT_OUTPUT_PARENT: &str = "flushline-runs";
+const BASE_HANG_TIMEOUT_S: u64 = 300;
+/// Loading the namespace and scanning it are single steps, so the timeout grows with its size.
+const FILES_PER_HANG_TIMEOUT_S: u64 = 50_000;
 
 /// Run a campaign on real processes, and check its history
 #[derive(clap::Args)]
@@ -41,6 +44,15 @@ pub struct Arguments {
     /// Inject the remaining faults after a violation
     #[arg(long)]
     continue_after_violation: bool,
+
+    /// End the run if one step makes no progress for this long [default: 300, plus 20 per million files]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 32))]
+    hang_timeout_s: Option<u64>,
+
+    /// End the run if the output directory exceeds this size
+    #[arg(long, value_name = "N", default_value_t = 102_400)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
+    max_output_mib: u64,
 }
 
 impl Arguments {
@@ -60,6 +72,16 @@ impl Arguments {
             command += &format!(" --inventory {}", shlex::try_quote(&path.to_string_lossy())?);
         }
         let directory = create_run_directory(self.output.as_deref())?;
+        let needs = Resources::estimate_needs(&campaign, inventory.is_some());
+        if let Some(warning) = Resources::read_available(directory.path())?.check_needs(needs)? {
+            eprintln!("warning: {warning}");
+        }
+        let default_timeout_s =
+            BASE_HANG_TIMEOUT_S + campaign.namespace.files / FILES_PER_HANG_TIMEOUT_S;
+        let limits = RunLimits {
+            hang_timeout: Duration::from_secs(self.hang_timeout_s.unwrap_or(default_timeout_s)),
+            max_output_bytes: self.max_output_mib << 20,
+        };
         let options = RunOptions {
             command,
             start_time,
@@ -67,6 +89,7 @@ impl Arguments {
             inventory,
             mutant: self.campaign.mutant,
             continues_after_violation: self.continue_after_violation,
+            limits,
             is_interrupted: install_signal_handler()?,
         };
         let report = run_campaign(&campaign, &options);

@@ -141,7 +141,8 @@ impl ChildProcess {
     /// The description of a panic starts with `panic`.
     pub fn describe_exit(&self, status: ExitStatus) -> String {
         let log = fs::read(&self.log_path).unwrap_or_default();
-        let log = String::from_utf8_lossy(log.get(self.log_offset..).unwrap_or_default());
+        // A log that was rotated may be shorter than `log_offset`.
+        let log = String::from_utf8_lossy(log.get(self.log_offset..).unwrap_or(&log));
         let is_cause = |line: &str| line.starts_with("error: ") || line.contains("panicked at");
         let lines = log.lines().skip_while(|line| !is_cause(line)).take(2);
         let cause: String = lines.flat_map(|line| [line, " "]).collect();

@@ -4,6 +4,7 @@
 //! delays no other fault.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread::{Scope, ScopedJoinHandle};
@@ -28,6 +29,7 @@ use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::resources::ResourceSample;
 use crate::run::join_thread;
+use crate::watchdog::{Task, write_status_dump};
 
 /// Bounds the delay between the end of an action and the next step of its fault.
 const MAX_STEP_INTERVAL: Duration = Duration::from_millis(5);
@@ -46,6 +48,8 @@ struct Controller<'scope, 'run> {
     deployment: &'run Deployment,
     loads: LoadGroup<'run>,
     progress: &'run Progress,
+    /// The event loop blocks only in calls to agents and load processes.
+    task: Arc<Task>,
     recorder: &'run mut Recorder,
     results: &'run mut RunResults,
     observations: Receiver<Observation>,
@@ -85,6 +89,7 @@ pub fn control_run(
             deployment,
             loads,
             progress,
+            task: progress.watchdog.watch_task("a call to an agent or a load process"),
             recorder,
             results,
             observations,
@@ -158,6 +163,7 @@ impl Controller<'_, '_> {
         let (stop_sender, stop_receiver) = mpsc::channel::<()>();
         let monitor = self.scope.spawn(move || {
             while stop_receiver.recv_timeout(PROGRESS_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                let _task = progress.watchdog.watch_task("a load process");
                 let status = loads.call_all(LoadRequest::GetStatus)?;
                 progress.print_counts(progress.update_counts(|counts| counts.load = status));
             }
@@ -204,6 +210,7 @@ impl Controller<'_, '_> {
         storage.bytes_per_file = divide_count(used_bytes, storage.file_count as f64);
 
         let deployment = self.deployment;
+        let _task = self.progress.watchdog.watch_task("the final scan");
         let scan = self.scope.spawn(move || deployment.scan_replicas());
         self.wait_until(Duration::MAX, |_| Ok(scan.is_finished()))?;
         join_thread(scan)
@@ -255,6 +262,8 @@ impl Controller<'_, '_> {
 
     fn run_step(&mut self) -> anyhow::Result<()> {
         ensure!(!self.options.is_interrupted.load(Ordering::Relaxed), "the run was interrupted");
+        self.progress.watchdog.check_failure()?;
+        self.task.record_progress();
         match self.observations.recv_timeout(MAX_STEP_INTERVAL) {
             Ok(observation) => self.handle_observation(observation)?,
             Err(RecvTimeoutError::Timeout) => {}
@@ -316,7 +325,11 @@ impl Controller<'_, '_> {
                 SchedulerOutput::Record(event) => self.recorder.record_event(now, event),
                 SchedulerOutput::Apply { id, fault_id, action } => {
                     let (events, loads) = (action.to_events(fault_id).collect(), self.loads);
-                    let thread = self.scope.spawn(move || apply_action(loads, &action));
+                    let watchdog = &self.progress.watchdog;
+                    let thread = self.scope.spawn(move || {
+                        let _task = watchdog.watch_task(format!("the action {action:?}"));
+                        apply_action(loads, &action)
+                    });
                     self.actions.push(RunningAction { id, start_time: now, events, thread });
                 }
             }
@@ -357,11 +370,8 @@ impl Controller<'_, '_> {
 
     /// Saves the locks, waiters and in-doubt transactions of a cluster that does not become idle.
     fn write_status_dump(&self) -> anyhow::Result<()> {
-        let statuses = self.fetch_detailed_statuses().into_iter();
-        let dump: BTreeMap<_, _> =
-            statuses.map(|(replica, status)| (replica.to_string(), status.ok())).collect();
-        let path = self.options.directory.path().join("status.json");
-        std::fs::write(&path, serde_json::to_string_pretty(&dump)?)?;
+        write_status_dump(self.deployment, &self.options.directory)?;
+        let path = self.options.directory.status_dump_path();
         self.progress.print_line(format_args!("the cluster is not idle; see {}", path.display()));
         Ok(())
     }

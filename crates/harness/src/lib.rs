@@ -8,13 +8,17 @@ mod controller;
 mod live_check;
 mod load_group;
 mod observer;
+mod preflight;
 mod progress;
 mod recorder;
 mod resources;
 mod run;
+mod watchdog;
 
 pub use live_check::check_finished_history;
+pub use preflight::Resources;
 pub use run::{RunOptions, run_campaign};
+pub use watchdog::RunLimits;
 
 /// The campaign that `flushline run` runs without a file.
 pub const EMBEDDED_CAMPAIGN: &str = include_str!("../../../campaigns/smoke.toml");

@@ -17,6 +17,7 @@ use flushline_history::{
 
 use crate::progress::Progress;
 use crate::run::join_thread;
+use crate::watchdog::Task;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_BATCH_RECORDS: usize = 4096;
@@ -42,6 +43,7 @@ impl LiveCheck<'_> {
         clock_uncertainty: Duration,
         end: Receiver<()>,
     ) -> anyhow::Result<(CheckReport, CrashPointCounts)> {
+        let task = &self.progress.watchdog.watch_task("the checker");
         let Campaign { cluster, seed, ref namespace, .. } = *self.campaign;
         let config = Config {
             shard_count: cluster.shards,
@@ -54,7 +56,7 @@ impl LiveCheck<'_> {
         let mut crash_points = CrashPointCounts::new();
         std::thread::scope(|scope| {
             let (sender, batches) = mpsc::sync_channel(MAX_QUEUED_BATCHES);
-            let reader = scope.spawn(move || self.read_history(&end, &sender));
+            let reader = scope.spawn(move || self.read_history(&end, &sender, task));
             for batch in batches {
                 for (source, record) in batch {
                     if let Event::Server(ServerEvent::Frozen { crash_point: Some(point) }) =
@@ -75,6 +77,7 @@ impl LiveCheck<'_> {
         &self,
         end: &Receiver<()>,
         sender: &SyncSender<Batch>,
+        task: &Task,
     ) -> Result<(), StreamError> {
         let replicas = self.campaign.cluster.list_replicas();
         let has_disk_streams = !self.campaign.schedule.external_faults;
@@ -85,10 +88,10 @@ impl LiveCheck<'_> {
         let sources = replica_sources.chain(client_sources).chain([Source::Harness]);
         let mut history = HistoryReader::follow(self.directory, sources);
         while end.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            send_available_records(&mut history, sender)?;
+            send_available_records(&mut history, sender, task)?;
         }
         history.stop_following()?;
-        send_available_records(&mut history, sender)
+        send_available_records(&mut history, sender, task)
     }
 }
 
@@ -106,8 +109,11 @@ pub fn check_finished_history(
 fn send_available_records(
     history: &mut HistoryReader,
     sender: &SyncSender<Batch>,
+    task: &Task,
 ) -> Result<(), StreamError> {
     loop {
+        // If the checker hangs, its queue fills and this loop blocks.
+        task.record_progress();
         let mut batch = Vec::with_capacity(MAX_BATCH_RECORDS);
         while batch.len() < MAX_BATCH_RECORDS
             && let Some(record) = history.read_record()?

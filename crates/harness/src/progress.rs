@@ -7,6 +7,8 @@ use std::time::Instant;
 
 use flushline_load_process::LoadStatus;
 
+use crate::watchdog::Watchdog;
+
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
     pub failover_count: u64,
@@ -16,13 +18,14 @@ pub struct Counts {
 }
 
 pub struct Progress {
+    pub watchdog: Watchdog,
     start_time: Instant,
     counts: Mutex<Counts>,
 }
 
 impl Progress {
     pub fn new(start_time: Instant) -> Self {
-        Self { start_time, counts: Mutex::default() }
+        Self { watchdog: Watchdog::default(), start_time, counts: Mutex::default() }
     }
 
     /// Returns the counts after `update`.

@@ -1,8 +1,8 @@
 //! The lifetime of a run: deployment, the threads beside the controller, teardown and the report.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
@@ -20,9 +20,11 @@ use crate::live_check::LiveCheck;
 use crate::load_group::{LoadGroup, count_load_processes};
 use crate::progress::Progress;
 use crate::recorder::Recorder;
+use crate::watchdog::{RunLimits, Task};
 
 const DOWNLOAD_INTERVAL: Duration = Duration::from_millis(100);
 
+#[derive(Clone)]
 pub struct RunOptions {
     /// Repeats the run; for [`Report::command`].
     pub command: String,
@@ -34,16 +36,15 @@ pub struct RunOptions {
     pub mutant: Option<Mutant>,
     /// Otherwise no fault starts after the checker's first violation.
     pub continues_after_violation: bool,
+    pub limits: RunLimits,
     /// Setting it ends the run early, with the verdict `error`.
     pub is_interrupted: Arc<AtomicBool>,
 }
 
 /// Runs the resolved `campaign`, and writes its report. Every failure is in the report.
 pub fn run_campaign(campaign: &Campaign, options: &RunOptions) -> Report {
-    let mut results = RunResults { command: options.command.clone(), ..RunResults::default() };
-    if let Err(error) = collect_results(campaign, options, &mut results) {
-        results.errors.push(format!("{error:#}"));
-    }
+    let mut results = collect_supervised_results(campaign, options);
+    results.command = options.command.clone();
     if let Ok(controller) = ProcessStatistics::read(std::process::id()) {
         results.cpu_s.total += controller.cpu_time.as_secs_f64();
     }
@@ -57,13 +58,39 @@ pub fn run_campaign(campaign: &Campaign, options: &RunOptions) -> Report {
     report
 }
 
+/// Returns the results that the run saved last, which are partial if the watchdog abandoned it.
+fn collect_supervised_results(campaign: &Campaign, options: &RunOptions) -> RunResults {
+    let progress = Arc::new(Progress::new(options.start_time));
+    let saved = Arc::new(Mutex::new(RunResults::default()));
+    let run = {
+        let (campaign, options) = (campaign.clone(), options.clone());
+        let (progress, saved) = (progress.clone(), saved.clone());
+        move || {
+            let save_results = |results| *saved.lock().expect("no holder panics") = results;
+            let mut results = RunResults::default();
+            let result =
+                collect_results(&campaign, &options, &progress, &mut results, save_results);
+            results.errors.extend(result.err().map(|error| format!("{error:#}")));
+            save_results(results);
+        }
+    };
+    let outcome = progress.watchdog.supervise_run(&options.directory, options.limits, run);
+    let mut results = std::mem::take(&mut *saved.lock().expect("no holder panics"));
+    if let Err(failure) = outcome {
+        results.errors.insert(0, failure.to_string());
+    }
+    results
+}
+
 fn collect_results(
     campaign: &Campaign,
     options: &RunOptions,
+    progress: &Progress,
     results: &mut RunResults,
+    save_results: impl Fn(RunResults),
 ) -> anyhow::Result<()> {
     let (directory, inventory) = (&options.directory, options.inventory.as_ref());
-    let progress = &Progress::new(options.start_time);
+    let start_task = progress.watchdog.watch_task("the start of the cluster");
     progress.print_line(format_args!(
         "loading {} files and starting {} servers in {}",
         campaign.namespace.files,
@@ -74,7 +101,9 @@ fn collect_results(
     let recorder = Recorder::open(directory)?;
     let config =
         DeploymentConfig { mutant: options.mutant, ..DeploymentConfig::from_campaign(campaign) };
-    let deployment = &Deployment::start(directory, config, inventory)?;
+    let deployment = &Arc::new(Deployment::start(directory, config, inventory)?);
+    progress.watchdog.set_deployment(deployment);
+    drop(start_task);
     let agent_count = inventory.map_or(1, Inventory::count_load_agents);
     let process_count = count_load_processes(campaign, agent_count, raise_descriptor_limit());
     let loads = LoadGroup { deployment, process_count };
@@ -85,6 +114,7 @@ fn collect_results(
         let (end_sender, end_receiver) = mpsc::channel();
         let checker = scope.spawn(|| check.check_history(clock_uncertainty, end_receiver));
         record_history(campaign, options, loads, progress, recorder, results);
+        save_results(results.clone());
         drop(end_sender);
         progress.print_line("completing the check");
         (results.check, results.fired_crash_points) = join_thread(checker)?;
@@ -98,7 +128,9 @@ fn collect_results(
     }
     if campaign.require.replayed_crashes_percent.is_some() && !results.crashes.is_empty() {
         progress.print_line("replaying the crashes");
-        results.replayed_crash_count = Some(count_replayed_crashes(directory, &results.crashes)?);
+        let task = progress.watchdog.watch_task("the replay of the crashes");
+        results.replayed_crash_count =
+            Some(count_replayed_crashes(directory, &results.crashes, &task)?);
     }
     Ok(())
 }
@@ -107,9 +139,11 @@ fn collect_results(
 fn count_replayed_crashes(
     directory: &RunDirectory,
     crashes: &[CrashSummary],
+    task: &Task,
 ) -> anyhow::Result<u64> {
     let chains = list_crash_chains(&directory.crash_directory())?;
     let replayed = chains.par_iter().flat_map_iter(|chain| chain.replay().flatten());
+    let replayed = replayed.inspect(|_| task.record_progress());
     Ok(replayed.filter(|crash| crashes.contains(&crash.summary)).count() as u64)
 }
 
@@ -123,6 +157,7 @@ fn record_history(
     results: &mut RunResults,
 ) {
     let deployment = loads.deployment;
+    let mut stop_task = None;
     let run_result = std::thread::scope(|scope| {
         let (stop_sender, stop_receiver) = mpsc::channel::<()>();
         let downloader = scope.spawn(move || {
@@ -134,7 +169,9 @@ fn record_history(
             }
             anyhow::Ok(())
         });
-        control_run(campaign, options, loads, progress, &mut recorder, results)?;
+        let result = control_run(campaign, options, loads, progress, &mut recorder, results);
+        stop_task = Some(progress.watchdog.watch_task("the shutdown of the cluster"));
+        result?;
         drop(stop_sender);
         join_thread(downloader)
     });

@@ -33,7 +33,7 @@ impl LoadProcess {
             .arg(directory.path())
             .stdin(OwnedFd::from(child_channel.try_clone()?))
             .stdout(OwnedFd::from(child_channel))
-            .stderr(File::create(&log_path)?)
+            .stderr(File::options().create(true).append(true).open(&log_path)?)
             .process_group(0)
             .spawn()?;
         let mut process = Self { child, channel: BufReader::new(channel), log_path };

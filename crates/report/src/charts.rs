@@ -89,7 +89,10 @@ fn render_latency(report: &Report, x: &Axis, points: &[Point]) -> Markup {
     let plot =
         Plot { x, y: &Axis::new_logarithmic(min_ms..max_ms, " ms", PLOT_BOTTOM..TOP_MARGIN) };
     let render_series = |class, select: fn(Percentiles) -> f64| {
-        plot.render_line(class, points.clone().map(|point| (point.time_s, select(point.latency_ms))))
+        plot.render_line(
+            class,
+            points.clone().map(|point| (point.time_s, select(point.latency_ms))),
+        )
     };
     let content = html! {
         (render_marks(report, &plot))
@@ -132,7 +135,8 @@ fn render_shards(report: &Report, x: &Axis) -> Markup {
     let shards = y.ticks.iter().map(|tick| tick.0).filter(|&shard| shard < shard_count);
     y.ticks = shards.map(|shard| (shard + 0.5, format!("s{shard}"))).collect();
     let plot = Plot { x, y: &y };
-    let to_row = |shard: ShardId, top, bottom| f64::from(shard.0) + top..f64::from(shard.0) + bottom;
+    let to_row =
+        |shard: ShardId, top, bottom| f64::from(shard.0) + top..f64::from(shard.0) + bottom;
     let to_seconds = |time| subtract_times(time, report.load_start_time);
     let content = html! {
         @for fault in &report.faults {
@@ -162,7 +166,8 @@ fn render_shards(report: &Report, x: &Axis) -> Markup {
 
 pub fn render_stalls(report: &Report) -> Markup {
     let stalls = report.measurements.stalls.iter();
-    let stalls = stalls.map(|stall| (1000.0 * stall.duration.as_secs_f64(), stall.is_quorum_intact));
+    let stalls =
+        stalls.map(|stall| (1000.0 * stall.duration.as_secs_f64(), stall.is_quorum_intact));
     let max_ms = stalls.clone().map(|(duration_ms, _)| duration_ms).fold(0.0, f64::max);
     let bin_ms = round_up_step(max_ms / HISTOGRAM_BIN_COUNT);
     // The number of stalls with an intact quorum, and of all stalls.

@@ -103,6 +103,22 @@ impl Deployment {
             .collect()
     }
 
+    /// Like dropping the handle, but it does not block, and it fails the calls of other threads.
+    pub fn abandon_cluster(&self) {
+        self.links.start_closing();
+        self.remove_run_secrets();
+    }
+
+    fn remove_run_secrets(&self) {
+        // A run directory gets shared, and an inventory's secrets remain valid after the run.
+        if self.config().records_history
+            && !self.is_detached
+            && let Err(error) = ClusterDirectory::new(self.directory.path()).remove_secrets()
+        {
+            tracing::warn!(%error, "cannot remove the secrets from the run directory");
+        }
+    }
+
     /// Returns `None` if there is no such agent, or it does not answer.
     fn watch_private_agent(&self) -> Option<ExitWatch> {
         let statuses = self.manifest.has_private_agent.then(|| self.get_status())?.ok()?;
@@ -203,13 +219,7 @@ impl Drop for Deployment {
         if let Some(agent) = self.private_agent.as_mut().filter(|_| !self.is_detached) {
             agent.wait_or_kill();
         }
-        // A run directory gets shared, and an inventory's secrets remain valid after the run.
-        if self.config().records_history
-            && !self.is_detached
-            && let Err(error) = ClusterDirectory::new(self.directory.path()).remove_secrets()
-        {
-            tracing::warn!(%error, "cannot remove the secrets from the run directory");
-        }
+        self.remove_run_secrets();
     }
 }
 

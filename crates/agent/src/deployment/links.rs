@@ -40,7 +40,8 @@ impl PendingReply {
     }
 
     pub fn wait_with_arrival_time<T: DeserializeOwned>(self) -> Result<(T, Timestamp), AgentError> {
-        let (bytes, time) = self.0.recv().map_err(AgentError::from_failure)??;
+        let build_error = |_| AgentError::Failed("the connections to the agents are closed".into());
+        let (bytes, time) = self.0.recv().map_err(build_error)??;
         Ok((codec::decode(&bytes).map_err(AgentError::from_failure)?, time))
     }
 }
@@ -97,8 +98,13 @@ impl AgentLinks {
         receiver
     }
 
-    pub fn close_connections(&mut self) {
+    /// Fails every pending and later call. Does not block.
+    pub fn start_closing(&self) {
         self.send_command(Command::Exit);
+    }
+
+    pub fn close_connections(&mut self) {
+        self.start_closing();
         // A panic of the thread has been printed, and has failed every call.
         let _ = self.thread.take().map(JoinHandle::join);
     }

@@ -13,6 +13,7 @@ use flushline_protocol::{NetworkRule, ReplicaId};
 use flushline_server::get_store_config_path;
 use flushline_transport::{ClusterDirectory, Connector, Topology, write_toml};
 use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::server::ManagedServer;
 use super::{Notifier, encode_reply, files, reject_request, run_in_parallel};
@@ -114,10 +115,12 @@ impl Machine {
         }
     }
 
-    /// Kills and reaps every process. A load process that is in a call ends after that call.
+    /// Kills and reaps every process. A load process that is in a call is reaped by that call.
     pub fn end_processes(&self) -> anyhow::Result<()> {
         self.context.is_ending.store(true, Ordering::SeqCst);
-        self.load_processes.lock().clear();
+        for load in std::mem::take(&mut *self.load_processes.lock()).into_values() {
+            kill_process(Pid::from_raw(load.pid as i32).expect("a pid is positive"), Signal::KILL)?;
+        }
         // If the servers died one by one, the history would end with unexplained elections.
         for server in self.servers.values() {
             server.slot.lock().stop_process(ServerState::Stopped)?;

@@ -4,6 +4,7 @@ mod actions;
 mod balance;
 mod disks;
 mod files;
+mod logs;
 mod machine;
 mod monitor;
 mod resume;
@@ -178,6 +179,12 @@ impl Agent {
                     active.awaits_controller() && now - active.disconnect_time > CONTROLLER_TIMEOUT
                 }) {
                     self.end_deployment();
+                }
+                if let Some(ActiveDeployment { machine, .. }) = &self.deployment
+                    && let Err(error) =
+                        logs::rotate_logs(&machine.context.directory.log_directory())
+                {
+                    tracing::warn!(%error, "cannot rotate the logs");
                 }
                 if self.directory_lock.metadata()?.nlink() == 0 {
                     // Without its tokens, no command could stop the cluster any more.
