@@ -73,7 +73,7 @@ pub enum Fault {
     SaveDisk,
     /// Move the clock of the server's timers forward
     JumpClock { milliseconds: u32 },
-    /// Lose all messages to and from other replicas
+    /// Lose all messages between the targets, as one group, and the other replicas
     Partition {
         /// Lose only outgoing messages
         #[arg(long)]

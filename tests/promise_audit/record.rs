@@ -1,0 +1,215 @@
+//! What the clients sent and received. One process records everything, so all times share a clock.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use flushline_client::{
+    AttributeChanges, Attributes, Client, Errno, Error, InodeId, Mutation, Name, ShardId,
+    WatchEvent,
+};
+
+pub const SHARD_COUNT: usize = 3;
+
+/// The directories of one workload, indexed by shard.
+pub type Directories = [InodeId; SHARD_COUNT];
+/// A parent and a name. Every name is a decimal number.
+pub type EntryKey = (InodeId, u64);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Request {
+    Create(EntryKey),
+    Mkdir(EntryKey, ShardId),
+    Link(EntryKey, InodeId),
+    Unlink(EntryKey),
+    Rmdir(EntryKey),
+    Rename { source: EntryKey, target: EntryKey, no_replace: bool },
+    SetSize(InodeId, u64),
+    Lookup(EntryKey),
+    LookupParent(InodeId),
+    Getattr(InodeId),
+    List(InodeId),
+    Fsync,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Reply {
+    Done,
+    Inode(InodeId),
+    Counts { link_count: u32, size: u64 },
+    Entries(BTreeMap<u64, InodeId>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Call {
+    pub request: Request,
+    pub result: Result<Reply, Error>,
+    pub start: Instant,
+    pub end: Instant,
+    pub is_provisional: bool,
+    /// `end`, or for a provisional reply the end of the next fsync.
+    pub confirmation: Instant,
+    /// Whether that fsync named this mutation.
+    pub is_lost: bool,
+}
+
+impl Call {
+    pub fn get_saved_inode(&self) -> Option<InodeId> {
+        match self.result {
+            Ok(Reply::Inode(inode)) if !self.is_lost => Some(inode),
+            _ => None,
+        }
+    }
+
+    pub fn has_result(&self, expected: &Result<Reply, Errno>) -> bool {
+        match (&self.result, expected) {
+            (Ok(reply), Ok(expected)) => reply == expected,
+            (Err(Error::Errno(errno)), Err(expected)) => errno == expected,
+            _ => false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Workload {
+    SyncWriter,
+    AsyncWriter,
+    CreateRace,
+    RenameRace,
+    DirectoryMoves,
+}
+
+#[derive(Clone)]
+pub struct History {
+    pub workload: Workload,
+    pub directories: Directories,
+    /// Sorted by `start`.
+    pub calls: Vec<Call>,
+    /// The events of each watched directory, with their arrival times.
+    pub watches: Vec<(InodeId, Vec<(Instant, WatchEvent)>)>,
+    /// As a new client lists them after the final power loss.
+    pub final_entries: BTreeMap<EntryKey, InodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum OutageKind {
+    Frozen,
+    NoQuorum,
+    NoFlush,
+}
+
+/// An interval that lies wholly inside a fault.
+#[derive(Clone, Copy, Debug)]
+pub struct Outage {
+    pub kind: OutageKind,
+    pub shard: ShardId,
+    pub start: Instant,
+    pub end: Instant,
+}
+
+#[derive(Clone)]
+pub struct Record {
+    pub histories: Vec<History>,
+    pub outages: Vec<Outage>,
+    /// `cluster status --json` after the load, before the final power loss.
+    pub idle_status: serde_json::Value,
+    pub fsck_result: Result<(), String>,
+}
+
+impl Record {
+    pub fn list_calls(&self) -> impl Iterator<Item = &Call> {
+        self.histories.iter().flat_map(|history| &history.calls)
+    }
+}
+
+/// A session that appends each of its calls to `calls`.
+pub struct Recorder {
+    client: Client,
+    calls: Arc<Mutex<Vec<Call>>>,
+    provisional_calls: Vec<Call>,
+}
+
+impl Recorder {
+    pub fn new(client: Client, calls: Arc<Mutex<Vec<Call>>>) -> Self {
+        Self { client, calls, provisional_calls: Vec::new() }
+    }
+
+    pub async fn execute_request(&mut self, request: Request) -> Call {
+        let start = Instant::now();
+        let result = send_request(&self.client, request).await;
+        let end = Instant::now();
+        let is_provisional = result.as_ref().is_ok_and(|reply| !reply.is_saved);
+        let result = result.map(|reply| reply.value);
+        let call =
+            Call { request, result, start, end, is_provisional, confirmation: end, is_lost: false };
+        let mut calls = self.calls.lock().unwrap();
+        if request == Request::Fsync {
+            // Lost mutations are promised to be a suffix. If they are not, the model disagrees.
+            let lost_count = match &call.result {
+                Err(Error::Unsaved(operations)) => operations.len(),
+                _ => 0,
+            };
+            for (index, call) in self.provisional_calls.drain(..).rev().enumerate() {
+                calls.push(Call { confirmation: end, is_lost: index < lost_count, ..call });
+            }
+        }
+        if is_provisional { &mut self.provisional_calls } else { &mut *calls }.push(call.clone());
+        call
+    }
+}
+
+pub fn format_name(number: u64) -> Name {
+    Name::new(number.to_string()).unwrap()
+}
+
+pub fn parse_name(name: &Name) -> u64 {
+    str::from_utf8(name.as_bytes()).unwrap().parse().unwrap()
+}
+
+async fn send_request(client: &Client, request: Request) -> Result<Mutation<Reply>, Error> {
+    let wrap_read = |value| Mutation { value, is_saved: true };
+    let wrap_id = |Mutation { value, is_saved }| Mutation { value: Reply::Inode(value), is_saved };
+    let wrap_attributes = |Mutation::<Attributes> { value, is_saved }| {
+        wrap_id(Mutation { value: value.id, is_saved })
+    };
+    Ok(match request {
+        Request::Create((parent, name)) => {
+            wrap_attributes(client.create(parent, format_name(name), 0o644).await?)
+        }
+        Request::Mkdir((parent, name), shard) => {
+            wrap_attributes(client.mkdir(parent, format_name(name), 0o755, Some(shard)).await?)
+        }
+        Request::Link((parent, name), inode) => {
+            wrap_attributes(client.link(parent, format_name(name), inode).await?)
+        }
+        Request::Unlink((parent, name)) => wrap_id(client.unlink(parent, format_name(name)).await?),
+        Request::Rmdir((parent, name)) => wrap_id(client.rmdir(parent, format_name(name)).await?),
+        Request::Rename { source, target, no_replace } => {
+            let [name, new_name] = [source.1, target.1].map(format_name);
+            wrap_id(client.rename(source.0, name, target.0, new_name, no_replace).await?)
+        }
+        Request::SetSize(inode, size) => {
+            let changes = AttributeChanges { size: Some(size), ..Default::default() };
+            wrap_attributes(client.setattr(inode, changes).await?)
+        }
+        Request::Lookup((parent, name)) => {
+            wrap_read(Reply::Inode(client.lookup(parent, format_name(name)).await?.id))
+        }
+        Request::LookupParent(inode) => wrap_read(Reply::Inode(client.lookup_parent(inode).await?)),
+        Request::Getattr(inode) => {
+            let Attributes { link_count, size, .. } = client.getattr(inode).await?;
+            wrap_read(Reply::Counts { link_count, size })
+        }
+        Request::List(directory) => {
+            let (mut listing, mut entries) = (client.list_directory(directory), BTreeMap::new());
+            while let Some(page) = listing.read_page().await? {
+                for entry in page {
+                    let previous = entries.insert(parse_name(&entry.name), entry.child.id);
+                    assert_eq!(previous, None, "{entry:?} is listed twice");
+                }
+            }
+            wrap_read(Reply::Entries(entries))
+        }
+        Request::Fsync => client.fsync().await.map(|()| wrap_read(Reply::Done))?,
+    })
+}

@@ -1,0 +1,221 @@
+//! The load. Each workload has its own directories, so its history can be checked alone.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use flushline_client::{Client, Durability, InodeId, ShardId, WatchEvent, Watcher};
+use flushline_random::Random;
+use tokio::task::JoinSet;
+
+use crate::common::TIMEOUT;
+use crate::record::{
+    Call, Directories, EntryKey, History, Recorder, Reply, Request, SHARD_COUNT, Workload,
+    parse_name,
+};
+
+/// Small, so that errors and replacing renames are frequent.
+const NAMES_PER_DIRECTORY: u64 = 3;
+/// Name `DEPENDENT_OFFSET + n` is a hard link to the inode that a lookup of name `n` returned.
+const DEPENDENT_OFFSET: u64 = 1 << 32;
+/// A notice of this name or a greater one ends a watcher.
+const FIRST_SENTINEL: u64 = 1 << 33;
+
+pub struct Context {
+    /// Each has its own connections and id ranges.
+    pub clients: Vec<Client>,
+    pub directories: Directories,
+    pub random: Mutex<Random>,
+    pub calls: Arc<Mutex<Vec<Call>>>,
+    pub is_running: Arc<AtomicBool>,
+}
+
+impl Context {
+    fn is_running(&self) -> bool {
+        self.is_running.load(Ordering::Relaxed)
+    }
+
+    fn sample_below(&self, bound: u64) -> u64 {
+        self.random.lock().unwrap().sample_below(bound)
+    }
+
+    fn sample_element<T: Clone>(&self, elements: &[T]) -> T {
+        elements[self.sample_below(elements.len() as u64) as usize].clone()
+    }
+
+    fn sample_key(&self) -> EntryKey {
+        (self.sample_element(&self.directories), self.sample_below(NAMES_PER_DIRECTORY))
+    }
+
+    fn sample_shard(&self) -> ShardId {
+        ShardId(self.sample_below(SHARD_COUNT as u64) as u16)
+    }
+
+    /// Consecutive names are on different shards.
+    fn get_key(&self, name: u64) -> EntryKey {
+        (self.directories[name as usize % SHARD_COUNT], name)
+    }
+
+    fn open_session(&self, durability: Durability) -> Recorder {
+        let client = self.sample_element(&self.clients).open_session();
+        Recorder::new(client.with_durability(durability), Arc::clone(&self.calls))
+    }
+
+    async fn sleep_below(&self, bound_ms: u64) {
+        tokio::time::sleep(Duration::from_millis(self.sample_below(bound_ms))).await;
+    }
+}
+
+/// Returns the history without its `final_entries`.
+pub async fn run_workload(workload: Workload, context: Arc<Context>) -> History {
+    let (mut tasks, mut watches) = (JoinSet::new(), Vec::new());
+    let mut session = context.open_session(Durability::Sync);
+    match workload {
+        Workload::SyncWriter | Workload::AsyncWriter => {
+            let is_sync = workload == Workload::SyncWriter;
+            let durability = if is_sync { Durability::Sync } else { Durability::Async };
+            tasks.spawn(run_writer(context.clone(), durability));
+            (0..3).for_each(|_| _ = tasks.spawn(run_reader(context.clone())));
+        }
+        Workload::CreateRace => watches = run_create_races(&context).await,
+        Workload::RenameRace => {
+            session.execute_request(Request::Create(context.get_key(0))).await;
+            (0..4).for_each(|_| _ = tasks.spawn(move_token(context.clone())));
+        }
+        Workload::DirectoryMoves => {
+            let mut inodes = Vec::new();
+            for name in 0..6 {
+                let request = Request::Mkdir(context.get_key(name), context.sample_shard());
+                inodes.push(session.execute_request(request).await.get_saved_inode().unwrap());
+            }
+            (0..4).for_each(|_| _ = tasks.spawn(move_directories(context.clone(), inodes.clone())));
+        }
+    }
+    tasks.join_all().await;
+    let mut calls = std::mem::take(&mut *context.calls.lock().unwrap());
+    calls.sort_by_key(|call| call.start);
+    History { workload, directories: context.directories, calls, watches, final_entries: [].into() }
+}
+
+async fn run_writer(context: Arc<Context>, durability: Durability) {
+    let mut session = context.open_session(durability);
+    let first_call = session.execute_request(Request::Create(context.sample_key())).await;
+    let mut inode = first_call.get_saved_inode().unwrap();
+    for size in (1..).take_while(|_| context.is_running()) {
+        let key = context.sample_key();
+        let request = match context.sample_below(16) {
+            0..3 => Request::Create(key),
+            3 => Request::Mkdir(key, context.sample_shard()),
+            4 => Request::Link(key, inode),
+            5..7 => Request::Unlink(key),
+            7..9 => Request::Rmdir(key),
+            choice @ 9..12 => Request::Rename {
+                source: key,
+                target: context.sample_key(),
+                no_replace: choice == 9,
+            },
+            12..15 => Request::SetSize(inode, size),
+            _ => Request::Fsync,
+        };
+        inode = session.execute_request(request).await.get_saved_inode().unwrap_or(inode);
+        context.sleep_below(2).await;
+    }
+    session.execute_request(Request::Fsync).await;
+}
+
+async fn run_reader(context: Arc<Context>) {
+    let mut session = context.open_session(Durability::Sync);
+    while context.is_running() {
+        let key = context.sample_key();
+        let requests = [Request::Lookup(key), Request::List(key.0), Request::Getattr(key.0)];
+        let call = session.execute_request(context.sample_element(&requests)).await;
+        if let Some(inode) = call.get_saved_inode() {
+            session.execute_request(Request::Getattr(inode)).await;
+        }
+        context.sleep_below(3).await;
+    }
+}
+
+/// An open loop, so that requests also start during each fault.
+async fn run_create_races(context: &Arc<Context>) -> Vec<(InodeId, Vec<(Instant, WatchEvent)>)> {
+    let (mut tasks, mut watchers, mut watches) = (JoinSet::new(), Vec::new(), Vec::new());
+    for directory in context.directories {
+        let watcher = context.clients[0].watch(directory).await.unwrap();
+        watchers.push((directory, tokio::spawn(collect_events(watcher))));
+    }
+    for name in (0..).take_while(|_| context.is_running()) {
+        tasks.spawn(create_name(context.clone(), name, 1));
+        tasks.spawn(create_name(context.clone(), name, context.sample_element(&[1, 50, 1000])));
+        context.sleep_below(20).await;
+    }
+    tasks.join_all().await;
+    let mut session = context.open_session(Durability::Sync);
+    for (directory, watcher) in watchers {
+        let start = Instant::now();
+        for name in (FIRST_SENTINEL..).take_while(|_| !watcher.is_finished()) {
+            assert!(start.elapsed() < TIMEOUT, "the watcher of {directory:?} receives no notice");
+            session.execute_request(Request::Create((directory, name))).await;
+            context.sleep_below(20).await;
+        }
+        watches.push((directory, watcher.await.unwrap()));
+    }
+    watches
+}
+
+async fn collect_events(mut watcher: Watcher) -> Vec<(Instant, WatchEvent)> {
+    let mut events = vec![(Instant::now(), WatchEvent::Gap)];
+    loop {
+        let event = watcher.receive_event().await.unwrap();
+        events.push((Instant::now(), event.clone()));
+        match event {
+            WatchEvent::Changed(notice) if parse_name(&notice.name) < FIRST_SENTINEL => {}
+            WatchEvent::Gap => {}
+            _ => return events,
+        }
+    }
+}
+
+async fn create_name(context: Arc<Context>, name: u64, max_delay_ms: u64) {
+    context.sleep_below(max_delay_ms).await;
+    let durability = context.sample_element(&[Durability::Sync, Durability::Async]);
+    let (mut session, key) = (context.open_session(durability), context.get_key(name));
+    if context.sample_below(4) > 0 {
+        session.execute_request(Request::Create(key)).await;
+    } else if let Some(inode) =
+        session.execute_request(Request::Lookup(key)).await.get_saved_inode()
+    {
+        let dependent_key = context.get_key(DEPENDENT_OFFSET + name);
+        session.execute_request(Request::Link(dependent_key, inode)).await;
+    }
+    session.execute_request(Request::Fsync).await;
+}
+
+/// Finds the workload's only file, and increments its name, which moves it to the next shard.
+async fn move_token(context: Arc<Context>) {
+    let mut session = context.open_session(Durability::Sync);
+    while context.is_running() {
+        let request = Request::List(context.sample_element(&context.directories));
+        if let Ok(Reply::Entries(entries)) = session.execute_request(request).await.result {
+            for name in entries.into_keys() {
+                let (source, target) = (context.get_key(name), context.get_key(name + 1));
+                session.execute_request(Request::Rename { source, target, no_replace: true }).await;
+            }
+        }
+        context.sleep_below(3).await;
+    }
+}
+
+/// Concurrent moves try to form a cycle. The name of a directory is its index in `inodes`.
+async fn move_directories(context: Arc<Context>, inodes: Vec<InodeId>) {
+    let mut session = context.open_session(Durability::Sync);
+    let new_parents = [&inodes[..], &context.directories].concat();
+    while context.is_running() {
+        let name = context.sample_below(inodes.len() as u64);
+        let call = session.execute_request(Request::LookupParent(inodes[name as usize])).await;
+        if let Some(parent) = call.get_saved_inode() {
+            let (source, target) = ((parent, name), (context.sample_element(&new_parents), name));
+            session.execute_request(Request::Rename { source, target, no_replace: true }).await;
+        }
+        context.sleep_below(5).await;
+    }
+}
