@@ -44,5 +44,9 @@ None broke a safety promise. Load averages are those of the whole machine.
 |---|---|---|---|
 | flush-window, twice | 89 to 157 | 470 and 1,346 pending writes; `unexplained-timeout` | 3 to 4 cores for the run: a server writes once per loop iteration. Before the fix for retransmissions. |
 | fsync-freeze, twice | 102 to 153 | 18 and 17 of 20 freezes; fsync recovery 1.3 and 4.0 s; p99 ratio 31 in the second | 6 cores. The first also failed to report killed waiters. |
-| rename-storm, six times | 47 to 157 | Timeouts, three times as `unexplained-timeout` | About 11 cores or fewer, of the 19 that it uses. Latency grows before the first fault. |
+| rename-storm, nine times | 42 to 157 | Timeouts, four times as `unexplained-timeout` | 15 cores or fewer, of the 19 or more that it uses. Three of the runs tried longer stalls, fewer contended names or wider spacing; none of that was kept. |
 | rename-storm | 20 to 31 | Slowest rename 9.5 s; deep chains in 2 of 5 first and middle faults | That rename waited for one name which 34 operations/s competed for, behind a waiter that kept yielding. Before the 1 s rule. |
+
+rename-storm has not passed on real processes. In the simulator, which has no CPU limit, 6 of its 15 power losses gave
+23,700 renames/s, a chain of depth 14 or more at each, and a slowest operation of 0.71 s (0.74 s without the 1 s rule).
+That points at CPU time, but only a run on an idle machine can show it. The 1 s rule has a unit test and no measured gain.
