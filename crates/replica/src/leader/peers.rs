@@ -22,8 +22,8 @@ use crate::host::Host;
 /// A prepare without a decision after this long probably waits for a shard that is down.
 const DECISION_OVERDUE_AGE: Duration = Duration::from_millis(100);
 
-/// The same for a waiter that was overtaken before. It exceeds the duration of a failover.
-const DECISION_LONG_OVERDUE_AGE: Duration = Duration::from_secs(1);
+/// The same for a waiter that was overtaken before. It exceeds the restart of a whole shard.
+const DECISION_LONG_OVERDUE_AGE: Duration = Duration::from_secs(5);
 
 /// A decision that cannot retire after this long suggests that a participant has a new leader.
 const RETIREMENT_OVERDUE_AGE: Duration = Duration::from_secs(2);
