@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::PathBuf;
 
@@ -27,7 +28,7 @@ pub struct Arguments {
 #[derive(serde::Deserialize)]
 pub struct RecordedReport {
     verdict: Verdict,
-    command: Option<String>,
+    pub command: Option<String>,
     violations: Vec<RecordedViolation>,
     pub measurements: Option<Measurements>,
 }
@@ -45,6 +46,21 @@ impl RecordedReport {
         let path = directory.report_path();
         let parse_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
         parse_file().with_context(|| path.display().to_string()).map_err(reject_input)
+    }
+
+    /// Returns the first violation of the promise or rule `name`, or without it the first of all.
+    pub fn select_violation(&self, name: Option<&str>) -> anyhow::Result<&Violation> {
+        let violations = self.violations.iter().map(|recorded| &recorded.violation);
+        let list_names = |it: &Violation| [it.promise.to_string(), it.rule.to_string()];
+        let is_selected =
+            |it: &&Violation| name.is_none_or(|name| list_names(it).contains(&name.into()));
+        violations.clone().find(is_selected).ok_or_else(|| {
+            let names: BTreeSet<_> = violations.flat_map(list_names).collect();
+            reject_input(match name.filter(|_| !names.is_empty()) {
+                Some(name) => format!("--violation: expected one of {names:?}, found {name}"),
+                None => format!("the run has no violation; its verdict is {}", self.verdict),
+            })
+        })
     }
 }
 

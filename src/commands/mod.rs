@@ -17,6 +17,7 @@ mod fsck;
 mod fuse_session;
 mod history;
 mod load;
+mod minimize;
 mod mount;
 mod mutants;
 mod replay;
@@ -39,6 +40,7 @@ pub enum Command {
     Scenario(scenario::Arguments),
     Check(check::Arguments),
     Explain(explain::Arguments),
+    Minimize(minimize::Arguments),
     History(history::Arguments),
     Replay(replay::Arguments),
     Disk(disk::Arguments),
@@ -65,6 +67,7 @@ impl Command {
             Self::Scenario(arguments) => arguments.run(),
             Self::Check(arguments) => arguments.run(),
             Self::Explain(arguments) => arguments.run(),
+            Self::Minimize(arguments) => arguments.run(),
             Self::History(arguments) => arguments.run(),
             Self::Replay(arguments) => arguments.run(),
             Self::Disk(arguments) => arguments.run(),

@@ -78,6 +78,12 @@ pub enum Fault {
         /// Lose only outgoing messages
         #[arg(long)]
         one_way: bool,
+        /// Lose only incoming messages
+        #[arg(long, conflicts_with = "one_way")]
+        inbound: bool,
+        /// Lose the messages of clients too
+        #[arg(long)]
+        clients: bool,
     },
     /// Lose, duplicate and delay messages in both directions
     DegradeNetwork {
@@ -87,6 +93,9 @@ pub enum Fault {
         duplicate_percent: u8,
         #[arg(long, value_name = "N", default_value_t = 0)]
         max_delay_ms: u16,
+        /// Leave the connections of clients intact
+        #[arg(long)]
+        peers_only: bool,
     },
     /// Lose the next messages of each given type that a replica sends, or receives from a client
     Drop {
@@ -211,13 +220,17 @@ impl Fault {
             ..NetworkRule::default()
         };
         match *self {
-            Self::Partition { one_way } => {
-                rule.to = EndpointSet::ReplicasExcept(replicas.to_vec());
-                if one_way {
-                    return vec![rule];
-                }
+            Self::Partition { one_way, inbound, clients } => {
+                let mut peers = vec![EndpointSet::ReplicasExcept(replicas.to_vec())];
+                peers.extend(clients.then_some(EndpointSet::Clients));
+                let outgoing = peers.into_iter().map(|to| NetworkRule { to, ..rule.clone() });
+                let incoming = outgoing.clone().filter(|_| !one_way).map(reverse_rule);
+                return incoming.chain(outgoing.filter(|_| !inbound)).collect();
             }
-            Self::DegradeNetwork { loss_percent, duplicate_percent, max_delay_ms } => {
+            Self::DegradeNetwork { loss_percent, duplicate_percent, max_delay_ms, peers_only } => {
+                if peers_only {
+                    rule.to = EndpointSet::ReplicasExcept(Vec::new());
+                }
                 let max_delay = Duration::from_millis(max_delay_ms.into());
                 rule = NetworkRule { loss_percent, duplicate_percent, max_delay, ..rule };
             }
@@ -232,8 +245,12 @@ impl Fault {
             }
             _ => return Vec::new(),
         }
-        vec![NetworkRule { from: rule.to.clone(), to: rule.from.clone(), ..rule.clone() }, rule]
+        vec![reverse_rule(rule.clone()), rule]
     }
+}
+
+fn reverse_rule(rule: NetworkRule) -> NetworkRule {
+    NetworkRule { from: rule.to, to: rule.from, ..rule }
 }
 
 /// Restricts `outgoing` to `count` messages of one type, and adds the same rule for requests.

@@ -15,4 +15,4 @@ mod target;
 
 pub use case::{Case, ScenarioError, parse_cases, read_cases};
 pub use fault::Fault;
-pub use run::{DriverKind, RunOptions, run_case};
+pub use run::{DriverKind, RunOptions, run_case, simulate_case};

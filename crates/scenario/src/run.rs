@@ -60,6 +60,11 @@ pub fn run_case(
     Ok(report)
 }
 
+/// Runs `case` in the simulator with the seed that it sets, and writes no file.
+pub fn simulate_case(case: &Case, mutant: Option<Mutant>) -> Report {
+    build_report(case, &case.campaign, RunOptions { mutant, ..RunOptions::default() }, None)
+}
+
 fn build_report(
     case: &Case,
     campaign: &Campaign,

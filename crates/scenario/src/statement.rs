@@ -1,4 +1,4 @@
-//! The syntax of one line: `[SUBJECT:] COMMAND ARGUMENTS [& | -> EXPECTED]`.
+//! The syntax of one line: `[SUBJECT: [try]] COMMAND ARGUMENTS [& | -> EXPECTED]`.
 
 use std::str::FromStr;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use crate::target::{Target, is_target, parse_targets};
 
 pub enum Statement {
     Client { name: String, call: ClientCall },
-    Replicas { targets: Vec<Target>, command: ReplicaCommand },
+    Replicas { targets: Vec<Target>, command: ReplicaCommand, is_optional: bool },
     Cluster(ClusterCommand),
 }
 
@@ -22,6 +22,8 @@ pub struct ClientCall {
     pub command: ClientCommand,
     pub is_async: bool,
     pub is_background: bool,
+    /// The line starts with `try`.
+    pub is_optional: bool,
     pub expectation: Expectation,
 }
 
@@ -231,14 +233,20 @@ impl StatementParser {
         let Some((subject, rest)) = text.split_once(':') else {
             return parse_command(&mut self.cluster, &split_words(text)?).map(Statement::Cluster);
         };
-        let (subject, words) = (subject.trim(), split_words(rest)?);
+        let (subject, mut words) = (subject.trim(), split_words(rest)?);
+        let is_optional = words.first().is_some_and(|word| word == "try");
+        words.drain(..usize::from(is_optional));
         if is_target(subject) {
             let targets = parse_targets(subject, cluster)?;
-            Ok(Statement::Replicas { targets, command: parse_command(&mut self.replicas, &words)? })
+            let command = parse_command(&mut self.replicas, &words)?;
+            if is_optional && matches!(command, ReplicaCommand::Wait(_)) {
+                return Err("`try` does not apply to `wait`".to_owned());
+            }
+            Ok(Statement::Replicas { targets, command, is_optional })
         } else if !subject.is_empty() && subject.chars().all(is_name_character) {
             Ok(Statement::Client {
                 name: subject.to_owned(),
-                call: self.parse_call(words, cluster)?,
+                call: self.parse_call(words, is_optional, cluster)?,
             })
         } else {
             Err(format!("expected a client such as c1 or replicas such as s0, found `{subject}`"))
@@ -248,6 +256,7 @@ impl StatementParser {
     fn parse_call(
         &mut self,
         mut words: Vec<String>,
+        is_optional: bool,
         cluster: ClusterConfig,
     ) -> Result<ClientCall, String> {
         let expected = words.iter().position(|word| word == "->").map(|it| words.split_off(it));
@@ -257,10 +266,10 @@ impl StatementParser {
         let has_result = match &command {
             ClientCommand::Request(request) => {
                 request.check_shard(cluster)?;
-                !is_background
+                !is_background && !is_optional
             }
-            _ if is_background || is_async => {
-                return Err("`&` and `--async` apply only to an operation".to_owned());
+            _ if is_background || is_async || is_optional => {
+                return Err("`try`, `&` and `--async` apply only to an operation".to_owned());
             }
             ClientCommand::Exists { .. } | ClientCommand::Events | ClientCommand::Join => true,
             _ => false,
@@ -273,7 +282,7 @@ impl StatementParser {
             }
             None => Expectation::default(),
         };
-        Ok(ClientCall { command, is_async, is_background, expectation })
+        Ok(ClientCall { command, is_async, is_background, is_optional, expectation })
     }
 }
 

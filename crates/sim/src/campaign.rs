@@ -16,7 +16,7 @@ use flushline_protocol::{FileTime, Timestamp};
 use flushline_workload::{Context, LoadCounts, LoadShare, Workload};
 
 use crate::panics::catch_panic;
-use crate::{Cluster, ClusterEvent, SimulationError};
+use crate::{Cluster, ClusterEvent, InputTrace, SimulationError};
 
 /// The campaign that `flushline sim` runs without a file.
 pub const EMBEDDED_CAMPAIGN: &str = include_str!("../../../campaigns/simulation.toml");
@@ -47,11 +47,31 @@ pub fn run_seed(
     seed: u64,
     options: &RunOptions,
 ) -> Result<Report, CampaignError> {
+    build_report(campaign, seed, options, &mut None)
+}
+
+/// Like [`run_seed`], and also returns the operations and faults of the run.
+pub fn record_inputs(
+    campaign: &Campaign,
+    seed: u64,
+    options: &RunOptions,
+) -> Result<(Report, InputTrace), CampaignError> {
+    let mut inputs = Some(InputTrace::default());
+    let report = build_report(campaign, seed, options, &mut inputs)?;
+    Ok((report, inputs.unwrap_or_default()))
+}
+
+fn build_report(
+    campaign: &Campaign,
+    seed: u64,
+    options: &RunOptions,
+    inputs: &mut Option<InputTrace>,
+) -> Result<Report, CampaignError> {
     let start_time = Instant::now();
     let campaign = campaign.resolve(seed)?;
-    let simulate = || {
+    let mut simulate = || {
         let simulation = Simulation::start(&campaign, options.output_directory.clone());
-        simulation.map(Simulation::run_to_end).map_err(|error| error.to_string())
+        simulation.map(|it| it.run_to_end(inputs)).map_err(|error| error.to_string())
     };
     let results = catch_panic(|| match options.mutant {
         Some(mutant) => mutant.activate_during(simulate).map_err(|error| error.to_string())?,
@@ -127,7 +147,8 @@ impl Simulation {
         })
     }
 
-    fn run_to_end(mut self) -> RunResults {
+    fn run_to_end(mut self, inputs: &mut Option<InputTrace>) -> RunResults {
+        self.cluster.recorder.inputs = inputs.take();
         let load_start = self.cluster.now();
         while !self.scheduler.is_finished() {
             self.run_step();
@@ -148,6 +169,7 @@ impl Simulation {
                 self.handle_event(event);
             }
         }
+        *inputs = self.cluster.recorder.inputs.take();
         let counts: LoadCounts = self.workloads.iter().map(Workload::counts).sum();
         RunResults {
             load_time: load_end - load_start,

@@ -5,13 +5,15 @@
 
 mod campaign;
 mod cluster;
+mod inputs;
 mod panics;
 mod queue;
 mod recorder;
 mod sweep;
 
-pub use campaign::{EMBEDDED_CAMPAIGN, RunOptions, is_mutant_detected, run_seed};
+pub use campaign::{EMBEDDED_CAMPAIGN, RunOptions, is_mutant_detected, record_inputs, run_seed};
 pub use cluster::{Cluster, ClusterEvent};
+pub use inputs::{InputTrace, RunInput};
 pub use panics::catch_panic;
 pub use sweep::{SweepReport, run_seeds};
 

@@ -15,12 +15,14 @@ use flushline_protocol::{ReplicaId, Timestamp, codec};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::SimulationError;
+use crate::{InputTrace, SimulationError};
 
 pub struct Recorder {
     checker: Checker,
     /// Dropped at the first write error, which goes to `results.errors`.
     files: Option<RunFiles>,
+    /// Present only for [`crate::record_inputs`].
+    pub inputs: Option<InputTrace>,
     results: RunResults,
     trace_digest: u64,
     encoding_buffer: Vec<u8>,
@@ -51,6 +53,7 @@ impl Recorder {
         Self {
             checker: Checker::new(config, dataset),
             files: directory.map(open_files),
+            inputs: None,
             results: RunResults::default(),
             trace_digest: 0,
             encoding_buffer: Vec::new(),
@@ -61,6 +64,9 @@ impl Recorder {
         tracing::debug!("{:.6} {source:?} {event:?}", to_seconds(time));
         if let Event::Server(ServerEvent::Frozen { crash_point: Some(point) }) = event {
             *self.results.fired_crash_points.entry(point).or_default() += 1;
+        }
+        if let Some(inputs) = &mut self.inputs {
+            inputs.add_event(time, source, &event);
         }
         self.write_files(|files| {
             let stream = match files.streams.entry(source) {

@@ -110,7 +110,10 @@ impl<D: Driver> Interpreter<'_, D> {
         let expectation = &call.expectation;
         match &call.command {
             ClientCommand::Request(request) => {
-                let job = self.submit_request(client, request, call.is_async)?;
+                let job = self.submit_request(client, request, call)?;
+                if call.is_optional {
+                    return Ok(());
+                }
                 if !call.is_background {
                     return self.join_job(job, expectation);
                 }

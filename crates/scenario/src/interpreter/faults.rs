@@ -81,6 +81,7 @@ impl<D: Driver> Interpreter<'_, D> {
         &mut self,
         targets: &[Target],
         command: &ReplicaCommand,
+        is_optional: bool,
         description: String,
     ) -> LineResult {
         // The leader may have changed since the start of the fault that this line ends.
@@ -90,7 +91,9 @@ impl<D: Driver> Interpreter<'_, D> {
             ReplicaCommand::Wait(condition) => self.wait_for_condition(&replicas, condition),
             ReplicaCommand::Lead => {
                 self.start_fault(targets, description)?;
-                replicas.into_iter().try_for_each(|replica| self.transfer_leadership(replica))
+                replicas
+                    .into_iter()
+                    .try_for_each(|replica| self.transfer_leadership(replica, is_optional))
             }
             ReplicaCommand::Fault(fault) => {
                 self.start_fault(targets, description)?;
@@ -99,7 +102,7 @@ impl<D: Driver> Interpreter<'_, D> {
                 for action in fault.build_actions(&replicas, rules, self.random.next_u64()) {
                     is_applied |= self.apply_action(action)? == ActionResult::Applied;
                 }
-                is_applied.then_some(()).ok_or_else(|| {
+                (is_applied || is_optional).then_some(()).ok_or_else(|| {
                     let expected = format!("{fault} applies to a replica");
                     Stop::from_mismatch(expected, self.describe_replicas(replicas))
                 })
@@ -213,9 +216,9 @@ impl<D: Driver> Interpreter<'_, D> {
         }
     }
 
-    fn transfer_leadership(&mut self, successor: ReplicaId) -> LineResult {
+    fn transfer_leadership(&mut self, successor: ReplicaId, is_optional: bool) -> LineResult {
         self.driver.discard_statuses();
-        self.wait_until(format!("{successor} leads"), |this| {
+        let request_transfer = |this: &mut Self| {
             let leader = this.find_leader(successor.shard)?;
             if leader != successor {
                 this.driver
@@ -224,7 +227,12 @@ impl<D: Driver> Interpreter<'_, D> {
                 return Ok(());
             }
             Err(this.describe_shard(successor.shard))
-        })
+        };
+        if is_optional {
+            _ = request_transfer(self);
+            return Ok(());
+        }
+        self.wait_until(format!("{successor} leads"), request_transfer)
     }
 
     fn select_replicas(

@@ -128,8 +128,8 @@ impl<'a, D: Driver> Interpreter<'a, D> {
         self.executed_lines.push(Step::new(self.driver.now(), Actor::Harness, &text));
         match &line.statement {
             Statement::Client { name, call } => self.run_client_call(name, call),
-            Statement::Replicas { targets, command } => {
-                self.run_replica_command(targets, command, text)
+            Statement::Replicas { targets, command, is_optional } => {
+                self.run_replica_command(targets, command, *is_optional, text)
             }
             Statement::Cluster(ClusterCommand::Recover) => self.recover_cluster(),
             Statement::Cluster(ClusterCommand::Sleep { duration }) => self.sleep(*duration),

@@ -2,6 +2,7 @@
 //!
 //! A mutation resolves its paths from earlier results, so that it is one message and a fault hits
 //! that message and no lookup. A read looks up every component, so that it verifies the servers.
+//! A `try` line never looks up, so that it takes no time.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +15,7 @@ use flushline_protocol::{
 use super::clients::{Client, Job};
 use super::{Interpreter, LineResult, Stop};
 use crate::driver::Driver;
-use crate::statement::{Path, Request};
+use crate::statement::{ClientCall, Path, Request};
 
 const READ_ACCESS: u8 = 4;
 const GRANTED_ID_COUNT: u32 = 16;
@@ -25,6 +26,8 @@ type EntryKey = (InodeId, Name);
 #[derive(Default)]
 pub struct KnownNames {
     entries: BTreeMap<EntryKey, InodeId>,
+    /// The inode last created under each key, even if it has since been moved or removed.
+    created_entries: BTreeMap<EntryKey, InodeId>,
     /// By the path with which each was opened.
     handles: BTreeMap<(ClientId, Path), (InodeId, Sequence)>,
     pub created_paths: BTreeMap<InodeId, String>,
@@ -58,6 +61,7 @@ impl KnownNames {
                 self.last_lookup = Some(Err(failure));
             }
             (NameChange::Create(key, path), Ok(Success::Attributes(attributes))) => {
+                self.created_entries.insert(key.clone(), attributes.id);
                 self.entries.insert(key, attributes.id);
                 self.created_paths.entry(attributes.id).or_insert(path);
             }
@@ -94,14 +98,14 @@ impl<D: Driver> Interpreter<'_, D> {
         &mut self,
         client: Client,
         request: &Request,
-        is_async: bool,
+        &ClientCall { is_async, is_optional, .. }: &ClientCall,
     ) -> LineResult<Job> {
         if let Request::Fsync = request {
             return Ok(Ok(self.driver.call_core(client.core_index, |now, core| {
                 core.submit_fsync(now, client.id, Default::default())
             })));
         }
-        let mut resolver = Resolver { interpreter: self, client, change: None };
+        let mut resolver = Resolver { interpreter: self, client, is_optional, change: None };
         let operation = split_error(resolver.build_operation(request))?;
         let change = resolver.change;
         let durability = if is_async { Durability::Async } else { Durability::Sync };
@@ -113,7 +117,10 @@ impl<D: Driver> Interpreter<'_, D> {
         client: Client,
         path: &Path,
     ) -> LineResult<Result<InodeId, Failure>> {
-        split_error(Resolver { interpreter: self, client, change: None }.look_up_inode(path))
+        split_error(
+            Resolver { interpreter: self, client, is_optional: false, change: None }
+                .look_up_inode(path),
+        )
     }
 
     fn submit_operation(
@@ -136,6 +143,7 @@ impl<D: Driver> Interpreter<'_, D> {
 struct Resolver<'a, 'case, D> {
     interpreter: &'a mut Interpreter<'case, D>,
     client: Client,
+    is_optional: bool,
     /// Of the operation that was built.
     change: Option<NameChange>,
 }
@@ -246,8 +254,8 @@ impl<D: Driver> Resolver<'_, '_, D> {
     fn resolve_inode(&mut self, names: &[Name]) -> Result<InodeId, Unresolved> {
         names.iter().try_fold(InodeId::ROOT, |parent, name| {
             match self.interpreter.clients.names.entries.get(&(parent, name.clone())) {
-                Some(&inode) => Ok(inode),
-                None => self.look_up_name(parent, name),
+                Some(&inode) if !self.is_optional => Ok(inode),
+                _ => self.look_up_name(parent, name),
             }
         })
     }
@@ -257,6 +265,10 @@ impl<D: Driver> Resolver<'_, '_, D> {
     }
 
     fn look_up_name(&mut self, parent: InodeId, name: &Name) -> Result<InodeId, Unresolved> {
+        if self.is_optional {
+            let inode = self.interpreter.clients.names.created_entries.get(&(parent, name.clone()));
+            return inode.copied().ok_or(Unresolved::Failure(Errno::ENOENT.into()));
+        }
         let operation = Operation::Lookup { parent, name: name.clone() };
         let change = Some(NameChange::Resolve((parent, name.clone())));
         let id =

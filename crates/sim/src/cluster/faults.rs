@@ -122,6 +122,9 @@ impl<T> Cluster<T> {
             return self.finish_action(id, ActionResult::Skipped);
         }
         self.recorder.trace_value(self.now(), &action);
+        if let Some(inputs) = &mut self.recorder.inputs {
+            inputs.add_action(self.queue.now(), &action);
+        }
         action.to_events(fault_id).for_each(|event| self.record_harness_event(event));
         match action {
             Action::PowerOff { replicas, strategy, seed, .. } => {

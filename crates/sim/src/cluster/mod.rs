@@ -73,7 +73,7 @@ pub struct Cluster<T> {
     /// Each admin request has its own connection. Their ids count down from the maximum.
     admin_request_count: u64,
     admin_reply: Option<(ConnectionId, AdminReply)>,
-    recorder: Recorder,
+    pub(crate) recorder: Recorder,
     events: VecDeque<ClusterEvent<T>>,
 }
 

@@ -1,0 +1,50 @@
+//! Reduces a failed run to a short scenario that breaks the same rule.
+//!
+//! The operations and faults of a failing seed are transcribed into a [`Script`], from which delta
+//! debugging removes steps, delays and settings. Every candidate runs from its text, so the result
+//! replays exactly as `flushline scenario` reads it.
+
+mod reduce;
+mod scale;
+mod script;
+mod transcribe;
+
+use std::time::Instant;
+
+use flushline_campaign::{Campaign, CampaignError};
+use flushline_checker::Rule;
+use flushline_faults::Mutant;
+use flushline_sim::{RunOptions, record_inputs};
+
+pub use scale::scale_down_campaign;
+pub use script::Script;
+
+/// Runs candidates on the current rayon pool. Results do not depend on its size.
+#[derive(Clone, Copy)]
+pub struct Minimizer {
+    /// The rule that every accepted candidate breaks.
+    pub rule: Rule,
+    pub mutant: Option<Mutant>,
+    /// No candidate starts after it.
+    pub deadline: Instant,
+}
+
+impl Minimizer {
+    /// If `seed` breaks the rule, returns its operations and faults up to the violation.
+    pub fn transcribe_seed(
+        &self,
+        campaign: &Campaign,
+        seed: u64,
+    ) -> Result<Option<Script>, CampaignError> {
+        let options = RunOptions { mutant: self.mutant, ..RunOptions::default() };
+        let (report, inputs) = record_inputs(campaign, seed, &options)?;
+        let Some(violation) = report.violations.iter().find(|it| it.rule == self.rule) else {
+            return Ok(None);
+        };
+        Ok(Some(transcribe::transcribe_inputs(&campaign.resolve(seed)?, inputs, violation.time)))
+    }
+
+    pub fn has_timed_out(&self) -> bool {
+        Instant::now() >= self.deadline
+    }
+}

@@ -1,0 +1,155 @@
+//! A list of steps of which every sublist is a valid scenario.
+//!
+//! Steps refer to the inodes, names and clients of the recorded run. Paths and short names are
+//! assigned only when the text is written, so removing a `mkdir` moves the directory's content to
+//! its nearest remaining ancestor instead of invalidating it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use flushline_campaign::ClusterConfig;
+use flushline_protocol::{ClientId, InodeId, Name, ReplicaId};
+
+pub(crate) type EntryKey = (InodeId, Name);
+
+#[derive(Clone)]
+pub(crate) enum Word {
+    Text(String),
+    Inode(InodeId),
+    Entry(EntryKey),
+    /// The entry under which the step creates the inode.
+    NewEntry(EntryKey, InodeId),
+}
+
+#[derive(Clone)]
+pub(crate) enum Command {
+    /// Creates a part of the initial namespace, and waits for the result.
+    Setup(Vec<Word>),
+    Client(ClientId, Vec<Word>),
+    Fault(ReplicaId, String),
+    /// Marks the time of the violation, until which the faults last.
+    End,
+}
+
+#[derive(Clone)]
+pub(crate) struct Step {
+    /// Since the previous step.
+    pub delay_us: u64,
+    pub command: Arc<Command>,
+}
+
+/// Displays as a scenario file.
+#[derive(Clone)]
+pub struct Script {
+    pub(crate) seed: u64,
+    pub(crate) cluster: ClusterConfig,
+    /// Further `KEY=VALUE` settings.
+    pub(crate) settings: Vec<String>,
+    pub(crate) steps: Vec<Step>,
+    /// The parent in which each directory was created.
+    pub(crate) parents: Arc<BTreeMap<InodeId, InodeId>>,
+}
+
+impl Script {
+    /// Counts every line other than a setting, sleeps included.
+    pub fn count_steps(&self) -> usize {
+        self.format_steps().len()
+    }
+
+    fn format_steps(&self) -> Vec<String> {
+        let mut names = ShortNames {
+            parents: &self.parents,
+            paths: [(InodeId::ROOT, String::new())].into(),
+            entries: BTreeMap::new(),
+        };
+        let (mut lines, mut clients) = (Vec::new(), BTreeMap::new());
+        let is_same_fault = |first: &Step, second: &Step| {
+            matches!((&*first.command, &*second.command),
+                (Command::Fault(_, first), Command::Fault(_, next)) if first == next && second.delay_us == 0)
+        };
+        for steps in self.steps.chunk_by(is_same_fault) {
+            if steps[0].delay_us > 0 {
+                lines.push(format!("sleep {}ms", steps[0].delay_us as f64 / 1e3));
+            }
+            lines.extend(match &*steps[0].command {
+                Command::Setup(words) => names.format_words(words).map(|it| format!("c0: {it}")),
+                Command::Client(client, words) => names
+                    .format_words(words)
+                    .map(|text| format!("c{}: {text}", assign_number(&mut clients, *client))),
+                Command::End => None,
+                Command::Fault(_, text) => {
+                    Some(format!("{}: try {text}", self.format_replicas(steps)))
+                }
+            });
+        }
+        lines
+    }
+
+    fn format_replicas(&self, steps: &[Step]) -> String {
+        let is_target = |replica: &ReplicaId| {
+            steps
+                .iter()
+                .any(|step| matches!(&*step.command, Command::Fault(id, _) if id == replica))
+        };
+        let mut targets = Vec::new();
+        for shard in self.cluster.list_shards() {
+            let list_replicas = || self.cluster.list_shard_replicas(shard);
+            if list_replicas().all(|replica| is_target(&replica)) {
+                targets.push(format!("s{shard}"));
+            } else {
+                targets.extend(list_replicas().filter(is_target).map(|it| it.to_string()));
+            }
+        }
+        targets.join(",")
+    }
+}
+
+impl fmt::Display for Script {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "set seed={}", self.seed)?;
+        writeln!(formatter, "set cluster.shards={}", self.cluster.shards)?;
+        writeln!(formatter, "set cluster.replicas={}", self.cluster.replicas)?;
+        self.settings.iter().try_for_each(|setting| writeln!(formatter, "set {setting}"))?;
+        writeln!(formatter, "\n{}", self.format_steps().join("\n"))
+    }
+}
+
+struct ShortNames<'a> {
+    parents: &'a BTreeMap<InodeId, InodeId>,
+    paths: BTreeMap<InodeId, String>,
+    entries: BTreeMap<&'a EntryKey, usize>,
+}
+
+impl<'a> ShortNames<'a> {
+    /// Returns `None` if a word refers to a file that no earlier step creates.
+    fn format_words(&mut self, words: &'a [Word]) -> Option<String> {
+        let words = words.iter().map(|word| match word {
+            Word::Text(text) => Some(text.clone()),
+            Word::Inode(inode) => {
+                self.find_path(*inode).map(|path| format!("/{}", path.trim_start_matches('/')))
+            }
+            Word::Entry(key) => self.format_entry(key),
+            Word::NewEntry(key, inode) => {
+                self.format_entry(key).inspect(|path| _ = self.paths.insert(*inode, path.clone()))
+            }
+        });
+        Some(words.collect::<Option<Vec<_>>>()?.join(" "))
+    }
+
+    fn format_entry(&mut self, key: &'a EntryKey) -> Option<String> {
+        let number = assign_number(&mut self.entries, key);
+        Some(format!("{}/n{number}", self.find_path(key.0)?))
+    }
+
+    fn find_path(&self, inode: InodeId) -> Option<&String> {
+        let mut ancestors = std::iter::successors(Some(inode), |it| self.parents.get(it).copied());
+        ancestors.find_map(|ancestor| self.paths.get(&ancestor))
+    }
+}
+
+/// Numbers keys from 1, in the order of their first use.
+fn assign_number<K: Ord>(numbers: &mut BTreeMap<K, usize>, key: K) -> usize {
+    let next_number = numbers.len() + 1;
+    *numbers.entry(key).or_insert(next_number)
+}

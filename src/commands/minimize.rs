@@ -1,0 +1,138 @@
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use flushline_campaign::Campaign;
+use flushline_faults::Mutant;
+use flushline_history::RunDirectory;
+use flushline_minimize::{Minimizer, Script, scale_down_campaign};
+use rayon::prelude::*;
+
+use super::explain::RecordedReport;
+use crate::exit::{Exit, reject_input};
+
+/// Each file of the initial namespace becomes a step, so a larger simulation is scaled down too.
+const MAX_TRANSCRIBED_FILE_COUNT: u64 = 10_000;
+
+/// Reduce a failed run to a short scenario that breaks the same rule
+///
+/// Prints the scenario. For a run on real processes, it first searches for the violation in the
+/// simulator, with the faults of that run on a small cluster. Exits with 3 if it finds no reproducer.
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  flushline sim --seed 7 --mutant early-vote --output seed-7
+  flushline minimize seed-7 > short.scenario
+  flushline scenario short.scenario --mutant early-vote")]
+pub struct Arguments {
+    /// The output directory of `run` or `sim`
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+
+    /// A promise or a rule [default: the first violation]
+    #[arg(long, value_name = "NAME")]
+    violation: Option<String>,
+
+    /// The most seeds to search, starting at that of the run
+    #[arg(long, value_name = "N", default_value = "500")]
+    max_seeds: NonZeroUsize,
+
+    /// Stop after this time, and print the shortest scenario so far
+    #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+    timeout: u32,
+
+    /// The number of threads; the result does not depend on it [default: the number of cores]
+    #[arg(long, value_name = "N")]
+    jobs: Option<NonZeroUsize>,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<Exit> {
+        let start_time = Instant::now();
+        let directory = RunDirectory::new(&self.directory);
+        let report = RecordedReport::read_file(&directory)?;
+        let rule = report.select_violation(self.violation.as_deref())?.rule;
+        let (subcommand, mutant) = parse_command(report.command.as_deref().unwrap_or_default())?;
+        let mut campaign =
+            Campaign::read_file(&directory.campaign_path(), &[]).map_err(reject_input)?;
+        if subcommand == "run" || campaign.namespace.files > MAX_TRANSCRIBED_FILE_COUNT {
+            campaign = scale_down_campaign(&campaign);
+            eprintln!(
+                "searching for {rule} in the simulator, on {} shards",
+                campaign.cluster.shards
+            );
+        }
+        let deadline = start_time + Duration::from_secs(self.timeout.into());
+        let minimizer = Minimizer { rule, mutant, deadline };
+        let thread_count = self.jobs.map_or(0, usize::from);
+        rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
+        let Some((seed, script)) = search_seeds(&minimizer, &campaign, self.max_seeds.get())?
+        else {
+            return Ok(Exit::Inconclusive);
+        };
+        let print_progress = |script: &Script| {
+            let elapsed_s = start_time.elapsed().as_secs_f64();
+            eprintln!("seed {seed}: {} steps after {elapsed_s:.1} s", script.count_steps());
+        };
+        print_progress(&script);
+        let original_step_count = script.count_steps();
+        let script = minimizer.reduce_script(script, print_progress);
+        if minimizer.has_timed_out() {
+            eprintln!("stopped at --timeout {}; a shorter scenario may exist", self.timeout);
+        }
+        write!(
+            std::io::stdout(),
+            "# Violates {} ({rule}) in {} steps, reduced from {original_step_count} of seed {seed}.\n\
+             # Reproduce: flushline scenario FILE{}\n{script}",
+            rule.promise(),
+            script.count_steps(),
+            mutant.map_or_else(String::new, |mutant| format!(" --mutant {mutant}")),
+        )?;
+        Ok(Exit::Success)
+    }
+}
+
+/// Returns the subcommand and the mutant of the command line in a report.
+fn parse_command(command: &str) -> anyhow::Result<(String, Option<Mutant>)> {
+    let words = shlex::split(command).unwrap_or_default();
+    let subcommand = words.get(1).filter(|word| ["run", "sim"].contains(&word.as_str()));
+    let subcommand = subcommand.ok_or_else(|| {
+        reject_input(format!("expected the output of `run` or `sim`, found that of `{command}`"))
+    })?;
+    let name = words.iter().skip_while(|word| *word != "--mutant").nth(1);
+    let mutant = name.map(|name| {
+        Mutant::check_available().map_err(reject_input)?;
+        name.parse().map_err(|_| reject_input(format!("this build has no mutant {name}")))
+    });
+    Ok((subcommand.clone(), mutant.transpose()?))
+}
+
+/// Returns the first seed that breaks the rule both as a campaign and as a scenario.
+fn search_seeds(
+    minimizer: &Minimizer,
+    campaign: &Campaign,
+    max_seed_count: usize,
+) -> anyhow::Result<Option<(u64, Script)>> {
+    let (rule, mut seed_count, mut failed_count) = (minimizer.rule, 0, 0);
+    while seed_count < max_seed_count && !minimizer.has_timed_out() {
+        let batch_size = seed_count.clamp(1, rayon::current_num_threads());
+        let offsets = seed_count..max_seed_count.min(seed_count + batch_size);
+        let seeds = offsets.into_par_iter().map(|offset| campaign.seed.wrapping_add(offset as u64));
+        let results: Vec<_> =
+            seeds.map(|seed| (seed, minimizer.transcribe_seed(campaign, seed))).collect();
+        for (seed, result) in results {
+            seed_count += 1;
+            let Some(script) = result.map_err(reject_input)? else { continue };
+            if let Some(script) = minimizer.reproduce_violation(&script) {
+                return Ok(Some((seed, script)));
+            }
+            failed_count += 1;
+            eprintln!("seed {seed} breaks {rule}, but its transcription as a scenario did not");
+        }
+    }
+    eprintln!(
+        "no reproducer found: {failed_count} of {seed_count} simulated seeds break {rule}; \
+         --max-seeds and --timeout extend the search"
+    );
+    Ok(None)
+}
