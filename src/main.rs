@@ -22,12 +22,14 @@ struct Arguments {
 fn main() -> ExitCode {
     let command = Arguments::parse().command;
     // The logs of simulated servers would drown the results.
-    let default_filter =
-        if matches!(command, commands::Command::Sim(_) | commands::Command::Scenario(_)) {
-            "off"
-        } else {
-            "info"
-        };
+    let default_filter = if matches!(
+        command,
+        commands::Command::Sim(_) | commands::Command::Minimize(_) | commands::Command::Scenario(_)
+    ) {
+        "off"
+    } else {
+        "info"
+    };
     let filter = EnvFilter::try_from_env("FLUSHLINE_LOG").unwrap_or_else(|_| default_filter.into());
     tracing_subscriber::fmt()
         .with_env_filter(filter)

@@ -63,7 +63,10 @@ impl Arguments {
     }
 }
 
-fn check_directory(directory: &RunDirectory, thread_count: usize) -> anyhow::Result<CheckReport> {
+pub fn check_directory(
+    directory: &RunDirectory,
+    thread_count: usize,
+) -> anyhow::Result<CheckReport> {
     let campaign = Campaign::read_file(&directory.campaign_path(), &[]).map_err(reject_input)?;
     let has_report = directory.report_path().exists();
     let report = has_report.then(|| RecordedReport::read_file(directory)).transpose()?;

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use flushline_campaign::Verdict;
@@ -22,6 +22,10 @@ pub struct Arguments {
     /// The output directory of `run` or `sim`
     #[arg(value_name = "DIR")]
     directory: PathBuf,
+
+    /// Show only the first violation of this promise or rule
+    #[arg(long, value_name = "NAME")]
+    violation: Option<String>,
 }
 
 /// The fields of `report.json` that the checker's commands use.
@@ -66,30 +70,39 @@ impl RecordedReport {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
-        let report = RecordedReport::read_file(&RunDirectory::new(&self.directory))?;
-        let mut output = std::io::stdout().lock();
-        if report.violations.is_empty() {
-            writeln!(output, "No violation; the verdict is {}.", report.verdict)?;
-        }
-        if report.violations.len() > 1 {
-            let count = report.violations.len();
-            writeln!(output, "{count} rules were broken. The first often causes the others.\n")?;
-        }
-        let directory = self.directory.to_string_lossy();
-        let directory = shlex::try_quote(&directory)?;
-        for RecordedViolation { violation, command } in &report.violations {
-            writeln!(output, "{violation}")?;
-            if let Some(crash) = &violation.crash {
-                writeln!(
-                    output,
-                    "  Crash image: flushline replay {directory} --crash {}",
-                    crash.crash_id
-                )?;
-            }
-            if let Some(command) = command.as_ref().or(report.command.as_ref()) {
-                writeln!(output, "  Reproduce:   {command}\n")?;
-            }
-        }
+        explain_directory(&self.directory, self.violation.as_deref())?;
         Ok(Exit::Success)
     }
+}
+
+pub fn explain_directory(directory: &Path, violation_name: Option<&str>) -> anyhow::Result<()> {
+    let mut report = RecordedReport::read_file(&RunDirectory::new(directory))?;
+    if violation_name.is_some() {
+        let rule = report.select_violation(violation_name)?.rule;
+        report.violations.retain(|recorded| recorded.violation.rule == rule);
+    }
+    let mut output = std::io::stdout().lock();
+    if report.violations.is_empty() {
+        writeln!(output, "No violation; the verdict is {}.", report.verdict)?;
+    }
+    if report.violations.len() > 1 {
+        let count = report.violations.len();
+        writeln!(output, "{count} rules were broken. The first often causes the others.\n")?;
+    }
+    let directory = directory.to_string_lossy();
+    let directory = shlex::try_quote(&directory)?;
+    for RecordedViolation { violation, command } in &report.violations {
+        writeln!(output, "{violation}")?;
+        if let Some(crash) = &violation.crash {
+            writeln!(
+                output,
+                "  Crash image: flushline replay {directory} --crash {}",
+                crash.crash_id
+            )?;
+        }
+        if let Some(command) = command.as_ref().or(report.command.as_ref()) {
+            writeln!(output, "  Reproduce:   {command}\n")?;
+        }
+    }
+    Ok(())
 }

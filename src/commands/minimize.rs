@@ -80,6 +80,12 @@ impl Arguments {
         if minimizer.has_timed_out() {
             eprintln!("stopped at --timeout {}; a shorter scenario may exist", self.timeout);
         }
+        if script.damages_majority() {
+            eprintln!(
+                "warning: the scenario damages the disks of a majority of one shard, \
+                 so a correct build may lose data in it too"
+            );
+        }
         write!(
             std::io::stdout(),
             "# Violates {} ({rule}) in {} steps, reduced from {original_step_count} of seed {seed}.\n\

@@ -2,6 +2,7 @@
 
 mod agent;
 mod bench;
+mod bundle;
 mod campaign_arguments;
 mod check;
 mod client_options;
@@ -41,6 +42,7 @@ pub enum Command {
     Check(check::Arguments),
     Explain(explain::Arguments),
     Minimize(minimize::Arguments),
+    Bundle(bundle::Arguments),
     History(history::Arguments),
     Replay(replay::Arguments),
     Disk(disk::Arguments),
@@ -68,6 +70,7 @@ impl Command {
             Self::Check(arguments) => arguments.run(),
             Self::Explain(arguments) => arguments.run(),
             Self::Minimize(arguments) => arguments.run(),
+            Self::Bundle(arguments) => arguments.run(),
             Self::History(arguments) => arguments.run(),
             Self::Replay(arguments) => arguments.run(),
             Self::Disk(arguments) => arguments.run(),

@@ -44,6 +44,10 @@ struct ReportedCrash {
 type ReplayResult = Result<CrashSummary, String>;
 
 impl Arguments {
+    pub fn for_all_crashes(directory: &Path) -> Self {
+        Self { directory: directory.into(), crash: None, image: None }
+    }
+
     pub fn run(self) -> anyhow::Result<Exit> {
         let run_directory = RunDirectory::new(&self.directory);
         let (directory, report_path) =

@@ -11,6 +11,8 @@ use std::sync::Arc;
 use flushline_campaign::ClusterConfig;
 use flushline_protocol::{ClientId, InodeId, Name, ReplicaId};
 
+const DAMAGING_WORDS: [&str; 3] = ["--empty-disk", "--old-disk", "corrupt-block"];
+
 pub(crate) type EntryKey = (InodeId, Name);
 
 #[derive(Clone)]
@@ -55,6 +57,21 @@ impl Script {
     /// Counts every line other than a setting, sleeps included.
     pub fn count_steps(&self) -> usize {
         self.format_steps().len()
+    }
+
+    /// Whether the steps destroy data on a majority of some shard. A campaign lets a shard recover
+    /// between such faults, but the reduction may have removed that time.
+    pub fn damages_majority(&self) -> bool {
+        let is_damaged = |replica: &ReplicaId| {
+            self.steps.iter().any(|step| {
+                matches!(&*step.command, Command::Fault(id, text)
+                    if id == replica && DAMAGING_WORDS.iter().any(|word| text.contains(word)))
+            })
+        };
+        self.cluster.list_shards().any(|shard| {
+            let damaged_count = self.cluster.list_shard_replicas(shard).filter(is_damaged).count();
+            damaged_count > usize::from(self.cluster.replicas / 2)
+        })
     }
 
     fn format_steps(&self) -> Vec<String> {
@@ -152,4 +169,46 @@ impl<'a> ShortNames<'a> {
 fn assign_number<K: Ord>(numbers: &mut BTreeMap<K, usize>, key: K) -> usize {
     let next_number = numbers.len() + 1;
     *numbers.entry(key).or_insert(next_number)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_script(commands: impl IntoIterator<Item = Command>) -> Script {
+        let steps = commands.into_iter().map(|it| Step { delay_us: 0, command: Arc::new(it) });
+        Script {
+            seed: 0,
+            cluster: ClusterConfig::default(),
+            settings: Vec::new(),
+            steps: steps.collect(),
+            parents: Arc::new([(InodeId(7), InodeId::ROOT)].into()),
+        }
+    }
+
+    #[test]
+    fn content_of_a_removed_directory_moves_to_its_parent() {
+        let build_creation =
+            |parent, id| Word::NewEntry((parent, Name::new("name").unwrap()), InodeId(id));
+        let words = [
+            build_creation(InodeId::ROOT, 7),
+            build_creation(InodeId(7), 8),
+            Word::Inode(InodeId(8)),
+        ];
+        let mut script = build_script(words.map(|word| Command::Setup(vec![word])));
+        for expected in ["c0: /n1;c0: /n1/n2;c0: /n1/n2", "c0: /n1;c0: /n1", ""] {
+            assert_eq!(script.format_steps().join(";"), expected);
+            script.steps.remove(0);
+        }
+    }
+
+    #[test]
+    fn two_empty_disks_of_three_damage_a_majority() {
+        for (count, expected) in [(1, false), (2, true)] {
+            let replicas = ClusterConfig::default().list_replicas().take(count);
+            let script =
+                build_script(replicas.map(|it| Command::Fault(it, "power-on --empty-disk".into())));
+            assert_eq!(script.damages_majority(), expected);
+        }
+    }
 }

@@ -1,0 +1,122 @@
+//! `flushline minimize` and `flushline bundle`, on runs that a mutant makes fail.
+#![cfg(feature = "mutants")]
+
+mod common;
+
+use std::path::Path;
+
+use common::{build_command, run_command};
+use flushline_campaign::Campaign;
+use flushline_faults::Mutant;
+use flushline_sim::{EMBEDDED_CAMPAIGN, is_mutant_detected};
+
+const MAX_STEP_COUNT: usize = 20;
+const SCREEN_LINE_COUNT: usize = 24;
+
+#[track_caller]
+fn run_in_directory(directory: impl AsRef<Path>, arguments: &str, expected_code: i32) -> String {
+    run_command(build_command(arguments).current_dir(directory), expected_code)
+}
+
+/// Records the first seed that detects `mutant` in the subdirectory `failed`.
+fn record_failed_seed(mutant: Mutant) -> tempfile::TempDir {
+    let campaign = Campaign::parse_text("", EMBEDDED_CAMPAIGN, &[]).unwrap();
+    let seed = (0..500).find(|&seed| is_mutant_detected(&campaign, seed, mutant)).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    run_in_directory(
+        &directory,
+        &format!("sim --seed {seed} --mutant {mutant} --output failed"),
+        1,
+    );
+    directory
+}
+
+#[test]
+fn each_customer_promise_has_a_short_reproducer_and_explanation() {
+    for mutant in [
+        Mutant::EarlySyncReply,
+        Mutant::EarlyLockRelease,
+        Mutant::AbortOnTimeout,
+        Mutant::ReorderedOverwrite,
+        Mutant::SuccessWhileFrozen,
+    ] {
+        let (directory, promise) = (record_failed_seed(mutant), mutant.violated_promise());
+        let scenario =
+            run_in_directory(&directory, &format!("minimize failed --violation {promise}"), 0);
+        let (_, steps) = scenario.split_once("\n\n").unwrap();
+        assert!(steps.lines().count() <= MAX_STEP_COUNT, "{mutant}:\n{scenario}");
+
+        std::fs::write(directory.path().join("short.scenario"), &scenario).unwrap();
+        run_in_directory(&directory, "scenario short.scenario", 0);
+        run_in_directory(
+            &directory,
+            &format!("scenario short.scenario --mutant {mutant} --output cases"),
+            1,
+        );
+        for run_directory in ["failed", "cases/1-short"] {
+            let arguments = format!("explain {run_directory} --violation {promise}");
+            let explanation = run_in_directory(&directory, &arguments, 0);
+            assert!(explanation.contains(&format!("{promise} violated")), "{explanation}");
+            assert!(explanation.lines().count() <= SCREEN_LINE_COUNT, "{explanation}");
+        }
+    }
+}
+
+#[test]
+fn reproducer_does_not_depend_on_the_thread_count() {
+    let directory = record_failed_seed(Mutant::EarlyVote);
+    let [first, second] = [1, 3]
+        .map(|count| run_in_directory(&directory, &format!("minimize failed --jobs {count}"), 0));
+    assert_eq!(first, second);
+    run_in_directory(&directory, "minimize failed --violation barrier", 2);
+}
+
+#[test]
+fn bundle_replays_without_its_run_directory() {
+    let directory = record_failed_seed(Mutant::ReorderedOverwrite);
+    let export_arguments = "bundle failed --violation reachability --output intact";
+    run_in_directory(&directory, export_arguments, 0);
+    run_in_directory(&directory, export_arguments, 2);
+
+    for path in flushline_history::RunDirectory::new(directory.path().join("failed"))
+        .list_stream_paths()
+        .unwrap()
+    {
+        if path.file_name().unwrap().to_string_lossy().starts_with("disk-") {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    run_in_directory(&directory, "bundle failed --violation reachability --output incomplete", 0);
+    run_in_directory(&directory, "bundle --verify incomplete --output first", 3);
+
+    std::fs::remove_dir_all(directory.path().join("failed")).unwrap();
+    let output = run_in_directory(&directory, "bundle --verify intact --output second", 0);
+    assert!(output.starts_with("crash ") && output.contains("reachability violated"), "{output}");
+
+    let mut bytes = std::fs::read(directory.path().join("intact")).unwrap();
+    let middle_index = bytes.len() / 2;
+    bytes[middle_index] ^= 1;
+    std::fs::write(directory.path().join("damaged"), bytes).unwrap();
+    run_in_directory(&directory, "bundle --verify damaged --output third", 2);
+}
+
+#[test]
+fn failed_process_run_is_bundled_and_found_in_the_simulator() {
+    let directory = tempfile::tempdir().unwrap();
+    run_in_directory(
+        &directory,
+        "run --mutant early-vote --set schedule.sampled_faults=1 --output failed",
+        1,
+    );
+    run_in_directory(&directory, "bundle failed --output bundle", 0);
+    run_in_directory(&directory, "bundle --verify bundle --output unpacked", 0);
+    let scenario = run_in_directory(&directory, "minimize unpacked", 0);
+    assert!(scenario.starts_with("# Violates dependency"), "{scenario}");
+
+    // Without the mutant, this is a failure that the simulator does not have.
+    let report_path = directory.path().join("unpacked/report.json");
+    let report = std::fs::read_to_string(&report_path).unwrap();
+    std::fs::write(report_path, report.replace(" --mutant early-vote", "")).unwrap();
+    let output = run_in_directory(&directory, "minimize unpacked --max-seeds 2", 3);
+    assert!(output.contains("no reproducer found: 0 of 2"), "{output}");
+}
