@@ -6,6 +6,7 @@ use flushline_sim::EMBEDDED_CAMPAIGN;
 /// A rename involves at most this many shards.
 const MAX_SHARD_COUNT: u16 = 4;
 const MAX_OCCURRENCE_COUNT: u32 = 3;
+const MAX_KILLED_CLIENT_COUNT: u32 = 2;
 
 /// Keeps the replica count, the disk, the operation mix and every kind of fault with its durations.
 /// The namespace, the rate, the store and the network are those of the embedded simulation.
@@ -29,6 +30,7 @@ pub fn scale_down_campaign(original: &Campaign) -> Campaign {
         let scale_fault = |fault: &FaultConfig| FaultConfig {
             count: fault.count.map(|count| count.min(MAX_OCCURRENCE_COUNT)),
             shards: fault.shards.clone().filter(|it| it.iter().all(|&shard| shard < shard_count)),
+            killed_clients: fault.killed_clients.map(|count| count.min(MAX_KILLED_CLIENT_COUNT)),
             at_s: None,
             every_s: None,
             ..fault.clone()
