@@ -45,7 +45,7 @@ impl Resources {
         })
     }
 
-    /// With an inventory, the servers and the clients are on other machines.
+    /// With an inventory, the servers, their disks and the clients are on other machines.
     pub fn estimate_needs(campaign: &Campaign, has_inventory: bool) -> Self {
         let load = &campaign.load;
         let phases = campaign.phases.iter();
@@ -58,6 +58,7 @@ impl Resources {
         } else {
             (campaign.cluster.list_replicas().count() as u64, load.clients.into(), peak_rate)
         };
+        let file_count = if has_inventory { 0 } else { campaign.namespace.files };
         let connection_count = match load.connections {
             ConnectionMode::PerClient => client_count,
             ConnectionMode::Shared => 0,
@@ -66,7 +67,7 @@ impl Resources {
             core_count: (local_rate / MAX_OPS_PER_CORE_S).ceil() as u64,
             memory_bytes: (server_count + 1) * MEMORY_BYTES_PER_PROCESS
                 + client_count * MEMORY_BYTES_PER_CLIENT,
-            disk_bytes: (RESERVED_DISK_BYTES + campaign.namespace.files * IMAGE_BYTES_PER_FILE)
+            disk_bytes: (RESERVED_DISK_BYTES + file_count * IMAGE_BYTES_PER_FILE)
                 .saturating_add((operation_count * HISTORY_BYTES_PER_OPERATION) as u64),
             descriptor_count: RESERVED_DESCRIPTOR_COUNT
                 + connection_count.max(server_count * AGENT_DESCRIPTORS_PER_SERVER),
