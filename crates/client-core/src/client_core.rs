@@ -109,9 +109,11 @@ impl<T> ClientCore<T> {
                 if !matches!(reply.outcome, Outcome::Provisional(_)) {
                     self.shared.leader_mut(sender.shard).handle_saved_result(now);
                 }
+                self.shared.leader_mut(sender.shard).backlog.handle_answer(reply.id.client);
                 if let Some(session) = self.sessions.get_mut(&reply.id.client) {
                     session.handle_reply(&mut self.shared, reply);
                 }
+                self.resume_sessions(sender.shard);
             }
             ServerMessage::Refusal { id, reason: Refusal::NotLeader(hint) } => {
                 self.handle_not_leader(sender, id.client, hint);
@@ -155,6 +157,10 @@ impl<T> ClientCore<T> {
         while self.next_deadline().is_some_and(|deadline| deadline <= now) {
             match self.shared.timers.pop_first().expect("a timer is due").1 {
                 Timer::Probe(shard) => self.shared.handle_probe_timer(shard),
+                Timer::Backlog(shard) => {
+                    self.shared.leader_mut(shard).backlog.timer = None;
+                    self.resume_sessions(shard);
+                }
                 Timer::Session(client) => {
                     if let Some(session) = self.sessions.get_mut(&client) {
                         session.handle_timer(&mut self.shared);
@@ -188,7 +194,7 @@ impl<T> ClientCore<T> {
         // Whatever went to an earlier leader was sent again when the latest one was adopted.
         if leader.is_latest_leader(sender.index) {
             leader.suspect_leader();
-            leader.deferred_sessions.insert(client);
+            leader.backlog.defer_session(client);
         }
         // Within a term only a probe confirms the leader, which limits the rate of retries.
         if hint.term > leader.term() {
@@ -200,7 +206,7 @@ impl<T> ClientCore<T> {
     fn handle_hint(&mut self, sender: ReplicaId, hint: LeaderHint) {
         let leader = self.shared.leader_mut(sender.shard);
         let Some(confirmation) = leader.handle_hint(sender.index, hint) else { return };
-        let deferred_sessions = std::mem::take(&mut leader.deferred_sessions);
+        let deferred_sessions = leader.backlog.take_sessions();
         match confirmation {
             Confirmation::NewTerm => {
                 for (_, client) in &self.group_members {
@@ -211,10 +217,28 @@ impl<T> ClientCore<T> {
             Confirmation::SameTerm => {
                 for client in deferred_sessions {
                     if let Some(session) = self.sessions.get_mut(&client) {
-                        session.resend_requests(&mut self.shared, sender.shard);
+                        session.replay_or_defer(&mut self.shared, sender.shard);
                     }
                 }
             }
+        }
+        self.resume_sessions(sender.shard);
+    }
+
+    fn resume_sessions(&mut self, shard: ShardId) {
+        if !self.shared.leader_mut(shard).is_confirmed() {
+            return;
+        }
+        let now = self.shared.now;
+        while let Some(client) = self.shared.leader_mut(shard).backlog.admit_session(now) {
+            if let Some(session) = self.sessions.get_mut(&client) {
+                session.resend_requests(&mut self.shared, shard);
+            }
+        }
+        let backlog = &self.shared.leader_mut(shard).backlog;
+        if let (Some(time), queued_time) = (backlog.next_deadline(), backlog.timer) {
+            let time = self.shared.schedule_timer(Timer::Backlog(shard), queued_time, time);
+            self.shared.leader_mut(shard).backlog.timer = Some(time);
         }
     }
 

@@ -3,10 +3,11 @@
 //! Only a replica's claim about itself is adopted. A follower keeps naming a dead leader until its
 //! election timeout, and a probe reaches every replica in the same round trip anyway.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flushline_protocol::{ClientId, LeaderHint, ReplicaIndex, Term, Timestamp};
+
+use crate::backlog::Backlog;
 
 /// Probing starts once a shard with pending operations has sent no saved result for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
@@ -27,7 +28,7 @@ pub(crate) struct LeaderTracker {
     /// The time of this shard's entry in the timer queue.
     pub(crate) timer: Option<Timestamp>,
     /// Sessions that must send their requests again even if the same leader is confirmed.
-    pub(crate) deferred_sessions: BTreeSet<ClientId>,
+    pub(crate) backlog: Backlog,
 }
 
 pub(crate) enum Confirmation {
@@ -43,9 +44,13 @@ impl LeaderTracker {
     /// Returns the confirmed leader. Without one, `client` joins the deferred sessions.
     pub(crate) fn get_leader_or_defer(&mut self, client: ClientId) -> Option<ReplicaIndex> {
         if !self.is_confirmed {
-            self.deferred_sessions.insert(client);
+            self.backlog.defer_session(client);
         }
         self.claim.leader.filter(|_| self.is_confirmed)
+    }
+
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.is_confirmed
     }
 
     pub(crate) fn is_latest_leader(&self, replica: ReplicaIndex) -> bool {

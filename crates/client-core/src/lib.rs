@@ -4,6 +4,7 @@
 //! Applications use `flushline-client` instead. `docs/protocol.md` gives the rules.
 
 mod api;
+mod backlog;
 mod client_core;
 mod id_pool;
 mod leader;

@@ -244,9 +244,7 @@ impl<T> Session<T> {
 
     /// The connection to the leader of `shard` broke, or the shard has a new term.
     pub(crate) fn handle_interruption(&mut self, shared: &mut Shared<T>, shard: ShardId) {
-        if !self.operations.is_empty() {
-            self.resend_requests(shared, shard);
-        }
+        self.replay_or_defer(shared, shard);
         self.restart_subscriptions(shared, shard);
     }
 
@@ -344,7 +342,10 @@ impl<T> Session<T> {
     ) {
         let Some(operation) = self.operations.get_mut(&id.sequence) else { return };
         // An attempt in a later term executes without validation, so it may give another result.
-        if operation.stage != Stage::Sent(position.term) || operation.durability == Durability::Sync
+        // Even before that attempt, later mutations may have executed in the later term without it.
+        if operation.stage != Stage::Sent(position.term)
+            || position.term < shared.leader_mut(operation.shard).term()
+            || operation.durability == Durability::Sync
         {
             return;
         }

@@ -16,6 +16,7 @@ use crate::{Config, ConnectionGroup, Failure, Output, Route};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Timer {
     Probe(ShardId),
+    Backlog(ShardId),
     /// Timeouts, retransmissions, watch renewals and keepalives.
     Session(ClientId),
     /// The backoff after a refusal.

@@ -109,6 +109,16 @@ impl<T> Session<T> {
         }
     }
 
+    /// Joins the backlog of `shard`. Replays bypass it: new requests depend on them, and a delay
+    /// lets other clients invalidate their results.
+    pub(crate) fn replay_or_defer(&mut self, shared: &mut Shared<T>, shard: ShardId) {
+        if self.windows.get(&shard).is_some_and(|window| !window.replay_order.is_empty()) {
+            self.resend_requests(shared, shard);
+        } else if self.operations.values().any(|operation| operation.shard == shard) {
+            shared.leader_mut(shard).backlog.defer_session(self.client);
+        }
+    }
+
     /// Replays the provisional mutations of `shard`, then sends its other requests again.
     pub(crate) fn resend_requests(&mut self, shared: &mut Shared<T>, shard: ShardId) {
         if shared.leader_mut(shard).get_leader_or_defer(self.client).is_none() {
@@ -129,6 +139,8 @@ impl<T> Session<T> {
             Some(operation) if operation.provisional.is_some() => {
                 self.replay_mutations(shared, operation.shard);
             }
+            Some(operation)
+                if shared.leader_mut(operation.shard).backlog.is_deferred(self.client) => {}
             _ => self.send_request(shared, sequence),
         }
     }

@@ -25,10 +25,34 @@ fn silent_failover_costs_the_same_probes_for_any_session_count() {
         let [] = fixture.take_requests();
         fixture.hints[0] = build_hint(2, 1);
         fixture.advance_ms(10);
-        assert_eq!(fixture.take_all_requests(), first_attempts);
+        let mut second_attempts = fixture.take_all_requests();
+        assert_eq!(second_attempts.len(), first_attempts.len().min(8));
+        for request in &first_attempts {
+            assert!(second_attempts.contains(request), "each answer must resume another session");
+            fixture.send_success(request);
+            second_attempts.extend(fixture.take_all_requests());
+        }
+        assert_eq!(second_attempts, first_attempts);
         fixture.probe_count
     });
     assert_eq!(single, many);
+}
+
+#[test]
+fn deferred_session_sends_new_requests_and_ignores_provisional_replies_of_the_old_term() {
+    let mut fixture = Fixture::new();
+    for client in (10..=30).map(ClientId) {
+        fixture.core.open_session(client, ConnectionGroup::default());
+        fixture.submit_as(client, build_mutation(0), Durability::Async);
+    }
+    let deferred_request = fixture.take_all_requests().pop().unwrap();
+    fixture.fail_over(0);
+    assert!(fixture.take_all_requests().iter().all(|request| request.id != deferred_request.id));
+    fixture.submit_as(deferred_request.id.client, build_read(0), Durability::Sync);
+    let [_] = fixture.take_requests();
+    fixture.hints[0] = build_hint(1, 0);
+    fixture.send_reply(&deferred_request, Outcome::Provisional(Success::Done));
+    assert_eq!(fixture.take_observed(), []);
 }
 
 #[test]
