@@ -166,6 +166,10 @@ impl Endpoint {
         {
             input.queue_read(id, connection);
         }
+        // Without a listener, this endpoint is the client's end of every connection.
+        if connection.origin.is_client() || self.listener.is_none() {
+            self.coalescer.record_read(&mut connection.last_read_time);
+        }
         if connection.origin.is_client() {
             let cost_bytes = READ_COST_BYTES + input.read_buffer.len();
             input.client_budget_bytes = input.client_budget_bytes.saturating_sub(cost_bytes);

@@ -3,6 +3,7 @@
 //! An iteration is one [`Endpoint::wait`] followed by [`Endpoint::next_event`] until it returns
 //! `None`. It reads each connection at most once, and the next `wait` writes each at most once.
 
+mod coalescing;
 mod input;
 mod listener;
 
@@ -19,12 +20,14 @@ use mio::{Events, Interest, Poll};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
+use self::coalescing::Coalescer;
 use self::input::InputState;
 use self::listener::Listener;
 use crate::connection::{Connection, Origin};
 use crate::tls::TlsSession;
 use crate::{
-    CloseReason, Connector, Identity, MAX_CLIENT_OUTPUT_BYTES, MAX_OUTPUT_BYTES, frame, socket,
+    CloseReason, Connector, Identity, MAX_CLIENT_OUTPUT_BYTES, MAX_OUTPUT_BYTES, frame, read_clock,
+    socket,
 };
 
 /// While more output than this is blocked for all clients together, a blocked client is
@@ -67,6 +70,7 @@ pub struct Endpoint {
     connections: FxHashMap<ConnectionId, Connection>,
     last_id: ConnectionId,
     input: InputState,
+    coalescer: Coalescer,
     write_queue: Vec<ConnectionId>,
     close_events: VecDeque<Event<'static>>,
     client_backlog_bytes: usize,
@@ -83,6 +87,7 @@ impl Endpoint {
             connections: FxHashMap::default(),
             last_id: ConnectionId(0),
             input: InputState::new(),
+            coalescer: Coalescer::default(),
             write_queue: Vec::new(),
             close_events: VecDeque::new(),
             client_backlog_bytes: 0,
@@ -173,13 +178,21 @@ impl Endpoint {
     }
 
     /// Flushes, then blocks until there may be an event, a wakeup, or `timeout` has passed. The
-    /// kernel rounds `timeout` up to milliseconds.
+    /// kernel rounds `timeout` up to milliseconds. Under sparse traffic from many connections, an
+    /// event or a wakeup may wait for up to a millisecond.
     pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         self.flush();
         let has_work = self.input.has_work() || !self.close_events.is_empty();
         let listener_timeout = self.listener.as_ref().and_then(Listener::get_timeout);
         let timeouts = [timeout, listener_timeout, has_work.then_some(Duration::ZERO)];
-        match self.poll.poll(&mut self.readiness_events, timeouts.into_iter().flatten().min()) {
+        let mut timeout = timeouts.into_iter().flatten().min();
+        if timeout != Some(Duration::ZERO) {
+            // Input does not wake a thread that sleeps outside `poll`.
+            let delay = self.coalescer.compute_delay(read_clock());
+            std::thread::sleep(delay);
+            timeout = timeout.map(|timeout| timeout.saturating_sub(delay));
+        }
+        match self.poll.poll(&mut self.readiness_events, timeout) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => {}
         }
@@ -196,6 +209,7 @@ impl Endpoint {
                 queue_write(&mut self.write_queue, id, connection);
             }
         }
+        self.coalescer.start_iteration(read_clock());
         self.serve_listener(is_listener_ready);
         self.input.start_iteration();
         Ok(())

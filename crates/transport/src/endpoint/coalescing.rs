@@ -1,0 +1,91 @@
+//! Decides when an endpoint polls at a fixed interval instead of waking for each message.
+//!
+//! Thousands of mostly idle connections never form a batch by themselves, so each message pays for a
+//! wakeup, and on a leader for its own read round or append. A connection that sends again as soon
+//! as it has its reply would lose throughput to any delay, so only sparse traffic is coalesced.
+//! `journal/nightly-cost.md` has the measurements.
+
+use std::time::Duration;
+
+use flushline_protocol::Timestamp;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// A read is sparse if its connection was idle for this long.
+const MIN_IDLE_TIME: Duration = Duration::from_millis(20);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct Coalescer {
+    is_active: bool,
+    iteration_start: Timestamp,
+    sample_start: Timestamp,
+    sparse_read_count: u32,
+    dense_read_count: u32,
+}
+
+impl Coalescer {
+    pub fn start_iteration(&mut self, now: Timestamp) {
+        self.iteration_start = now;
+        let elapsed = now - self.sample_start;
+        if elapsed >= SAMPLE_INTERVAL {
+            // Below one read per interval, a delay would form no batch.
+            let is_active = POLL_INTERVAL * self.sparse_read_count >= elapsed
+                && self.sparse_read_count > self.dense_read_count;
+            *self = Self { is_active, iteration_start: now, sample_start: now, ..Self::default() };
+        }
+    }
+
+    /// Counts a read, and updates the `last_read_time` of its connection.
+    pub fn record_read(&mut self, last_read_time: &mut Timestamp) {
+        let previous_time = std::mem::replace(last_read_time, self.iteration_start);
+        if self.iteration_start - previous_time >= MIN_IDLE_TIME {
+            self.sparse_read_count += 1;
+        } else {
+            self.dense_read_count += 1;
+        }
+    }
+
+    /// Returns how long to sleep before the next poll.
+    pub fn compute_delay(&self, now: Timestamp) -> Duration {
+        if self.is_active { self.iteration_start + POLL_INTERVAL - now } else { Duration::ZERO }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reads `connection_count` connections in turn for one second, and returns the final delay.
+    fn simulate_reads(
+        coalescer: &mut Coalescer,
+        connection_count: usize,
+        read_count: u32,
+    ) -> Duration {
+        let mut now = coalescer.iteration_start;
+        let mut read_times = vec![now; connection_count];
+        for index in 0..read_count as usize {
+            now = now + Duration::from_secs(1) / read_count;
+            coalescer.start_iteration(now);
+            coalescer.record_read(&mut read_times[index % connection_count]);
+        }
+        coalescer.compute_delay(now)
+    }
+
+    #[test]
+    fn only_frequent_reads_of_mostly_idle_connections_are_delayed() {
+        let mut coalescer = Coalescer::default();
+        for (connection_count, read_count) in [(1, 5000), (500, 100_000), (4000, 500)] {
+            assert_eq!(simulate_reads(&mut coalescer, 4000, 5000), POLL_INTERVAL);
+            let delay = simulate_reads(&mut coalescer, connection_count, read_count);
+            assert_eq!(delay, Duration::ZERO, "connection_count {connection_count}");
+        }
+    }
+
+    #[test]
+    fn a_long_iteration_is_followed_by_no_delay() {
+        let mut coalescer = Coalescer::default();
+        simulate_reads(&mut coalescer, 4000, 5000);
+        let now = coalescer.iteration_start + 2 * POLL_INTERVAL;
+        assert_eq!(coalescer.compute_delay(now), Duration::ZERO);
+    }
+}
