@@ -197,7 +197,7 @@ pub fn is_affected(call: &Call, outage: &Outage) -> bool {
     needs_shard && (outage.start..outage.end).contains(&call.start)
 }
 
-/// Checks the calls that both started and ended during an outage.
+/// Checks the calls that both started and ended during an outage, and the fsyncs that confirm them.
 pub fn check_outages(record: &Record) -> Result<()> {
     for call in
         record.list_calls().filter(|call| matches!(call.result, Ok(_) | Err(Error::Errno(_))))
@@ -212,10 +212,11 @@ pub fn check_outages(record: &Record) -> Result<()> {
             _ => call.result.is_ok(),
         };
         for outage in &record.outages {
+            let is_unconfirmed = call.is_lost || call.confirmation >= outage.end;
             let is_allowed = match outage.kind {
                 OutageKind::Frozen => false,
-                OutageKind::NoQuorum => call.is_provisional,
-                OutageKind::NoFlush => call.is_provisional || !needs_flush,
+                OutageKind::NoQuorum => is_unconfirmed,
+                OutageKind::NoFlush => is_unconfirmed || !needs_flush,
             };
             let is_inside = call.start >= outage.start && call.end < outage.end;
             ensure!(

@@ -10,7 +10,7 @@ use crate::record::{Outage, OutageKind};
 
 /// A step is `ACTION TARGET` or a delay. `leader`, `second` and `third` name the replicas as of the
 /// script's start. Each delay other than `sleep` is recorded as an [`Outage`].
-pub const SCRIPTS: [&str; 19] = [
+pub const SCRIPTS: [&str; 20] = [
     "power-off leader; sleep; power-on leader",
     "power-off leader; power-off second; no-quorum; power-on all",
     "power-off second; power-off third; no-quorum; power-off leader; power-on all",
@@ -19,6 +19,7 @@ pub const SCRIPTS: [&str; 19] = [
     "stall-flush all; no-flush; power-off all; power-on all",
     "stall-flush second; stall-flush third; no-flush; power-off all; power-on all",
     "stall-flush all; no-flush; kill all; power-on all; sleep; power-off all; power-on all",
+    "stall-flush all; no-flush; freeze all; frozen; power-off --strategy lose-all all; power-on all",
     "freeze all; frozen; thaw all",
     "freeze all; frozen; power-off all; power-on all",
     "freeze --at transaction.* leader; sleep; power-off leader; power-on leader",
@@ -42,7 +43,7 @@ pub fn run_script(
     random: &mut Random,
 ) -> Vec<Outage> {
     let leader = cluster.wait_until_healthy(shard);
-    let mut outages = Vec::new();
+    let mut outages = Vec::<Outage>::new();
     for step in script.split("; ") {
         if let Some((action, target)) = step.rsplit_once(' ') {
             let offset = ["leader", "second", "third"].iter().position(|name| *name == target);
@@ -64,7 +65,10 @@ pub fn run_script(
             "sleep" => continue,
             _ => panic!("unknown step {step:?}"),
         };
-        outages.push(Outage { kind, shard: ShardId(shard as u16), start, end: Instant::now() });
+        let end = Instant::now();
+        // No script ends a fault before its last outage.
+        outages.iter_mut().for_each(|outage| outage.end = end);
+        outages.push(Outage { kind, shard: ShardId(shard as u16), start, end });
     }
     cluster.wait_until_healthy(shard);
     outages

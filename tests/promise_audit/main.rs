@@ -13,6 +13,7 @@ mod model;
 mod record;
 mod workloads;
 
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -44,13 +45,15 @@ fn read_variable(name: &str, default: u64) -> u64 {
     })
 }
 
-fn connect_client(cluster: &TestCluster) -> Client {
-    let cluster = Cluster::load(cluster.path()).unwrap();
+fn connect_client(cluster_directory: &Path, operation_timeout: Duration) -> Client {
+    let cluster = Cluster::load(cluster_directory).unwrap();
     // Small ranges make grants frequent enough for faults to interrupt them.
-    Client::new(Config { ids_per_grant: 32, ..cluster.create_config() }, cluster).unwrap()
+    Client::new(Config { ids_per_grant: 32, operation_timeout, ..cluster.create_config() }, cluster)
+        .unwrap()
 }
 
 async fn start_workloads(
+    cluster: &TestCluster,
     clients: &[Client],
     is_running: &Arc<AtomicBool>,
     random: &mut Random,
@@ -64,6 +67,7 @@ async fn start_workloads(
             *directory = reply.await.unwrap().value.id;
         }
         let context = workloads::Context {
+            cluster_directory: cluster.path().to_owned(),
             clients: clients.to_vec(),
             directories,
             random: Mutex::new(Random::new(random.next_u64())),
@@ -136,9 +140,10 @@ fn record_run(cluster: &TestCluster, duration: Duration, mut random: Random) -> 
         .build()
         .unwrap();
     // They stay connected until the end, so that no disconnect releases a leaked waiter.
-    let clients = [(); 3].map(|()| connect_client(cluster));
+    let clients =
+        [(); 3].map(|()| connect_client(cluster.path(), Config::DEFAULT_OPERATION_TIMEOUT));
     let is_running = Arc::new(AtomicBool::new(true));
-    let tasks = runtime.block_on(start_workloads(&clients, &is_running, &mut random));
+    let tasks = runtime.block_on(start_workloads(cluster, &clients, &is_running, &mut random));
     let outages = inject_faults(cluster, duration, &mut random);
     is_running.store(false, Ordering::Relaxed);
     let mut histories = runtime.block_on(tasks.join_all());
@@ -149,7 +154,10 @@ fn record_run(cluster: &TestCluster, duration: Duration, mut random: Random) -> 
         }
     }
     for history in &mut histories {
-        runtime.block_on(list_final_entries(connect_client(cluster), history));
+        runtime.block_on(list_final_entries(
+            connect_client(cluster.path(), Config::DEFAULT_OPERATION_TIMEOUT),
+            history,
+        ));
     }
     let output = cluster.build_command("fsck").output().unwrap();
     let fsck_result = if output.status.success() { Ok(()) } else { Err(format!("{output:?}")) };

@@ -1,5 +1,6 @@
 //! The load. Each workload has its own directories, so its history can be checked alone.
 
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -9,6 +10,7 @@ use flushline_random::Random;
 use tokio::task::JoinSet;
 
 use crate::common::TIMEOUT;
+use crate::connect_client;
 use crate::record::{
     Call, Directories, EntryKey, History, Recorder, Reply, Request, SHARD_COUNT, Workload,
     parse_name,
@@ -22,6 +24,7 @@ const DEPENDENT_OFFSET: u64 = 1 << 32;
 const FIRST_SENTINEL: u64 = 1 << 33;
 
 pub struct Context {
+    pub cluster_directory: PathBuf,
     /// Each has its own connections and id ranges.
     pub clients: Vec<Client>,
     pub directories: Directories,
@@ -187,6 +190,7 @@ async fn create_name(context: Arc<Context>, name: u64, max_delay_ms: u64) {
         let dependent_key = context.get_key(DEPENDENT_OFFSET + name);
         session.execute_request(Request::Link(dependent_key, inode)).await;
     }
+    context.sleep_below(max_delay_ms).await;
     session.execute_request(Request::Fsync).await;
 }
 
@@ -198,11 +202,24 @@ async fn move_token(context: Arc<Context>) {
         if let Ok(Reply::Entries(entries)) = session.execute_request(request).await.result {
             for name in entries.into_keys() {
                 let (source, target) = (context.get_key(name), context.get_key(name + 1));
+                let waiters = [source, target]
+                    .map(|key| tokio::spawn(abandon_lock_wait(context.clone(), key)));
                 session.execute_request(Request::Rename { source, target, no_replace: true }).await;
+                waiters.iter().for_each(|waiter| waiter.abort());
             }
         }
         context.sleep_below(3).await;
     }
+}
+
+/// Queues behind a rename of `key` that has stalled, and disconnects. The request is not recorded,
+/// because it fails whether or not `key` exists.
+async fn abandon_lock_wait(context: Arc<Context>, key: EntryKey) {
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let timeout = Duration::from_millis(1 + context.sample_below(30));
+    let client = connect_client(&context.cluster_directory, timeout);
+    let request = Request::Rename { source: key, target: key, no_replace: true };
+    Recorder::new(client, Arc::default()).execute_request(request).await;
 }
 
 /// Concurrent moves try to form a cycle. The name of a directory is its index in `inodes`.

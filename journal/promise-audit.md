@@ -1,0 +1,75 @@
+# Promise audit
+
+The harness's checker shares record types and assumptions with the servers, so one misreading could hide in both.
+`tests/promise_audit` was written from the documents and the public client, without reading either. It uses no log
+position. Three shards of three replicas fail independently under 20 fault scripts. After the load, every replica loses
+power and its cache, and new clients list the result.
+
+```text
+FLUSHLINE_AUDIT_SECONDS=180 FLUSHLINE_AUDIT_SEED=2 cargo test --all-features --test promise_audit -- --nocapture
+```
+
+A seed fixes the order and parameters of the first faults, not the scheduling.
+
+## Promises and checks
+
+| Promise | Check |
+|---|---|
+| `linearizability`, `atomicity`, POSIX results, a client's order across shards | One sync or async writer owns a directory on each shard, so its mutations give a known sequence of model states. Every result must match, and the reads of three other sessions must fit that sequence in real-time order. The same holds for a file whose name four sessions compete to increment by cross-shard renames. |
+| `durability`, `exactly_once`; fsync names lost mutations, and they have no effect | Two sessions compete for each name. The final entries equal the saved creates and links, one for each name. |
+| `dependency` | Every lookup result and `EEXIST` has a saved cause. A link on another shard to a looked-up inode succeeds. |
+| `barrier` | No call both starts and ends while its whole shard is frozen. |
+| Saved means flushed on a quorum | No mutation starts and is confirmed, by its reply or by fsync, while a quorum's flushes stall. |
+| Reads confirm the leadership; the restart rule | Only provisional replies occur without a quorum, or while restarted replicas wait for a peer. The third replica lags whenever a leader returns with an old or empty disk. |
+| Watches | Each notice has a saved cause, and comes once and in order. None is skipped between gaps. |
+| `unique_ids` | No id repeats, lost creates included. Ranges have 32 ids. |
+| `namespace` | Concurrent directory moves add up to the reachable tree, and `fsck` passes. |
+| `liveness` | No timeout or eviction, and no loss without a competitor. Lock, waiter and in-doubt counts return to 0. |
+
+Not audited: `reachability` and the barrier of a single replica, which a client cannot observe; the three scale
+failures; open files, xattrs, permissions and the mount; eviction and the maintenance commands; corrupt or full disks;
+1 or 5 replicas; real files, TLS and several machines; the documented timings. The stores stay small, so compaction is
+hardly exercised.
+
+## Can the checks fail?
+
+Every run damages its own record in 16 ways, and the responsible check must reject each. That proves little about the
+workload, so 12 mutants also ran for the default duration on seed 1, through a temporary edit of the `server` command.
+
+| Mutant | First failed check |
+|---|---|
+| `early-sync-reply`, `early-vote`, `early-decision`, `early-id-grant`, `acknowledge-before-flush`, `reply-not-persisted`, `old-disk-votes` | The model, and others |
+| `early-notice` | Watches |
+| `no-cycle-check` | Namespace |
+| `stale-read` | A result without a quorum |
+| `waiter-leaks-lock` | Lock count |
+| `success-while-frozen` | **None** |
+
+The first workload missed `waiter-leaks-lock`, and so did clients dropped at random times. Now a client with a short
+timeout queues behind each stalled rename and disconnects. For `success-while-frozen` we added a freeze after a flush stall,
+and the check of fsync. It still goes unnoticed: its reply carries the true frontier, so probably the client confirms
+nothing by it. We read the code of these two mutants to find out why they were missed.
+
+## Results
+
+No product bug was found. The only failure, in the first run, was the audit's own: it expected `partition --replica all`
+to end the quorum, but the targets form one group. The help text now says so, and the script isolates two replicas in turn.
+
+On a shared 32-core machine under heavy load, in the dev profile:
+
+| Seeds | Seconds each | Fault scripts | Calls | Lost provisional mutations | Violations |
+|---|---|---|---|---|---|
+| 2 to 5, first workload | 180 | 923 | 3,282,050 | 365 | 0 |
+| 6 to 8, with the fsync check | 240 | 915 | 3,358,076 | 488 | 0 |
+
+## Review of three test changes
+
+- **The XFS oracle (`crash-states.md`, item 4): justified.** It relaxes only a rename whose fsync cannot be shown to have
+  returned before the power loss, and still requires the content under one of the two names.
+- **XFS from 512 bytes to 4 KiB (item 2): justified, but not as strict.** The old test assumed that XFS survives torn blocks,
+  and set equality shows independently that the states are legal. But one failure was analysed, and no real file system
+  now witnesses the 512-byte unit, which the nightly campaign uses. A replacement as strict would keep 512 bytes and
+  require each failing image to pass once its torn 4 KiB blocks are made whole.
+- **`is_shard_idle` requires flushed logs (`simulation.md`): justified.** The predicate only gained a condition, and no
+  limit, seed or check changed. It does shift the timing of seed 6809, so that seed's pass proves little; the new seeds
+  50000..53000 of that campaign all pass. Its 0.1 s deadline can still raise a false alarm if a slow flush meets no fault.
