@@ -38,7 +38,7 @@ overtake it forever. Now it does so a second time only behind a holder older tha
 
 ## Failed runs
 
-None broke a safety promise. Load averages are those of the whole machine.
+None of these broke a safety promise. Load averages are those of the whole machine.
 
 | Campaign | Load average | Result | Cause |
 |---|---|---|---|
@@ -50,3 +50,8 @@ None broke a safety promise. Load averages are those of the whole machine.
 rename-storm has not passed on real processes. In the simulator, which has no CPU limit, 6 of its 15 power losses gave
 23,700 renames/s, a chain of depth 14 or more at each, and a slowest operation of 0.71 s (0.74 s without the 1 s rule).
 That points at CPU time, but only a run on an idle machine can show it. The 1 s rule has a unit test and no measured gain.
+
+The reduced fsync-freeze once reported `wrong-scan` on 2 cores: a follower's directory inode lacked its last create. The
+history was not kept, and 28 similar runs did not repeat it, so the cause is unconfirmed. Two flaws of the harness would
+give that result together: it could judge the cluster idle from old statuses, and a scan reported the LSN of its last
+page only. It now confirms with new statuses, and reports the first page's LSN, which makes such a scan a gap.

@@ -227,11 +227,19 @@ impl Controller<'_, '_> {
     fn wait_until_idle(&mut self, timeout: Duration) -> anyhow::Result<bool> {
         let cluster = self.campaign.cluster;
         self.statuses.clear();
-        self.wait_until(timeout, |controller| {
-            Ok(cluster.list_shards().all(|shard| {
+        let is_idle = |statuses: &BTreeMap<ReplicaId, ReplicaStatus>| {
+            cluster.list_shards().all(|shard| {
                 let replicas = cluster.list_shard_replicas(shard);
-                is_shard_idle(replicas.map(|replica| controller.statuses.get(&replica).cloned()))
-            }))
+                is_shard_idle(replicas.map(|replica| statuses.get(&replica).cloned()))
+            })
+        };
+        self.wait_until(timeout, |controller| {
+            if !is_idle(&controller.statuses) {
+                return Ok(false);
+            }
+            // A polled status may have been read before the last mutation.
+            let current = controller.fetch_detailed_statuses().into_iter();
+            Ok(is_idle(&current.filter_map(|(id, status)| Some((id, *status.ok()?))).collect()))
         })
     }
 

@@ -37,11 +37,14 @@ fn scan_replica(server: &ManagedServer, dataset: &Dataset) -> anyhow::Result<()>
     let mut diff = ScanDiff::new(dataset, server.replica.shard);
     let mut connection = server.create_connection()?;
     connection.send_request(&AdminRequest::Scan { after: None, limit: MAX_SCAN_RECORDS });
+    // The last page's LSN would hide that the replica applied a change after an earlier page.
+    let mut first_applied = None;
     let applied = loop {
         let (applied, records, is_last) = match connection.receive_reply(PAGE_TIMEOUT)? {
             AdminReply::Records { applied, records, is_last } => (applied, records, is_last),
             reply => bail!("expected records, received {reply:?}"),
         };
+        let applied = *first_applied.get_or_insert(applied);
         if !is_last {
             // The server reads the next page while this one is compared.
             let after = Some(records.last().context("a page before the last is empty")?.to_key());
