@@ -268,6 +268,9 @@ fn reduced_rename_storm_campaign_passes() {
     let mut campaign = read_reduced_campaign("rename-storm");
     campaign.cluster.replicas = 1;
     campaign.load.rename_pattern_percent.values_mut().for_each(|percent| *percent *= 2.5);
+    // One long stall of the last shard overlaps the other two power losses at any speed.
+    campaign.faults.remove(1);
+    (campaign.faults[0].at_s, campaign.faults[0].duration_s) = (Some(2.0), Some(5.0));
     campaign.faults.iter_mut().for_each(|fault| fault.count = Some(2));
     let require = &mut campaign.require;
     require.failovers = Some(6);
