@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use flushline_campaign::{Campaign, Verdict};
-use flushline_checker::{CheckReport, Checker, Config};
+use flushline_checker::{CheckReport, Checker};
 use flushline_dataset::Dataset;
 use flushline_history::{
     Event, HarnessEvent, HistoryReader, RunDirectory, Source, StreamError, StreamReader,
@@ -70,11 +70,8 @@ pub fn check_directory(
     let campaign = Campaign::read_file(&directory.campaign_path(), &[]).map_err(reject_input)?;
     let has_report = directory.report_path().exists();
     let report = has_report.then(|| RecordedReport::read_file(directory)).transpose()?;
-    let config = Config {
-        shard_count: campaign.cluster.shards,
-        replica_count: campaign.cluster.replicas,
-        clock_uncertainty: read_clock_uncertainty(directory).map_err(reject_input)?,
-    };
+    let config =
+        campaign.build_checker_config(read_clock_uncertainty(directory).map_err(reject_input)?);
     let dataset = Dataset::new(&campaign.namespace, config.shard_count, campaign.seed);
     let mut checker = Checker::new(config, Arc::new(dataset)).with_threads(thread_count);
     let mut history = HistoryReader::open(directory).map_err(reject_input)?;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use flushline_dataset::{ConfigError, NamespaceConfig, check_range};
 use flushline_protocol::{Errno, MAX_SHARD_COUNT, OperationKind, ReplicaId, ReplicaIndex, ShardId};
@@ -292,6 +293,18 @@ impl Campaign {
             cache_bytes: geometry.cache_bytes.unwrap_or(preset.cache_bytes),
             ..preset
         }
+    }
+
+    pub fn build_checker_config(&self, clock_uncertainty: Duration) -> flushline_checker::Config {
+        let ClusterConfig { shards: shard_count, replicas: replica_count } = self.cluster;
+        let store = self.build_store_config();
+        // The trace of a disk starts after the initial namespace is loaded.
+        let max_initial_bytes = store.log_bytes
+            + self.namespace.files.div_ceil(shard_count.into()) * CAPACITY_PER_FILE_BYTES;
+        let half_bytes = store.capacity_bytes / 2;
+        let min_full_bytes = if max_initial_bytes < half_bytes { half_bytes } else { 0 };
+        let min_full_sector = min_full_bytes / u64::from(store.sector_bytes);
+        flushline_checker::Config { shard_count, replica_count, clock_uncertainty, min_full_sector }
     }
 
     pub fn validate(&self) -> Result<(), ConfigError> {

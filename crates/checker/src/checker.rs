@@ -26,6 +26,8 @@ pub struct Config {
     pub replica_count: u8,
     /// How much later than its effect a cause may appear in another machine's stream.
     pub clock_uncertainty: Duration,
+    /// A shard cannot be low on space before one of its disks is written at or above this sector.
+    pub min_full_sector: u64,
 }
 
 /// Checks one history, which starts with empty logs on the initial namespace.

@@ -37,6 +37,7 @@ pub(crate) struct ShardChecker {
     replicas: Vec<OutputAudit>,
     scans: Vec<ScanAudit>,
     leaders: FxHashMap<Term, (Timestamp, ReplicaId)>,
+    min_full_sector: u64,
 }
 
 impl ShardChecker {
@@ -52,6 +53,7 @@ impl ShardChecker {
             replicas: replicas.clone().map(|replica| OutputAudit::new(replica, count)).collect(),
             scans: replicas.map(ScanAudit::new).collect(),
             leaders: FxHashMap::default(),
+            min_full_sector: config.min_full_sector,
         }
     }
 
@@ -78,6 +80,10 @@ impl ShardChecker {
             ShardInput::Notice(notice) => self.executor.add_notice(time, notice),
             ShardInput::Server(index, event) => self.handle_server_event(time, index, event),
             ShardInput::Disk(index, event) => {
+                if let DiskEvent::WriteSubmitted { sector, checksums, .. } = &event {
+                    let end_sector = sector.saturating_add(checksums.len() as u64);
+                    self.executor.may_be_full |= end_sector > self.min_full_sector;
+                }
                 let OutputAudit { disk, replica, .. } = &mut self.replicas[usize::from(index.0)];
                 let disk = disk.get_or_insert_with(|| DiskAudit::new(*replica));
                 disk.handle_event(time, event, &mut self.findings);
@@ -126,6 +132,9 @@ impl ShardChecker {
             }
             ServerEvent::FormattingForSpace => {
                 audit.disk.iter_mut().for_each(DiskAudit::discard_log)
+            }
+            ServerEvent::OutOfSpace { position } => {
+                self.executor.out_of_space_entries.insert(position);
             }
             ServerEvent::StoppedLeading => audit.process.is_leading = false,
             ServerEvent::LockWaitStarted { .. } | ServerEvent::LockWaitEnded { .. } => {}

@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::Duration;
 
 use flushline_campaign::Campaign;
-use flushline_checker::{CheckReport, Checker, Config};
+use flushline_checker::{CheckReport, Checker};
 use flushline_dataset::Dataset;
 use flushline_faults::CrashPoint;
 use flushline_history::{
@@ -45,11 +45,7 @@ impl LiveCheck<'_> {
     ) -> anyhow::Result<(CheckReport, CrashPointCounts)> {
         let task = &self.progress.watchdog.watch_task("the checker");
         let Campaign { cluster, seed, ref namespace, .. } = *self.campaign;
-        let config = Config {
-            shard_count: cluster.shards,
-            replica_count: cluster.replicas,
-            clock_uncertainty,
-        };
+        let config = self.campaign.build_checker_config(clock_uncertainty);
         let dataset = Arc::new(Dataset::new(namespace, cluster.shards, seed));
         let thread_count = rayon::current_num_threads().div_ceil(CORES_PER_CHECKER_THREAD);
         let mut checker = Checker::new(config, dataset).with_threads(thread_count);

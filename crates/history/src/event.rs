@@ -164,6 +164,11 @@ pub enum ServerEvent {
     /// The replica is about to format its intact disk, because a snapshot does not fit beside its
     /// data. It rejoins as after an empty disk.
     FormattingForSpace,
+    /// The entry that the leader appends at `position` fails its operation with `ENOSPC`, because a
+    /// shard is low on space. The checker needs this for a client that never learns the result.
+    OutOfSpace {
+        position: LogPosition,
+    },
 }
 
 /// What a log entry claims to be. It carries no arguments or results: those come from the clients.

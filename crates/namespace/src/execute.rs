@@ -19,6 +19,17 @@ pub struct Execution {
     pub effects: Vec<Effect>,
 }
 
+impl Execution {
+    /// Turns a success into `ENOSPC`, and returns whether it was one.
+    pub fn fail_for_space(&mut self) -> bool {
+        let is_success = self.result.is_ok();
+        if is_success {
+            *self = Self { result: Err(Errno::ENOSPC), effects: Vec::new() };
+        }
+        is_success
+    }
+}
+
 /// Executes `call`, the request `id`, as `docs/semantics.md` specifies. It changes nothing.
 pub fn execute_call<V: View>(
     view: &mut V,
@@ -31,6 +42,21 @@ pub fn execute_call<V: View>(
         Ok(success) => Ok(Execution { result: Ok(success), effects: context.effects }),
         Err(Stop::Failed(errno)) => Ok(Execution { result: Err(errno), effects: Vec::new() }),
         Err(Stop::Interrupted(interrupt)) => Err(interrupt),
+    }
+}
+
+/// Whether `operation` fails with `ENOSPC` while `shard` is low on space.
+pub fn needs_space(operation: &Operation, shard: ShardId) -> bool {
+    match operation {
+        Operation::Create { .. }
+        | Operation::Symlink { .. }
+        | Operation::Link { .. }
+        | Operation::Setxattr { .. } => operation.origin_shard() == shard,
+        Operation::Mkdir { parent, id, .. } => parent.shard() == shard || id.shard() == shard,
+        Operation::Rename { parent, new_parent, .. } => {
+            new_parent.shard() == shard && parent.shard() != shard
+        }
+        _ => false,
     }
 }
 

@@ -121,6 +121,8 @@ pub struct Proposal {
     /// Locked values for the shards in `prepares`; predictions for the others.
     pub facts: Vec<Fact>,
     pub prepares: Vec<Prepare>,
+    /// The operation would add a record to a shard in `prepares` that is low on space.
+    pub lacks_space: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,8 @@
 
 use flushline_consensus::{Node, NodeConfig};
 use flushline_history::ServerEvent;
-use flushline_protocol::{LeaderHint, LogPosition, Lsn, ShardId, Timestamp};
+use flushline_namespace::needs_space;
+use flushline_protocol::{LeaderHint, LogPosition, Lsn, Operation, ShardId, Timestamp};
 
 use crate::gate::Gate;
 
@@ -28,6 +29,11 @@ impl Host {
         if self.config.is_test {
             self.gate.record_event(event);
         }
+    }
+
+    /// Whether this shard is too low on space for `operation`.
+    pub fn lacks_space(&self, operation: &Operation) -> bool {
+        self.node.store().is_low_on_space() && needs_space(operation, self.config.shard)
     }
 
     pub fn leader_hint(&self) -> LeaderHint {

@@ -6,7 +6,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_campaign::{ClusterConfig, RunResults};
+use flushline_campaign::{Campaign, RunResults};
 use flushline_checker::Checker;
 use flushline_dataset::Dataset;
 use flushline_disk::{Crash, CrashWriter};
@@ -36,15 +36,11 @@ struct RunFiles {
 
 impl Recorder {
     pub fn new(
-        cluster: ClusterConfig,
+        campaign: &Campaign,
         dataset: Arc<Dataset>,
         directory: Option<RunDirectory>,
     ) -> Self {
-        let config = flushline_checker::Config {
-            shard_count: cluster.shards,
-            replica_count: cluster.replicas,
-            clock_uncertainty: Duration::ZERO,
-        };
+        let config = campaign.build_checker_config(Duration::ZERO);
         let open_files = |directory| RunFiles {
             directory,
             streams: BTreeMap::new(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_campaign::{Campaign, Verdict};
-use flushline_checker::{Checker, Config};
+use flushline_checker::Checker;
 use flushline_dataset::Dataset;
 use flushline_history::{HistoryReader, Record, RunDirectory, Source};
 use flushline_random::{Random, derive_seed};
@@ -45,9 +45,8 @@ fn feed_checker(
     records: &[(Source, Record)],
     is_kept: impl Fn(usize, Source) -> bool,
 ) -> Checker {
-    let (shard_count, replica_count) = (campaign.cluster.shards, campaign.cluster.replicas);
-    let config = Config { shard_count, replica_count, clock_uncertainty: CLOCK_UNCERTAINTY };
-    let dataset = Dataset::new(&campaign.namespace, shard_count, campaign.seed);
+    let config = campaign.build_checker_config(CLOCK_UNCERTAINTY);
+    let dataset = Dataset::new(&campaign.namespace, config.shard_count, campaign.seed);
     let mut checker = Checker::new(config, Arc::new(dataset));
     for (index, (source, record)) in records.iter().enumerate() {
         if is_kept(index, *source) {

@@ -23,7 +23,7 @@ impl<'a> BulkLoader<'a> {
     /// `nonce` must differ from that of any earlier store on `device`.
     pub fn new(device: &'a mut dyn BlockDevice, config: StoreConfig, nonce: u64) -> Self {
         let superblock = Superblock::new(&config, nonce, 0);
-        let mut allocator = superblock.build_allocator(&Manifest::default(), config.capacity_bytes);
+        let mut allocator = superblock.build_allocator(&Manifest::default(), &config);
         let builder = TableBuilder::new(config, &mut allocator, true);
         let sector_bytes = config.sector_bytes as usize;
         Self { device, sector_bytes, superblock, allocator, builder, run: Run::default() }

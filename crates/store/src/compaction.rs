@@ -53,10 +53,17 @@ pub struct Compactor {
     awaited_read: Option<ReadToken>,
     /// Set when no compaction is due, until the runs change.
     is_compacted: bool,
+    /// While set, all runs are compacted whenever there are several.
+    is_low_on_space: bool,
     write_count: usize,
 }
 
 impl Compactor {
+    pub fn set_low_on_space(&mut self, is_low_on_space: bool) {
+        self.is_compacted &= self.is_low_on_space == is_low_on_space;
+        self.is_low_on_space = is_low_on_space;
+    }
+
     /// Enlarges the next step in proportion to the foreground writes.
     pub fn count_writes(&mut self, write_count: usize) {
         self.write_count += write_count;
@@ -76,12 +83,16 @@ impl Compactor {
             return;
         }
         let can_checkpoint = !tree.immutable_memtables.is_empty();
-        let prefers_checkpoint = can_checkpoint && tree.runs.len() < MAX_RUN_COUNT;
+        // Checkpoints must not take the space that compaction needs in order to free any.
+        let has_space = tree.immutable_memtables.back().is_some_and(|memtable| {
+            !self.is_low_on_space || volume.allocator.keeps_compaction_reserve(memtable.size_bytes)
+        });
+        let prefers_checkpoint = has_space && tree.runs.len() < MAX_RUN_COUNT;
         let (kind, inputs) = if !prefers_checkpoint
             && let Some(output_index) = self.select_compaction(config, tree, volume)
         {
             (JobKind::Compaction { output_index }, tree.get_input_range(output_index))
-        } else if can_checkpoint {
+        } else if has_space || can_checkpoint && !tree.is_pinned() {
             (JobKind::Checkpoint, 0..0)
         } else {
             return;
@@ -107,14 +118,16 @@ impl Compactor {
         volume: &Volume,
     ) -> Option<usize> {
         // Inputs that a snapshot pins are not freed, so compacting them could fill the disk.
-        let is_pinned = Arc::strong_count(&tree.snapshot_pin) > 1;
-        if self.is_compacted || is_pinned && volume.allocator.spare_bytes() == 0 {
+        let is_low_on_space = || self.is_low_on_space || volume.allocator.spare_bytes() == 0;
+        if self.is_compacted || tree.is_pinned() && is_low_on_space() {
             return None;
         }
         let unfinished_index = tree.runs.iter().position(|run| run.input_count > 0);
         let idle_runs = &tree.runs[..unfinished_index.unwrap_or(tree.runs.len())];
         let sizes: Vec<u64> = idle_runs.iter().map(|run| run.size_bytes()).collect();
-        let inputs = if unfinished_index.is_none() && exceeds_space_limit(config, &sizes) {
+        let needs_space =
+            self.is_low_on_space && sizes.len() > 1 || exceeds_space_limit(config, &sizes);
+        let inputs = if unfinished_index.is_none() && needs_space {
             Some(0..sizes.len())
         } else {
             find_similar_runs(&sizes)

@@ -60,11 +60,11 @@ impl Superblock {
     }
 
     /// Returns an allocator in which exactly `manifest` and its tables are in use.
-    pub fn build_allocator(&self, manifest: &Manifest, capacity_bytes: u64) -> Allocator {
+    pub fn build_allocator(&self, manifest: &Manifest, config: &StoreConfig) -> Allocator {
         let tables = manifest.runs.iter().flat_map(|run| &run.tables);
         let extents = tables.map(|table| &table.extent).chain(&self.manifest).cloned().collect();
         let seed = derive_seed(self.ring.nonce, self.incarnation);
-        Allocator::new(self.ring.end_disk_offset()..capacity_bytes, seed, extents)
+        Allocator::new(self.ring.end_disk_offset()..config.capacity_bytes, config.table_bytes, seed, extents)
     }
 }
 
@@ -93,7 +93,7 @@ impl Manifest {
         let mut data = postcard::to_stdvec(self).expect("writing to a vector cannot fail");
         let id = allocator.generate_id();
         append_checksum(&mut data, 0, id);
-        Ok((allocator.allocate_extent(id, data.len())?, data))
+        Ok((allocator.allocate_manifest(id, data.len())?, data))
     }
 
     pub fn decode(data: &[u8], extent: &Extent) -> Result<Self, StoreError> {

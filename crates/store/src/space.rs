@@ -2,6 +2,9 @@
 //!
 //! A range is in use while anything holds its `Arc<Extent>`: the tree, the durable manifest, a
 //! snapshot or a command in flight. There is no stored free list and no explicit release.
+//!
+//! Free space fragments as a disk fills. So tables shrink to fit the free ranges, and the end of
+//! the region is kept for manifests, which cannot.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,6 +18,11 @@ use crate::StoreError;
 /// The alignment of every region and extent: the largest supported sector.
 pub const ALIGNMENT_BYTES: u64 = 4096;
 const RESERVE_DIVISOR: u64 = 8;
+/// The space for manifests: three descriptions of each table, up to a fraction of the region.
+const MANIFEST_BYTES_PER_TABLE: u64 = 1024;
+const MANIFEST_AREA_DIVISOR: u64 = 32;
+/// A free range below this fraction of a table does not count as free space.
+const MIN_USABLE_RANGE_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
@@ -34,6 +42,7 @@ impl Extent {
 #[derive(Default)]
 pub struct Allocator {
     region: Range<u64>,
+    table_bytes: u64,
     /// Sorted by offset.
     extents: Vec<Arc<Extent>>,
     last_id: u64,
@@ -41,9 +50,9 @@ pub struct Allocator {
 
 impl Allocator {
     /// `seed` must differ between all incarnations of a disk.
-    pub fn new(region: Range<u64>, seed: u64, mut extents: Vec<Arc<Extent>>) -> Self {
+    pub fn new(region: Range<u64>, table_bytes: usize, seed: u64, mut extents: Vec<Arc<Extent>>) -> Self {
         extents.sort_by_key(|extent| extent.offset);
-        Self { region, extents, last_id: seed }
+        Self { region, table_bytes: table_bytes as u64, extents, last_id: seed }
     }
 
     pub fn generate_id(&mut self) -> u64 {
@@ -51,7 +60,15 @@ impl Allocator {
         self.last_id
     }
 
-    pub fn allocate_extent(&mut self, id: u64, length: usize) -> Result<Arc<Extent>, StoreError> {
+    pub fn allocate_table(&mut self, id: u64, length: usize) -> Result<Arc<Extent>, StoreError> {
+        self.allocate_extent(id, length, self.table_end_offset())
+    }
+
+    pub fn allocate_manifest(&mut self, id: u64, length: usize) -> Result<Arc<Extent>, StoreError> {
+        self.allocate_extent(id, length, self.region.end)
+    }
+
+    fn allocate_extent(&mut self, id: u64, length: usize, max_end_offset: u64) -> Result<Arc<Extent>, StoreError> {
         self.extents.retain(|extent| Arc::strong_count(extent) > 1);
         let length = u32::try_from(length).expect("extent length exceeds 4 GiB");
         let mut extent = Extent { id, offset: self.region.start, length };
@@ -60,7 +77,7 @@ impl Allocator {
             extent.offset = self.extents[index].end_offset();
             index += 1;
         }
-        if extent.end_offset() > self.region.end {
+        if extent.end_offset() > max_end_offset {
             return Err(StoreError::NoSpace { required_bytes: length.into() });
         }
         self.extents.insert(index, Arc::new(extent));
@@ -83,7 +100,41 @@ impl Allocator {
 
     /// The free space, without the reserve for checkpoints and compaction.
     pub fn spare_bytes(&self) -> u64 {
-        let reserved_bytes = (self.region.end - self.region.start) / RESERVE_DIVISOR;
-        self.region.end.saturating_sub(self.used_bytes() + reserved_bytes)
+        self.count_usable_bytes().saturating_sub(self.reserved_bytes())
+    }
+
+    /// Whether half of the reserve would remain after allocating `size_bytes`.
+    pub fn keeps_compaction_reserve(&self, size_bytes: u64) -> bool {
+        size_bytes + self.reserved_bytes() / 2 <= self.count_usable_bytes()
+    }
+
+    /// The data size at which the next table should end, so that it fits with its filter and index.
+    pub fn choose_table_bytes(&self) -> usize {
+        let largest_bytes = self.iter_free_lengths().max().unwrap_or(0).max(ALIGNMENT_BYTES);
+        self.table_bytes.min(largest_bytes / 8 * 5) as usize
+    }
+
+    fn count_usable_bytes(&self) -> u64 {
+        let min_length = self.table_bytes / MIN_USABLE_RANGE_DIVISOR;
+        self.iter_free_lengths().filter(|length| *length >= min_length).sum()
+    }
+
+    /// The lengths of the free ranges that a table may use.
+    fn iter_free_lengths(&self) -> impl Iterator<Item = u64> {
+        let end_offset = self.table_end_offset();
+        let starts = self.iter_used().map(|extent| extent.end_offset());
+        let ends = self.iter_used().map(|extent| extent.offset).chain([end_offset]);
+        let ranges = std::iter::once(self.region.start).chain(starts).zip(ends);
+        ranges.map(move |(start, end)| end.min(end_offset).saturating_sub(start))
+    }
+
+    fn table_end_offset(&self) -> u64 {
+        let region_bytes = self.region.end - self.region.start;
+        let manifest_bytes = region_bytes / self.table_bytes * MANIFEST_BYTES_PER_TABLE;
+        self.region.end - manifest_bytes.min(region_bytes / MANIFEST_AREA_DIVISOR)
+    }
+
+    fn reserved_bytes(&self) -> u64 {
+        (self.region.end - self.region.start) / RESERVE_DIVISOR
     }
 }

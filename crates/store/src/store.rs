@@ -121,7 +121,11 @@ impl Store {
         self.unapplied_offset = self.log_writer.find_replay_offset(self.applied_position().lsn);
         let is_due = self.unapplied_offset >= self.memtable_offset + self.config.checkpoint_bytes;
         let has_entries = self.applied_position() != self.tree.checkpoint;
-        let is_urgent = !self.log_writer.has_space() && self.tree.immutable_memtables.is_empty();
+        // A removal frees space only after a checkpoint and a compaction of all runs.
+        let is_low_on_space = self.is_low_on_space();
+        let needs_space =
+            !self.log_writer.has_space() || is_low_on_space && self.tree.runs.len() <= 1;
+        let is_urgent = needs_space && self.tree.immutable_memtables.is_empty();
         if is_due || has_entries && is_urgent {
             self.rotate_memtable();
         }
@@ -131,6 +135,7 @@ impl Store {
         {
             self.committer.request_commit(Some(crash_point));
         }
+        compactor.set_low_on_space(is_low_on_space);
         compactor.schedule_job(config, tree, volume);
         volume.cache.evict_blocks(config.cache_bytes);
         self.begin_commit()
@@ -209,12 +214,6 @@ impl Store {
         let quarter_bytes = self.config.log_bytes / 4;
         unapplied_bytes > quarter_bytes
             || end_offset - self.log_writer.start_offset() > 3 * quarter_bytes
-    }
-
-    /// Whether the tree has grown into the reserve for compaction. A leader should then refuse
-    /// mutations that add records: the store fails with `NoSpace` when the reserve is used up.
-    pub fn is_low_on_space(&self) -> bool {
-        self.committer.is_low_on_space
     }
 
     /// Applies the committed entry at `position`, which need not be flushed locally.

@@ -61,6 +61,8 @@ pub struct TableBuilder {
     config: StoreConfig,
     is_oldest_run: bool,
     extent_id: u64,
+    /// `config.table_bytes`, or less on a nearly full disk.
+    table_bytes: usize,
     data: Vec<u8>,
     handles: Vec<BlockHandle>,
     block: BlockBuilder,
@@ -77,6 +79,7 @@ impl TableBuilder {
             config,
             is_oldest_run,
             extent_id: allocator.generate_id(),
+            table_bytes: allocator.choose_table_bytes(),
             data: Vec::new(),
             handles: Vec::new(),
             block: BlockBuilder::default(),
@@ -105,7 +108,7 @@ impl TableBuilder {
     }
 
     pub fn is_full(&self) -> bool {
-        self.data.len() >= self.config.table_bytes
+        self.data.len() >= self.table_bytes
     }
 
     fn finish_data_block(&mut self) {
@@ -148,8 +151,9 @@ impl TableBuilder {
         });
         self.index.finish_into(&mut self.data);
         let index = self.seal_block();
-        let extent = allocator.allocate_extent(self.extent_id, self.data.len())?;
+        let extent = allocator.allocate_table(self.extent_id, self.data.len())?;
         self.extent_id = allocator.generate_id();
+        self.table_bytes = allocator.choose_table_bytes();
         let last_key = Bytes::copy_from_slice(self.block.last_key()).into();
         Ok(Some(BuiltTable {
             table: Table { extent, last_key, index, filter },

@@ -56,6 +56,10 @@ impl Tree {
         self.immutable_memtables.push_front(Arc::new(std::mem::replace(&mut self.memtable, empty)));
     }
 
+    pub fn is_pinned(&self) -> bool {
+        Arc::strong_count(&self.snapshot_pin) > 1
+    }
+
     pub fn compaction_backlog_bytes(&self) -> u64 {
         let inputs = (0..self.runs.len()).flat_map(|index| &self.runs[self.get_input_range(index)]);
         let memtable_sizes = self.immutable_memtables.iter().map(|memtable| memtable.size_bytes);

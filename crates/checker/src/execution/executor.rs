@@ -46,6 +46,10 @@ pub(crate) struct Executor {
     /// The last entry that changed a record.
     pub last_change: Lsn,
     pub is_stopped: bool,
+    /// Whether the disk traces allow the shard to be low on space.
+    pub may_be_full: bool,
+    /// The entries that claim to fail their operation for lack of space.
+    pub out_of_space_entries: FxHashSet<LogPosition>,
     clock_uncertainty: Duration,
     pub(super) executed: LogPosition,
     /// Entries up to here may execute.
@@ -76,6 +80,8 @@ impl Executor {
             cross_shard_count: 0,
             last_change: Lsn(0),
             is_stopped: false,
+            may_be_full: false,
+            out_of_space_entries: FxHashSet::default(),
             clock_uncertainty,
             executed: LogPosition::default(),
             limit: Lsn(0),
@@ -250,7 +256,7 @@ impl Executor {
         if position != self.executed {
             return self.report_unsaved_position(Rule::UnsavedPosition, &request);
         }
-        if let Err(mismatch) = check_result(&[self], &request, footprint) {
+        if let Err(mismatch) = check_result(&[self], &request, false, footprint) {
             self.report_mismatch(mismatch);
         }
         self.check_real_time(&request);
@@ -329,6 +335,7 @@ impl Executor {
         footprint: &mut Footprint,
     ) {
         let access = Access { lsn: entry.position.lsn, request: request.id, time: entry.time };
+        self.out_of_space_entries.remove(&entry.position);
         let is_saved_decision = matches!(entry.label, EntryLabel::Resolved { .. });
         let dependency = (!is_saved_decision).then(|| self.check_dependency(&request, footprint));
         let writes: SmallVec<_> = footprint.list_writes().collect();

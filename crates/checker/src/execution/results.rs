@@ -2,7 +2,8 @@
 
 use flushline_history::{Completion, EntryLabel, PageDigest};
 use flushline_protocol::{
-    Attributes, Errno, OperationKind, OperationResult, RequestId, Success, Timestamp,
+    Attributes, Errno, Operation, OperationKind, OperationResult, RequestId, ShardId, Success,
+    Timestamp,
 };
 use smallvec::SmallVec;
 
@@ -35,11 +36,12 @@ impl Mismatch {
 pub(super) fn check_result(
     participants: &[&Executor],
     request: &Request,
+    claims_no_space: bool,
     footprint: &mut Footprint,
 ) -> Result<(), Mismatch> {
     let states: SmallVec<[&ShardState; 4]> =
         participants.iter().map(|participant| &participant.state).collect();
-    let expected = evaluate_call(&states, request.id, &request.call, footprint).map_err(
+    let mut expected = evaluate_call(&states, request.id, &request.call, footprint).map_err(
         |ForeignShard(shard)| {
             if let Some(Object::Parent(_)) = footprint.reads.last() {
                 let predicate =
@@ -50,6 +52,13 @@ pub(super) fn check_result(
             Mismatch::new(Rule::MissingParticipant, request, predicate)
         },
     )?;
+    let is_full = |participant: &&Executor| {
+        participant.may_be_full && adds_record(&request.call.operation, participant.state.shard)
+    };
+    if claims_no_space && expected.is_ok() && participants.iter().any(is_full) {
+        expected = Err(Errno::ENOSPC);
+        footprint.effects.clear();
+    }
     let (actual, actual_text) = match (&request.completion, &request.provisional) {
         (Some((_, completion)), _) if !agrees_with_model(completion, &expected) => {
             let Completion::Finished { result, .. } = completion else {
@@ -77,6 +86,16 @@ pub(super) fn check_result(
         actual.as_ref().ok(),
         &actual_text,
     ))
+}
+
+fn adds_record(operation: &Operation, shard: ShardId) -> bool {
+    use OperationKind::{Create, Link, Setxattr, Symlink};
+    let is_origin = operation.origin_shard() == shard;
+    match operation {
+        Operation::Mkdir { id, .. } => is_origin || id.shard() == shard,
+        Operation::Rename { new_parent, .. } => !is_origin && new_parent.shard() == shard,
+        _ => is_origin && matches!(operation.kind(), Create | Symlink | Link | Setxattr),
+    }
 }
 
 fn agrees_with_model(completion: &Completion, expected: &OperationResult) -> bool {
@@ -143,8 +162,9 @@ pub(super) fn check_mutation(
     let Some(request) = participants.iter().find_map(|origin| origin.mutations.get(&id)) else {
         return Err(explain_unexpected_execution(participants, entry, id));
     };
+    let claims_no_space = participants[0].out_of_space_entries.contains(&entry.position);
     let Err(mut mismatch) = check_position(request, entry)
-        .and_then(|()| check_result(participants, request, footprint))
+        .and_then(|()| check_result(participants, request, claims_no_space, footprint))
     else {
         return Ok(());
     };

@@ -19,6 +19,7 @@ use crate::namespace::{S0, S1, SmallNamespace};
 
 /// The time between two records.
 pub const TICK: Duration = Duration::from_micros(1);
+pub const MIN_FULL_SECTOR: u64 = 1000;
 pub const LEADER: ReplicaId = to_replica(S0, 0);
 pub const FOLLOWER: ReplicaId = to_replica(S0, 1);
 
@@ -315,8 +316,12 @@ impl History {
     }
 
     pub fn feed_checker(&self, thread_count: usize) -> Checker {
-        let config =
-            Config { shard_count: 2, replica_count: 3, clock_uncertainty: self.clock_uncertainty };
+        let config = Config {
+            shard_count: 2,
+            replica_count: 3,
+            clock_uncertainty: self.clock_uncertainty,
+            min_full_sector: MIN_FULL_SECTOR,
+        };
         let mut checker = Checker::new(config, Arc::new(SmallNamespace)).with_threads(thread_count);
         let mut records = self.records.clone();
         records.sort_by_key(|(_, record)| record.time);

@@ -81,6 +81,7 @@ impl Leader {
             locks,
             facts: facts.clone(),
             prepares: Vec::new(),
+            lacks_space: false,
         };
         let first_shard = list_participants(&proposal)[0];
         if first_shard == host.config.shard {

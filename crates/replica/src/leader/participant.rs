@@ -14,6 +14,7 @@ use flushline_faults::CrashPoint::{
 };
 use flushline_faults::Mutant;
 use flushline_history::{EntryLabel, ServerEvent};
+use flushline_namespace::Execution;
 use flushline_protocol::{
     Decision, Fact, Lock, Lsn, Object, Prepare, Proposal, TransactionId, TransactionMessage,
 };
@@ -102,6 +103,7 @@ impl Leader {
             vote.facts
                 .push(Fact { object: Object::Reply(shard, request), value: Some(Bytes::new()) });
         }
+        vote.lacks_space |= host.lacks_space(&proposal.request.call.operation);
         vote.prepares.push(Prepare { shard, position: draft.position });
         let transaction = get_transaction_id(&vote).expect("the vote has a prepare");
         self.transactions.record_prepare(&mut draft, transaction, vote, task_id, host.now);
@@ -165,11 +167,17 @@ impl Leader {
         let may_execute = !is_settled
             && !facts.iter().any(|fact| matches!(fact.object, Object::Reply(..)))
             && remote_locks.iter().all(|lock| is_covered(&proposal.locks, lock));
-        let (outcome, mut effects) = match evaluation.execution {
-            Ok(execution) if may_execute => (Some(execution.result.into()), execution.effects),
-            _ => (None, Vec::new()),
+        let mut execution = evaluation.execution.ok().filter(|_| may_execute);
+        let is_out_of_space = (proposal.lacks_space || host.lacks_space(&request.call.operation))
+            && execution.as_mut().is_some_and(Execution::fail_for_space);
+        let (outcome, mut effects) = match execution {
+            Some(execution) => (Some(execution.result.into()), execution.effects),
+            None => (None, Vec::new()),
         };
         let mut draft = self.draft_entry(host, &effects)?;
+        if is_out_of_space {
+            host.record_event(ServerEvent::OutOfSpace { position: draft.position });
+        }
         effects.retain(|effect| effect.to_object().shard() != host.config.shard);
         let decision = Decision {
             transaction,

@@ -1,7 +1,7 @@
 //! Client requests, from admission to the reply.
 
 use flushline_faults::{CrashPoint, Mutant};
-use flushline_history::EntryLabel;
+use flushline_history::{EntryLabel, ServerEvent};
 use flushline_namespace::Execution;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_counter;
@@ -248,11 +248,15 @@ impl Leader {
         task_id: TaskId,
         task: &RequestTask,
         mut locks: Vec<Lock>,
-        execution: Option<Execution>,
+        mut execution: Option<Execution>,
     ) -> TaskResult {
         let id = task.request.id;
         locks.push(build_reply_lock(&task.request));
         self.acquire_locks(host, task_id, id, &locks, LockDuration::Instant)?;
+        // An earlier leader admitted a replayed mutation, and an error would now lose it.
+        let is_out_of_space = host.lacks_space(&task.request.call.operation)
+            && !matches!(task.request.mode, ReplyMode::Replay { .. })
+            && execution.as_mut().is_some_and(Execution::fail_for_space);
         let (label, outcome, effects) = match execution {
             Some(Execution { result, effects }) => {
                 (EntryLabel::Executed(id), result.into(), effects)
@@ -260,6 +264,9 @@ impl Leader {
             None => (EntryLabel::Lost(id), Outcome::Lost, Vec::new()),
         };
         let mut draft = self.draft_entry(host, &effects)?;
+        if is_out_of_space {
+            host.record_event(ServerEvent::OutOfSpace { position: draft.position });
+        }
         self.sessions.record_reply(&mut draft, id, outcome.clone());
 
         let is_grant = matches!(outcome, Outcome::Succeeded(Success::Granted { .. }));

@@ -49,10 +49,13 @@ pub fn build_request(client: u64, sequence: u64, operation: Operation) -> Reques
 impl Cluster {
     /// Returns serving shards that have granted the inode numbers up to 65,536.
     pub fn start(shard_count: u16) -> Self {
+        Self::start_with_store(shard_count, StoreConfig::new(CAPACITY_BYTES, 512))
+    }
+
+    pub fn start_with_store(shard_count: u16, store: StoreConfig) -> Self {
         let dataset = Dataset::new(&NamespaceConfig::with_files(0), shard_count, 1);
         let start_shard = |shard| {
-            let store = StoreConfig::new(CAPACITY_BYTES, 512);
-            let mut disk = DiskModel::new(Image::new(CAPACITY_BYTES), AtomicUnit::Bytes512);
+            let mut disk = DiskModel::new(Image::new(store.capacity_bytes), AtomicUnit::Bytes512);
             flushline_loader::load_shard(&dataset, shard, &mut disk, store, 1).unwrap();
             let node = NodeConfig::new(ReplicaIndex(0), 1, 1, store);
             let config = ReplicaConfig { shard, shard_count, is_test: true, node };

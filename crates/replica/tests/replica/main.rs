@@ -1,6 +1,7 @@
 //! Message orders that a random simulation reaches rarely, and the limits on waiters.
 
 mod fixture;
+mod full_disk;
 mod sessions;
 mod transactions;
 mod waiters;

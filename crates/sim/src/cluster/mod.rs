@@ -100,7 +100,7 @@ impl<T> Cluster<T> {
             pending_power_losses: Vec::new(),
             admin_request_count: 0,
             admin_reply: None,
-            recorder: Recorder::new(campaign.cluster, dataset.clone(), output_directory),
+            recorder: Recorder::new(campaign, dataset.clone(), output_directory),
             dataset,
             events: VecDeque::new(),
         };

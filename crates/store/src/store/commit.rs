@@ -43,7 +43,9 @@ pub struct Committer {
     commit: Option<Commit>,
     flush: Option<Flush>,
     /// As of the last commit.
-    pub is_low_on_space: bool,
+    spare_bytes: u64,
+    /// The log offset at which the entries after the durable checkpoint amount to `spare_bytes`.
+    low_space_offset: u64,
 }
 
 impl Committer {
@@ -53,7 +55,7 @@ impl Committer {
 
     /// Whether background work must wait for the space that the current commit releases.
     pub fn is_reclaiming_space(&self) -> bool {
-        self.is_low_on_space && (self.commit.is_some() || self.request.is_some())
+        self.spare_bytes == 0 && (self.commit.is_some() || self.request.is_some())
     }
 
     pub fn request_commit(&mut self, crash_point: Option<CrashPoint>) {
@@ -62,6 +64,20 @@ impl Committer {
 }
 
 impl Store {
+    /// Whether the tree, with the entries that no checkpoint holds yet, reaches into the reserve
+    /// for compaction. A leader must then refuse mutations that add records: the store fails with
+    /// `NoSpace` when the reserve is used up.
+    pub fn is_low_on_space(&self) -> bool {
+        self.log_writer.queued_end_offset() >= self.committer.low_space_offset
+    }
+
+    pub(super) fn measure_space(&mut self) {
+        let committer = &mut self.committer;
+        let replay_offset = self.log_writer.find_replay_offset(committer.manifest.checkpoint.lsn);
+        committer.spare_bytes = self.volume.allocator.spare_bytes();
+        committer.low_space_offset = replay_offset + committer.spare_bytes;
+    }
+
     pub(super) fn submit_flush(&mut self) {
         if self.committer.flush.is_some() {
             return;
@@ -150,7 +166,7 @@ impl Store {
         self.log.truncate_prefix(log_start.base.lsn);
         self.log_writer.commit_start(log_start);
         (self.committer.superblock, self.committer.manifest) = (commit.superblock, commit.manifest);
-        self.committer.is_low_on_space = self.volume.allocator.spare_bytes() == 0;
+        self.measure_space();
         self.volume.cache.retain_extents(&self.volume.allocator.collect_used_ids());
     }
 }

@@ -91,7 +91,7 @@ impl Store {
 
         self.config.limit_to_log(ring.size_bytes);
         self.volume.cache = BlockCache::default();
-        self.volume.allocator = superblock.build_allocator(&manifest, self.config.capacity_bytes);
+        self.volume.allocator = superblock.build_allocator(&manifest, &self.config);
         self.log_writer = LogWriter::new(
             ring,
             superblock.incarnation,
@@ -106,7 +106,7 @@ impl Store {
         self.unapplied_offset = self.memtable_offset;
         self.compactor = Compactor::default();
         self.committer = Committer::new(superblock, manifest);
-        self.committer.is_low_on_space = self.volume.allocator.spare_bytes() == 0;
+        self.measure_space();
         self.install = None;
         if !self.log_writer.has_space() {
             let required_bytes = FRAME_OVERHEAD_BYTES as u64;

@@ -139,7 +139,8 @@ fn overwrites_fit_on_a_disk_that_cannot_hold_two_copies() {
 
 #[test]
 fn full_disk_is_an_error_and_keeps_the_flushed_log() {
-    let mut store = load_store(25_000);
+    let config = StoreConfig { checkpoint_bytes: 128 << 10, ..build_config() };
+    let mut store = BlockingStore::open(load_image(24_000), config).unwrap();
     assert!(!store.store.is_low_on_space());
     let mut warning_count = 0;
     let error = (25_000..100_000).find_map(|key| {

@@ -2,19 +2,21 @@
 
 use std::time::Duration;
 
-use flushline_history::{ClientEvent, Completion, EntryLabel, ScanEvent};
+use flushline_history::{ClientEvent, Completion, EntryLabel, ScanEvent, ServerEvent};
 use flushline_protocol::{
     Attributes, ClientId, DirectoryEntry, Errno, InodeId, LogPosition, NamespaceRecord, Notice,
     Operation, RecordKey, Success,
 };
 
-use crate::builder::{History, to_position};
+use crate::builder::{FOLLOWER, History, LEADER, MIN_FULL_SECTOR, to_position};
 use crate::namespace::*;
 
 super::define_scenarios! {
     WrongResult: find_removed_file,
     WrongResult: list_old_name,
     WrongResult: count_removed_inode,
+    WrongResult: lack_space_on_nearly_empty_disks,
+    WrongResult: lack_space_for_a_removal,
     StaleRead: read_before_acknowledged_unlink,
     RealTimeOrder: order_mutations_against_real_time,
     UnsavedPosition: read_uncommitted_entry,
@@ -57,6 +59,26 @@ fn count_removed_inode(history: &mut History, is_faulty: bool) {
     let usage =
         Success::Usage { inode_count: 2 + u64::from(is_faulty), capacity_bytes: 9, used_bytes: 1 };
     history.run_read(Operation::Statfs { shard: S0 }, Ok(usage));
+}
+
+fn fail_for_space(history: &mut History, operation: Operation) {
+    let id = history.invoke_sync(operation);
+    let position = history.append_entry(S0, EntryLabel::Executed(id));
+    history.record_server(LEADER, ServerEvent::OutOfSpace { position });
+    history.commit_log(S0);
+    history.send_reply(id, position, Err(Errno::ENOSPC));
+}
+
+fn lack_space_on_nearly_empty_disks(history: &mut History, is_faulty: bool) {
+    history.write_sector(FOLLOWER, MIN_FULL_SECTOR - u64::from(is_faulty), None);
+    fail_for_space(history, Operation::Link { parent: A, name: to_name("g"), inode: FILE.id });
+}
+
+fn lack_space_for_a_removal(history: &mut History, is_faulty: bool) {
+    lack_space_on_nearly_empty_disks(history, false);
+    if is_faulty {
+        fail_for_space(history, build_unlink(A, "f"));
+    }
 }
 
 /// Within the clock uncertainty, the two operations may have been concurrent.

@@ -1,0 +1,111 @@
+//! A shard whose disk fills answers `ENOSPC`, and removals make it usable again.
+
+use flushline_protocol::{Errno, InodeId, Name, Operation, Outcome, Request, ShardId};
+use flushline_store::StoreConfig;
+
+use crate::fixture::{Cluster, build_request};
+use crate::{build_create, build_lookup, build_name};
+
+struct Client {
+    cluster: Cluster,
+    sequence: u64,
+}
+
+impl Client {
+    fn build_request(&mut self, operation: Operation) -> Request {
+        self.sequence += 1;
+        let request = build_request(1, self.sequence, operation);
+        Request { acknowledged_below: request.id.sequence, ..request }
+    }
+
+    fn send_request(&mut self, request: Request) -> Result<(), Errno> {
+        match &self.cluster.call(request)[..] {
+            [Ok(Outcome::Succeeded(_))] => Ok(()),
+            [Ok(Outcome::Failed(errno))] => Err(*errno),
+            answers => panic!("expected one result: {answers:?}"),
+        }
+    }
+
+    fn run_operation(&mut self, operation: Operation) -> Result<(), Errno> {
+        let request = self.build_request(operation);
+        self.send_request(request)
+    }
+
+    /// Creates large symlinks until `ENOSPC` outlasts the compaction, and returns their names.
+    fn fill_directory(&mut self, parent: InodeId) -> Vec<Name> {
+        let (mut names, mut failure_count) = (Vec::new(), 0);
+        while failure_count < 3 {
+            let number = 100 + names.len() as u64;
+            let (name, id) =
+                (build_name(&number.to_string()), InodeId::new(parent.shard(), number));
+            let target = vec![b'x'; 4000].into();
+            match self.run_operation(Operation::Symlink { parent, name: name.clone(), id, target })
+            {
+                Ok(()) => {
+                    failure_count = 0;
+                    names.push(name);
+                }
+                Err(Errno::ENOSPC) => failure_count += 1,
+                Err(errno) => panic!("symlink {number} failed with {errno}"),
+            }
+        }
+        names
+    }
+}
+
+fn build_mkdir(parent: InodeId, name: &str, id: InodeId) -> Operation {
+    Operation::Mkdir { parent, name: build_name(name), id, mode: 0o777 }
+}
+
+fn build_move(parent: InodeId, name: &Name, new_parent: InodeId) -> Operation {
+    let (name, new_name) = (name.clone(), name.clone());
+    Operation::Rename { parent, name, new_parent, new_name, no_replace: false }
+}
+
+/// Shard 0 prepares the transactions of the two shards, and shard 1 decides them.
+fn fill_and_empty_shard(full_index: usize, store: StoreConfig) {
+    let mut client = Client { cluster: Cluster::start_with_store(2, store), sequence: 0 };
+    let directories = [0, 1].map(|shard| InodeId::new(ShardId(shard), 10));
+    let (full, other) = (directories[full_index], directories[1 - full_index]);
+    client.run_operation(build_mkdir(InodeId::ROOT, "full", full)).unwrap();
+    client.run_operation(build_mkdir(InodeId::ROOT, "other", other)).unwrap();
+    let names = client.fill_directory(full);
+    let table_bytes = store.capacity_bytes - store.log_bytes;
+    assert!(4000 * names.len() as u64 > table_bytes * 3 / 4, "only {} symlinks fit", names.len());
+
+    client.run_operation(build_create(other, "f", 11)).unwrap();
+    for operation in [
+        build_create(full, "f", 11),
+        build_mkdir(other, "d", InodeId::new(full.shard(), 12)),
+        build_mkdir(full, "d", InodeId::new(other.shard(), 12)),
+        build_move(other, &build_name("f"), full),
+    ] {
+        assert_eq!(client.run_operation(operation.clone()), Err(Errno::ENOSPC), "{operation:?}");
+    }
+    assert_eq!(client.run_operation(build_lookup(other, "f")), Ok(()));
+    assert_eq!(client.run_operation(build_lookup(other, "d")), Err(Errno::ENOENT));
+    let unacknowledged = build_request(2, 1, build_create(full, "f", 11));
+    assert_eq!(client.send_request(unacknowledged.clone()), Err(Errno::ENOSPC));
+
+    // Far fewer removals than would cause a checkpoint by themselves.
+    client.run_operation(build_move(full, &names[0], other)).unwrap();
+    let build_unlink = |name: &Name| Operation::Unlink { parent: full, name: name.clone() };
+    names[1..20].iter().for_each(|name| client.run_operation(build_unlink(name)).unwrap());
+    assert_eq!(client.run_operation(build_create(full, "g", 13)), Ok(()));
+    assert_eq!(client.send_request(unacknowledged), Err(Errno::ENOSPC));
+
+    client.run_operation(build_move(other, &names[0], full)).unwrap();
+    let remaining = names[..1].iter().chain(&names[20..]);
+    remaining.for_each(|name| client.run_operation(build_unlink(name)).unwrap());
+    assert!(client.fill_directory(full).len() + 10 >= names.len());
+}
+
+#[test]
+fn full_preparing_shard_with_the_smallest_tiny_store_recovers() {
+    fill_and_empty_shard(0, StoreConfig::tiny(4 << 20, 512));
+}
+
+#[test]
+fn full_deciding_shard_with_the_smallest_production_store_recovers() {
+    fill_and_empty_shard(1, StoreConfig::new(128 << 20, 512));
+}
