@@ -256,7 +256,7 @@ fn reduced_fsync_freeze_campaign_passes() {
     }
     let require = &mut campaign.require;
     (require.parked_waiters, require.parked_waiter_freezes) = (Some(32), Some(4));
-    require.faults.values_mut().for_each(|minimums| minimums.count = 1);
+    require.faults.values_mut().for_each(|minimums| minimums.count = Some(1));
 
     let report = TestRun::start(Some(&campaign.to_toml()), "").wait_for_report(0);
     assert!(report.measurements.fsync_recovery.operation_count >= 4 * 32);
@@ -275,7 +275,7 @@ fn reduced_rename_storm_campaign_passes() {
     let require = &mut campaign.require;
     require.failovers = Some(6);
     for minimums in require.faults.values_mut() {
-        (minimums.count, minimums.lock_chain_depth) = (1, 2);
+        (minimums.count, minimums.lock_chain_depth) = (Some(1), 2);
     }
     require.rename_patterns.values_mut().for_each(|count| *count = 5);
     require.errnos.retain(|&kind, _| kind != OperationKind::Create);
@@ -293,4 +293,31 @@ fn reduced_flush_window_campaign_passes_and_replays() {
     let crash_count = run.wait_for_report(0).crashes.len();
     let replay = run_command(&mut run.build_command("replay"), 0);
     assert!(replay.contains(&format!("reproduced {crash_count} of {crash_count}")), "{replay}");
+}
+
+#[test]
+fn small_mixed_fault_and_maintenance_campaigns_pass() {
+    let options = "--set cluster.shards=4 --set namespace.files=4000 --set load.clients=40 \
+                   --set load.watching_clients=4 --set load.ops_per_s=600 --set schedule.min_healthy_s=0.2";
+    for text in [
+        include_str!("../campaigns/mixed-faults.toml"),
+        include_str!("../campaigns/maintenance.toml"),
+    ] {
+        let text = text.replace("offered_load_percent = 99", "");
+        TestRun::start(Some(&text), options).wait_for_report(0);
+    }
+}
+
+/// Whether the burst saturates the server depends on the machine, so only its outcome is required.
+#[test]
+fn every_operation_of_an_overload_gets_a_result_or_a_refusal() {
+    let text = r#"
+        cluster.shards = 1
+        load = { clients = 16, connections = "shared", ops_per_s = 200, mix_percent = { readdir = 80, create = 20 } }
+        phases = [{ duration_s = 1 }, { duration_s = 2, ops_per_s = 80_000 }, { duration_s = 1 }]
+        require = { max_timeouts = 0, max_server_rss_bytes = 536_870_912 }
+    "#;
+    let report = TestRun::start(Some(text), "").wait_for_report(0);
+    assert!(report.operations.checked + report.operations.refused >= report.operations.offered);
+    assert!(report.overload.is_some());
 }

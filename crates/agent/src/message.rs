@@ -214,3 +214,27 @@ pub enum ServerState {
     /// Ended by itself, or by a signal from outside.
     Exited,
 }
+
+#[cfg(test)]
+mod tests {
+    use flushline_fuzz::fuzz_decoder;
+    use flushline_protocol::codec;
+
+    use super::*;
+
+    #[test]
+    fn agent_messages_survive_mutations() {
+        let campaign = flushline_campaign::Campaign::parse_text("empty", "", &[]).unwrap();
+        let config = Box::new(DeploymentConfig::from_campaign(&campaign));
+        fuzz_decoder(&codec::encode(&config), |data| {
+            codec::decode::<DeploymentConfig>(&data).is_ok()
+        });
+        let action = Action::SetNetworkRules(vec![NetworkRule::default()]);
+        let request = WorkRequest::ApplyAction(action).into();
+        let call = AgentCall { call_id: 1, deployment: DeploymentId(2), request };
+        fuzz_decoder(&codec::encode(&call), |data| codec::decode::<AgentCall>(&data).is_ok());
+        let status = Observation::Status { replica: ReplicaId::default(), status: Box::default() };
+        let message = codec::encode(&AgentMessage::Observation(status));
+        fuzz_decoder(&message, |data| codec::decode::<AgentMessage>(&data).is_ok());
+    }
+}

@@ -202,6 +202,12 @@ pub struct Requirements {
     /// The number of verified crashes that must each reach `pending_writes` and `pending_overwrites`.
     pub pending_write_crashes: Option<u64>,
     pub replayed_crashes_percent: Option<f64>,
+    pub dead_clients: Option<u64>,
+    pub refused_operations: Option<u64>,
+    pub overload_factor: Option<f64>,
+    pub overload_throughput_percent: Option<f64>,
+    pub max_overload_recovery_s: Option<f64>,
+    pub max_client_errors: Option<u64>,
     pub max_timeouts: Option<u64>,
     pub max_frozen_status_gap_ms: Option<u64>,
     pub max_server_thread_growth: Option<u64>,
@@ -217,19 +223,21 @@ pub struct Requirements {
 }
 
 /// At least `count` effective occurrences of a fault must each reach all the other minimums.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct FaultRequirements {
-    pub count: u64,
+    /// 1 by default.
+    pub count: Option<u64>,
     pub parked_waiters: u64,
     pub killed_waiters: u64,
     pub lock_chain_depth: u32,
-}
-
-impl Default for FaultRequirements {
-    fn default() -> Self {
-        Self { count: 1, parked_waiters: 0, killed_waiters: 0, lock_chain_depth: 0 }
-    }
+    pub leader_changes: u64,
+    pub exits: u64,
+    pub damaged_disks: u64,
+    pub rebuilds: u64,
+    pub dropped_messages: u64,
+    pub delayed_messages: u64,
+    pub clock_jumps: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -33,6 +33,7 @@ pub enum FaultKind {
     ClientDeath,
     TransferLeadership,
     RollingRestart,
+    ReplaceReplica,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
@@ -142,7 +143,9 @@ impl FaultKind {
             Self::Freeze => &["duration_s", "flush_stall_s", "stall_peers", "killed_clients"],
             Self::FlushStall => &["duration_s", "background", "killed_clients"],
             Self::Pause => &["duration_s", "background"],
-            Self::FlushFailure | Self::DiskFull | Self::RollingRestart => &["duration_s"],
+            Self::FlushFailure | Self::DiskFull | Self::RollingRestart | Self::ReplaceReplica => {
+                &["duration_s"]
+            }
             Self::CorruptBlock => &["duration_s", "leader_down"],
             Self::Partition => &["duration_s", "background", "direction", "affects_clients"],
             Self::LossyNetwork => &[
@@ -178,7 +181,10 @@ impl FaultConfig {
     pub(crate) fn can_cause_failover(&self) -> bool {
         use FaultKind::*;
         !self.is_background()
-            && !matches!(self.kind, TransferLeadership | RollingRestart | ClientDeath)
+            && !matches!(
+                self.kind,
+                TransferLeadership | RollingRestart | ReplaceReplica | ClientDeath
+            )
     }
 
     /// The failovers without which an attempt that hits a leader is ineffective.

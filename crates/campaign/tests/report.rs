@@ -5,7 +5,7 @@ use std::time::Duration;
 use flushline_campaign::{
     Campaign, FaultRecord, Percentiles, Report, ResourceGrowth, RunResults, Verdict,
 };
-use flushline_checker::{FaultCoverage, Latency};
+use flushline_checker::{FaultCoverage, Latency, TIMELINE_INTERVAL};
 use flushline_protocol::{Errno, OperationKind};
 
 fn build_results() -> RunResults {
@@ -102,4 +102,34 @@ fn incomplete_history_or_harness_error_never_passes() {
 fn percentiles_use_the_nearest_rank() {
     let percentiles: Percentiles = (1..=200).rev().map(Duration::from_millis).collect();
     assert_eq!(percentiles, Percentiles { count: 200, p50: 100.0, p99: 198.0, max: 200.0 });
+}
+
+#[test]
+fn overload_is_measured_against_the_best_phase_and_the_first_latency() {
+    let text =
+        "phases = [{ duration_s = 1, ops_per_s = 400 }, { duration_s = 1, ops_per_s = 1200 }]";
+    let campaign = Campaign::parse_text("test.toml", text, &[]).unwrap();
+    let measure_overload = |later_p99s_ms: &[u64]| {
+        let mut results = build_results();
+        let intervals = [[(100, 10); 4], [(60, 900); 4]]
+            .concat()
+            .into_iter()
+            .chain(later_p99s_ms.iter().map(|&p99_ms| (50, p99_ms)));
+        for (index, (operation_count, p99_ms)) in (0..).zip(intervals) {
+            let latency = Latency {
+                operation_count,
+                p99: Duration::from_millis(p99_ms),
+                ..Latency::default()
+            };
+            results
+                .check
+                .measurements
+                .timeline
+                .push((results.load_start + TIMELINE_INTERVAL * index, latency));
+        }
+        let overload = Report::new(&campaign, results).overload.unwrap();
+        (overload.factor, overload.throughput_percent, overload.recovery_s)
+    };
+    assert_eq!(measure_overload(&[20, 21, 20, 20, 20, 20]), (3.0, 60.0, Some(0.5)));
+    assert_eq!(measure_overload(&[20, 20, 20, 21, 20, 20]), (3.0, 60.0, None));
 }

@@ -144,6 +144,11 @@ pub struct Measurements {
 pub struct FaultCoverage {
     /// Clients that died while their fsync waited for one of the shards.
     pub killed_waiters: u64,
+    /// Disks that were corrupted, or replaced with an empty or an old image.
+    pub damaged_disks: u64,
+    pub dropped_messages: u64,
+    pub delayed_messages: u64,
+    pub clock_jumps: u64,
     /// The deepest lock chain with an operation on one of the shards, at the instant of an action.
     pub lock_chain_depth: u32,
 }
@@ -166,6 +171,11 @@ pub struct OperationCounts {
     /// Those of `lost` that had a provisional reply.
     pub provisional_lost: u64,
     pub timed_out: u64,
+    /// Rejected by the client without being sent. They do not count as `completed`.
+    pub refused: u64,
+    /// Operations that ended without a result, in any way.
+    pub failed: u64,
+    pub dead_clients: u64,
     pub cross_shard: u64,
     /// Renames with a result whose directories are on different shards.
     pub cross_shard_renames: u64,

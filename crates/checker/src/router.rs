@@ -1,6 +1,6 @@
 //! The sequential stage: follows what spans shards, and passes each record on to its shard.
 
-use flushline_history::{Event, HarnessEvent, Record, Sent, ServerEvent, Source};
+use flushline_history::{DiskEvent, Event, HarnessEvent, Record, Sent, ServerEvent, Source};
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -9,7 +9,7 @@ use crate::faults::FaultTimeline;
 use crate::final_status::FinalStatuses;
 use crate::measure::{FailoverTracker, WaitGraph};
 use crate::shard::ShardInput;
-use crate::{Config, Measurements};
+use crate::{Config, FaultCoverage, Measurements};
 
 pub(crate) type Inbox = Vec<(Timestamp, ShardInput)>;
 
@@ -84,6 +84,9 @@ impl Router {
                 return;
             }
             (Source::Disk(replica), Event::Disk(event)) if self.contains(replica) => {
+                if matches!(event, DiskEvent::Replaced | DiskEvent::Corrupted { .. }) {
+                    self.update_coverage(time, replica, |coverage| coverage.damaged_disks += 1);
+                }
                 (replica, ShardInput::Disk(replica.index, event))
             }
             (Source::Scan(replica), Event::Scan(event)) if self.contains(replica) => {
@@ -104,6 +107,18 @@ impl Router {
 
     fn contains(&self, replica: ReplicaId) -> bool {
         usize::from(replica.shard.0) < self.inboxes.len() && replica.index.0 < self.replica_count
+    }
+
+    /// Attributes an effect to the latest fault in progress on the shard of `replica`.
+    fn update_coverage(
+        &mut self,
+        time: Timestamp,
+        replica: ReplicaId,
+        update: impl FnOnce(&mut FaultCoverage),
+    ) {
+        if let Some(fault_id) = self.faults.find_cause(replica.shard, time) {
+            update(self.clients.fault_coverage.entry(fault_id).or_default());
+        }
     }
 
     fn observe_server_event(&mut self, time: Timestamp, replica: ReplicaId, event: &ServerEvent) {
@@ -137,6 +152,15 @@ impl Router {
                 );
                 self.waits.remove_waits(|other| other.shard == replica.shard);
                 self.faults.add_service_start(time, replica.shard);
+            }
+            ServerEvent::MessagesFiltered { dropped_count, delayed_count } => {
+                self.update_coverage(time, replica, |coverage| {
+                    coverage.dropped_messages += u64::from(dropped_count);
+                    coverage.delayed_messages += u64::from(delayed_count);
+                });
+            }
+            ServerEvent::ClockJumped => {
+                self.update_coverage(time, replica, |coverage| coverage.clock_jumps += 1)
             }
             ServerEvent::StoppedLeading => self.waits.remove_waits(|other| other == replica),
             ServerEvent::Frozen { .. } => drop(failovers.stop_replica(time, replica)),

@@ -20,6 +20,7 @@ pub(crate) struct ScanAudit {
     /// The last change of the model when the comparison began.
     compared_at: Option<Lsn>,
     finished_at: Option<Lsn>,
+    internal_digest: Option<(Lsn, u64)>,
     /// These count only if the replica turns out to have been idle and up to date.
     findings: Findings,
 }
@@ -56,6 +57,9 @@ impl ScanAudit {
                     self.compare_record(executor, &record.to_key(), Some(&record))
                 }
                 ScanEvent::Missing(key) => self.compare_record(executor, &key, None),
+                ScanEvent::InternalDigest { applied, digest } => {
+                    self.internal_digest = Some((applied, digest))
+                }
                 ScanEvent::Finished { applied, .. } => self.finished_at = Some(applied),
             }
         }
@@ -112,6 +116,29 @@ impl ScanAudit {
     }
 }
 
+/// The model has no sessions or transactions, so replicas are compared with each other.
+fn compare_digests(scans: &[ScanAudit], findings: &mut Findings) {
+    let digests = scans.iter().filter_map(|scan| Some((scan.internal_digest?, scan)));
+    let mut digests: Vec<_> = digests.collect();
+    digests.sort_by_key(|(digest, _)| *digest);
+    for pair in digests.windows(2) {
+        let [((lsn, digest), first), ((other_lsn, other_digest), second)] = [pair[0], pair[1]];
+        if lsn == other_lsn && digest != other_digest {
+            let time = first.time.max(second.time);
+            findings.report_violation(Rule::WrongScan, time, first.replica.shard, || {
+                let message = format!(
+                    "{} and {} differ in their sessions, handles or transactions at LSN {lsn}",
+                    first.replica, second.replica
+                );
+                let evidence = pair.iter().map(|((_, digest), scan)| {
+                    Step::new(time, Actor::Server(scan.replica), format!("digest {digest:016x}"))
+                });
+                (message, evidence.collect())
+            });
+        }
+    }
+}
+
 /// Ends the scans of one shard. A record that a scan did not report has its initial value there.
 pub(crate) fn finish_scans(
     mut scans: Vec<ScanAudit>,
@@ -123,6 +150,7 @@ pub(crate) fn finish_scans(
         scan.compare_events(executor);
         scan.find_gap(executor, last_lsn).map(|reason| findings.report_gap(reason)).is_none()
     });
+    compare_digests(&scans, &mut findings);
     let initial = ShardState::new(executor.state.shard, executor.state.initial.clone());
     for key in executor.state.list_written_keys() {
         let (object, mut record) = (to_object(&key), None);

@@ -137,7 +137,10 @@ impl ShardChecker {
                 self.executor.out_of_space_entries.insert(position);
             }
             ServerEvent::StoppedLeading => audit.process.is_leading = false,
-            ServerEvent::LockWaitStarted { .. } | ServerEvent::LockWaitEnded { .. } => {}
+            ServerEvent::LockWaitStarted { .. }
+            | ServerEvent::LockWaitEnded { .. }
+            | ServerEvent::MessagesFiltered { .. }
+            | ServerEvent::ClockJumped => {}
         }
     }
 

@@ -119,6 +119,9 @@ impl<T> ClientCore<T> {
                 self.handle_not_leader(sender, id.client, hint);
             }
             ServerMessage::Refusal { id, reason } => {
+                if reason == Refusal::Overloaded {
+                    self.shared.leader_mut(sender.shard).handle_overload(now);
+                }
                 if let Some(session) = self.sessions.get_mut(&id.client) {
                     session.handle_refusal(&mut self.shared, id.sequence, reason);
                 }

@@ -15,6 +15,11 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// The probe interval is this fraction of the silence so far, so it prolongs a stall by at most 3%.
 const PROBE_INTERVAL_DIVISOR: u32 = 32;
+/// For how long after a refusal a shard counts as overloaded.
+const OVERLOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// The most pending operations on an overloaded shard. Refused ones are retried, so only rejecting
+/// new ones reduces its load.
+const MAX_OVERLOADED_OPERATIONS: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct LeaderTracker {
@@ -23,6 +28,7 @@ pub(crate) struct LeaderTracker {
     /// False from a refusal or a broken connection until the next claim. Requests wait meanwhile.
     is_confirmed: bool,
     pending_count: usize,
+    last_overload: Option<Timestamp>,
     silent_since: Timestamp,
     last_probe: Option<Timestamp>,
     /// The time of this shard's entry in the timer queue.
@@ -66,6 +72,17 @@ impl LeaderTracker {
 
     pub(crate) fn remove_operation(&mut self) {
         self.pending_count -= 1;
+    }
+
+    pub(crate) fn handle_overload(&mut self, now: Timestamp) {
+        self.last_overload = Some(now);
+    }
+
+    /// After an overload the limit doubles in each interval, so the load returns gradually.
+    pub(crate) fn can_admit_operation(&self, now: Timestamp) -> bool {
+        let Some(time) = self.last_overload else { return true };
+        let interval_count = (now - time).as_nanos() / OVERLOAD_INTERVAL.as_nanos();
+        self.pending_count >> interval_count.min(31) < MAX_OVERLOADED_OPERATIONS
     }
 
     /// A provisional reply does not count: a leader without a quorum still sends those.

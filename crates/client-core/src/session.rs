@@ -305,7 +305,7 @@ impl<T> Session<T> {
         {
             Some(Failure::NoSuchShard)
         } else {
-            let is_full = shared.pending_count >= shared.config.max_pending_operations;
+            let is_full = !shared.can_admit_operation(operation.origin_shard());
             (is_full && is_from_application).then_some(Failure::QueueFull)
         }
     }

@@ -76,6 +76,11 @@ impl<T> Shared<T> {
         }
     }
 
+    pub(crate) fn can_admit_operation(&self, shard: ShardId) -> bool {
+        self.pending_count < self.config.max_pending_operations
+            && self.leaders[usize::from(shard.0)].can_admit_operation(self.now)
+    }
+
     pub(crate) fn add_operation(&mut self, shard: ShardId) {
         let now = self.now;
         self.pending_count += 1;

@@ -177,6 +177,7 @@ impl Controller<'_, '_> {
         join_thread(monitor)?;
 
         let counts = loads.call_all(LoadRequest::Stop)?.counts;
+        self.results.load_start = start_time;
         self.results.load_time = read_clock() - start_time;
         self.results.scheduled_operation_count = counts.scheduled;
         self.results.offered_operation_count = counts.offered;

@@ -169,6 +169,12 @@ pub enum ServerEvent {
     OutOfSpace {
         position: LogPosition,
     },
+    /// What the network rules that now end did to the messages of this shard and its clients.
+    MessagesFiltered {
+        dropped_count: u32,
+        delayed_count: u32,
+    },
+    ClockJumped,
 }
 
 /// What a log entry claims to be. It carries no arguments or results: those come from the clients.
@@ -286,5 +292,10 @@ pub enum ScanEvent {
     Finished {
         applied: Lsn,
         record_count: u64,
+    },
+    /// Covers the records outside the namespace. It precedes `Finished`.
+    InternalDigest {
+        applied: Lsn,
+        digest: u64,
     },
 }

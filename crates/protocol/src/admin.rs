@@ -37,6 +37,9 @@ pub enum AdminRequest {
     ReadLabels {
         after: Lsn,
     },
+    /// Hashes the applied records that `Scan` leaves out: counters, handles, sessions and
+    /// transactions. It blocks the replica meanwhile.
+    DigestInternalRecords,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +67,7 @@ pub enum AdminReply {
     Records { applied: Lsn, records: Vec<NamespaceRecord>, is_last: bool },
     Counters(Box<ServerCounters>),
     Labels(Box<LabelPage>),
+    Digest { applied: Lsn, digest: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

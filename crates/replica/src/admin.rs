@@ -5,9 +5,10 @@ use std::ops::ControlFlow;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_record;
 use flushline_protocol::{
-    AdminReply, AdminRequest, ConnectionId, LabelPage, MAX_SCAN_RECORDS, ServerFault,
+    AdminReply, AdminRequest, ConnectionId, LabelPage, Lsn, MAX_SCAN_RECORDS, ServerFault,
 };
 use flushline_store::{CacheMiss, ReadToken};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Replica;
 use crate::host::Host;
@@ -35,7 +36,15 @@ impl Replica {
                 let start = after
                     .map_or(Key::new(Table::Entry), |key| Key::for_record(&key).into_successor());
                 let limit = limit.clamp(1, MAX_SCAN_RECORDS) as usize;
-                return self.scans.run(host, Scan { connection, start, limit });
+                return self
+                    .scans
+                    .run(host, Scan { connection, start, kind: ScanKind::Page { limit } });
+            }
+            AdminRequest::DigestInternalRecords => {
+                let kind = ScanKind::Digest { applied: None, digest: 0 };
+                return self
+                    .scans
+                    .run(host, Scan { connection, start: Key::new(Table::NextNumber), kind });
             }
             AdminRequest::ReadLabels { after } => AdminReply::Labels(Box::new(LabelPage {
                 process_id: host.config.node.seed,
@@ -78,7 +87,18 @@ impl Replica {
 struct Scan {
     connection: ConnectionId,
     start: Key,
-    limit: usize,
+    kind: ScanKind,
+}
+
+enum ScanKind {
+    Page {
+        limit: usize,
+    },
+    /// `digest` covers the records before `start`, as of `applied`.
+    Digest {
+        applied: Option<Lsn>,
+        digest: u64,
+    },
 }
 
 /// The scans that wait for a block: at most one per admin connection.
@@ -96,24 +116,49 @@ impl Scans {
         std::mem::take(&mut self.0).into_iter().for_each(|(_, scan)| self.run(host, scan));
     }
 
-    fn run(&mut self, host: &mut Host, scan: Scan) {
+    fn run(&mut self, host: &mut Host, mut scan: Scan) {
         self.0.retain(|(_, parked)| parked.connection != scan.connection);
-        match read_page(host, &scan) {
+        let result = match &mut scan.kind {
+            _ if !host.node.is_store_open() => {
+                Ok(AdminReply::Refused("this replica is recovering".into()))
+            }
+            ScanKind::Page { limit } => read_page(host, &scan.start, *limit),
+            ScanKind::Digest { applied, digest } => {
+                extend_digest(host, &mut scan.start, applied, digest)
+            }
+        };
+        match result {
             Ok(reply) => host.gate.send_admin_reply(scan.connection, reply),
             Err(CacheMiss(token)) => self.0.push((token, scan)),
         }
     }
 }
 
-/// Returns a short page at a cache miss, unless that page would be empty.
-fn read_page(host: &mut Host, scan: &Scan) -> Result<AdminReply, CacheMiss> {
-    if !host.node.is_store_open() {
-        return Ok(AdminReply::Refused("this replica is recovering".into()));
+/// Continues after a cache miss, unless an entry was applied meanwhile.
+fn extend_digest(
+    host: &mut Host,
+    start: &mut Key,
+    digested_at: &mut Option<Lsn>,
+    digest: &mut u64,
+) -> Result<AdminReply, CacheMiss> {
+    let applied = host.node.frontier().lsn;
+    if digested_at.replace(applied) != Some(applied) {
+        (*start, *digest) = (Key::new(Table::NextNumber), 0);
     }
+    host.node.store_mut().scan(&start.clone(), None, |key, value| {
+        *digest = xxh3_64_with_seed(value, xxh3_64_with_seed(key, *digest));
+        *start = Key::from(key).into_successor();
+        ControlFlow::Continue(())
+    })?;
+    Ok(AdminReply::Digest { applied, digest: *digest })
+}
+
+/// Returns a short page at a cache miss, unless that page would be empty.
+fn read_page(host: &mut Host, start: &Key, limit: usize) -> Result<AdminReply, CacheMiss> {
     let (mut records, mut byte_count, mut is_last, mut failure) = (Vec::new(), 0, true, None);
-    let result = host.node.store_mut().scan(&scan.start, None, |key, value| {
+    let result = host.node.store_mut().scan(start, None, |key, value| {
         match decode_record(key, value) {
-            Ok(Some(record)) if records.len() < scan.limit && byte_count < MAX_SCAN_BYTES => {
+            Ok(Some(record)) if records.len() < limit && byte_count < MAX_SCAN_BYTES => {
                 byte_count += key.len() + value.len();
                 records.push(record);
                 return ControlFlow::Continue(());

@@ -69,6 +69,20 @@ impl Replica {
         self.resume_deferred_inputs();
     }
 
+    /// Like [`handle_input`](Self::handle_input) for a driver that is behind with its input: a
+    /// serving leader refuses a client's request as overloaded.
+    pub fn handle_overdue_input(&mut self, now: Timestamp, input: Input) {
+        match input {
+            Input::Client { connection, message: ClientMessage::Request(request) }
+                if self.is_serving() =>
+            {
+                let requester = Requester { connection, id: request.id };
+                self.host.gate.send_refusal(requester, Refusal::Overloaded);
+            }
+            _ => self.handle_input(now, input),
+        }
+    }
+
     /// Runs timers and resumed requests, and submits the log entries of all inputs as one batch.
     pub fn advance(&mut self, now: Timestamp) {
         self.host.now = now;

@@ -144,9 +144,11 @@ impl Server {
     fn handle_input(&mut self, input: Input) -> Result<(), ServerError> {
         self.recorder.record_input(&input)?;
         if let Input::Admin { connection, request } = &input
-            && let Some(reply) = self.handle_driver_request(request)
+            && let Some(reply) = self.handle_driver_request(request)?
         {
             self.network.endpoint.send(*connection, &reply);
+        } else if self.network.endpoint.is_frame_overdue() {
+            self.replica.handle_overdue_input(self.read_replica_clock(), input);
         } else {
             self.replica.handle_input(self.read_replica_clock(), input);
         }
@@ -154,25 +156,31 @@ impl Server {
     }
 
     /// Returns `None` for a request that the replica answers or refuses.
-    fn handle_driver_request(&mut self, request: &AdminRequest) -> Option<AdminReply> {
+    fn handle_driver_request(
+        &mut self,
+        request: &AdminRequest,
+    ) -> Result<Option<AdminReply>, ServerError> {
         match request {
             AdminRequest::GetCounters => {
                 let mut counters = Box::new(self.recorder.counters.clone());
                 counters.open_connection_count = self.network.endpoint.connection_count() as u64;
                 counters.peer_connection_count =
                     self.network.endpoint.count_server_connections() as u64;
-                return Some(AdminReply::Counters(counters));
+                return Ok(Some(AdminReply::Counters(counters)));
             }
-            _ if !self.is_test => return None,
+            _ if !self.is_test => return Ok(None),
             AdminRequest::InjectFault(ServerFault::SetNetworkRules(rules)) => {
-                self.network.filter.set_rules(rules.clone());
+                if let Some(event) = self.network.replace_rules(rules.clone()) {
+                    self.recorder.record_event(event)?;
+                }
             }
             AdminRequest::InjectFault(ServerFault::JumpClock(forward)) => {
                 self.clock_offset = self.clock_offset.saturating_add(*forward);
+                self.recorder.record_event(ServerEvent::ClockJumped)?;
             }
-            _ => return None,
+            _ => return Ok(None),
         }
-        Some(AdminReply::Done)
+        Ok(Some(AdminReply::Done))
     }
 
     fn handle_outputs(&mut self) -> Result<(), ServerError> {

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use flushline_history::ServerEvent;
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
     ClientMessage, ConnectionId, Delivery, Endpoint as Party, MessageRef, NetworkFilter,
-    PeerMessage, ReplicaId, ServerMessage, Timestamp,
+    NetworkRule, PeerMessage, ReplicaId, ServerMessage, Timestamp,
 };
 use flushline_replica::Input;
 use flushline_transport::{
@@ -41,7 +42,7 @@ enum PeerLink {
 
 pub(crate) struct Network {
     pub endpoint: Endpoint,
-    pub filter: NetworkFilter,
+    filter: NetworkFilter,
     replica: ReplicaId,
     topology: Topology,
     connector: Connector,
@@ -50,6 +51,9 @@ pub(crate) struct Network {
     /// Keyed by delivery time and a tie-breaking sequence number.
     delayed_transfers: BTreeMap<(Timestamp, u64), Transfer>,
     delay_sequence: u64,
+    /// The effects of the current rules, without those on messages to other shards.
+    dropped_count: u32,
+    delayed_count: u32,
 }
 
 impl Network {
@@ -74,7 +78,18 @@ impl Network {
             outgoing_peers: FxHashMap::default(),
             delayed_transfers: BTreeMap::new(),
             delay_sequence: 0,
+            dropped_count: 0,
+            delayed_count: 0,
         })
+    }
+
+    /// Returns the effects of the previous rules, if they had any.
+    pub fn replace_rules(&mut self, rules: Vec<NetworkRule>) -> Option<ServerEvent> {
+        self.filter.set_rules(rules);
+        let dropped_count = std::mem::take(&mut self.dropped_count);
+        let delayed_count = std::mem::take(&mut self.delayed_count);
+        let event = ServerEvent::MessagesFiltered { dropped_count, delayed_count };
+        (dropped_count > 0 || delayed_count > 0).then_some(event)
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
@@ -122,7 +137,15 @@ impl Network {
             Transfer::ToClient(_, message) => (own, Party::Client, MessageRef::Server(message)),
             Transfer::ToPeer(to, message) => (own, Party::Replica(*to), MessageRef::Peer(message)),
         };
-        match self.filter.filter_message(from, to, message) {
+        let delivery = self.filter.filter_message(from, to, message);
+        if !matches!(to, Party::Replica(peer) if peer.shard != self.replica.shard) {
+            match delivery {
+                Delivery::Immediate => {}
+                Delivery::Dropped => self.dropped_count = self.dropped_count.saturating_add(1),
+                _ => self.delayed_count = self.delayed_count.saturating_add(1),
+            }
+        }
+        match delivery {
             Delivery::Immediate => return self.deliver_transfer(transfer),
             Delivery::Dropped => {}
             Delivery::Delayed(delay) => self.delay_transfer(delay, transfer),

@@ -172,6 +172,7 @@ impl Simulation {
         *inputs = self.cluster.recorder.inputs.take();
         let counts: LoadCounts = self.workloads.iter().map(Workload::counts).sum();
         RunResults {
+            load_start,
             load_time: load_end - load_start,
             scheduled_operation_count: counts.scheduled,
             offered_operation_count: counts.offered,

@@ -64,7 +64,12 @@ impl Superblock {
         let tables = manifest.runs.iter().flat_map(|run| &run.tables);
         let extents = tables.map(|table| &table.extent).chain(&self.manifest).cloned().collect();
         let seed = derive_seed(self.ring.nonce, self.incarnation);
-        Allocator::new(self.ring.end_disk_offset()..config.capacity_bytes, config.table_bytes, seed, extents)
+        Allocator::new(
+            self.ring.end_disk_offset()..config.capacity_bytes,
+            config.table_bytes,
+            seed,
+            extents,
+        )
     }
 }
 

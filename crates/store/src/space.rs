@@ -21,8 +21,6 @@ const RESERVE_DIVISOR: u64 = 8;
 /// The space for manifests: three descriptions of each table, up to a fraction of the region.
 const MANIFEST_BYTES_PER_TABLE: u64 = 1024;
 const MANIFEST_AREA_DIVISOR: u64 = 32;
-/// A free range below this fraction of a table does not count as free space.
-const MIN_USABLE_RANGE_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
@@ -50,7 +48,12 @@ pub struct Allocator {
 
 impl Allocator {
     /// `seed` must differ between all incarnations of a disk.
-    pub fn new(region: Range<u64>, table_bytes: usize, seed: u64, mut extents: Vec<Arc<Extent>>) -> Self {
+    pub fn new(
+        region: Range<u64>,
+        table_bytes: usize,
+        seed: u64,
+        mut extents: Vec<Arc<Extent>>,
+    ) -> Self {
         extents.sort_by_key(|extent| extent.offset);
         Self { region, table_bytes: table_bytes as u64, extents, last_id: seed }
     }
@@ -68,7 +71,12 @@ impl Allocator {
         self.allocate_extent(id, length, self.region.end)
     }
 
-    fn allocate_extent(&mut self, id: u64, length: usize, max_end_offset: u64) -> Result<Arc<Extent>, StoreError> {
+    fn allocate_extent(
+        &mut self,
+        id: u64,
+        length: usize,
+        max_end_offset: u64,
+    ) -> Result<Arc<Extent>, StoreError> {
         self.extents.retain(|extent| Arc::strong_count(extent) > 1);
         let length = u32::try_from(length).expect("extent length exceeds 4 GiB");
         let mut extent = Extent { id, offset: self.region.start, length };
@@ -100,12 +108,12 @@ impl Allocator {
 
     /// The free space, without the reserve for checkpoints and compaction.
     pub fn spare_bytes(&self) -> u64 {
-        self.count_usable_bytes().saturating_sub(self.reserved_bytes())
+        self.count_free_bytes().saturating_sub(self.reserved_bytes())
     }
 
     /// Whether half of the reserve would remain after allocating `size_bytes`.
     pub fn keeps_compaction_reserve(&self, size_bytes: u64) -> bool {
-        size_bytes + self.reserved_bytes() / 2 <= self.count_usable_bytes()
+        size_bytes + self.reserved_bytes() / 2 <= self.count_free_bytes()
     }
 
     /// The data size at which the next table should end, so that it fits with its filter and index.
@@ -114,9 +122,8 @@ impl Allocator {
         self.table_bytes.min(largest_bytes / 8 * 5) as usize
     }
 
-    fn count_usable_bytes(&self) -> u64 {
-        let min_length = self.table_bytes / MIN_USABLE_RANGE_DIVISOR;
-        self.iter_free_lengths().filter(|length| *length >= min_length).sum()
+    fn count_free_bytes(&self) -> u64 {
+        self.iter_free_lengths().sum()
     }
 
     /// The lengths of the free ranges that a table may use.

@@ -134,6 +134,7 @@ impl Store {
             && let Some(crash_point) = compactor.run_step(config, tree, volume)?
         {
             self.committer.request_commit(Some(crash_point));
+            self.committer.is_using_reserve = volume.allocator.spare_bytes() == 0;
         }
         compactor.set_low_on_space(is_low_on_space);
         compactor.schedule_job(config, tree, volume);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use flushline_dataset::{Dataset, ScanDiff};
-use flushline_history::{Event, Source, StreamWriter};
+use flushline_history::{Event, ScanEvent, Source, StreamWriter};
 use flushline_protocol::{AdminReply, AdminRequest, MAX_SCAN_RECORDS};
 use flushline_transport::read_clock;
 
@@ -36,6 +36,12 @@ fn scan_replica(server: &ManagedServer, dataset: &Dataset) -> anyhow::Result<()>
     };
     let mut diff = ScanDiff::new(dataset, server.replica.shard);
     let mut connection = server.create_connection()?;
+    match connection.call(&AdminRequest::DigestInternalRecords, PAGE_TIMEOUT)? {
+        AdminReply::Digest { applied, digest } => {
+            record_event(ScanEvent::InternalDigest { applied, digest })
+        }
+        reply => bail!("expected a digest, received {reply:?}"),
+    }
     connection.send_request(&AdminRequest::Scan { after: None, limit: MAX_SCAN_RECORDS });
     // The last page's LSN would hide that the replica applied a change after an earlier page.
     let mut first_applied = None;

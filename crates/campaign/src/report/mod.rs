@@ -1,5 +1,6 @@
 //! The result of a run, as `report.json` stores it. `docs/campaigns.md` describes the fields.
 
+mod overload;
 mod requirements;
 mod summary;
 
@@ -16,6 +17,7 @@ use flushline_workload::{PatternCounts, RenamePattern};
 use serde::{Deserialize, Serialize};
 use strum::IntoEnumIterator;
 
+pub use self::overload::Overload;
 pub use self::requirements::RequirementResult;
 use crate::{Campaign, FaultRecord, ScheduleReport};
 
@@ -43,6 +45,7 @@ pub struct RunResults {
     pub command: String,
     /// From command to verdict.
     pub wall_time: Duration,
+    pub load_start: Timestamp,
     /// For how long the load ran.
     pub load_time: Duration,
     /// The arrivals of the open-loop schedule.
@@ -88,6 +91,8 @@ pub struct Report {
     pub stall_ms: Percentiles,
     pub latency_ms: Percentiles,
     pub healthy_latency_ms: HealthyLatency,
+    /// Present if a phase has a higher rate than the first one.
+    pub overload: Option<Overload>,
     pub coverage: Coverage,
     pub cpu_s: CpuSeconds,
     pub storage: Storage,
@@ -107,6 +112,8 @@ pub struct Report {
 pub struct Operations {
     pub scheduled: u64,
     pub offered: u64,
+    /// Those of `offered` that a client rejected without sending them.
+    pub refused: u64,
     pub completed: u64,
     pub checked: u64,
     pub provisional_lost: u64,
@@ -238,6 +245,7 @@ impl Report {
             operations: Operations {
                 scheduled: results.scheduled_operation_count,
                 offered: results.offered_operation_count,
+                refused: operations.refused,
                 completed: operations.completed,
                 checked: operations.checked,
                 provisional_lost: operations.provisional_lost,
@@ -252,6 +260,11 @@ impl Report {
                     latency.operation_count as f64,
                 ),
             },
+            overload: Overload::measure_phases(
+                campaign,
+                results.load_start,
+                &measurements.timeline,
+            ),
             coverage,
             cpu_s: results.cpu_s,
             storage: results.storage,

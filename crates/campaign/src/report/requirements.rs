@@ -78,6 +78,9 @@ impl Requirements {
             ("pending_writes", self.pending_writes, coverage.pending_writes),
             ("pending_overwrites", self.pending_overwrites, coverage.pending_overwrites),
             ("pending_write_crashes", self.pending_write_crashes, large_crashes.count() as u64),
+            ("dead_clients", self.dead_clients, measurements.operations.dead_clients),
+            ("refused_operations", self.refused_operations, measurements.operations.refused),
+            ("max_client_errors", self.max_client_errors, measurements.operations.failed),
             ("max_timeouts", self.max_timeouts, measurements.operations.timed_out),
             ("max_server_threads", self.max_server_threads, coverage.server_threads),
             ("max_server_rss_bytes", self.max_server_rss_bytes, rss_bytes),
@@ -113,7 +116,11 @@ impl Requirements {
             let occurrences = report.faults.iter().filter(|fault| {
                 fault.name.as_ref() == Some(name) && minimums.is_met_by(fault, report)
             });
-            (format!("faults.{name}.count"), minimums.count, occurrences.count() as u64)
+            (
+                format!("faults.{name}.count"),
+                minimums.count.unwrap_or(1),
+                occurrences.count() as u64,
+            )
         });
         let comparisons = patterns.chain(errnos).chain(faults);
         comparisons.map(|(key, required, count)| (key, Some(required), Some(count)))
@@ -123,7 +130,9 @@ impl Requirements {
         let Report { operations, measurements, .. } = report;
         let to_percent = |count: u64, total: u64| Some(divide_count(100 * count, total as f64));
         let crash_count = report.crashes.len() as u64;
-        let offered = to_percent(operations.offered, operations.scheduled);
+        let overload = report.overload;
+        let offered =
+            to_percent(operations.offered.saturating_sub(operations.refused), operations.scheduled);
         let losing = to_percent(report.count_crashes_losing_writes(), crash_count);
         let replayed = report.replayed_crash_count.and_then(|count| to_percent(count, crash_count));
         let rename_count =
@@ -140,6 +149,17 @@ impl Requirements {
             ("ops_per_s", self.ops_per_s, Some(operations.per_s)),
             ("renames_per_s", self.renames_per_s, Some(divide_count(rename_count, report.load_s))),
             ("cross_shard_rename_percent", self.cross_shard_rename_percent, cross_shard),
+            ("overload_factor", self.overload_factor, overload.map(|it| it.factor)),
+            (
+                "overload_throughput_percent",
+                self.overload_throughput_percent,
+                overload.map(|it| it.throughput_percent),
+            ),
+            (
+                "max_overload_recovery_s",
+                self.max_overload_recovery_s,
+                overload.and_then(|it| it.recovery_s),
+            ),
             ("max_healthy_p99_ratio", self.max_healthy_p99_ratio, p99_ratio),
         ];
         ratios.into_iter().map(|(key, required, ratio)| (key.to_owned(), required, ratio))
@@ -171,7 +191,16 @@ impl FaultRequirements {
     fn is_met_by(&self, fault: &FaultRecord, report: &Report) -> bool {
         let coverage =
             report.measurements.fault_coverage.get(&fault.id).copied().unwrap_or_default();
+        let leader_changes = report.measurements.leader_changes.iter();
+        let leader_changes = leader_changes.filter(|change| change.fault_id == Some(fault.id));
         !fault.is_ineffective
+            && leader_changes.count() as u64 >= self.leader_changes
+            && fault.exit_count >= self.exits
+            && fault.rebuild_count >= self.rebuilds
+            && coverage.damaged_disks >= self.damaged_disks
+            && coverage.dropped_messages >= self.dropped_messages
+            && coverage.delayed_messages >= self.delayed_messages
+            && coverage.clock_jumps >= self.clock_jumps
             && fault.parked_waiters >= self.parked_waiters
             && coverage.killed_waiters >= self.killed_waiters
             && coverage.lock_chain_depth >= self.lock_chain_depth

@@ -68,12 +68,15 @@ impl Report {
             storage.max_server_rss_bytes >> 20
         );
         let cpu = format!("{:.1} s in servers, {:.1} s in total", cpu_s.servers, cpu_s.total);
+        let overload = self.overload.map(|overload| overload.to_string()).unwrap_or_default();
         let rows = [
             ("campaign", campaign, true),
             ("faults", faults, true),
             ("failovers", failovers, true),
             ("crashes", crashes, !self.crashes.is_empty()),
             ("operations", counts, true),
+            ("refused", format!("{} operations", operations.refused), operations.refused > 0),
+            ("highest rate", overload, self.overload.is_some()),
             ("stall", self.stall_ms.to_string(), self.stall_ms.count > 0),
             ("latency", self.latency_ms.to_string(), self.latency_ms.count > 0),
             ("healthy latency", healthy_latency, healthy.percentiles.count > 0),

@@ -1,8 +1,9 @@
 //! Runs the steps of one fault, and verifies the failovers that it causes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use flushline_faults::CrashPoint;
 use flushline_protocol::{NetworkRule, ReplicaId, ReplicaStatus, ShardId, Term, Timestamp};
 use flushline_random::Random;
 
@@ -75,6 +76,8 @@ pub(super) struct RunningFault {
     pub terms: BTreeMap<ShardId, Term>,
     pub expected_failover_count: u64,
     pub has_missed_trigger: bool,
+    /// Started by this fault, and not yet seen to have installed a snapshot.
+    restarted_replicas: BTreeSet<ReplicaId>,
     steps: VecDeque<Step>,
     outstanding_actions: BTreeMap<ActionId, Action>,
     wait: Option<Wait>,
@@ -105,6 +108,7 @@ impl RunningFault {
             terms,
             expected_failover_count,
             has_missed_trigger: false,
+            restarted_replicas: BTreeSet::new(),
             steps,
             outstanding_actions: BTreeMap::new(),
             wait: None,
@@ -113,6 +117,10 @@ impl RunningFault {
     }
 
     pub fn handle_status(&mut self, now: Timestamp, replica: ReplicaId, status: &ReplicaStatus) {
+        let mut point_counts = status.crash_point_counts.iter();
+        if point_counts.any(|&(point, count)| point == CrashPoint::SnapshotInstalled && count > 0) {
+            self.record.rebuild_count += u64::from(self.restarted_replicas.remove(&replica));
+        }
         if status.is_frozen && self.record.targets.contains(&replica) {
             self.record.parked_waiters = self.record.parked_waiters.max(status.parked_fsync_count);
             if self.end_status_gap(now, replica) {
@@ -141,8 +149,11 @@ impl RunningFault {
 
     /// Ignores the results of other faults' actions.
     pub fn handle_result(&mut self, id: ActionId, result: ActionResult, context: &mut Context) {
-        let Some(Action::PowerOff { replicas, trigger, .. }) = self.outstanding_actions.remove(&id)
-        else {
+        let action = self.outstanding_actions.remove(&id);
+        if let Some(Action::PowerOn { replica, .. }) = action {
+            self.restarted_replicas.insert(replica);
+        }
+        let Some(Action::PowerOff { replicas, trigger, .. }) = action else {
             return;
         };
         let is_missed =

@@ -55,6 +55,10 @@ pub struct FaultRecord {
     pub start_s: f64,
     pub end_s: f64,
     pub failover_count: u64,
+    /// How often a target exited because of a disk fault.
+    pub exit_count: u64,
+    /// Restarted replicas that then installed a snapshot from a peer.
+    pub rebuild_count: u64,
     /// The most fsyncs that were parked at once on one frozen target.
     pub parked_waiters: u64,
     /// The longest time for which a frozen target reported no status.
@@ -150,6 +154,9 @@ impl Scheduler {
                 }
             }
             Observation::Exited { replica, reason } => {
+                for record in self.running.iter_mut().map(|fault| &mut fault.record) {
+                    record.exit_count += u64::from(record.targets.contains(&replica));
+                }
                 let monitor = self.context.monitor.get_replica_mut(replica);
                 if monitor.has_reason_to_exit() && !reason.starts_with("panic") {
                     monitor.has_pending_flush_failure = false;

@@ -82,17 +82,23 @@ impl Planner<'_> {
             FaultKind::TransferLeadership => {
                 self.steps.extend(self.targets.iter().copied().map(Step::TransferLeadership));
             }
-            FaultKind::RollingRestart => {
-                for replica in self.targets.clone() {
-                    self.steps.push_back(Step::TransferLeadership(replica));
-                    self.apply_action(Action::Kill(replica));
-                    self.restart_after(self.duration);
-                    self.steps.push_back(Step::WaitForRecovery);
-                }
-            }
+            FaultKind::RollingRestart | FaultKind::ReplaceReplica => self.plan_restarts(),
         }
         self.steps.push_back(Step::WaitForRecovery);
         self.steps
+    }
+
+    fn plan_restarts(&mut self) {
+        for replica in self.targets.clone() {
+            let is_erased = self.fault.kind == FaultKind::ReplaceReplica
+                && !select_expendable(&[replica], self.monitor).is_empty();
+            let disk = if is_erased { DiskContent::Empty } else { DiskContent::Same };
+            self.steps.push_back(Step::TransferLeadership(replica));
+            self.apply_action(Action::Kill(replica));
+            self.add_sleep(self.duration);
+            self.apply_action(Action::PowerOn { replica, disk, crash_points: Vec::new() });
+            self.steps.push_back(Step::WaitForRecovery);
+        }
     }
 
     fn plan_interval(&mut self, start: fn(ReplicaId) -> Action, end: fn(ReplicaId) -> Action) {

@@ -115,6 +115,7 @@ impl Clients {
                 route(notice.directory.shard(), ShardInput::Notice(notice))
             }
             ClientEvent::Died(client) => {
+                self.counts.dead_clients += 1;
                 let session = self.sessions.remove(&client).unwrap_or_default();
                 if let Some(fault_id) = session.find_fault_blocking_fsync(time, faults) {
                     self.fault_coverage.entry(fault_id).or_default().killed_waiters += 1;
@@ -207,8 +208,10 @@ impl Clients {
             }
             self.faulted_mutations[0].insert(id);
         }
-        self.counts.completed += 1;
+        self.counts.completed += u64::from(*completion != Completion::NotSent);
+        self.counts.failed += u64::from(get_reply_position(completion).is_none());
         match completion {
+            Completion::NotSent => self.counts.refused += 1,
             Completion::Finished { result, .. } => {
                 let PendingOperation { kind, shard, other_shard, .. } = operation;
                 self.counts.cross_shard_renames +=

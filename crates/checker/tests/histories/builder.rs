@@ -60,7 +60,7 @@ impl History {
         self.now = self.now + duration;
     }
 
-    fn record_event(&mut self, source: Source, event: Event) {
+    pub fn record_event(&mut self, source: Source, event: Event) {
         self.advance_time(TICK);
         self.records.push((source, Record { time: self.now, event }));
     }

@@ -205,3 +205,21 @@ fn evicted_grant_session_is_replaced_and_a_failed_grant_fails_its_waiters() {
     fixture.send_reply(&grant, Outcome::Failed(Errno::ENOSPC));
     assert_eq!(fixture.take_observed(), [Observed::Failed(sequence, Errno::ENOSPC.into())]);
 }
+
+#[test]
+fn overload_limits_new_operations_on_its_shard_and_the_limit_then_doubles() {
+    let mut fixture = Fixture::new();
+    fixture.submit_sync(build_read(0));
+    let [request] = fixture.take_requests();
+    fixture.send_refusal(&request, Refusal::Overloaded);
+    for (shard, delay_ms, admitted_count) in
+        [(0, 0, 511), (1, 0, 2000), (0, 1000, 512), (0, 2000, 2000)]
+    {
+        fixture.advance_ms(delay_ms);
+        let sequences: Vec<_> = (0..2000).map(|_| fixture.submit_sync(build_read(shard))).collect();
+        let rejections = sequences[admitted_count..]
+            .iter()
+            .map(|&sequence| Observed::Failed(sequence, Failure::QueueFull));
+        assert_eq!(fixture.take_observed(), Vec::from_iter(rejections));
+    }
+}

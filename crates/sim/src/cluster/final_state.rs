@@ -65,7 +65,9 @@ impl<T> Cluster<T> {
     fn scan_replica(&mut self, replica: ReplicaId) -> Option<Vec<ScanEvent>> {
         let dataset = self.dataset.clone();
         let mut difference = ScanDiff::new(&dataset, replica.shard);
-        let (mut events, mut after) = (Vec::new(), None);
+        let reply = self.call_admin(replica, AdminRequest::DigestInternalRecords)?;
+        let AdminReply::Digest { applied, digest } = reply else { return None };
+        let (mut events, mut after) = (vec![ScanEvent::InternalDigest { applied, digest }], None);
         loop {
             let reply =
                 self.call_admin(replica, AdminRequest::Scan { after, limit: MAX_SCAN_RECORDS })?;

@@ -19,6 +19,10 @@ use crate::log_writer::LogPrefix;
 use crate::manifest::{Manifest, Superblock};
 use crate::{StoreError, StoreOutput};
 
+/// Being low on space ends only at this much spare space, which exceeds what a compaction gains or
+/// loses by the padding of tables alone.
+const MIN_REGAINED_BYTES: u64 = 32 << 10;
+
 struct Flush {
     /// `None` if the flush covers no new frame.
     log_prefix: Option<LogPrefix>,
@@ -42,9 +46,9 @@ pub struct Committer {
     request: Option<BTreeSet<CrashPoint>>,
     commit: Option<Commit>,
     flush: Option<Flush>,
-    /// As of the last commit.
-    spare_bytes: u64,
-    /// The log offset at which the entries after the durable checkpoint amount to `spare_bytes`.
+    /// As of the last commit or request for one.
+    pub is_using_reserve: bool,
+    /// The log offset at which the entries after the durable checkpoint fill the spare space.
     low_space_offset: u64,
 }
 
@@ -55,7 +59,7 @@ impl Committer {
 
     /// Whether background work must wait for the space that the current commit releases.
     pub fn is_reclaiming_space(&self) -> bool {
-        self.spare_bytes == 0 && (self.commit.is_some() || self.request.is_some())
+        self.is_using_reserve && (self.commit.is_some() || self.request.is_some())
     }
 
     pub fn request_commit(&mut self, crash_point: Option<CrashPoint>) {
@@ -72,10 +76,13 @@ impl Store {
     }
 
     pub(super) fn measure_space(&mut self) {
+        let was_low = self.is_low_on_space();
         let committer = &mut self.committer;
         let replay_offset = self.log_writer.find_replay_offset(committer.manifest.checkpoint.lsn);
-        committer.spare_bytes = self.volume.allocator.spare_bytes();
-        committer.low_space_offset = replay_offset + committer.spare_bytes;
+        let spare_bytes = self.volume.allocator.spare_bytes();
+        committer.is_using_reserve = spare_bytes == 0;
+        let stays_low = was_low && spare_bytes < MIN_REGAINED_BYTES;
+        committer.low_space_offset = if stays_low { 0 } else { replay_offset + spare_bytes };
     }
 
     pub(super) fn submit_flush(&mut self) {

@@ -24,6 +24,11 @@ const CLIENT_BUDGET_TIME: Duration = Duration::from_millis(4);
 /// Without this limit, all requests of a closed loop travel as one batch, and the leader, the
 /// followers and the client take turns. Smaller batches overlap; each costs a few system calls.
 const CLIENT_BUDGET_FRAMES: usize = 128;
+/// Below the clients' retransmission timeout, so that an overloaded server executes few copies.
+const MAX_INPUT_DELAY: Duration = Duration::from_millis(250);
+/// The first frames of a read are never overdue. A refusal needs the same system calls as a reply,
+/// so refusing them would only bring each connection back with nothing done.
+const MIN_SERVED_FRAMES: usize = 3;
 /// The most that a connection may send without authenticating, its TLS handshake included.
 const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
 const MAX_HANDSHAKE_READS_PER_ITERATION: usize = 64;
@@ -47,6 +52,12 @@ pub(super) struct InputState {
     priority_queue: ReadQueue,
     handshake_queue: ReadQueue,
     client_queue: ReadQueue,
+    /// When the last wait for readiness ended.
+    pub poll_time: Timestamp,
+    /// For how long the current connection has waited to be read to its end.
+    delay: Duration,
+    /// The frames parsed since the current connection was read.
+    frame_count: usize,
     client_budget_bytes: usize,
     client_frame_count: usize,
     /// Set by the first client input of an iteration.
@@ -73,6 +84,13 @@ impl InputState {
     }
 
     pub fn queue_read(&mut self, id: ConnectionId, connection: &mut Connection) {
+        if !connection.is_read_queued {
+            connection.unread_since = self.poll_time;
+        }
+        self.continue_read(id, connection);
+    }
+
+    fn continue_read(&mut self, id: ConnectionId, connection: &mut Connection) {
         if !std::mem::replace(&mut connection.is_read_queued, true) {
             let queue = match connection.origin {
                 Origin::Unauthenticated => &mut self.handshake_queue,
@@ -127,6 +145,11 @@ enum Parsed {
 }
 
 impl Endpoint {
+    /// Whether the last frame is part of a backlog that the caller should refuse, to catch up.
+    pub fn is_frame_overdue(&self) -> bool {
+        self.input.delay > MAX_INPUT_DELAY && self.input.frame_count > MIN_SERVED_FRAMES
+    }
+
     /// Returns the next event of this iteration. The caller may send and close between events.
     pub fn next_event(&mut self) -> Option<Event<'_>> {
         loop {
@@ -164,12 +187,13 @@ impl Endpoint {
         if std::mem::take(&mut connection.is_parse_suspended)
             || connection.read_input(&mut input.read_buffer)?
         {
-            input.queue_read(id, connection);
+            input.continue_read(id, connection);
         }
         // Without a listener, this endpoint is the client's end of every connection.
         if connection.origin.is_client() || self.listener.is_none() {
             self.coalescer.record_read(&mut connection.last_read_time);
         }
+        input.delay = input.poll_time - connection.unread_since;
         if connection.origin.is_client() {
             let cost_bytes = READ_COST_BYTES + input.read_buffer.len();
             input.client_budget_bytes = input.client_budget_bytes.saturating_sub(cost_bytes);
@@ -189,6 +213,7 @@ impl Endpoint {
         }
         input.current = Some(id);
         input.parse_offset = 0;
+        input.frame_count = 0;
         Ok(())
     }
 
@@ -196,7 +221,7 @@ impl Endpoint {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(Parsed::Nothing) };
         if connection.origin.is_client() && self.input.is_client_budget_exhausted() {
             self.input.client_budget_bytes = 0;
-            self.input.queue_read(id, connection);
+            self.input.continue_read(id, connection);
             connection.unparsed_input = self.input.take_unparsed_bytes();
             connection.is_parse_suspended = true;
             return Ok(Parsed::Nothing);
@@ -225,6 +250,7 @@ impl Endpoint {
             Parsed::Frame(connection.origin.to_identity(), start..end)
         };
         self.input.parse_offset = end;
+        self.input.frame_count += 1;
         Ok(parsed)
     }
 }

@@ -196,6 +196,7 @@ impl Endpoint {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => {}
         }
+        self.input.poll_time = read_clock();
         let mut is_listener_ready = false;
         for event in &self.readiness_events {
             is_listener_ready |= event.token() == LISTENER_TOKEN;

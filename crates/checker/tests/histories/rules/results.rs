@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use flushline_history::{ClientEvent, Completion, EntryLabel, ScanEvent, ServerEvent};
+use flushline_history::{
+    ClientEvent, Completion, EntryLabel, Event, ScanEvent, ServerEvent, Source,
+};
 use flushline_protocol::{
     Attributes, ClientId, DirectoryEntry, Errno, InodeId, LogPosition, NamespaceRecord, Notice,
     Operation, RecordKey, Success,
@@ -33,6 +35,7 @@ super::define_scenarios! {
     SkippedNotice: count_too_few_notices,
     WrongScan: keep_removed_entry,
     WrongScan: lose_untouched_inode,
+    WrongScan: differ_in_internal_records,
     UnexplainedTimeout: time_out_on_healthy_shard,
     NoResult: leave_live_client_waiting,
     NotIdle: leak_lock,
@@ -233,4 +236,13 @@ fn leave_live_client_waiting(history: &mut History, is_faulty: bool) {
 
 fn leak_lock(history: &mut History, is_faulty: bool) {
     history.end_run(is_faulty.into(), &[]);
+}
+
+/// Digests at different positions may differ.
+fn differ_in_internal_records(history: &mut History, is_faulty: bool) {
+    for (replica, lsn, digest) in [(LEADER, 1, 7), (FOLLOWER, is_faulty.into(), 8)] {
+        let event = ScanEvent::InternalDigest { applied: to_position(1, lsn).lsn, digest };
+        history.record_event(Source::Scan(replica), Event::Scan(event));
+    }
+    history.end_run(0, &[]);
 }

@@ -1,0 +1,39 @@
+# Full disks
+
+A disk that really filled ended its replica: 45 of 60 seeds of
+
+```text
+flushline sim --set disk.capacity_bytes=4194304 --set disk.atomic_write_bytes=4096 --set load.ops_per_s=3000
+              --set cluster.shards=2 --set namespace.files=30000 --seeds 10000..10024
+```
+
+| Step (cumulative) | Exits in 24 seeds | What it showed |
+|---|---|---|
+| The leader answers `ENOSPC` while low on space; the log counts as used; all runs are compacted then | 23 | No gain. The smallest production store failed its fill test too. |
+| Tables shrink to fit the largest free range; manifests get their own area | 23 | This fixed the production store. The guess that fragmentation also explained the seeds was wrong. |
+| Compaction waits for each commit as soon as it enters the reserve, not one commit later | 3 | It had run ahead of the manifest, which still held 300 KB of its inputs. |
+
+In the last three seeds (10002, 10012, 10017) one run alone outgrew the region. A `tiny` table of 4.4 KB occupies
+8 KiB and a shrunken one of 2.7 KB only 4 KiB, so rewriting can expand the tree by a fifth. But with
+`store.table_bytes=2560` and 36,000 files two seeds still exit, and one has a timeout, so padding is not the whole cause.
+Handles, reply records and `setattr` may also grow past the 256 KB reserve of this disk. This is open.
+
+Counting only large free ranges made `ENOSPC` come and go with each compaction, which failed the fill test. All
+ranges count now, and the state has 32 KiB of hysteresis. The sweeps above precede that change.
+
+Six seeds end in a recovery timeout. In the two examined (10006, 10019), two replicas had no data at the end: a
+follower that needs a snapshot formats its disk if two trees do not fit, and the fault makes both followers need
+one. The shard then waits for an operator, by the restart rule. This is open. Installing a snapshot range by range,
+in place, would avoid the format.
+
+A reply alone cannot tell the checker about `ENOSPC`, because the client may die before it arrives. So the leader
+records which entry failed, and the checker accepts that only for a record-adding call on a shard whose disk trace
+has passed half the capacity. Replays are exempt from `ENOSPC`: refusing one would lose an admitted mutation.
+
+## Can a follower's full log stop a shard?
+
+This is an argument, not a test. A leader keeps at most a quarter of the ring unapplied, and proposes only after its
+first entry is committed. Its appends carry that commit; a follower applies it without a flush, and the checkpoint
+then drops all overwritten frames. So a ring fills only if leaders that never commit overwrite each other's inherited
+tails about four times. With three replicas, two hold those tails and can still flush, so they form a quorum. With
+five, the other three could fill in theory.

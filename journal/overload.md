@@ -1,0 +1,22 @@
+# Overload
+
+`campaigns/overload.toml` saturates one shard and then offers it 200,000 operations/s. The queue limits never applied:
+the backlog was in socket buffers, and clients retransmitted after 400 ms, so the leader executed mostly copies.
+
+One run each, in the dev profile, on 32 cores with a load average of 50 to 130 from other work.
+
+| Design | Results per second, before and during the overload | Afterwards |
+|---|---|---|
+| No shedding (1 shard, 1,000 clients, 5 s) | 43,000, then 12,000 to 24,000 | No recovery; most operations timed out. |
+| Refuse all requests of a connection that has waited 250 ms; clients then limit new operations | 22,000, then 8,500 | No recovery; 3 timeouts. |
+| The same, but serve the first three requests of each read (chosen) | 25,000, then 29,600 | Latency back in 0.6 s; no timeout; 90 MiB. |
+
+The wrong guess was that a refusal is cheap. With one request per read it needs the same system calls as a reply, a
+round over 4,000 connections takes about 250 ms, and the leader refused whole rounds. That design also failed the
+mixed-fault and maintenance campaigns on a starved machine, with 945 timeouts and 35,090 refused operations.
+
+A refused request is retried rather than returned, because a duplicate of it may still execute. Only an unsent
+operation fails with `QueueFull`. Its limit is per client process, so thousands of open-loop processes could still build
+a large backlog; that was not measured.
+
+Throughput rises under overload, because reads carry more requests. So the overload phase was itself the peak.
