@@ -32,9 +32,10 @@ fn build_results() -> RunResults {
     let measurements = &mut results.check.measurements;
     (measurements.fsync_recovery, measurements.healthy_latency_during_faults) = (latency, latency);
     measurements.fault_free_latency = Latency { p99: latency.p99 / 2, ..latency };
-    measurements
-        .fault_coverage
-        .insert(20, FaultCoverage { killed_waiters: 5, lock_chain_depth: 8 });
+    measurements.fault_coverage.insert(
+        20,
+        FaultCoverage { killed_waiters: 5, lock_chain_depth: 8, ..FaultCoverage::default() },
+    );
     measurements.operations.timed_out = 1;
     measurements.operations.cross_shard_renames = 3;
     measurements.operations.by_kind.insert(OperationKind::Rename, 4);

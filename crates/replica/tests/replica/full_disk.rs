@@ -1,6 +1,8 @@
 //! A shard whose disk fills answers `ENOSPC`, and removals make it usable again.
 
-use flushline_protocol::{Errno, InodeId, Name, Operation, Outcome, Request, ShardId};
+use flushline_protocol::{
+    Attributes, Errno, InodeId, Name, Operation, Outcome, ReplyMode, Request, ShardId, Success,
+};
 use flushline_store::StoreConfig;
 
 use crate::fixture::{Cluster, build_request};
@@ -51,6 +53,24 @@ impl Client {
         }
         names
     }
+
+    /// Replays are exempt from `ENOSPC`, so they take a shard well beyond the threshold. At the
+    /// threshold itself, a compaction that packs tables better can make space.
+    fn replay_symlink(&mut self, parent: InodeId, number: u64) -> Name {
+        let getattr =
+            self.build_request(Operation::Getattr { inode: InodeId::new(parent.shard(), 100) });
+        let [Ok(Outcome::Succeeded(Success::Attributes(first)))] = self.cluster.call(getattr)[..]
+        else {
+            panic!("the first symlink does not exist");
+        };
+        let (name, id) = (build_name(&number.to_string()), InodeId::new(parent.shard(), number));
+        let target = vec![b'x'; 4000].into();
+        let request =
+            self.build_request(Operation::Symlink { parent, name: name.clone(), id, target });
+        let expected = Box::new(Success::Attributes(Attributes { id, ..first }));
+        self.send_request(Request { mode: ReplyMode::Replay { expected }, ..request }).unwrap();
+        name
+    }
 }
 
 fn build_mkdir(parent: InodeId, name: &str, id: InodeId) -> Operation {
@@ -69,9 +89,13 @@ fn fill_and_empty_shard(full_index: usize, store: StoreConfig) {
     let (full, other) = (directories[full_index], directories[1 - full_index]);
     client.run_operation(build_mkdir(InodeId::ROOT, "full", full)).unwrap();
     client.run_operation(build_mkdir(InodeId::ROOT, "other", other)).unwrap();
-    let names = client.fill_directory(full);
+    let mut names = client.fill_directory(full);
     let table_bytes = store.capacity_bytes - store.log_bytes;
     assert!(4000 * names.len() as u64 > table_bytes * 3 / 4, "only {} symlinks fit", names.len());
+    let (fitting_count, replay_count) = (names.len(), names.len() / 50);
+    for _ in 0..replay_count {
+        names.push(client.replay_symlink(full, 100 + names.len() as u64));
+    }
 
     client.run_operation(build_create(other, "f", 11)).unwrap();
     for operation in [
@@ -90,14 +114,17 @@ fn fill_and_empty_shard(full_index: usize, store: StoreConfig) {
     // Far fewer removals than would cause a checkpoint by themselves.
     client.run_operation(build_move(full, &names[0], other)).unwrap();
     let build_unlink = |name: &Name| Operation::Unlink { parent: full, name: name.clone() };
-    names[1..20].iter().for_each(|name| client.run_operation(build_unlink(name)).unwrap());
+    let removed_count = 20 + 2 * replay_count;
+    names[1..removed_count]
+        .iter()
+        .for_each(|name| client.run_operation(build_unlink(name)).unwrap());
     assert_eq!(client.run_operation(build_create(full, "g", 13)), Ok(()));
     assert_eq!(client.send_request(unacknowledged), Err(Errno::ENOSPC));
 
     client.run_operation(build_move(other, &names[0], full)).unwrap();
-    let remaining = names[..1].iter().chain(&names[20..]);
+    let remaining = names[..1].iter().chain(&names[removed_count..]);
     remaining.for_each(|name| client.run_operation(build_unlink(name)).unwrap());
-    assert!(client.fill_directory(full).len() + 10 >= names.len());
+    assert!(client.fill_directory(full).len() + 10 + replay_count >= fitting_count);
 }
 
 #[test]

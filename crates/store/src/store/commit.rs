@@ -19,8 +19,8 @@ use crate::log_writer::LogPrefix;
 use crate::manifest::{Manifest, Superblock};
 use crate::{StoreError, StoreOutput};
 
-/// Being low on space ends only at this much spare space, which exceeds what a compaction gains or
-/// loses by the padding of tables alone.
+/// Being low on space ends only at this much spare space, so that small changes in the padding of
+/// tables do not toggle it.
 const MIN_REGAINED_BYTES: u64 = 32 << 10;
 
 struct Flush {
