@@ -1,0 +1,62 @@
+# Minimization and bundles
+
+## Problem
+
+Up to its first violation, a failing seed of the embedded campaign has 52 to 7,800 steps. The target is 20 within a
+minute. A seed itself cannot be edited: the workload and the fault scheduler react to results, and all latencies come
+from shared random streams.
+
+## What to reduce
+
+| Option | Result |
+|---|---|
+| The campaign: fewer faults, clients and operations per second | Not built. The operations would still be hidden behind a seed. |
+| A timed list of raw calls and actions | Not built. It needs a second file format and interpreter, and its inode ids become invalid when a grant is removed. |
+| A scenario in the existing language | Rejected on reading the interpreter. Reads look up their paths and wait, so under a fault one line would delay all later ones; and a `power-on` fails once its `power-off` is removed. |
+| A scenario with `try` lines, which take no time and accept any result | Chosen. |
+
+The seed also generates the initial namespace, so a candidate could not be retried with other timing while it used that
+namespace. It is therefore transcribed into `mkdir` and `create` steps, which are reduced like the others.
+
+## Results
+
+All 24 mutants were measured twice on two threads. Unrelated changes to the service in between altered what some seeds
+do. The first run reached 20 steps for 23 mutants. The second, which `docs/performance.md` lists, reached it for 21.
+
+- The expected problem was that transcription loses violations, because it changes every latency and runs as root. With
+  64 seeds per transcription, the first failing seed was enough for 23 mutants, and then for 21.
+- The real problem is that the result depends on the seed more than on the bug. `old-disk-votes` went to 6 steps from
+  seed 1 and to 1,598 from seed 0. For `not-idle`, `waiter-leaks-lock` went to 14 from seed 6 and to 519 from seed 0.
+- Its `unexplained-timeout` was not reproduced. In a scenario a fault lasts until `recover`, and explains timeouts.
+- Eight mutants reduce to one step. The checker audits messages when they are sent, and the first election or the
+  clients' first id grants are often enough. Such a reproducer shows the broken rule, not the data loss that could follow.
+- From `flushline run --seed 1` on real processes, the five promise mutants were found in the first simulated seed and
+  reduced to 1, 3, 4, 1 and 13 steps, in at most 21 s.
+- Scaling down first kept `killed_clients = 100` with 6 clients, an invalid campaign. A test now scales every campaign.
+- `explain` on an unreduced run printed up to 117 lines, because one bug breaks several rules. `--violation` selects one.
+
+Retrying each candidate with 4 and then 16 seeds was part of the first version, as was the edit that keeps the times of
+later steps. Neither gain was measured alone.
+
+A wrong guess about the slow cases was that large removals only needed more seeds, up to 32 runs per pass:
+
+| Case | Steps at the timeout | With more seeds |
+|---|---:|---:|
+| `old-disk-votes`, seed 0, 60 s | 1,598 | 1,545 |
+| `prepare-lost-at-truncation`, seed 7, 60 s | 148 | 95 |
+| `abort-on-timeout`, the nightly campaign scaled down, 50 s | 255 | 375 |
+
+It was dropped. Not tried: reducing several failing seeds briefly and continuing with the shortest, and one random
+stream per link, so that an edit changes fewer latencies.
+
+A reduction can remove the recovery between two damaged disks, after which a correct build loses data too. Rejecting
+such candidates would also reject transcriptions that damage several disks in turn. The command warns instead.
+
+## Bundles
+
+A bundle is tar in Zstandard: the library keeps base images sparse, and ordinary tools can list it. One list of allowed
+paths serves both directions, so a secret that is later added to the run directory stays out by default.
+
+The history is included whole, so the checker sees the same input again. Cutting it at the violation was not tried: some
+rules are decided only by later records or by the final scan. Bundles of the embedded campaign on processes take 0.8 to
+3.5 MB, from run directories of 4.3 to 6.9 MB. A bundle of a full nightly run was not measured.
