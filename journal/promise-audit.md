@@ -61,6 +61,8 @@ On a shared 32-core machine under heavy load, in the dev profile:
 |---|---|---|---|---|---|
 | 2 to 5, first workload | 180 | 923 | 3,282,050 | 365 | 0 |
 | 6 to 8, with the fsync check | 240 | 915 | 3,358,076 | 488 | 0 |
+| 9 to 11, final workload, commit d1df22b | 150 | 554 | 1,377,676 | 101 | 0 |
+| 1, the same, on 2 cores | 15 | 20 | 45,081 | 7 | 0 |
 
 ## Review of three test changes
 
