@@ -181,6 +181,12 @@ impl Leader {
         dependency: Lsn,
     ) -> TaskResult {
         let Request { id, ref call, .. } = task.request;
+        if let Operation::Readdir { directory, .. } = call.operation {
+            // A waiter runs again at each release, and must not scan a page each time.
+            let locks = [Object::Inode(directory), Object::Contents(directory)]
+                .map(|object| Lock { object, mode: LockMode::Shared });
+            self.acquire_locks(host, task_id, id, &locks, LockDuration::Instant)?;
+        }
         let Evaluation { locks, execution } = self.evaluate_call(host, id, call, &[])?;
         self.acquire_locks(host, task_id, id, &locks, LockDuration::Instant)?;
         let mut result = execution.expect("a read stays on its origin shard").result;
