@@ -51,8 +51,9 @@ const CLEANUP_INTERVAL: Duration = Duration::from_millis(500);
 /// An origin repeats its begin at least once a second, for as long as its client waits.
 const BEGIN_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The most woken tasks that run between two turns of consensus, so that heartbeats stay on time.
-const MAX_TASKS_PER_ADVANCE: usize = 2048;
+/// The most woken tasks that run between two turns of consensus, so that heartbeats stay on time
+/// and new requests do not queue behind all waiters of a released lock.
+const MAX_TASKS_PER_ADVANCE: usize = 128;
 
 /// The most lock waits and in-doubt transactions that a status lists.
 const MAX_STATUS_DETAILS: usize = 1000;
