@@ -76,12 +76,16 @@ pub(crate) fn open_listener(address: SocketAddr, has_tls: bool) -> io::Result<Tc
     sockopt::set_socket_linger(&socket, Some(Duration::ZERO))?;
     net::bind(&socket, &address)?;
     net::listen(&socket, LISTEN_BACKLOG)?;
+    // Replies carry the ACKs. `listen` resets this option.
+    sockopt::set_tcp_quickack(&socket, false)?;
     Ok(socket.into())
 }
 
 pub(crate) fn open_stream(address: SocketAddr, has_tls: bool) -> io::Result<TcpStream> {
     check_address(address, has_tls)?;
     let socket = create_socket(address)?;
+    // The first frame carries the last ACK of the TCP handshake.
+    sockopt::set_tcp_quickack(&socket, false)?;
     match net::connect(&socket, &address) {
         Ok(()) | Err(Errno::INPROGRESS) => Ok(socket.into()),
         Err(errno) => Err(errno.into()),
