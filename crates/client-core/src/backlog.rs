@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use flushline_protocol::{ClientId, Timestamp};
 
-const MIN_WINDOW_SIZE: usize = 8;
+const MIN_WINDOW_SIZE: usize = 4;
 /// The window grows with the backlog, so that all sessions resume within this many round trips.
-const MAX_ROUND_TRIP_COUNT: usize = 32;
+const MAX_ROUND_TRIP_COUNT: usize = 100;
 /// A session without an answer leaves the window after this long, since it may wait for a lock.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(20);
 

@@ -26,7 +26,7 @@ fn silent_failover_costs_the_same_probes_for_any_session_count() {
         fixture.hints[0] = build_hint(2, 1);
         fixture.advance_ms(10);
         let mut second_attempts = fixture.take_all_requests();
-        assert_eq!(second_attempts.len(), first_attempts.len().min(8));
+        assert_eq!(second_attempts.len(), first_attempts.len().min(4));
         for request in &first_attempts {
             assert!(second_attempts.contains(request), "each answer must resume another session");
             fixture.send_success(request);
