@@ -81,7 +81,7 @@ impl Server {
         };
         server.recorder.record_event(ServerEvent::Started)?;
         for request in config.initial_faults.into_iter().map(AdminRequest::InjectFault) {
-            server.handle_input(Input::Admin { connection: NO_CONNECTION, request })?;
+            server.handle_input(Input::Admin { connection: NO_CONNECTION, request }, false)?;
         }
         tracing::info!(%replica, pid = std::process::id(), "server started");
         Ok(server)
@@ -127,27 +127,32 @@ impl Server {
         for completion in self.disk_completions.drain(..) {
             self.replica.handle_input(now, Input::Disk(completion));
         }
-        let mut inputs = Vec::new();
+        let (mut inputs, mut overdue_flags) = (Vec::new(), [false; PREFETCH_INPUT_COUNT]);
         loop {
-            inputs.extend(
-                std::iter::from_fn(|| self.network.poll_input()).take(PREFETCH_INPUT_COUNT),
-            );
+            while inputs.len() < PREFETCH_INPUT_COUNT
+                && let Some(input) = self.network.poll_input()
+            {
+                overdue_flags[inputs.len()] = self.network.endpoint.is_frame_overdue();
+                inputs.push(input);
+            }
             let is_last_batch = inputs.len() < PREFETCH_INPUT_COUNT;
             self.replica.prefetch_records(&inputs);
-            inputs.drain(..).try_for_each(|input| self.handle_input(input))?;
+            for (input, is_overdue) in inputs.drain(..).zip(overdue_flags) {
+                self.handle_input(input, is_overdue)?;
+            }
             if is_last_batch {
                 return Ok(());
             }
         }
     }
 
-    fn handle_input(&mut self, input: Input) -> Result<(), ServerError> {
+    fn handle_input(&mut self, input: Input, is_overdue: bool) -> Result<(), ServerError> {
         self.recorder.record_input(&input)?;
         if let Input::Admin { connection, request } = &input
             && let Some(reply) = self.handle_driver_request(request)?
         {
             self.network.endpoint.send(*connection, &reply);
-        } else if self.network.endpoint.is_frame_overdue() {
+        } else if is_overdue {
             self.replica.handle_overdue_input(self.read_replica_clock(), input);
         } else {
             self.replica.handle_input(self.read_replica_clock(), input);
