@@ -20,7 +20,7 @@ Handles, reply records and `setattr` may also grow past the 256 KB reserve of th
 
 Counting only large free ranges made `ENOSPC` come and go with each compaction, which failed the fill test. All
 ranges count now, and the state has 32 KiB of hysteresis. The sweeps above precede that change. With the production
-geometry it still came and went exactly at the threshold, probably as tables were repacked, so the test now fills 2%
+geometry it still came and went exactly at the threshold, probably as tables were repacked, so the test now fills 0.5%
 beyond the threshold with replays before it expects each `ENOSPC`.
 
 Six seeds end in a recovery timeout. In the two examined (10006, 10019), two replicas had no data at the end: a

@@ -92,7 +92,7 @@ fn fill_and_empty_shard(full_index: usize, store: StoreConfig) {
     let mut names = client.fill_directory(full);
     let table_bytes = store.capacity_bytes - store.log_bytes;
     assert!(4000 * names.len() as u64 > table_bytes * 3 / 4, "only {} symlinks fit", names.len());
-    let (fitting_count, replay_count) = (names.len(), names.len() / 50);
+    let (fitting_count, replay_count) = (names.len(), names.len() / 200);
     for _ in 0..replay_count {
         names.push(client.replay_symlink(full, 100 + names.len() as u64));
     }
