@@ -20,3 +20,7 @@ operation fails with `QueueFull`. Its limit is per client process, so thousands 
 a large backlog; that was not measured.
 
 Throughput rises under overload, because reads carry more requests. So the overload phase was itself the peak.
+
+A second run of the chosen design, at a load average of 108 and after read coalescing and input prefetching were
+added, missed: 28% of a peak of 28,500/s, and no recovery within 7 s, though with no timeout or election. The cause is
+not established, so the 80% and 5 s targets are met in one run of two.
