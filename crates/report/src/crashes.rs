@@ -20,7 +20,7 @@ pub fn render_crashes(report: &Report) -> Markup {
     let losing_count = crashes.iter().filter(|crash| crash.lost_write_count > 0).count();
     html! {
         section #crashes {
-            h2 { "Crashes " small { (crashes.len()) " disks, " (losing_count) " lost writes" } }
+            h2 { "Crashes " small { (crashes.len()) " disks, " (losing_count) " of them lost writes" } }
             (render_legend(&[("kept", "survived"), ("torn", "lost some sectors"), ("lost", "lost every sector")]))
             .scroll.long { table {
                 thead { tr {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use flushline_checker::{Actor, Step, Violation, find_flushed_positions};
-use flushline_history::{HistoryReader, RunDirectory, Source, StreamError};
+use flushline_history::{RunDirectory, Source, StreamError, StreamReader};
 use flushline_protocol::{LogPosition, ReplicaId, ReplicaIndex, ShardId};
 
 /// A diagram has room for the frontiers of this many shards.
@@ -16,6 +16,11 @@ pub struct ShardFrontiers {
 }
 
 impl ShardFrontiers {
+    /// Returns the replicas that have a column. Other shards show only their quorum, for width.
+    pub fn list_columns(&self, violation: &Violation) -> &[Vec<LogPosition>] {
+        if violation.shard == Some(self.shard) { &self.flushed } else { &[] }
+    }
+
     /// Returns the highest position that the flushed logs of a majority have reached.
     pub fn find_quorum_position(&self, step_index: usize) -> LogPosition {
         let mut positions: Vec<_> = self.flushed.iter().map(|steps| steps[step_index]).collect();
@@ -64,8 +69,6 @@ fn read_positions(
     replica: ReplicaId,
     steps: &[Step],
 ) -> Result<Vec<LogPosition>, StreamError> {
-    let mut history = HistoryReader::follow(directory, [Source::Disk(replica)]);
-    history.stop_following()?;
-    let read_record = || Ok(history.read_record()?.map(|(_, record)| record));
-    find_flushed_positions(replica, steps.iter().map(|step| step.time), read_record)
+    let mut stream = StreamReader::open(&directory.stream_path(Source::Disk(replica)))?;
+    find_flushed_positions(replica, steps.iter().map(|step| step.time), || stream.read_record())
 }

@@ -68,7 +68,7 @@ fn render_summary(report: &Report) -> Markup {
                 @for promise in Promise::iter() {
                     @match evaluate_promise(report, promise) {
                         PromiseVerdict::Pass => li.pass { b { "✓ " (promise) } small { "no violation" } },
-                        PromiseVerdict::Unverified => li.inconclusive { b { "? " (promise) } small { "not verified" } },
+                        PromiseVerdict::Unverified => li.unverified { b { "? " (promise) } small { "not verified" } },
                         PromiseVerdict::Violated(violations) => li.violation {
                             b { "✗ " (promise) }
                             @for violation in violations { a href={ "#" (violation.rule) } { (violation.rule) } }

@@ -76,6 +76,8 @@ fn render_counts<'a>(
 }
 
 pub fn render_faults(report: &Report) -> Markup {
+    let mut faults: Vec<_> = report.faults.iter().collect();
+    faults.sort_by_key(|fault| fault.id);
     html! {
         section #faults {
             h2 { "Faults " small { (report.faults.len()) " attempts" } }
@@ -84,7 +86,7 @@ pub fn render_faults(report: &Report) -> Markup {
                     th.number { "Id" } th.number { "Start, s" } th.number { "Duration, s" }
                     th.number { "Failovers" } th { "Fault" } th { "Targets" }
                 } }
-                @for fault in &report.faults {
+                @for fault in faults {
                     tr {
                         td.number { (fault.id) }
                         td.number { (format!("{:.2}", fault.start_s)) }

@@ -9,7 +9,7 @@ use crate::crashes::render_writes;
 use crate::frontiers::{ShardFrontiers, list_actors, read_frontiers};
 use crate::plot::{format_count, subtract_times};
 
-const LIFELINE_SPACING: usize = 72;
+const LIFELINE_SPACING: usize = 50;
 
 pub fn render_violation(
     report: &Report,
@@ -50,7 +50,7 @@ fn render_diagram(violation: &Violation, frontiers: &[ShardFrontiers]) -> Markup
                 tr {
                     th colspan="3" {}
                     @for shard in frontiers {
-                        th.group colspan=(shard.flushed.len() + 1) { "s" (shard.shard) " flushed to" }
+                        th.group colspan=(shard.list_columns(violation).len() + 1) { "s" (shard.shard) " flushed" }
                     }
                 }
                 tr {
@@ -58,18 +58,18 @@ fn render_diagram(violation: &Violation, frontiers: &[ShardFrontiers]) -> Markup
                     th.actors { @for actor in &actors { span { b { (actor) } } } }
                     th { "Event" }
                     @for shard in frontiers {
-                        @for index in 0..shard.flushed.len() { th.number { "r" (index) } }
+                        @for index in 0..shard.list_columns(violation).len() { th.number { "r" (index) } }
                         th.number { "quorum" }
                     }
                 }
             }
             @for (index, step) in violation.evidence.iter().enumerate() {
-                tr.last[index + 1 == violation.evidence.len()] {
+                tr.last[index + 1 == violation.evidence.len() && step.time == violation.time] {
                     td.number { (format!("{:.3}", 1000.0 * subtract_times(step.time, violation.time))) }
                     td.lifelines { (render_arrow(step, &actors)) }
                     td.event { (step.text) }
                     @for shard in frontiers {
-                        @for positions in &shard.flushed {
+                        @for positions in shard.list_columns(violation) {
                             @let is_unchanged = index > 0 && positions[index - 1] == positions[index];
                             td.number.unchanged[is_unchanged] { (positions[index]) }
                         }

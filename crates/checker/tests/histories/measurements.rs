@@ -1,5 +1,6 @@
 //! The figures that the checker derives, and its behaviour over many batches.
 
+use flushline_checker::WriteOutcome;
 use std::time::Duration;
 
 use flushline_checker::Rule;
@@ -180,6 +181,7 @@ fn crash_summary_counts_pending_overwritten_and_lost_writes() {
         (crash.pending_write_count, crash.overwrite_count, crash.lost_write_count),
         (4, 3, 1)
     );
+    assert_eq!(crash.write_outcomes, [(WriteOutcome::Kept, 3), (WriteOutcome::Lost, 1)]);
     assert!(crash.is_reachable);
 }
 

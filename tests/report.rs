@@ -1,0 +1,121 @@
+//! `report.html` and `junit.xml` of simulated runs.
+
+mod common;
+
+use std::fs;
+use std::process::Command;
+
+use common::{TIMEOUT, build_command, run_command};
+use flushline_campaign::Report;
+use flushline_checker::{Actor, Rule, Step, Violation};
+use flushline_history::RunDirectory;
+use tempfile::TempDir;
+
+const MARKUP_NAME: &str = "\"><img src=x onerror=alert(1)><script>]]>&amp;";
+const CHROMIUM_FLAGS: &str = "--headless --disable-gpu --disable-quic --no-first-run \
+    --disable-background-networking --disable-component-update --disable-sync --dump-dom";
+
+fn run_simulation(arguments: &str, expected_code: i32) -> (TempDir, Report) {
+    let directory = TempDir::new().unwrap();
+    let mut command = build_command(&format!("sim {arguments} --output"));
+    run_command(command.arg(directory.path()), expected_code);
+    let report = serde_json::from_str(&read_file(&directory, "report.json")).unwrap();
+    (directory, report)
+}
+
+fn read_file(directory: &TempDir, name: &str) -> String {
+    fs::read_to_string(directory.path().join(name)).unwrap()
+}
+
+/// Writes the reports of a run with `MARKUP_NAME` in every string.
+fn write_markup_reports() -> TempDir {
+    let (directory, mut report) = run_simulation("--seed 3", 0);
+    let (name, time) = (MARKUP_NAME.to_owned(), report.load_start_time);
+    report.violations.push(Violation {
+        promise: Rule::WrongResult.promise(),
+        rule: Rule::WrongResult,
+        message: format!("lookup of {name}"),
+        time,
+        shard: None,
+        occurrence_count: 1,
+        evidence: vec![Step::new(time, Actor::Harness, &name)],
+        crash: None,
+    });
+    report.faults[0].description = format!("</title></svg>{name}");
+    report.gaps.push(name.clone());
+    (report.campaign, report.command) = (format!("</title>{name}"), name);
+    flushline_report::write_reports(&report, &RunDirectory::new(directory.path())).unwrap();
+    directory
+}
+
+#[track_caller]
+fn assert_name_is_text(document: &str) {
+    assert!(document.contains("&lt;img src=x onerror=alert(1)&gt;&lt;script&gt;]]&gt;&amp;amp;"));
+    assert!(!document.contains("<img") && !document.contains("<script"));
+}
+
+#[test]
+fn passing_run_shows_every_promise_chart_and_crash() {
+    let (directory, report) = run_simulation("--seed 3 --set schedule.sampled_faults=10", 0);
+    let page = read_file(&directory, "report.html");
+    assert_eq!(page.matches("no violation").count(), 10);
+    assert_eq!(page.matches("role=\"img\"").count(), 4);
+    assert_eq!(page.matches("id=\"crash-").count(), report.crashes.len());
+    assert!(!page.contains("NaN") && !page.contains("://"));
+    assert!(read_file(&directory, "junit.xml").contains(r#"failures="0" errors="0""#));
+
+    for subcommand in ["sim --output", "run --output"] {
+        run_command(build_command(subcommand).arg(directory.path()), 2);
+    }
+    assert_eq!(read_file(&directory, "report.html"), page);
+}
+
+#[test]
+fn missed_requirement_is_a_junit_failure() {
+    let (directory, _) = run_simulation("--seed 1 --set require.failovers=1000", 3);
+    assert!(read_file(&directory, "junit.xml").contains("<failure message=\"require.failovers:"));
+}
+
+#[cfg(feature = "mutants")]
+#[test]
+fn diagram_frontier_agrees_with_the_evidence() {
+    let arguments = "--seed 4 --mutant early-sync-reply --set cluster.replicas=1";
+    let (directory, report) = run_simulation(arguments, 1);
+    let violation = report.violations.iter().find(|it| it.rule == Rule::EarlyReply).unwrap();
+    let write = violation.evidence.iter().find(|step| step.text.ends_with("(flushed)")).unwrap();
+    let (position, _) = write.text.strip_prefix("write: log to ").unwrap().split_once(',').unwrap();
+    let page = read_file(&directory, "report.html");
+    let markers = ["id=\"early-reply\"", "<tr class=\"last\">", "quorum\">"];
+    let cell =
+        markers.iter().fold(page.as_str(), |text, marker| text.split_once(marker).unwrap().1);
+    assert_eq!(cell.split_once('<').unwrap().0, position);
+    let failure = format!("<failure message=\"{}\"", violation.message);
+    assert!(read_file(&directory, "junit.xml").contains(&failure));
+}
+
+#[test]
+fn markup_in_a_name_is_escaped() {
+    let directory = write_markup_reports();
+    assert_name_is_text(&read_file(&directory, "report.html"));
+    assert_name_is_text(&read_file(&directory, "junit.xml"));
+}
+
+#[test]
+fn chromium_parses_every_section_and_keeps_names_as_text() {
+    if Command::new("chromium").arg("--version").output().is_err() {
+        eprintln!("skipped: chromium is not on PATH");
+        return;
+    }
+    let directory = write_markup_reports();
+    let path = directory.path().display();
+    let mut command = Command::new("timeout");
+    command.args([&TIMEOUT.as_secs().to_string(), "chromium"]);
+    command.args(CHROMIUM_FLAGS.split_whitespace());
+    command.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+    command.args([format!("--user-data-dir={path}/profile"), format!("file://{path}/report.html")]);
+    let document = run_command(&mut command, 0);
+    assert_name_is_text(&document);
+    for id in ["promises", "wrong-result", "timeline", "stalls", "coverage", "crashes", "faults"] {
+        assert!(document.contains(&format!("id=\"{id}\"")), "no section {id}");
+    }
+}
