@@ -13,6 +13,7 @@ use common::{
     wait_until,
 };
 use flushline_campaign::{Campaign, PercentileLimits, Report, Requirements, Verdict};
+use flushline_history::{RunDirectory, Source};
 use flushline_protocol::OperationKind;
 use flushline_workload::{FsyncBurst, MixOperation};
 use rustix::process::Signal;
@@ -185,6 +186,91 @@ fn lost_load_process_is_an_error_and_no_violation() {
     let report = run.wait_for_report(4);
     assert!(report.errors[0].contains("load process"), "{:?}", report.errors);
     assert_eq!(report.violations, []);
+}
+
+#[test]
+fn hung_process_ends_in_a_report_with_a_status_dump() {
+    for subcommand in ["\0load\0", "\0agent\0"] {
+        let mut run = TestRun::start(Some(ENDLESS_CAMPAIGN), "--hang-timeout-s 5");
+        run.wait_for_process("status", "T (stopped)");
+        send_signal(run.wait_for_process("cmdline", subcommand), Signal::STOP);
+        let report = run.wait_for_report(4);
+        assert!(report.errors[0].contains("made no progress for 5s"), "{report}");
+        assert_eq!(report.violations, []);
+        let read_file = |name| fs::read_to_string(run.output_path().join(name)).unwrap();
+        assert_eq!(read_file("status.json").matches("lock_waits").count(), 2);
+        assert!(read_file("report.html").contains("Locks and waiters"));
+        assert!(read_file("junit.xml").contains("<error message=\"watchdog"));
+    }
+}
+
+#[test]
+fn hung_checker_ends_in_a_report_with_the_controller_results() {
+    let mut run = TestRun::start(Some(SHORT_CAMPAIGN), "--hang-timeout-s 5");
+    run.wait_for_process("cmdline", "\0load\0");
+    // The checker opens this stream after the cluster has stopped, and blocks.
+    let stream_path = RunDirectory::new(run.output_path()).stream_path(Source::Clients(99));
+    run_command(Command::new("mkfifo").arg(stream_path), 0);
+    let report = run.wait_for_report(4);
+    assert!(report.errors[0].contains("the checker made no progress"), "{report}");
+    assert_eq!(report.failover_count, 2);
+}
+
+#[test]
+fn empty_campaign_file_is_rejected() {
+    assert!(TestRun::start(Some("\r\n"), "").wait_for_exit(2).contains("the file is empty"));
+}
+
+#[test]
+fn logs_are_rotated_and_the_output_limit_ends_the_run() {
+    let mut run = TestRun::start(Some(ENDLESS_CAMPAIGN), "--max-output-mib 64");
+    run.wait_for_process("status", "T (stopped)");
+    let log_path = run.output_path().join("logs/agent.log");
+    fs::write(&log_path, vec![b'\n'; 5 << 20]).unwrap();
+    wait_until("the log is rotated", || log_path.metadata().unwrap().len() <= 1 << 20);
+    assert!(log_path.with_extension("log.1").metadata().unwrap().len() > 4 << 20);
+
+    fs::write(run.output_path().join("padding"), vec![1; 64 << 20]).unwrap();
+    let report = run.wait_for_report(4);
+    assert_eq!(report.errors, ["the output directory exceeds 64 MiB (--max-output-mib)"]);
+    assert_eq!(report.violations, []);
+    run_command(&mut run.build_command("check"), 3);
+}
+
+#[test]
+fn low_descriptor_limit_is_rejected_before_anything_starts() {
+    let directory = TempDir::new().unwrap();
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"ulimit -n 256 && exec "$0" run --set load.clients=1000 --output "$1""#]);
+    let message =
+        run_command(command.arg(env!("CARGO_BIN_EXE_flushline")).arg(directory.path()), 4);
+    assert!(message.contains("descriptors per process (ulimit -Hn), found 256"), "{message}");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[cfg(feature = "mutants")]
+#[test]
+fn faults_continue_after_a_violation_only_on_request() {
+    let [cancelled_count, continued_count] = ["", "--continue-after-violation"].map(|flag| {
+        let options = format!(
+            "--mutant early-sync-reply --set faults.0.count=24 --set load.ops_per_s=2000 {flag}"
+        );
+        TestRun::start(Some(SHORT_CAMPAIGN), &options).wait_for_report(1).failover_count
+    });
+    assert!(cancelled_count < 24 && continued_count == 24, "{cancelled_count}, {continued_count}");
+}
+
+#[test]
+fn inventory_accepts_windows_text_and_names_a_misspelt_key() {
+    let agents = TestAgents::start(3);
+    let path = agents.inventory_path();
+    let options = format!("--inventory {}", path.display());
+    let text = format!("\u{feff}{}", fs::read_to_string(&path).unwrap().replace('\n', "\r\n\r\n"));
+    fs::write(&path, text.replacen("address", "adress", 1)).unwrap();
+    let message = TestRun::start(Some(SHORT_CAMPAIGN), &options).wait_for_exit(2);
+    assert!(message.contains("inventory.toml") && message.contains("`adress`"), "{message}");
+    fs::write(&path, text).unwrap();
+    assert_eq!(TestRun::start(Some(SHORT_CAMPAIGN), &options).wait_for_report(0).failover_count, 2);
 }
 
 #[test]

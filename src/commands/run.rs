@@ -71,6 +71,9 @@ impl Arguments {
         if let Some(path) = &self.inventory {
             command += &format!(" --inventory {}", shlex::try_quote(&path.to_string_lossy())?);
         }
+        if self.continue_after_violation {
+            command += " --continue-after-violation";
+        }
         let directory = create_run_directory(self.output.as_deref())?;
         let needs = Resources::estimate_needs(&campaign, inventory.is_some());
         if let Some(warning) = Resources::read_available(directory.path())?.check_needs(needs)? {

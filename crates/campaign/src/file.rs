@@ -48,6 +48,13 @@ impl Campaign {
     pub fn read_file(path: &Path, overrides: &[Override]) -> Result<Self, CampaignError> {
         let location = path.display().to_string();
         match std::fs::read_to_string(path) {
+            // The defaults have no fault, so a truncated file would pass without testing anything.
+            Ok(text)
+                if text.trim_start_matches('\u{feff}').trim().is_empty()
+                    && overrides.is_empty() =>
+            {
+                Err(CampaignError { location, message: "the file is empty".to_owned() })
+            }
             Ok(text) => Self::parse_text(&location, &text, overrides),
             Err(error) => Err(CampaignError { location, message: error.to_string() }),
         }
