@@ -103,9 +103,15 @@ impl Deployment {
             .collect()
     }
 
-    /// Like dropping the handle, but it does not block, and it fails the calls of other threads.
+    /// Like dropping the handle, while other threads still use it. Their calls fail.
     pub fn abandon_cluster(&self) {
         self.links.start_closing();
+        if let Some(agent) = &self.private_agent
+            && ExitWatch::open(agent.pid()).is_none_or(|exit| exit.wait().is_err())
+            && let Err(error) = agent.send_signal(rustix::process::Signal::KILL)
+        {
+            tracing::warn!(%error, "cannot kill the agent");
+        }
         self.remove_run_secrets();
     }
 
