@@ -27,6 +27,12 @@ arrives. Three ids were tried on paper.
    is simply another transaction, which the lock on the reply record aborts. One number per shard ("all my prepares
    below this LSN are resolved") both acknowledges decisions and rejects late votes. Chosen.
 
+The first version answered "retired" at once, from that number in memory, because the first participant had saved it.
+That was wrong: the answer also rests on the absence of a decision, and a deposed leader lacks its successor's. It told a
+middle participant to abort a committed rename, which then allowed a directory cycle. Reading the code found it, and
+`scenarios/cross-shard/vote-to-deposed-leader.scenario` reproduces it on both drivers. The model has one leader per shard
+at a time, and no simulated seed had reported it. Only a bound in the decider's own log rejects a vote now, once it is saved.
+
 ## Correcting the lock set
 
 The origin predicts the locks from unlocked reads. If the target of a rename changes meanwhile, the decider finds a

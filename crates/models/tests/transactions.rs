@@ -2,7 +2,7 @@
 //!
 //! Each shard executes ahead of its saved state, and a failover loses the unsaved entries. A sent
 //! message stays deliverable forever, which covers loss, retransmission and reordering. Each shard
-//! has one lock, and its LSNs count only prepares.
+//! has one lock, and its LSNs count only prepares. A deposed leader takes no further step.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -188,8 +188,8 @@ impl Protocol {
         if shard.executed().decisions.contains_key(&id) {
             return None;
         }
-        if id < shard.resolved_below[0] {
-            state.network.insert(Message::Retired(id));
+        if id < shard.executed().retired_below {
+            state.send_message(DECIDING_SHARD, Message::Retired(id), false);
             return Some(());
         }
         let records = shard.append_entry()?;

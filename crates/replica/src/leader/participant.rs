@@ -230,9 +230,10 @@ impl Leader {
                 decided.decision.position.lsn,
                 TransactionMessage::Decision(decided.decision.clone()),
             ),
-            // This rests on a saved entry of the first participant, not on one of this shard.
-            None if self.transactions.is_resolved(id.shard, id.lsn) => {
-                (Lsn(0), TransactionMessage::Retired(id))
+            // A deposed leader lacks its successor's decisions. Only a saved bound proves that this
+            // log held the decision: it was appended after the decision was saved.
+            None if self.transactions.is_retired(id) => {
+                (host.executed_position().lsn, TransactionMessage::Retired(id))
             }
             None => return false,
         };

@@ -93,6 +93,8 @@ pub struct Transactions {
     pub decided: BTreeMap<TransactionId, Box<DecidedTransaction>>,
     /// For each other shard, an LSN below which all its prepares are resolved.
     resolved_below: BTreeMap<ShardId, Lsn>,
+    /// The values of `resolved_below` that are in this shard's log.
+    retired_below: BTreeMap<ShardId, Lsn>,
     prepare_slots: SlotAllocator,
     decision_slots: SlotAllocator,
 }
@@ -129,7 +131,9 @@ impl Transactions {
                 Box::new(DecidedTransaction { decision, decided_at: now, slot }),
             );
         } else {
-            self.resolved_below.insert(ShardId(number as u16), codec::decode(value)?);
+            let (shard, lsn) = (ShardId(number as u16), codec::decode(value)?);
+            self.resolved_below.insert(shard, lsn);
+            self.retired_below.insert(shard, lsn);
         }
         Ok(())
     }
@@ -185,7 +189,12 @@ impl Transactions {
         *known = lsn.max(*known);
     }
 
-    pub fn is_resolved(&self, shard: ShardId, prepare: Lsn) -> bool {
+    /// Whether the executed state rejects a vote for `id` that has no stored decision.
+    pub fn is_retired(&self, id: TransactionId) -> bool {
+        self.retired_below.get(&id.shard).is_some_and(|retired_below| id.lsn < *retired_below)
+    }
+
+    fn is_resolved(&self, shard: ShardId, prepare: Lsn) -> bool {
         self.resolved_below.get(&shard).is_some_and(|resolved_below| prepare < *resolved_below)
     }
 
@@ -215,6 +224,7 @@ impl Transactions {
             self.decision_slots.free.push(decided.slot);
         }
         for shard in ids.iter().map(|id| id.shard).collect::<BTreeSet<_>>() {
+            self.retired_below.insert(shard, self.resolved_below[&shard]);
             draft.put(
                 &Key::new(Table::ResolvedBelow).with_integer(shard.0.into()),
                 &self.resolved_below[&shard],
