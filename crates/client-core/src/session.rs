@@ -43,8 +43,9 @@ pub(crate) struct Session<T> {
     order_waiters: VecDeque<(u64, OrderWaiter<T>)>,
     /// The latest fsync, while it is pending.
     pending_fsync: Option<Sequence>,
-    /// Failed provisional mutations that no fsync has named yet.
-    unsaved: Vec<UnsavedOperation>,
+    /// Failed provisional mutations that an fsync has yet to name. Once one has, the sequence is
+    /// that of the latest fsync then pending, which is the last that names the mutation.
+    unsaved: Vec<(UnsavedOperation, Option<Sequence>)>,
     /// Avoids one scan of `operations` for each mutation of a lost chain.
     may_have_unsent_mutations: bool,
     is_evicted: bool,

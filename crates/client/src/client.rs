@@ -119,7 +119,8 @@ impl Client {
     /// Returns once every provisional mutation of this session so far is saved.
     ///
     /// # Errors
-    /// [`Error::Unsaved`] names those that are not. Each is reported once.
+    /// [`Error::Unsaved`] names those that are not. Each is reported by every fsync that is
+    /// pending when the first one reports it, and by no later one.
     pub async fn fsync(&self) -> Result<()> {
         let unsaved = self.call_io_thread(Command::Fsync).await?;
         if unsaved.is_empty() { Ok(()) } else { Err(Error::Unsaved(unsaved)) }

@@ -8,19 +8,22 @@ use super::operation::{Moment, PendingOperation};
 use crate::rule::Findings;
 use crate::{Actor, Rule, Step};
 
+#[derive(Clone, Copy)]
 struct Unsaved {
     provisional: Moment,
     /// When it was reported lost, or its outcome unknown.
     failed: Option<Timestamp>,
+    /// The latest fsync that was pending when the first one named it.
+    last_fsync: Option<Sequence>,
 }
 
-/// The provisional operations of one client that are neither saved nor named by an fsync.
+/// The provisional operations of one client that are not saved, and that an fsync has yet to name.
 #[derive(Default)]
 pub(super) struct FsyncAudit(BTreeMap<Sequence, Unsaved>);
 
 impl FsyncAudit {
     pub fn add_provisional(&mut self, id: RequestId, provisional: Moment) {
-        self.0.insert(id.sequence, Unsaved { provisional, failed: None });
+        self.0.insert(id.sequence, Unsaved { provisional, failed: None, last_fsync: None });
     }
 
     pub fn add_outcome(&mut self, id: RequestId, time: Timestamp, is_saved: bool) {
@@ -31,11 +34,13 @@ impl FsyncAudit {
         }
     }
 
+    /// `latest_fsync` is the client's latest pending fsync, which may be `fsync`.
     pub fn check_fsync(
         &mut self,
         fsync: &PendingOperation,
         time: Timestamp,
         named: &[Sequence],
+        latest_fsync: Sequence,
         findings: &mut Findings,
     ) {
         let client = fsync.id.client;
@@ -44,7 +49,7 @@ impl FsyncAudit {
                 let id = RequestId { client, sequence };
                 let mut evidence =
                     vec![fsync.explain_invocation(), fsync.explain_event(time, "returns")];
-                let Some(Unsaved { provisional, failed }) = unsaved else {
+                let Some(Unsaved { provisional, failed, .. }) = unsaved else {
                     let reason = "was saved, was never provisional or was named before";
                     return (format!("{fsync} names {id}, which {reason}"), evidence);
                 };
@@ -54,14 +59,20 @@ impl FsyncAudit {
                 (format!("{fsync} does not name {id}, which was not confirmed as saved"), evidence)
             });
         };
+        let mut retained = Vec::new();
         for &sequence in named {
-            if self.0.remove(&sequence).is_none() {
+            let Some(mut unsaved) = self.0.remove(&sequence) else {
                 report_operation(sequence, None);
+                continue;
+            };
+            if *unsaved.last_fsync.get_or_insert(latest_fsync) > fsync.id.sequence {
+                retained.push((sequence, unsaved));
             }
         }
         let is_covered = |_: &_, unsaved: &mut Unsaved| unsaved.provisional < fsync.invoked;
         for (sequence, unsaved) in self.0.extract_if(.., is_covered) {
             report_operation(sequence, Some(unsaved));
         }
+        self.0.extend(retained);
     }
 }

@@ -242,7 +242,9 @@ impl Clients {
     ) -> Option<()> {
         let session = self.sessions.get_mut(&id.client)?;
         let mut fsync = session.pending.remove(&id.sequence)?;
-        session.fsyncs.check_fsync(&fsync, time, unsaved, &mut self.findings);
+        let others = session.pending.values().filter(|other| other.kind == fsync.kind);
+        let latest_fsync = others.map(|other| other.id.sequence).fold(id.sequence, Ord::max);
+        session.fsyncs.check_fsync(&fsync, time, unsaved, latest_fsync, &mut self.findings);
         fsync.update_exposure(session.blocked_until, faults);
         self.latency.record_result(fsync.scheduled, time, !fsync.is_faulted, faults);
         if let Some(start) =

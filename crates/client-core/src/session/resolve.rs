@@ -117,7 +117,8 @@ impl<T> Session<T> {
         } else if pending.provisional.is_some() {
             if let Err(failure) = result {
                 let operation = operation.clone();
-                self.unsaved.push(UnsavedOperation { sequence: id.sequence, operation, failure });
+                let unsaved = UnsavedOperation { sequence: id.sequence, operation, failure };
+                self.unsaved.push((unsaved, None));
             }
             let result = result.map(|response| response.position);
             shared.outputs.push_back(Output::Settled { id, operation, result });
@@ -160,6 +161,14 @@ impl<T> Session<T> {
         }
     }
 
+    /// Returns what `fsync` names. Overlapping fsyncs all fail, since their callers may differ.
+    fn take_unsaved(&mut self, fsync: Sequence) -> Vec<UnsavedOperation> {
+        let latest_fsync = self.pending_fsync.expect("fsyncs return in order");
+        let unsaved = self.unsaved.iter().map(|(operation, _)| operation.clone()).collect();
+        self.unsaved.retain_mut(|(_, last_fsync)| *last_fsync.get_or_insert(latest_fsync) > fsync);
+        unsaved
+    }
+
     pub(super) fn release_order_waiters(&mut self, shared: &mut Shared<T>) {
         while let Some((limit, _)) = self.order_waiters.front()
             && self.unsettled_ordinals.first().is_none_or(|ordinal| ordinal >= limit)
@@ -173,7 +182,7 @@ impl<T> Session<T> {
                 }
                 OrderWaiter::Fsync(sequence, context) => {
                     let id = RequestId { client: self.client, sequence };
-                    let unsaved = std::mem::take(&mut self.unsaved);
+                    let unsaved = self.take_unsaved(sequence);
                     self.pending_fsync.take_if(|latest| *latest == sequence);
                     shared.pending_count -= 1;
                     shared.record_event(|| {

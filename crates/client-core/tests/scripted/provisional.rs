@@ -86,6 +86,27 @@ fn loss_fails_waiting_mutations_locally_and_sent_ones_through_the_server() {
 }
 
 #[test]
+fn overlapping_fsyncs_all_name_a_lost_mutation() {
+    let mut fixture = Fixture::new();
+    let request = fixture.execute_provisional(0);
+    fixture.submit_fsync();
+    fixture.submit_fsync();
+    fixture.send_reply(&request, Outcome::Lost);
+    fixture.submit_fsync();
+    let sequence = request.id.sequence;
+    let unsaved = vec![(sequence, Failure::Lost)];
+    assert_eq!(
+        fixture.take_observed(),
+        [
+            Settled(sequence, Err(Failure::Lost)),
+            Fsync(unsaved.clone()),
+            Fsync(unsaved),
+            Fsync(vec![])
+        ]
+    );
+}
+
+#[test]
 fn fsync_is_sent_at_once_and_covers_only_earlier_mutations() {
     let mut fixture = Fixture::new();
     let covered = fixture.execute_provisional(1);

@@ -1,7 +1,7 @@
 //! Provisional mutations, their losses, and fsync.
 
 use flushline_history::{ClientEvent, Completion, EntryLabel};
-use flushline_protocol::{Durability, Errno, RequestId};
+use flushline_protocol::{Durability, Errno, RequestId, Sequence};
 
 use crate::builder::History;
 use crate::namespace::*;
@@ -13,6 +13,7 @@ super::define_scenarios! {
     WrongFsync: finish_fsync_before_confirmation,
     WrongFsync: hide_loss_from_fsync,
     WrongFsync: name_loss_twice,
+    WrongFsync: hide_loss_from_overlapping_fsync,
     ClientOrder: save_successor_of_lost_mutation,
     ClientOrder: overtake_on_other_shard,
     ClientOrder: replay_in_reverse_order,
@@ -72,6 +73,19 @@ fn name_loss_twice(history: &mut History, is_faulty: bool) {
     history.complete_operation(id, Completion::Lost);
     history.run_fsync(vec![id.sequence]);
     history.run_fsync(if is_faulty { vec![id.sequence] } else { Vec::new() });
+}
+
+fn hide_loss_from_overlapping_fsync(history: &mut History, is_faulty: bool) {
+    let lost = lose_unlink(history);
+    let [first, second] =
+        [1000, 1001].map(|number| RequestId { sequence: Sequence(number), ..lost });
+    for id in [first, second] {
+        history.record_client(ClientEvent::FsyncInvoked { id, schedule_delay: Default::default() });
+    }
+    history.complete_operation(lost, Completion::Lost);
+    history.record_client(ClientEvent::FsyncCompleted { id: first, unsaved: vec![lost.sequence] });
+    let unsaved = if is_faulty { Vec::new() } else { vec![lost.sequence] };
+    history.record_client(ClientEvent::FsyncCompleted { id: second, unsaved });
 }
 
 fn save_successor_of_lost_mutation(history: &mut History, is_faulty: bool) {
