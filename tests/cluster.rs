@@ -62,6 +62,24 @@ fn up_is_idempotent_and_never_replaces_data() {
 }
 
 #[test]
+fn shard_waits_for_an_operator_after_losing_a_majority_of_its_disk_files() {
+    let cluster = TestCluster::start("--shards 1");
+    let remove_disks = |indexes: &[u8]| {
+        cluster.run("cluster down");
+        for index in indexes {
+            fs::remove_file(cluster.path().join(format!("disks/s0r{index}.disk"))).unwrap();
+        }
+    };
+    cluster.run("fs mkdir /a");
+    remove_disks(&[2]);
+    cluster.run("cluster up");
+    remove_disks(&[0, 1]);
+    cluster.assert_fails("cluster --timeout 3 up", 4, "shard 0");
+    cluster.run("cluster force-start --shard 0 --replica 0 --accept-data-loss");
+    assert_eq!(cluster.list_names("/"), json!(["a"]));
+}
+
+#[test]
 fn agent_restarts_a_killed_server_and_reports_the_exit() {
     let cluster = TestCluster::start("--shards 1");
     cluster.run("fs mkdir /a");

@@ -64,8 +64,11 @@ impl From<WorkRequest> for AgentRequest {
 pub(crate) enum WorkRequest {
     /// Returns the replicas that have a disk file: `Vec<ReplicaId>`.
     ListDisks,
-    /// Writes the initial namespace to each disk that does not exist, and starts the drives.
-    PrepareDisks,
+    /// Creates each disk that does not exist, and starts the drives. A real file gets the initial
+    /// namespace only if `is_new_cluster`.
+    PrepareDisks {
+        is_new_cluster: bool,
+    },
     /// Starts the servers that have no process. A changed topology restarts the others.
     StartServers(Topology),
     /// Ends all processes, finishes their streams and saves the drives of a detached deployment.

@@ -38,7 +38,7 @@ impl Deployment {
             None => cluster.store_secrets(&Secrets::generate(None))?,
         }
         let deployment = Self::open(directory, manifest).map_err(AgentError::from_failure)?;
-        deployment.start_servers().map(|()| deployment)
+        deployment.start_servers(true).map(|()| deployment)
     }
 
     /// Starts whatever is not running of the cluster in `directory`, on its existing disks.
@@ -61,7 +61,7 @@ impl Deployment {
         if deployment.config().drive.is_none() {
             deployment.check_disks_exist()?;
         }
-        deployment.start_servers().map(|()| deployment)
+        deployment.start_servers(false).map(|()| deployment)
     }
 
     /// Connects to the running cluster of `directory`. Calls to an unreachable agent fail.
@@ -147,8 +147,8 @@ impl Deployment {
         Ok(deployment)
     }
 
-    fn start_servers(&self) -> Result<(), AgentError> {
-        self.call_all::<()>(&WorkRequest::PrepareDisks.into())?;
+    fn start_servers(&self, is_new_cluster: bool) -> Result<(), AgentError> {
+        self.call_all::<()>(&WorkRequest::PrepareDisks { is_new_cluster }.into())?;
         self.manifest.store(&self.directory)?;
         self.call_all::<()>(&WorkRequest::StartServers(self.topology.clone()).into())?;
         ClusterDirectory::new(self.directory.path()).store_topology(&self.topology)?;
@@ -159,8 +159,8 @@ impl Deployment {
         self.calibrate_clocks()
     }
 
-    /// A missing file is created again and catches up from its peers. If no peer has a file, as
-    /// when a filesystem is not mounted, that would serve an empty shard.
+    /// A missing file is created empty and catches up from its peers. If no peer has a file, as
+    /// when a filesystem is not mounted, the shard would wait forever.
     fn check_disks_exist(&self) -> Result<(), AgentError> {
         let existing: Vec<Vec<ReplicaId>> = self.call_all(&WorkRequest::ListDisks.into())?;
         let shards: BTreeSet<_> = existing.iter().flatten().map(|replica| replica.shard).collect();

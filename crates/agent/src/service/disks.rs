@@ -21,12 +21,17 @@ use super::server::ManagedServer;
 use super::{reject_request, run_in_parallel};
 
 impl Machine {
-    pub fn prepare_disks(&self) -> anyhow::Result<()> {
+    pub fn prepare_disks(&self, is_new_cluster: bool) -> anyhow::Result<()> {
         let MachineContext { directory, config, .. } = &*self.context;
         let dataset = config.build_dataset();
         let Some(drive_config) = config.drive else {
-            run_in_parallel(self.servers.keys(), |&replica| {
-                self.load_missing_file(&dataset, replica.shard, &directory.disk_path(replica))
+            run_in_parallel(self.servers.values(), |server| {
+                let path = directory.disk_path(server.replica);
+                // With the initial namespace, a replica that lost its file would count as having data.
+                if !is_new_cluster && !path.exists() {
+                    return server.power_on_disk(DiskContent::Empty);
+                }
+                self.load_missing_file(&dataset, server.replica.shard, &path)
             })?;
             return Ok(());
         };

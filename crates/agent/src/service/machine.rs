@@ -83,7 +83,9 @@ impl Machine {
                 let replicas = self.servers.keys().filter(|&&id| directory.disk_path(id).exists());
                 Ok(encode_reply(replicas.collect::<Vec<_>>()))
             }
-            WorkRequest::PrepareDisks => self.prepare_disks().map(encode_reply),
+            WorkRequest::PrepareDisks { is_new_cluster } => {
+                self.prepare_disks(is_new_cluster).map(encode_reply)
+            }
             WorkRequest::StartServers(topology) => self.start_servers(&topology).map(encode_reply),
             WorkRequest::StopServers => self.stop_servers().map(encode_reply),
             WorkRequest::RestartServer { replica, mode } => {
