@@ -213,7 +213,9 @@ impl Controller<'_, '_> {
         let deployment = self.deployment;
         let _task = self.progress.watchdog.watch_task("the final scan");
         let scan = self.scope.spawn(move || deployment.scan_replicas());
-        self.wait_until(Duration::MAX, |_| Ok(scan.is_finished()))?;
+        // A large scan takes minutes, and an interrupted run must not wait for it.
+        self.wait_until(Duration::MAX, |_| Ok(scan.is_finished()))
+            .inspect_err(|_| deployment.abandon_cluster())?;
         join_thread(scan)
     }
 
