@@ -1,0 +1,100 @@
+# The nightly's CPU time and healthy latency
+
+The nightly used 245 µs of CPU per operation against a target of 150, and its healthy p99 was 150 to 250 ms against 20
+([baseline](baseline.md)). On a shortened nightly, the changes below took the medians from 268 µs and 116 ms to 213 µs
+(194 on a quieter host, before the last four changes) and 24 ms. **Both targets are still missed.**
+
+## Roofline
+
+These are estimates. Each client has its own connections and sends 20 operations per second, so no two requests share a write.
+
+| Per operation | µs |
+|---|---|
+| One unbatched request and reply, at 10 µs for each side | 20 |
+| Up to 0.23 connections opened and closed (400 failovers of 4,000 clients in 7 million operations), at about 80 µs | 18 |
+| Execution, three stores, the history, and the recovery of 648 processes | 25 |
+| The checker | 9 |
+| The final scan | 8 |
+| Floor, if wakeups and replication messages were shared by large batches | 80 |
+
+The floor of the healthy p99 is the simulator's 10 ms.
+
+## Profile
+
+`perf record -a -g` for 8 s before the changes. The run got only 8 of the 20 cores that it needed, so this profile
+overstates retransmissions and understates wakeups and the checker. No profile was taken on an idle machine.
+
+| Share of the samples in main threads | Servers, agent and controller | Load processes |
+|---|---|---|
+| All | 62% | 38% |
+| `sendto`, which includes the receiver's TCP input and its wakeup | 14.4% | 17.3% |
+| `epoll_wait`, `recvfrom` | 5.0% | 1.9% |
+| `socket`, `connect`, `accept4`, process exit | 3.9% | 4.8% |
+| Huge page faults | 4.3% | |
+| The largest store function | 1.5% | |
+
+## Changes
+
+1. **Resume a backlog a few sessions at a time** (`client-core/src/backlog.rs`). A client process used to resend everything
+   when it found a new leader. That is up to 400 `connect` calls in one iteration, during which it serves no healthy shard,
+   and thousands of requests ahead of each new one on a leader with a cold cache. Now each answer admits one more session.
+   The delay opens a gap in which a provisional reply of the old term could arrive after later mutations ran in the new
+   one, so such a reply is ignored.
+2. **Poll once per millisecond under sparse traffic** (`transport/src/endpoint/coalescing.rs`). At 5,000 requests per
+   second a leader is idle between any two, so a read cost four wakeups and its own read round. A closed loop would lose
+   throughput to a fixed delay, so the delay applies only while most reads come from connections that were idle for 20 ms.
+3. **Four small changes, timed only together:** the backlog takes 100 round trips instead of 32; a waiting `readdir`
+   checks its locks before it scans again; an iteration runs 128 woken tasks instead of 2,048; `TCP_QUICKACK` is off.
+
+## Measurements
+
+`campaigns/nightly.toml` with fault counts 40, 8, 8, 8, 5, 2 and 1 (94 failovers, 1.6 million operations, 24 s), seed 1,
+release build, a VM with 32 AMD EPYC cores and no other work. The scan and the whole-cluster fault weigh four times as much as in
+the full run. Each pair ran alternately on its own VM; during the second, the host was busy. These are all the runs, and all passed.
+
+| Pair | Commit | Changes | CPU per operation, µs | Healthy p50, ms | Healthy p99, ms | Stall p50, ms |
+|---|---|---|---|---|---|---|
+| A | `4d70e46` | none | 281, 268, 268 | 1.4, 0.8, 0.8 | 194, 116, 89 | 282, 276, 276 |
+| A | `36c05cb` | 1, 2 | 202, 193, 194 | 3.0, 3.0, 3.0 | 43, 43, 36 | 265, 267, 265 |
+| B | `8f37d4d` | 1 | 280, 248, 249 | 1.1, 3.8, 3.3 | 85, 78, 90 | 269, 277, 273 |
+| B | `ec8437d` | 1, 2, 3 | 202, 217, 213 | 3.0, 4.8, 3.3 | 24, 27, 23 | 264, 275, 267 |
+
+Each step's own gain is a comparison of medians across the two VMs, and so is approximate:
+
+| Change | CPU | Healthy p99 |
+|---|---|---|
+| 1 | within the noise | 116 to 85 ms; the ranges touch |
+| 2 | 249 to 194 µs | 85 to 43 ms |
+| 3, with unrelated commits such as overload shedding | no gain: 194 to 213 µs, on the busier host | 43 to 24 ms |
+
+## Costs
+
+- The median latency rose from 1 ms to 3 ms.
+- Requests that waited for an outage now yield to new ones. The p99 of all operations stayed at 1.4 to 1.9 s.
+- Transactions have more hops, and hold their locks across them. `rename-storm.toml` with 2 faults of each kind instead
+  of 5, and its fault requirements reduced to match, passed in all six alternating runs:
+
+| Commit | Healthy p50, ms | Healthy p99, ms | CPU, s |
+|---|---|---|---|
+| `8f37d4d` | 10.4, 9.5, 12.9 | 71, 53, 72 | 324, 308, 296 |
+| `ec8437d` | 13.1, 15.7, 14.2 | 65, 94, 71 | 215, 246, 240 |
+
+Closed-loop throughput was not timed again. A unit test checks that such traffic gets no delay.
+
+## Failures and wrong guesses
+
+- The two profiled runs (seed 1, before and after) shared their machine with compilers, offered 91% and 76% of the load,
+  and were `inconclusive`. Their latencies say nothing.
+- Store scans were the first suspect, but the kernel's network path dominates the profile.
+- `TCP_QUICKACK` should save two segments per connection. No CPU gain was visible.
+- The first version of change 2 cut the sleep short at the caller's timeout. A load process's next arrival is about
+  125 µs away, so it would have formed no batch. This was corrected before any run.
+
+## What remains
+
+- Profile an idle machine, and attribute the slowest 1% of healthy operations. The candidates are leaders with a cold
+  cache just after a fault has ended, and cross-shard operations, which now pay up to 1 ms per hop.
+- Delaying only client input, with a second epoll set, would return those hops at the price of more wakeups.
+- Followers still wake for each append and each flush, and a write completion costs one more iteration.
+- Clients still retransmit to a silent leader after 400 ms.
+- Not tried: io_uring, a longer poll interval, slower status polling. The checker's definition of a healthy operation is unchanged.
