@@ -15,7 +15,7 @@ use crate::context::Context;
 use crate::leader::Leader;
 use crate::member::Member;
 use crate::payload::{decode_payload, encode_payload};
-use crate::restart::RestartQuery;
+use crate::restart::{RestartQuery, SpaceQuery};
 use crate::validation::is_well_formed;
 use crate::{NodeConfig, NodeError, NodeOutput, TransferError};
 
@@ -29,6 +29,7 @@ pub struct Node {
     state: State,
     /// By replica index: the nonce of that peer's last restart query.
     query_nonces: Vec<Option<Nonce>>,
+    space_query: SpaceQuery,
 }
 
 enum State {
@@ -57,6 +58,7 @@ impl Node {
             context: Context::new(config, now),
             state: State::Opening,
             query_nonces: vec![None; replica_count.into()],
+            space_query: SpaceQuery::default(),
         }
     }
 
@@ -81,10 +83,20 @@ impl Node {
                 self.advance_restart();
             }
             (State::Joined(member), message) => {
+                if let ConsensusMessage::RestartResponse(response) = message
+                    && self.space_query.handle_response(&self.context, from, response)
+                    && member.leader.is_none()
+                {
+                    self.leave_shard();
+                    self.context.outputs.push_back(NodeOutput::FormattingForSpace);
+                    return self.format_store();
+                }
                 match member.handle_message(&mut self.context, from, message) {
                     Ok(()) => {}
                     // The snapshot may fit once the outdated tree is gone.
-                    Err(error) if self.context.has_data => self.start_rebuild(&error),
+                    Err(_) if self.context.has_data => {
+                        self.space_query.start_if_due(&mut self.context)
+                    }
                     Err(error) => self.report_fatal_error(error.into()),
                 }
             }
@@ -194,6 +206,12 @@ impl Node {
         matches!(self.state, State::Restarting(_) | State::Joined(_))
     }
 
+    /// Whether the store is open and holds a state of the shard. A formatted store holds none
+    /// until a snapshot is installed.
+    pub fn has_data(&self) -> bool {
+        self.is_store_open() && self.context.has_data
+    }
+
     pub fn store(&self) -> &Store {
         self.context.raft.store()
     }
@@ -265,6 +283,7 @@ impl Node {
             acknowledged: self.state.as_leader().map(|_| context.raft.get_acknowledged_lsn(from)),
         };
         if is_new {
+            self.space_query.cancel();
             context.replace_nonce(from);
             match &mut self.state {
                 State::Joined(member) => member.handle_peer_restart(context, from),
@@ -283,12 +302,7 @@ impl Node {
             {
                 State::Joined(Box::new(Member::new(context, query)))
             }
-            State::Damaged(query) if query.allows_format(context) => {
-                if context.raft.store().error().is_none() {
-                    context.outputs.push_back(NodeOutput::FormattingForSpace);
-                }
-                return self.format_store();
-            }
+            State::Damaged(query) if query.allows_format(context) => return self.format_store(),
             state => state,
         };
         if let State::Damaged(query) | State::Restarting(query) = &mut self.state {
@@ -357,6 +371,7 @@ impl Node {
         if let State::Joined(member) = &mut self.state {
             member.stop_leading(&mut self.context);
         }
+        self.space_query.cancel();
         self.context.detach_store();
     }
 }

@@ -112,6 +112,50 @@ impl RestartQuery {
     }
 }
 
+/// Decides whether an intact disk may be formatted, because a snapshot does not fit beside its tree.
+///
+/// Every peer must report flushed data. The replica stays a member meanwhile, because a peer without
+/// data may need its vote for the leader that sends the snapshot. A peer's new query cancels the
+/// local one, so of two replicas that ask concurrently, at most one formats.
+#[derive(Default)]
+pub struct SpaceQuery {
+    query: Option<RestartQuery>,
+    /// When the answers become stale, and the next query may start.
+    expiry_time: Timestamp,
+}
+
+impl SpaceQuery {
+    pub fn start_if_due(&mut self, context: &mut Context) {
+        if context.now() >= self.expiry_time {
+            tracing::warn!("no space for a snapshot: formatting the disk once every peer has data");
+            // The jitter separates two replicas that have cancelled each other's queries.
+            let factor = 1.0 + context.random.sample_fraction();
+            self.expiry_time = context.now() + context.config.timeouts.max_election.mul_f64(factor);
+            self.query.insert(RestartQuery::new(context)).send_due_queries(context);
+        }
+    }
+
+    pub fn cancel(&mut self) {
+        self.query = None;
+    }
+
+    /// Returns whether the disk may be formatted now.
+    pub fn handle_response(
+        &mut self,
+        context: &Context,
+        from: ReplicaIndex,
+        response: RestartResponse,
+    ) -> bool {
+        let Some(query) = &mut self.query else { return false };
+        query.handle_response(from, response);
+        // A peer reports LSN 0 until a flush covers the snapshot that it has installed.
+        let min_lsn = context.raft.last_position().lsn.0.min(1);
+        context.now() < self.expiry_time
+            && query.iter_awaited_peers().next().is_none()
+            && query.iter_responses().all(|peer| peer.has_data && peer.position.lsn.0 >= min_lsn)
+    }
+}
+
 /// What the answers to a [`RestartQuery`] forbid.
 #[derive(Default)]
 pub struct VoteRestriction {

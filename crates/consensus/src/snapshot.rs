@@ -118,7 +118,8 @@ fn is_snapshot_needed(context: &Context, position: LogPosition) -> bool {
 }
 
 impl SnapshotReceiver {
-    /// Fails if the snapshot does not fit beside the current tree.
+    /// Fails if the snapshot does not fit beside the current tree. The chunk then gets no response,
+    /// so the leader retransmits it.
     pub fn handle_chunk(
         &mut self,
         context: &mut Context,
@@ -126,7 +127,6 @@ impl SnapshotReceiver {
     ) -> Result<(), StoreError> {
         if chunk.transfer_number > self.transfer_number {
             self.abort_install(context);
-            self.transfer_number = chunk.transfer_number;
             if is_snapshot_needed(context, chunk.position) {
                 tracing::info!(%chunk.position, chunk.size_bytes, "receiving a snapshot");
                 context.raft.store_mut().begin_install(chunk.size_bytes)?;
@@ -136,6 +136,7 @@ impl SnapshotReceiver {
                     window: BTreeMap::new(),
                 });
             }
+            self.transfer_number = chunk.transfer_number;
         }
         if chunk.transfer_number == self.transfer_number {
             self.is_response_due = true;

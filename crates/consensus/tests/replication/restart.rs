@@ -129,6 +129,39 @@ fn follower_without_space_for_two_trees_formats_its_disk() {
     cluster.check_convergence();
 }
 
+#[test]
+fn followers_without_space_format_their_disks_one_at_a_time() {
+    for (replica_count, is_second_erased) in [(3, true), (5, false)] {
+        let mut cluster = Cluster::new(11, replica_count, 130_000);
+        let leader = cluster.wait_for_leader();
+        let followers = [1, 2].map(|offset| (leader + offset) % usize::from(replica_count));
+        cluster.run_for(millis(100));
+        cluster.power_off(followers[0]);
+        if !is_second_erased {
+            cluster.power_off(followers[1]);
+        }
+        cluster.run_for(millis(5000));
+        if is_second_erased {
+            cluster.power_off(followers[1]);
+            cluster.apply_disk_fault(followers[1], DriveFault::Erase);
+        }
+        // A transfer then outlasts the leader's quorum timeout.
+        cluster.network.latency = Latency::from_millis(3.0, 3.0);
+        cluster.start_all();
+        let mut were_empty = [false; 2];
+        cluster.wait_until("both followers are rebuilt", |cluster| {
+            let are_empty = followers.map(|index| {
+                let node = cluster.get_node(index);
+                node.is_store_open() && !node.has_data()
+            });
+            assert_ne!(are_empty, [true; 2], "two of {replica_count} replicas have no data");
+            were_empty = [0, 1].map(|index| were_empty[index] || are_empty[index]);
+            were_empty == [true; 2] && are_empty == [false; 2]
+        });
+        cluster.check_convergence();
+    }
+}
+
 fn corrupt_disk(cluster: &mut Cluster, index: usize) {
     cluster.run_for(millis(3000));
     for seed in 0..1000 {
