@@ -119,8 +119,8 @@ impl Scans {
     fn run(&mut self, host: &mut Host, mut scan: Scan) {
         self.0.retain(|(_, parked)| parked.connection != scan.connection);
         let result = match &mut scan.kind {
-            _ if !host.node.is_store_open() => {
-                Ok(AdminReply::Refused("this replica is recovering".into()))
+            _ if !host.node.has_data() => {
+                Ok(AdminReply::Refused("this replica is recovering or awaits a snapshot".into()))
             }
             ScanKind::Page { limit } => read_page(host, &scan.start, *limit),
             ScanKind::Digest { applied, digest } => {

@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use flushline_campaign::IDLE_TIMEOUT;
 use flushline_dataset::{Dataset, ScanDiff};
 use flushline_history::{Event, ScanEvent, Source, StreamWriter};
 use flushline_protocol::{AdminReply, AdminRequest, MAX_SCAN_RECORDS};
-use flushline_transport::read_clock;
+use flushline_transport::{BlockingConnection, read_clock};
 
 use super::machine::Machine;
 use super::run_in_parallel;
 use super::server::ManagedServer;
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Machine {
     pub fn scan_replicas(&self) -> anyhow::Result<()> {
@@ -36,17 +38,20 @@ fn scan_replica(server: &ManagedServer, dataset: &Dataset) -> anyhow::Result<()>
     };
     let mut diff = ScanDiff::new(dataset, server.replica.shard);
     let mut connection = server.create_connection()?;
-    match connection.call(&AdminRequest::DigestInternalRecords, PAGE_TIMEOUT)? {
+    let mut request = AdminRequest::DigestInternalRecords;
+    connection.send_request(&request);
+    match receive_accepted_reply(&mut connection, &request)? {
         AdminReply::Digest { applied, digest } => {
             record_event(ScanEvent::InternalDigest { applied, digest })
         }
         reply => bail!("expected a digest, received {reply:?}"),
     }
-    connection.send_request(&AdminRequest::Scan { after: None, limit: MAX_SCAN_RECORDS });
+    request = AdminRequest::Scan { after: None, limit: MAX_SCAN_RECORDS };
+    connection.send_request(&request);
     // The last page's LSN would hide that the replica applied a change after an earlier page.
     let mut first_applied = None;
     let applied = loop {
-        let (applied, records, is_last) = match connection.receive_reply(PAGE_TIMEOUT)? {
+        let (applied, records, is_last) = match receive_accepted_reply(&mut connection, &request)? {
             AdminReply::Records { applied, records, is_last } => (applied, records, is_last),
             reply => bail!("expected records, received {reply:?}"),
         };
@@ -54,7 +59,8 @@ fn scan_replica(server: &ManagedServer, dataset: &Dataset) -> anyhow::Result<()>
         if !is_last {
             // The server reads the next page while this one is compared.
             let after = Some(records.last().context("a page before the last is empty")?.to_key());
-            connection.send_request(&AdminRequest::Scan { after, limit: MAX_SCAN_RECORDS });
+            request = AdminRequest::Scan { after, limit: MAX_SCAN_RECORDS };
+            connection.send_request(&request);
         }
         diff.compare_page(records, &mut record_event);
         if is_last {
@@ -63,4 +69,22 @@ fn scan_replica(server: &ManagedServer, dataset: &Dataset) -> anyhow::Result<()>
     };
     diff.finish(applied, &mut record_event);
     Ok(write_result.and_then(|()| stream.finish())?)
+}
+
+/// Receives the reply to `request`, which has been sent, and repeats the request while it is refused.
+///
+/// A scan may be the first to read a corrupted block. The replica then refuses it until it has
+/// installed a snapshot. The shard is idle, so the scan resumes on the same records.
+fn receive_accepted_reply(
+    connection: &mut BlockingConnection,
+    request: &AdminRequest,
+) -> anyhow::Result<AdminReply> {
+    let deadline = read_clock() + IDLE_TIMEOUT;
+    loop {
+        match connection.receive_reply(PAGE_TIMEOUT)? {
+            AdminReply::Refused(_) if read_clock() < deadline => std::thread::sleep(RETRY_INTERVAL),
+            reply => return Ok(reply),
+        }
+        connection.send_request(request);
+    }
 }

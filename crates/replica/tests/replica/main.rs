@@ -2,6 +2,7 @@
 
 mod fixture;
 mod full_disk;
+mod scans;
 mod sessions;
 mod transactions;
 mod waiters;
