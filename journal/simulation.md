@@ -57,3 +57,12 @@ while clients were still sending by themselves.
 Seed 6809 of the replay campaign timed out before its first fault. Its 0.1 s deadline is below what its slow disks
 sometimes need, which is sound only because faults never pause, and the load had started during a follower's 232 ms flush.
 A shard now counts as idle only once every replica has flushed.
+
+## A sweep of 64,000 seeds
+
+- Seed 111732: a rename waited 20 s, behind calls up to 10 s younger. Lock queues were ordered by the call's wall-clock
+  time, and its client's clock was 100 s ahead. Capping that time at the leader's clock would restart the wait at each
+  election. A request now carries its age, which each sender measures on its monotonic clock. The seed's slowest call
+  takes 10.5 s, beside an unchanged p99 of 10.2 s. The age omits time in the network and at the gate.
+- Seven seeds were inconclusive, with a final scan at LSN 0. A replica answered scans between its format and its
+  snapshot. It now refuses them. The simulator scans again after the rebuild, and the agent repeats the refused page.

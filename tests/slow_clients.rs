@@ -34,6 +34,7 @@ fn subscriber_that_never_reads_is_disconnected_and_blocks_nobody() {
             acknowledged_below: id.sequence,
             after: None,
             mode: ReplyMode::Sync,
+            age_ms: 0,
             call,
         };
         endpoint.send(connection, &ClientMessage::Request(request));

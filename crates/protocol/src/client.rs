@@ -32,6 +32,8 @@ pub struct Request {
     /// The request executes only after that one, and a mutation is lost if that one is.
     pub after: Option<Sequence>,
     pub mode: ReplyMode,
+    /// The time since the call was invoked, by its senders' monotonic clocks. It orders lock queues.
+    pub age_ms: u64,
     pub call: Call,
 }
 

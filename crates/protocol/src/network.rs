@@ -215,6 +215,7 @@ mod tests {
                 acknowledged_below: Sequence(0),
                 after: None,
                 mode: ReplyMode::Sync,
+                age_ms: 0,
                 call: Call { caller: Credentials::default(), time: FileTime(0), operation },
             });
             let outcome = Outcome::Failed(Errno::EINVAL);

@@ -88,7 +88,8 @@ impl<T> Session<T> {
             (None, Durability::Sync) => ReplyMode::Sync,
         };
         let (after, call) = (operation.after, operation.call.clone());
-        let output = self.build_request(ReplicaId { shard, index }, sequence, after, mode, call);
+        let (replica, age) = (ReplicaId { shard, index }, shared.now - operation.scheduled_time);
+        let output = self.build_request(replica, sequence, after, mode, age, call);
         shared.outputs.push_back(output);
     }
 
@@ -104,7 +105,14 @@ impl<T> Session<T> {
             let call =
                 Call { caller: Credentials::default(), time: FileTime::default(), operation };
             let replica = ReplicaId { shard, index };
-            let output = self.build_request(replica, sequence, Some(after), ReplyMode::Sync, call);
+            let output = self.build_request(
+                replica,
+                sequence,
+                Some(after),
+                ReplyMode::Sync,
+                Duration::ZERO,
+                call,
+            );
             shared.outputs.push_back(output);
         }
     }
@@ -213,13 +221,15 @@ impl<T> Session<T> {
         sequence: Sequence,
         after: Option<Sequence>,
         mode: ReplyMode,
+        age: Duration,
         call: Call,
     ) -> Output<T> {
         let id = RequestId { client: self.client, sequence };
         let first_pinned =
             self.windows.get(&replica.shard).and_then(MutationWindow::first_sequence);
         let acknowledged_below = first_pinned.map_or(sequence, |first| first.min(sequence));
-        let request = Request { id, acknowledged_below, after, mode, call };
+        let age_ms = age.as_millis() as u64;
+        let request = Request { id, acknowledged_below, after, mode, age_ms, call };
         let route = Route { group: self.group, replica };
         Output::Send { route, message: ClientMessage::Request(request) }
     }

@@ -4,10 +4,14 @@ use flushline_client_core::{AUTOMATIC_ID, ConnectionGroup, Failure, Route, selec
 use flushline_history::{ClientEvent, Completion};
 use flushline_protocol::{
     ClientId, Durability, Errno, InodeId, MAX_UNACKNOWLEDGED_MUTATIONS, Operation, Outcome,
-    Refusal, ShardId, Success,
+    Refusal, Request, ShardId, Success,
 };
 
 use crate::fixture::*;
+
+fn clear_age(request: Request) -> Request {
+    Request { age_ms: 0, ..request }
+}
 
 #[test]
 fn silent_failover_costs_the_same_probes_for_any_session_count() {
@@ -25,12 +29,14 @@ fn silent_failover_costs_the_same_probes_for_any_session_count() {
         let [] = fixture.take_requests();
         fixture.hints[0] = build_hint(2, 1);
         fixture.advance_ms(10);
-        let mut second_attempts = fixture.take_all_requests();
+        let resumed = fixture.take_all_requests();
+        assert!(resumed.iter().all(|request| (300..=310).contains(&request.age_ms)));
+        let mut second_attempts: Vec<_> = resumed.into_iter().map(clear_age).collect();
         assert_eq!(second_attempts.len(), first_attempts.len().min(4));
         for request in &first_attempts {
             assert!(second_attempts.contains(request), "each answer must resume another session");
             fixture.send_success(request);
-            second_attempts.extend(fixture.take_all_requests());
+            second_attempts.extend(fixture.take_all_requests().into_iter().map(clear_age));
         }
         assert_eq!(second_attempts, first_attempts);
         fixture.probe_count
@@ -67,7 +73,7 @@ fn broken_connection_resends_only_the_requests_of_its_group() {
         .core
         .handle_disconnect(fixture.now, Route { group, ..fixture.get_leader_route(ShardId(0)) });
     fixture.advance_ms(5);
-    assert_eq!(fixture.take_requests(), [request]);
+    assert_eq!(fixture.take_requests().map(clear_age), [request]);
 }
 
 #[test]

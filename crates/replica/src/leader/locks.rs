@@ -221,8 +221,8 @@ impl LockTable {
 
 #[cfg(test)]
 mod tests {
+    use flushline_protocol::InodeId;
     use flushline_protocol::LockMode::{Exclusive, Shared, Update};
-    use flushline_protocol::{FileTime, InodeId};
 
     use super::LockDuration::{Instant, UntilResolved};
     use super::*;
@@ -234,7 +234,7 @@ mod tests {
         mode: LockMode,
         duration: LockDuration,
     ) -> Option<u64> {
-        let task = TaskId(FileTime(0), task);
+        let task = TaskId(0, task);
         let locks = [Lock { object: Object::Contents(InodeId::ROOT), mode }];
         let blocker = table.find_blocker(task, &locks, duration);
         if let Some(blocker) = blocker.clone() {
@@ -259,7 +259,7 @@ mod tests {
     fn a_reader_behind_an_overdue_holder_stops_nobody() {
         let table = &mut LockTable::default();
         request_lock(table, 1, Update, UntilResolved);
-        assert!(table.set_lateness(TaskId(FileTime(0), 1), Lateness::Overdue));
+        assert!(table.set_lateness(TaskId(0, 1), Lateness::Overdue));
         assert_eq!(request_lock(table, 2, Shared, Instant), Some(1));
         assert_eq!(request_lock(table, 3, Update, UntilResolved), None);
     }
@@ -268,7 +268,7 @@ mod tests {
     fn a_reader_yields_again_only_to_a_long_overdue_holder() {
         for (lateness, expected) in [(Lateness::Overdue, Some(2)), (Lateness::LongOverdue, None)] {
             let table = &mut LockTable::default();
-            let [first, second] = [1, 3].map(|number| TaskId(FileTime(0), number));
+            let [first, second] = [1, 3].map(|number| TaskId(0, number));
             request_lock(table, 1, Update, UntilResolved);
             table.set_lateness(first, Lateness::Overdue);
             request_lock(table, 2, Shared, Instant);
@@ -291,10 +291,10 @@ mod tests {
             );
         }
         for task in 1..4 {
-            table.release(TaskId(FileTime(0), task));
+            table.release(TaskId(0, task));
             assert_eq!(request_lock(table, task + 1, Exclusive, UntilResolved), None);
         }
-        table.release(TaskId(FileTime(0), 4));
+        table.release(TaskId(0, 4));
         assert_eq!(table.object_count(), 0);
     }
 }

@@ -159,7 +159,7 @@ impl Leader {
     }
 
     fn spawn_task(&mut self, host: &mut Host, task: Task) {
-        let task_id = self.tasks.allocate_id_for(&task);
+        let task_id = self.tasks.allocate_id_for(&task, host.now);
         self.run_task(host, task_id, task);
     }
 

@@ -97,6 +97,7 @@ impl Leader {
         let mut draft = self.draft_entry(host, &[])?;
 
         let mut vote = proposal.clone();
+        vote.request.age_ms = task_id.compute_age_ms(host.now);
         vote.facts.retain(|fact| fact.object.shard() != shard);
         vote.facts.extend(facts);
         if is_settled {

@@ -242,7 +242,10 @@ impl Leader {
                 .ok()
                 .filter(|execution| is_local && execution.result.as_ref() == Ok(expected)),
             _ if is_local => evaluation.execution.ok(),
-            _ => return self.start_transaction(host, task, evaluation, predecessor),
+            _ => {
+                task.request.age_ms = task_id.compute_age_ms(host.now);
+                return self.start_transaction(host, task, evaluation, predecessor);
+            }
         };
         self.log_mutation(host, task_id, task, evaluation.locks, execution)
     }

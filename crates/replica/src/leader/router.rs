@@ -140,13 +140,14 @@ impl Router {
                 host.now + age.clamp(MIN_RETRANSMIT_DELAY, MAX_RETRANSMIT_DELAY);
             // A copy that still waits at the gate after this long is enough.
             if age < MIN_RETRANSMIT_DELAY || unanswered.dependency <= host.node.frontier().lsn {
-                send_to_leader(
-                    host,
-                    &self.hints,
-                    unanswered.shard,
-                    unanswered.dependency,
-                    unanswered.message.clone(),
-                );
+                let mut message = unanswered.message.clone();
+                if let TransactionMessage::Begin(proposal) | TransactionMessage::Vote(proposal) =
+                    &mut *message
+                {
+                    let request = &mut proposal.request;
+                    request.age_ms = request.age_ms.saturating_add(age.as_millis() as u64);
+                }
+                send_to_leader(host, &self.hints, unanswered.shard, unanswered.dependency, message);
             }
         }
     }

@@ -6,7 +6,7 @@ use flushline_namespace::key::Key;
 use flushline_namespace::value::MalformedRecord;
 use flushline_protocol::codec::DecodeError;
 use flushline_protocol::{
-    ClientId, ConnectionId, Decision, FileTime, Object, Proposal, ReplicaId, RequestId,
+    ClientId, ConnectionId, Decision, Object, Proposal, ReplicaId, RequestId, Timestamp,
     TransactionId,
 };
 use flushline_store::{CacheMiss, ReadToken};
@@ -14,17 +14,25 @@ use rustc_hash::FxHashMap;
 
 use super::requests::RequestTask;
 
-/// Orders tasks in the lock queues: by the time of their call, then by arrival.
+const NANOS_PER_MILLI: u64 = 1_000_000;
+
+/// Orders tasks in the lock queues: by the invocation of their call, in nanoseconds of the local
+/// clock, then by arrival.
 ///
-/// A call keeps its time on every participant, after an abort and under a new leader, so it waits
+/// A call keeps its age on every participant, after an abort and under a new leader, so it waits
 /// only for older calls. By arrival alone it would wait for a whole queue each time, meanwhile
-/// holding locks on earlier shards. A wrong client clock changes only the order.
+/// holding locks on earlier shards. The call's wall-clock time would starve a client whose clock is
+/// ahead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct TaskId(pub FileTime, pub u64);
+pub struct TaskId(pub i64, pub u64);
 
 impl TaskId {
-    pub const MIN: Self = Self(FileTime(i64::MIN), 0);
-    pub const MAX: Self = Self(FileTime(i64::MAX), u64::MAX);
+    pub const MIN: Self = Self(i64::MIN, 0);
+    pub const MAX: Self = Self(i64::MAX, u64::MAX);
+
+    pub fn compute_age_ms(self, now: Timestamp) -> u64 {
+        (now.0 as i64).abs_diff(self.0) / NANOS_PER_MILLI
+    }
 }
 
 pub enum Task {
@@ -103,14 +111,17 @@ pub struct Tasks {
 impl Tasks {
     pub fn allocate_id(&mut self) -> TaskId {
         self.id_count += 1;
-        TaskId(FileTime::default(), self.id_count)
+        TaskId(i64::MIN, self.id_count)
     }
 
-    pub fn allocate_id_for(&mut self, task: &Task) -> TaskId {
+    pub fn allocate_id_for(&mut self, task: &Task, now: Timestamp) -> TaskId {
         let id = self.allocate_id();
         match task {
             Task::Request(RequestTask { request, .. })
-            | Task::Participate(Proposal { request, .. }) => TaskId(request.call.time, id.1),
+            | Task::Participate(Proposal { request, .. }) => {
+                let age_ns = request.age_ms.saturating_mul(NANOS_PER_MILLI);
+                TaskId((now.0 as i64).saturating_sub_unsigned(age_ns), id.1)
+            }
             _ => id,
         }
     }

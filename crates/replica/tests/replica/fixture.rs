@@ -42,6 +42,7 @@ pub fn build_request(client: u64, sequence: u64, operation: Operation) -> Reques
         acknowledged_below: Sequence(1),
         after: None,
         mode: ReplyMode::Sync,
+        age_ms: 0,
         call: Call { caller: Credentials::default(), time: FileTime(1), operation },
     }
 }

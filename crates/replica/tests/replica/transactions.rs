@@ -113,9 +113,10 @@ fn older_call_takes_a_contended_lock_first_although_it_arrives_last() {
         cluster.call(build_request(3, 1, Operation::Link { parent: ROOT, name, inode: missing },)),
         []
     );
-    for (client, time) in [(4, 2), (5, 1)] {
+    // The wall clock of client 5 is 100 s ahead.
+    for (client, age_ms, time) in [(4, 1, 0), (5, 2, 100_000_000_000)] {
         let mut request = build_request(client, 1, link.clone());
-        request.call.time = FileTime(time);
+        (request.age_ms, request.call.time) = (age_ms, FileTime(time));
         cluster.send_request(request);
     }
     assert_eq!(cluster.run_for(Duration::from_millis(20)), []);
