@@ -25,8 +25,14 @@ beyond the threshold with replays before it expects each `ENOSPC`.
 
 Six seeds end in a recovery timeout. In the two examined (10006, 10019), two replicas had no data at the end: a
 follower that needs a snapshot formats its disk if two trees do not fit, and the fault makes both followers need
-one. The shard then waits for an operator, by the restart rule. This is open. Installing a snapshot range by range,
+one. The shard then waits for an operator, by the restart rule. Installing a snapshot range by range,
 in place, would avoid the format.
+
+With three replicas, only one follower can have formatted. The other left the shard to wait for its turn, and reported
+itself as a learner too. It answered no restart query or vote request, so the first never got its snapshot. With five, two
+could really format at once. A follower now keeps voting while it waits, and formats only if every peer reports flushed
+data and none asks meanwhile. The 24 seeds then have no recovery timeout. Three still have an exit for lack of space
+(10012, 10016, 10018). The last also has operation timeouts, which it does not have on the default disk.
 
 A reply alone cannot tell the checker about `ENOSPC`, because the client may die before it arrives. So the leader
 records which entry failed, and the checker accepts that only for a record-adding call on a shard whose disk trace

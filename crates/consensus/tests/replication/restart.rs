@@ -145,9 +145,14 @@ fn followers_without_space_format_their_disks_one_at_a_time() {
             cluster.power_off(followers[1]);
             cluster.apply_disk_fault(followers[1], DriveFault::Erase);
         }
-        // A transfer then outlasts the leader's quorum timeout.
         cluster.network.latency = Latency::from_millis(3.0, 3.0);
         cluster.start_all();
+        if is_second_erased {
+            // The next election needs the vote of the follower that waits for space.
+            cluster.run_for(millis(300));
+            cluster.kill_process(leader);
+            cluster.start_all();
+        }
         let mut were_empty = [false; 2];
         cluster.wait_until("both followers are rebuilt", |cluster| {
             let are_empty = followers.map(|index| {
