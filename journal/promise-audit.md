@@ -64,7 +64,7 @@ On a shared 32-core machine under heavy load, in the dev profile:
 | 9 to 11, final workload, commit d1df22b | 150 | 554 | 1,377,676 | 101 | 0 |
 | 1, the same, on 2 cores | 15 | 20 | 45,081 | 7 | 0 |
 
-## Review of three test changes
+## Review of test changes
 
 - **The XFS oracle (`crash-states.md`, item 4): justified.** It relaxes only a rename whose fsync cannot be shown to have
   returned before the power loss, and still requires the content under one of the two names.
@@ -75,3 +75,9 @@ On a shared 32-core machine under heavy load, in the dev profile:
 - **`is_shard_idle` requires flushed logs (`simulation.md`): justified.** The predicate only gained a condition, and no
   limit, seed or check changed. It does shift the timing of seed 6809, so that seed's pass proves little; the new seeds
   50000..53000 of that campaign all pass. Its 0.1 s deadline can still raise a false alarm if a slow flush meets no fault.
+- **`wrong-fsync` for overlapping fsyncs (`fe51060`): stricter about false success.** Every fsync that had to name a
+  mutation still must, and now so must an overlapping one that covers it. The only histories newly accepted name a loss
+  again before those overlapping fsyncs have returned. The added check relies on fsyncs returning in order, as the client's do.
+- **The partition script above: as strict.** The old expectation was false, because the group kept its quorum. That fault
+  still runs under all other checks, and the unchanged quorum check now follows a real loss of the quorum. It starts 0.3 to
+  1 s after the leader's isolation; the script that cuts the power of both followers covers the time before that.

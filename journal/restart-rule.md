@@ -31,7 +31,7 @@ chosen rule it finds none, with one replica that can lose data:
 
 ## Details that the first design missed
 
-- **Nothing needs to be stored.** The plan had a persistent "rebuilding" flag for a second crash during catch-up. But an
+- **Nothing needs to be stored.** The first design had a persistent "rebuilding" flag for a second crash during catch-up. But an
   old disk lacks that flag too, so the rule runs at every start, which also covers the second crash.
 - **The floor can vanish.** A reported position may be an uncommitted tail that is later truncated, and then no
   candidate qualifies. A replica below its floor keeps asking and uses each peer's lowest answer.

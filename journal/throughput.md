@@ -120,7 +120,7 @@ Parallel prepares save one flush, 8 to 16% of the latency of a three-shard trans
 every row that measures throughput, probably because other jobs paused; the first two show no gain in throughput. Under
 contention they have a worse median but, against expectation, a better maximum. Probably wait-die favours the oldest request, while
 a sequential attempt that aborted on a stale prediction went to the back of the queue. The queues have since been ordered
-by call time.
+by the age of the call.
 
 Sequential prepares stay. Two-shard transactions gain nothing, and the first prepare's position as the transaction id,
 on which recovery rests ([transactions.md](transactions.md)), does not exist when all prepare at once.
