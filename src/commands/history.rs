@@ -15,7 +15,7 @@ pub struct Arguments {
     #[arg(value_name = "DIR")]
     directory: PathBuf,
 
-    /// Skip the records before this time, as `explain` prints it
+    /// Skip the records before this time, as `explain` prints it. Only a simulation starts at 0
     #[arg(long, value_name = "SECONDS")]
     from: Option<f64>,
 
