@@ -14,6 +14,8 @@ const MIN_WINDOW_SIZE: usize = 4;
 const MAX_ROUND_TRIP_COUNT: usize = 100;
 /// A session without an answer leaves the window after this long, since it may wait for a lock.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(20);
+pub(crate) const MAX_RESUME_TIME: Duration =
+    ANSWER_TIMEOUT.saturating_mul(MAX_ROUND_TRIP_COUNT as u32);
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -98,6 +100,6 @@ mod tests {
             admission_count += count_admissions(&mut backlog, now);
         }
         assert_eq!(admission_count, 10_000);
-        assert!(now - Timestamp(0) < ANSWER_TIMEOUT * MAX_ROUND_TRIP_COUNT as u32);
+        assert!(now - Timestamp(0) < MAX_RESUME_TIME);
     }
 }

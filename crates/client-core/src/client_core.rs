@@ -207,8 +207,9 @@ impl<T> ClientCore<T> {
     }
 
     fn handle_hint(&mut self, sender: ReplicaId, hint: LeaderHint) {
+        let now = self.shared.now;
         let leader = self.shared.leader_mut(sender.shard);
-        let Some(confirmation) = leader.handle_hint(sender.index, hint) else { return };
+        let Some(confirmation) = leader.handle_hint(now, sender.index, hint) else { return };
         let deferred_sessions = leader.backlog.take_sessions();
         match confirmation {
             Confirmation::NewTerm => {

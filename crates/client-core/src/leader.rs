@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use flushline_protocol::{ClientId, LeaderHint, ReplicaIndex, Term, Timestamp};
 
-use crate::backlog::Backlog;
+use crate::backlog::{Backlog, MAX_RESUME_TIME};
 
 /// Probing starts once a shard with pending operations has sent no saved result for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
@@ -20,6 +20,8 @@ const OVERLOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// The most pending operations on an overloaded shard. Refused ones are retried, so only rejecting
 /// new ones reduces its load.
 const MAX_OVERLOADED_OPERATIONS: usize = 512;
+/// The most pending operations on a shard that count as the backlog of an ordinary outage.
+const MAX_BACKLOG_OPERATIONS: usize = 8192;
 
 #[derive(Default)]
 pub(crate) struct LeaderTracker {
@@ -29,6 +31,7 @@ pub(crate) struct LeaderTracker {
     is_confirmed: bool,
     pending_count: usize,
     last_overload: Option<Timestamp>,
+    last_leader_change: Option<Timestamp>,
     silent_since: Timestamp,
     last_probe: Option<Timestamp>,
     /// The time of this shard's entry in the timer queue.
@@ -74,8 +77,15 @@ impl LeaderTracker {
         self.pending_count -= 1;
     }
 
+    /// All sessions connect to a new leader and send their backlog, so it may refuse some requests
+    /// at a sustainable arrival rate. Such a refusal does not start an overload.
     pub(crate) fn handle_overload(&mut self, now: Timestamp) {
-        self.last_overload = Some(now);
+        let is_recent = |time: Timestamp| now - time < MAX_RESUME_TIME;
+        let is_resuming = self.last_leader_change.is_some_and(is_recent)
+            && self.pending_count <= MAX_BACKLOG_OPERATIONS;
+        if !is_resuming || self.last_overload.is_some_and(is_recent) {
+            self.last_overload = Some(now);
+        }
     }
 
     /// After an overload the limit doubles in each interval, so the load returns gradually.
@@ -96,6 +106,7 @@ impl LeaderTracker {
 
     pub(crate) fn handle_hint(
         &mut self,
+        now: Timestamp,
         sender: ReplicaIndex,
         hint: LeaderHint,
     ) -> Option<Confirmation> {
@@ -105,6 +116,9 @@ impl LeaderTracker {
             || is_known && self.is_confirmed
         {
             return None;
+        }
+        if !is_known {
+            self.last_leader_change = Some(now);
         }
         self.claim = hint;
         self.is_confirmed = true;

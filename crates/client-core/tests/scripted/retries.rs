@@ -217,6 +217,7 @@ fn overload_limits_new_operations_on_its_shard_and_the_limit_then_doubles() {
     let mut fixture = Fixture::new();
     fixture.submit_sync(build_read(0));
     let [request] = fixture.take_requests();
+    fixture.advance_ms(2000);
     fixture.send_refusal(&request, Refusal::Overloaded);
     for (shard, delay_ms, admitted_count) in
         [(0, 0, 511), (1, 0, 2000), (0, 1000, 512), (0, 2000, 2000)]
@@ -227,5 +228,34 @@ fn overload_limits_new_operations_on_its_shard_and_the_limit_then_doubles() {
             .iter()
             .map(|&sequence| Observed::Failed(sequence, Failure::QueueFull));
         assert_eq!(fixture.take_observed(), Vec::from_iter(rejections));
+    }
+}
+
+#[test]
+fn refusal_of_an_ordinary_backlog_after_a_failover_does_not_limit_new_operations() {
+    for case @ (was_overloaded, delay_ms, backlog_count, expected_admission_count) in [
+        (false, 1500, 1000, 2000),
+        (false, 1500, 8192, 0),
+        (false, 2500, 1000, 0),
+        (true, 1500, 0, 511),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.submit_sync(build_read(0));
+        let [request] = fixture.take_requests();
+        fixture.advance_ms(2000);
+        if was_overloaded {
+            fixture.send_refusal(&request, Refusal::Overloaded);
+        }
+        for _ in 0..backlog_count {
+            fixture.submit_sync(build_read(0));
+        }
+        fixture.hints[0] = build_hint(2, 1);
+        fixture.advance_ms(delay_ms);
+        let request = fixture.take_all_requests().pop().unwrap();
+        fixture.send_refusal(&request, Refusal::Overloaded);
+        for _ in 0..2000 {
+            fixture.submit_sync(build_read(0));
+        }
+        assert_eq!(2000 - fixture.take_observed().len(), expected_admission_count, "{case:?}");
     }
 }
