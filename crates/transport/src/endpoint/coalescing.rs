@@ -21,6 +21,7 @@ pub(super) struct Coalescer {
     sample_start: Timestamp,
     sparse_read_count: u32,
     dense_read_count: u32,
+    write_count: u32,
 }
 
 impl Coalescer {
@@ -28,9 +29,12 @@ impl Coalescer {
         self.iteration_start = now;
         let elapsed = now - self.sample_start;
         if elapsed >= SAMPLE_INTERVAL {
-            // Below one read per interval, a delay would form no batch.
+            // Below one read per interval, a delay would form no batch. A server that answers few
+            // requests is waiting for a flush. Coalescing would limit it to 1,000 log writes per
+            // second, too few for a flush stall to expose a large window of pending writes.
             let is_active = POLL_INTERVAL * self.sparse_read_count >= elapsed
-                && self.sparse_read_count > self.dense_read_count;
+                && self.sparse_read_count > self.dense_read_count
+                && 2 * self.write_count >= self.sparse_read_count;
             *self = Self { is_active, iteration_start: now, sample_start: now, ..Self::default() };
         }
     }
@@ -43,6 +47,10 @@ impl Coalescer {
         } else {
             self.dense_read_count += 1;
         }
+    }
+
+    pub fn record_write(&mut self) {
+        self.write_count += 1;
     }
 
     /// Returns how long to sleep before the next poll.
@@ -67,6 +75,7 @@ mod tests {
             now = now + Duration::from_secs(1) / read_count;
             coalescer.start_iteration(now);
             coalescer.record_read(&mut read_times[index % connection_count]);
+            coalescer.record_write();
         }
         coalescer.compute_delay(now)
     }
@@ -79,6 +88,16 @@ mod tests {
             let delay = simulate_reads(&mut coalescer, connection_count, read_count);
             assert_eq!(delay, Duration::ZERO, "connection_count {connection_count}");
         }
+    }
+
+    #[test]
+    fn unanswered_reads_are_not_delayed() {
+        let mut coalescer = Coalescer::default();
+        assert_eq!(simulate_reads(&mut coalescer, 4000, 5000), POLL_INTERVAL);
+        (0..250).for_each(|_| coalescer.record_read(&mut Timestamp(0)));
+        let now = coalescer.iteration_start + SAMPLE_INTERVAL;
+        coalescer.start_iteration(now);
+        assert_eq!(coalescer.compute_delay(now), Duration::ZERO);
     }
 
     #[test]

@@ -255,6 +255,9 @@ impl Endpoint {
             return false;
         }
         connection.is_write_queued = false;
+        if is_client || self.listener.is_none() {
+            self.coalescer.record_write();
+        }
         let result = if connection.is_write_blocked { Ok(()) } else { connection.write_output() };
         if is_client {
             self.client_backlog_bytes -= connection.backlog_bytes;
