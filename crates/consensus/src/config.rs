@@ -18,6 +18,7 @@ pub struct NodeConfig {
     pub timeouts: Timeouts,
     /// Joins after one election timeout even if some peers have not answered, and votes even with a
     /// disk known to be old or empty. Can lose saved entries unless this disk is current.
+    /// Applies only until the first join.
     pub override_restart_rule: bool,
 }
 

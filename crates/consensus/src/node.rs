@@ -300,7 +300,10 @@ impl Node {
             State::Restarting(query)
                 if query.is_complete(context) || Mutant::OldDiskVotes.is_active() =>
             {
-                State::Joined(Box::new(Member::new(context, query)))
+                let member = Member::new(context, query);
+                // The operator accepted the risk of this start, not that of a later disk failure.
+                context.config.override_restart_rule = false;
+                State::Joined(Box::new(member))
             }
             State::Damaged(query) if query.allows_format(context) => return self.format_store(),
             state => state,

@@ -197,6 +197,18 @@ fn corrupt_disk_is_not_formatted_while_a_peer_is_missing() {
 }
 
 #[test]
+fn override_does_not_apply_to_a_corruption_after_the_join() {
+    let mut cluster = Cluster::start_serving(7, 3);
+    cluster.power_off(2);
+    (0..2).for_each(|index| restart_with_override(&mut cluster, index));
+    let leader = cluster.wait_for_leader();
+    corrupt_disk(&mut cluster, leader);
+    cluster.run_for(millis(3000));
+    assert!(!cluster.get_node(leader).is_store_open());
+    assert_eq!(cluster.get_node(leader).get_status().awaited_replicas, [ReplicaIndex(2)]);
+}
+
+#[test]
 fn sole_replica_with_a_corrupt_disk_fails_at_every_start() {
     let mut cluster = Cluster::start_serving(8, 1);
     corrupt_disk(&mut cluster, 0);
