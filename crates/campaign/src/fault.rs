@@ -105,6 +105,8 @@ pub struct FaultConfig {
     pub direction: Option<Direction>,
     /// Whether a network fault also affects the targets' connections with clients.
     pub affects_clients: Option<bool>,
+    /// A partition separates the targets only from the other replicas of their shards.
+    pub within_shard: Option<bool>,
     pub loss_percent: Option<u8>,
     pub duplicate_percent: Option<u8>,
     pub max_delay_ms: Option<f64>,
@@ -114,12 +116,13 @@ pub struct FaultConfig {
 const COMMON_KEYS: &[&str] =
     &["kind", "name", "target", "count", "shards", "servers_percent", "at_s", "every_s"];
 
-const EXCLUSIVE_KEYS: [(&str, &str); 5] = [
+const EXCLUSIVE_KEYS: [(&str, &str); 6] = [
     ("pending_writes", "crash_point"),
     ("pending_writes", "freeze_s"),
     ("crash_point", "freeze_s"),
     ("crash_point", "disk"),
     ("crash_point", "leader_down"),
+    ("affects_clients", "within_shard"),
 ];
 
 impl FaultKind {
@@ -147,7 +150,9 @@ impl FaultKind {
                 &["duration_s"]
             }
             Self::CorruptBlock => &["duration_s", "leader_down"],
-            Self::Partition => &["duration_s", "background", "direction", "affects_clients"],
+            Self::Partition => {
+                &["duration_s", "background", "direction", "affects_clients", "within_shard"]
+            }
             Self::LossyNetwork => &[
                 "duration_s",
                 "background",

@@ -239,6 +239,8 @@ fn translate_network_rules(rules: &[NetworkRule]) -> BTreeSet<NetworkFault> {
     }
     let faults = faults.into_iter().map(|((targets, effect), links)| {
         let affects_clients = links.iter().any(|(peer, _)| **peer == EndpointSet::Clients);
+        let is_within_shard =
+            links.iter().any(|(peer, _)| matches!(peer, EndpointSet::ShardPeers(_)));
         let has_direction =
             |expected| links.iter().any(|&(_, is_outgoing)| is_outgoing == expected);
         let format_flag = |is_set, flag| if is_set { flag } else { "" };
@@ -248,6 +250,7 @@ fn translate_network_rules(rules: &[NetworkRule]) -> BTreeSet<NetworkFault> {
                 format_flag(!has_direction(false), " --one-way"),
                 format_flag(!has_direction(true), " --inbound"),
                 format_flag(affects_clients, " --clients"),
+                format_flag(is_within_shard, " --within-shard"),
             ]
             .concat(),
             (loss, duplicate, delay) => format!(

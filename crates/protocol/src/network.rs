@@ -66,6 +66,8 @@ pub enum EndpointSet {
     Clients,
     Replicas(Vec<ReplicaId>),
     ReplicasExcept(Vec<ReplicaId>),
+    /// The other replicas of these replicas' shards.
+    ShardPeers(Vec<ReplicaId>),
 }
 
 impl EndpointSet {
@@ -74,6 +76,9 @@ impl EndpointSet {
             (Self::All, _) | (Self::Clients, Endpoint::Client) => true,
             (Self::Replicas(replicas), Endpoint::Replica(id)) => replicas.contains(&id),
             (Self::ReplicasExcept(replicas), Endpoint::Replica(id)) => !replicas.contains(&id),
+            (Self::ShardPeers(replicas), Endpoint::Replica(id)) => {
+                !replicas.contains(&id) && replicas.iter().any(|replica| replica.shard == id.shard)
+            }
             _ => false,
         }
     }
@@ -174,6 +179,19 @@ impl NetworkFilter {
 mod tests {
     use super::*;
     use crate::*;
+
+    #[test]
+    fn shard_peers_exclude_targets_other_shards_and_clients() {
+        let build_id = |shard, index| ReplicaId {
+            shard: crate::ShardId(shard),
+            index: crate::ReplicaIndex(index),
+        };
+        let peers = EndpointSet::ShardPeers(vec![build_id(0, 0)]);
+        assert!(peers.contains(Endpoint::Replica(build_id(0, 1))));
+        assert!(!peers.contains(Endpoint::Replica(build_id(0, 0))));
+        assert!(!peers.contains(Endpoint::Replica(build_id(1, 1))));
+        assert!(!peers.contains(Endpoint::Client));
+    }
 
     #[test]
     fn one_way_partition_drops_one_direction_and_spares_clients() {

@@ -84,6 +84,9 @@ pub enum Fault {
         /// Lose the messages of clients too
         #[arg(long)]
         clients: bool,
+        /// Leave the links with other shards intact
+        #[arg(long)]
+        within_shard: bool,
     },
     /// Lose, duplicate and delay messages in both directions
     DegradeNetwork {
@@ -220,8 +223,13 @@ impl Fault {
             ..NetworkRule::default()
         };
         match *self {
-            Self::Partition { one_way, inbound, clients } => {
-                let mut peers = vec![EndpointSet::ReplicasExcept(replicas.to_vec())];
+            Self::Partition { one_way, inbound, clients, within_shard } => {
+                let build_peers = if within_shard {
+                    EndpointSet::ShardPeers
+                } else {
+                    EndpointSet::ReplicasExcept
+                };
+                let mut peers = vec![build_peers(replicas.to_vec())];
                 peers.extend(clients.then_some(EndpointSet::Clients));
                 let outgoing = peers.into_iter().map(|to| NetworkRule { to, ..rule.clone() });
                 let incoming = outgoing.clone().filter(|_| !one_way).map(reverse_rule);

@@ -59,6 +59,7 @@ fn each_kind_applies_its_actions_and_counts_its_failovers() {
         ("'disk-full', duration_s = 0.1", "set-disk-full set-disk-full power-on", 1),
         ("'partition', direction = 'inbound'", "", 1),
         ("'partition', direction = 'outbound'", "", 1),
+        ("'partition', within_shard = true", "", 1),
         ("'lossy-network', loss_percent = 100", "", 1),
         ("'clock-jump', target = 'follower'", "jump-clock", 0),
         ("'transfer-leadership'", "transfer-leadership", 0),

@@ -120,8 +120,13 @@ impl Planner<'_> {
             max_delay: Duration::from_secs_f64(fault.max_delay_ms.unwrap_or(0.0) / 1000.0),
             ..NetworkRule::default()
         };
-        let mut peers = vec![EndpointSet::ReplicasExcept(unaffected)];
-        peers.extend(fault.affects_clients.unwrap_or(true).then_some(EndpointSet::Clients));
+        let peers = if fault.within_shard == Some(true) {
+            vec![EndpointSet::ShardPeers(unaffected)]
+        } else if fault.affects_clients == Some(false) {
+            vec![EndpointSet::ReplicasExcept(unaffected)]
+        } else {
+            vec![EndpointSet::ReplicasExcept(unaffected), EndpointSet::Clients]
+        };
         let rules =
             build_rules(&self.targets, &peers, fault.direction.unwrap_or_default(), &effect);
         self.steps.push_back(Step::SetNetworkRules(rules));
