@@ -203,6 +203,14 @@ fn override_does_not_apply_to_a_corruption_after_the_join() {
     (0..2).for_each(|index| restart_with_override(&mut cluster, index));
     let leader = cluster.wait_for_leader();
     corrupt_disk(&mut cluster, leader);
+    cluster.wait_until("a scan detects the corruption", |cluster| {
+        let node = cluster.get_node(leader);
+        if node.is_store_open() {
+            // A cache miss starts the block read.
+            let _ = node.store_mut().scan(&[], None, |_, _| std::ops::ControlFlow::Continue(()));
+        }
+        !node.is_store_open()
+    });
     cluster.run_for(millis(3000));
     assert!(!cluster.get_node(leader).is_store_open());
     assert_eq!(cluster.get_node(leader).get_status().awaited_replicas, [ReplicaIndex(2)]);
