@@ -33,6 +33,13 @@ middle participant to abort a committed rename, which then allowed a directory c
 `scenarios/cross-shard/vote-to-deposed-leader.scenario` reproduces it on both drivers. The model has one leader per shard
 at a time, and no simulated seed had reported it. Only a bound in the decider's own log rejects a vote now, once it is saved.
 
+A million simulated failovers missed it. The bug needs a deposed leader that other shards still reach, and every campaign
+partition cut a leader off from all servers. `within_shard` now cuts it off from its own shard only, and the embedded
+campaign uses it: seeds 0 to 1,499 pass, with 25,349 failovers. The guess that this fault alone would find the bug was
+wrong: with the fix reverted, the same seeds pass too. A middle participant must also miss the decision and repeat its vote
+to that leader before it steps down, which the scenario arranges with pauses. So the scenario remains the only regression
+test.
+
 ## Correcting the lock set
 
 The origin predicts the locks from unlocked reads. If the target of a rename changes meanwhile, the decider finds a
