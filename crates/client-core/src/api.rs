@@ -29,6 +29,10 @@ pub struct Config {
     pub operation_timeout: Duration,
     /// The limit on unresolved operations of all sessions; see [`Failure::QueueFull`].
     pub max_pending_operations: usize,
+    /// Fail new operations with [`Failure::QueueFull`] while their shard is overloaded, instead of
+    /// retrying them. This keeps throughput near its peak when arrivals do not wait for results. It
+    /// is off because a caller that does wait would only get errors. See `journal/overload.md`.
+    pub sheds_load: bool,
     /// The number of inode ids per grant. The next grant is requested when half are left.
     pub ids_per_grant: u32,
     /// Whether to emit [`Output::Record`].
@@ -45,6 +49,7 @@ impl Config {
             grant_client,
             operation_timeout: Self::DEFAULT_OPERATION_TIMEOUT,
             max_pending_operations: 1 << 17,
+            sheds_load: false,
             ids_per_grant: 1 << 14,
             is_recording: false,
         }

@@ -130,6 +130,7 @@ impl Workload {
             // The margin is for the core's own id grants.
             max_pending_operations: 2 * MAX_PENDING_OPERATIONS,
             is_recording: true,
+            sheds_load: true,
             ..Config::new(shard_count, replica_count, self.get_client_id(0))
         }
     }

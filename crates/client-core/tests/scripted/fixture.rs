@@ -67,7 +67,7 @@ impl Fixture {
     }
 
     pub fn with_config(edit_config: impl FnOnce(&mut Config)) -> Self {
-        let mut config = Config::new(2, 3, GRANT_CLIENT);
+        let mut config = Config { sheds_load: true, ..Config::new(2, 3, GRANT_CLIENT) };
         config.operation_timeout = Duration::from_millis(TIMEOUT_MS);
         config.is_recording = true;
         edit_config(&mut config);
