@@ -11,7 +11,8 @@ use super::Cluster;
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A scan may be the first to read a corrupted block, after which the replica rebuilds itself.
-const MAX_SCAN_ATTEMPTS: usize = 3;
+/// A leader may also evict a dead client meanwhile.
+const MAX_SCAN_ATTEMPTS: usize = 8;
 
 impl<T> Cluster<T> {
     /// Runs until every shard has a leader, equal frontiers, and no lock or waiter. Returns false
@@ -37,14 +38,29 @@ impl<T> Cluster<T> {
                 self.record_harness_event(HarnessEvent::FinalStatus { replica, status });
             }
         }
-        for replica in self.config.list_replicas() {
-            let events = (0..MAX_SCAN_ATTEMPTS).find_map(|attempt| {
-                (attempt == 0 || self.wait_until_idle()).then(|| self.scan_replica(replica))?
-            });
+        for (replica, events) in self.config.list_replicas().zip(self.scan_unchanged_replicas()) {
             for event in events.into_iter().flatten() {
                 self.recorder.record_event(self.now(), Source::Scan(replica), Event::Scan(event));
             }
         }
+    }
+
+    /// Repeats the scans until all succeed while no log grows, or the attempts are used up.
+    fn scan_unchanged_replicas(&mut self) -> Vec<Option<Vec<ScanEvent>>> {
+        let list_log_ends = |cluster: &Self| -> Vec<_> {
+            let replicas = cluster.config.list_replicas();
+            replicas.map(|replica| Some(cluster.get_status(replica, false)?.log.appended)).collect()
+        };
+        let mut scans = Vec::new();
+        for _ in 0..MAX_SCAN_ATTEMPTS {
+            let log_ends = list_log_ends(self);
+            scans = self.config.list_replicas().map(|replica| self.scan_replica(replica)).collect();
+            let is_complete = scans.iter().all(Option::is_some) && log_ends == list_log_ends(self);
+            if is_complete || !self.wait_until_idle() {
+                break;
+            }
+        }
+        scans
     }
 
     /// Clients renew subscriptions and resend timed-out mutations by themselves, and the network
