@@ -6,8 +6,7 @@ use std::time::{Duration, Instant};
 use flushline_campaign::Campaign;
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
-use flushline_minimize::{Minimizer, Script, scale_down_campaign};
-use rayon::prelude::*;
+use flushline_minimize::{Minimizer, Reproducer, SeedEvent, scale_down_campaign};
 
 use super::explain::RecordedReport;
 use crate::exit::{Exit, reject_input};
@@ -37,11 +36,11 @@ pub struct Arguments {
     #[arg(long, value_name = "N", default_value = "500")]
     max_seeds: NonZeroUsize,
 
-    /// Stop after this time, and print the shortest scenario so far
+    /// Stop after this time, and print the shortest scenario so far; each seed gets a third of it
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     timeout: u32,
 
-    /// The number of threads; the result does not depend on it [default: the number of cores]
+    /// The number of threads; affects the result only through timeouts [default: the number of cores]
     #[arg(long, value_name = "N")]
     jobs: Option<NonZeroUsize>,
 }
@@ -66,18 +65,31 @@ impl Arguments {
         let minimizer = Minimizer { rule, mutant, deadline };
         let thread_count = self.jobs.map_or(0, usize::from);
         rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global()?;
-        let Some((seed, script)) = search_seeds(&minimizer, &campaign, self.max_seeds.get())?
+        let (mut passed_count, mut failed_count) = (0, 0);
+        let report_event = |seed, event| match event {
+            SeedEvent::Passed => passed_count += 1,
+            SeedEvent::NotReproduced => {
+                failed_count += 1;
+                eprintln!("seed {seed} breaks {rule}, but its transcription as a scenario did not");
+            }
+            SeedEvent::Reproduced { step_count } => {
+                let elapsed_s = start_time.elapsed().as_secs_f64();
+                eprintln!("seed {seed}: {step_count} steps after {elapsed_s:.1} s");
+            }
+        };
+        let reproducer = minimizer
+            .find_reproducer(&campaign, self.max_seeds.get(), report_event)
+            .map_err(reject_input)?;
+        let Some(Reproducer { script, seed, original_step_count, has_timed_out }) = reproducer
         else {
+            eprintln!(
+                "no reproducer found: {failed_count} of {} simulated seeds break {rule}; \
+                 --max-seeds and --timeout extend the search",
+                passed_count + failed_count
+            );
             return Ok(Exit::Inconclusive);
         };
-        let print_progress = |script: &Script| {
-            let elapsed_s = start_time.elapsed().as_secs_f64();
-            eprintln!("seed {seed}: {} steps after {elapsed_s:.1} s", script.count_steps());
-        };
-        print_progress(&script);
-        let original_step_count = script.count_steps();
-        let script = minimizer.reduce_script(script, print_progress);
-        if minimizer.has_timed_out() {
+        if has_timed_out {
             eprintln!("stopped at --timeout {}; a shorter scenario may exist", self.timeout);
         }
         if script.damages_majority() {
@@ -111,34 +123,4 @@ fn parse_command(command: &str) -> anyhow::Result<(String, Option<Mutant>)> {
         name.parse().map_err(|_| reject_input(format!("this build has no mutant {name}")))
     });
     Ok((subcommand.clone(), mutant.transpose()?))
-}
-
-/// Returns the first seed that breaks the rule both as a campaign and as a scenario.
-fn search_seeds(
-    minimizer: &Minimizer,
-    campaign: &Campaign,
-    max_seed_count: usize,
-) -> anyhow::Result<Option<(u64, Script)>> {
-    let (rule, mut seed_count, mut failed_count) = (minimizer.rule, 0, 0);
-    while seed_count < max_seed_count && !minimizer.has_timed_out() {
-        let batch_size = seed_count.clamp(1, rayon::current_num_threads());
-        let offsets = seed_count..max_seed_count.min(seed_count + batch_size);
-        let seeds = offsets.into_par_iter().map(|offset| campaign.seed.wrapping_add(offset as u64));
-        let results: Vec<_> =
-            seeds.map(|seed| (seed, minimizer.transcribe_seed(campaign, seed))).collect();
-        for (seed, result) in results {
-            seed_count += 1;
-            let Some(script) = result.map_err(reject_input)? else { continue };
-            if let Some(script) = minimizer.reproduce_violation(&script) {
-                return Ok(Some((seed, script)));
-            }
-            failed_count += 1;
-            eprintln!("seed {seed} breaks {rule}, but its transcription as a scenario did not");
-        }
-    }
-    eprintln!(
-        "no reproducer found: {failed_count} of {seed_count} simulated seeds break {rule}; \
-         --max-seeds and --timeout extend the search"
-    );
-    Ok(None)
 }

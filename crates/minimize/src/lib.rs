@@ -7,6 +7,7 @@
 mod reduce;
 mod scale;
 mod script;
+mod search;
 mod transcribe;
 
 use std::time::Instant;
@@ -18,8 +19,9 @@ use flushline_sim::{RunOptions, record_inputs};
 
 pub use scale::scale_down_campaign;
 pub use script::Script;
+pub use search::{Reproducer, SeedEvent};
 
-/// Runs candidates on the current rayon pool. Results do not depend on its size.
+/// Runs candidates on the current rayon pool. Its size affects results only through timeouts.
 #[derive(Clone, Copy)]
 pub struct Minimizer {
     /// The rule that every accepted candidate breaks.
@@ -31,7 +33,7 @@ pub struct Minimizer {
 
 impl Minimizer {
     /// If `seed` breaks the rule, returns its operations and faults up to the violation.
-    pub fn transcribe_seed(
+    fn transcribe_seed(
         &self,
         campaign: &Campaign,
         seed: u64,
@@ -44,7 +46,7 @@ impl Minimizer {
         Ok(Some(transcribe::transcribe_inputs(&campaign.resolve(seed)?, inputs, violation.time)))
     }
 
-    pub fn has_timed_out(&self) -> bool {
+    fn has_timed_out(&self) -> bool {
         Instant::now() >= self.deadline
     }
 }

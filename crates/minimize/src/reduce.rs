@@ -22,13 +22,13 @@ type StepEdit = fn(&mut Script, Range<usize>) -> bool;
 
 impl Minimizer {
     /// Returns `script` with a seed under which it breaks the rule.
-    pub fn reproduce_violation(&self, script: &Script) -> Option<Script> {
+    pub(crate) fn reproduce_violation(&self, script: &Script) -> Option<Script> {
         let build_candidate = |seed| Some(Script { seed: seed as u64, ..script.clone() });
         Some(self.find_failing(REPRODUCTION_SEED_COUNT as usize, 1, build_candidate)?.1)
     }
 
     /// `script` must break the rule, and so does the result.
-    pub fn reduce_script(
+    pub(crate) fn reduce_script(
         &self,
         mut script: Script,
         mut report_progress: impl FnMut(&Script),
