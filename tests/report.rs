@@ -71,6 +71,14 @@ fn passing_run_shows_every_promise_chart_and_crash() {
 }
 
 #[test]
+fn run_without_faults_does_not_exercise_reachability_or_barrier() {
+    let (directory, _) = run_simulation("--seed 1 --set schedule.sampled_faults=0", 0);
+    for name in ["report.html", "junit.xml"] {
+        assert_eq!(read_file(&directory, name).matches("not exercised").count(), 2, "{name}");
+    }
+}
+
+#[test]
 fn missed_requirement_is_a_junit_failure() {
     let (directory, _) = run_simulation("--seed 1 --set require.failovers=1000", 3);
     assert!(read_file(&directory, "junit.xml").contains("<failure message=\"require.failovers:"));

@@ -137,6 +137,9 @@ pub struct Measurements {
     /// The longest path of simultaneous wait-for edges on distinct shards.
     pub lock_chain_depth: u32,
     pub crashes: Vec<CrashSummary>,
+    /// How often a replica froze, on command or at a crash point.
+    #[serde(default)]
+    pub freeze_count: u64,
 }
 
 /// The conditions on the shards of one fault.

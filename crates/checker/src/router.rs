@@ -18,6 +18,7 @@ pub(crate) struct Router {
     /// The records to route next.
     pub batch: Vec<(Source, Record)>,
     record_count: u64,
+    freeze_count: u64,
     /// The time of the latest record.
     pub now: Timestamp,
     /// The same for each stream.
@@ -45,6 +46,7 @@ impl Router {
             replica_count: config.replica_count,
             batch: Vec::new(),
             record_count: 0,
+            freeze_count: 0,
             now: Timestamp(0),
             stream_ends: FxHashMap::default(),
             inboxes: shards.clone().map(|_| Inbox::new()).collect(),
@@ -163,7 +165,10 @@ impl Router {
                 self.update_coverage(time, replica, |coverage| coverage.clock_jumps += 1)
             }
             ServerEvent::StoppedLeading => self.waits.remove_waits(|other| other == replica),
-            ServerEvent::Frozen { .. } => drop(failovers.stop_replica(time, replica)),
+            ServerEvent::Frozen { .. } => {
+                self.freeze_count += 1;
+                failovers.stop_replica(time, replica);
+            }
             ServerEvent::Thawed if failovers.is_leader(replica) => {
                 failovers.resume_replica(replica);
                 self.faults.add_service_start(time, replica.shard);
@@ -209,6 +214,7 @@ impl Router {
     pub fn take_measurements(&mut self) -> Measurements {
         let mut measurements = Measurements {
             record_count: self.record_count,
+            freeze_count: self.freeze_count,
             operations: std::mem::take(&mut self.clients.counts),
             fault_coverage: std::mem::take(&mut self.clients.fault_coverage),
             lock_chain_depth: self.waits.measure_max_depth(),

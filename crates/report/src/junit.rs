@@ -23,6 +23,11 @@ pub fn build_junit_report(report: &Report) -> quick_junit::Report {
         let status = match evaluate_promise(report, promise) {
             PromiseVerdict::Pass => TestCaseStatus::success(),
             PromiseVerdict::Unverified => TestCaseStatus::skipped(),
+            PromiseVerdict::NotExercised => {
+                let mut status = TestCaseStatus::skipped();
+                status.set_message("not exercised");
+                status
+            }
             PromiseVerdict::Violated(violations) => {
                 let mut status = build_status(NonSuccessKind::Failure, &violations);
                 status.set_message(&violations[0].message);

@@ -30,6 +30,8 @@ enum PromiseVerdict<'a> {
     Pass,
     /// An error or an incomplete history may hide a violation.
     Unverified,
+    /// The run has no event to which the promise applies.
+    NotExercised,
     /// Not empty; earliest first.
     Violated(Vec<&'a Violation>),
 }
@@ -39,9 +41,19 @@ fn evaluate_promise(report: &Report, promise: Promise) -> PromiseVerdict<'_> {
         report.violations.iter().filter(|violation| violation.promise == promise).collect();
     if !violations.is_empty() {
         PromiseVerdict::Violated(violations)
-    } else if report.errors.is_empty() && report.gaps.is_empty() {
+    } else if !report.errors.is_empty() || !report.gaps.is_empty() {
+        PromiseVerdict::Unverified
+    } else if is_promise_exercised(report, promise) {
         PromiseVerdict::Pass
     } else {
-        PromiseVerdict::Unverified
+        PromiseVerdict::NotExercised
+    }
+}
+
+fn is_promise_exercised(report: &Report, promise: Promise) -> bool {
+    match promise {
+        Promise::Reachability => !report.crashes.is_empty(),
+        Promise::Barrier => report.measurements.freeze_count > 0,
+        _ => true,
     }
 }

@@ -69,6 +69,7 @@ fn render_summary(report: &Report) -> Markup {
                     @match evaluate_promise(report, promise) {
                         PromiseVerdict::Pass => li.pass { b { "✓ " (promise) } small { "no violation" } },
                         PromiseVerdict::Unverified => li.unverified { b { "? " (promise) } small { "not verified" } },
+                        PromiseVerdict::NotExercised => li.unverified { b { "– " (promise) } small { "not exercised" } },
                         PromiseVerdict::Violated(violations) => li.violation {
                             b { "✗ " (promise) }
                             @for violation in violations { a href={ "#" (violation.rule) } { (violation.rule) } }
