@@ -24,3 +24,9 @@ Throughput rises under overload, because reads carry more requests. So the overl
 A second run of the chosen design, at a load average of 108 and after read coalescing and input prefetching were
 added, missed: 28% of a peak of 28,500/s, and no recovery within 7 s, though with no timeout or election. The cause is
 not established, so the 80% and 5 s targets are met in one run of two.
+
+## Shedding is for open loops
+
+With shedding on for every client, the large-directory test, a closed loop of 1,024 creates, failed with `QueueFull` as
+soon as its leader fell briefly behind; a mount would have returned `EAGAIN`. A caller that waits for results needs no
+shedding, so `Config::sheds_load` is off by default and the campaign workload turns it on.
