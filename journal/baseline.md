@@ -25,6 +25,18 @@ and left 2.4 to 2.5 GB. `replay`, run for seed 1, reproduced 648 of 648 images f
 Many changes lie between the two commits, and none was timed alone. One of them moved the decoding of the history off
 the checker's routing thread. The CPU figure is the report's `cpu_s.total`; the VM's host measured 10 to 19% more.
 
+The same comparison after the work in `nightly-cost.md` and `throughput.md`, with seeds 101, 102 and 103:
+
+| | `baseline` | `905d89d` |
+|---|---|---|
+| Verdict | pass, `no-result` (the harness race described below), pass | pass, pass, pass |
+| Command to verdict, s | 135.2, 115.6, 107.1 | 89.1, 89.0, 87.7 |
+| Stall p50, ms | 359, 327, 325 | 267, 267, 266 |
+| Stall p99, ms | 908, 1,381, 1,055 | 283, 281, 280 |
+| Healthy latency p99, ms | 827, 668, 414 | 15.9, 16.3, 15.1 |
+| Operations that timed out | 7,755, 9,023, 3,868 | 0, 0, 0 |
+| CPU per operation, µs | 294, 306, 300 | 172, 175, 161 |
+
 ## Runs on a starved machine
 
 The first three complete nightlies (seed 1) shared their 32 cores with compilers and seed sweeps. None found a safety violation, and none passed.
