@@ -23,10 +23,40 @@ Throughput rises under overload, because reads carry more requests. So the overl
 
 A second run of the chosen design, at a load average of 108 and after read coalescing and input prefetching were
 added, missed: 28% of a peak of 28,500/s, and no recovery within 7 s, though with no timeout or election. The cause is
-not established, so the 80% and 5 s targets are met in one run of two.
+not established, so the 80% and 5 s targets were met in one run of two.
 
 ## Shedding is for open loops
 
 With shedding on for every client, the large-directory test, a closed loop of 1,024 creates, failed with `QueueFull` as
 soon as its leader fell briefly behind; a mount would have returned `EAGAIN`. A caller that waits for results needs no
 shedding, so `Config::sheds_load` is off by default and the campaign workload turns it on.
+
+## Release builds
+
+The miss did not recur in five runs, all with seed 1. The guess that few cores alone cause it was wrong, so its cause
+is still unknown.
+
+| Code | Peak per second | Under overload | Recovery |
+|---|---|---|---|
+| 40443bb | 41,300 | 100% | 0.3 s |
+| 2d91b75, every process on two cores | 19,700 | 100% | 2.3 s |
+| 48472ba | 42,100 | 100% | 0.6 s |
+| 7ece7d4 | 34,700 | 84% | 0.8 s |
+| 7ece7d4 with the third rule below | 32,500 | 100% | 0.6 s |
+
+## Shedding after failovers
+
+One refusal limited a client process to 512 pending operations, which the backlog of an outage can exceed by itself.
+A nightly shortened to 88 failovers, one run per row, so the machine's load confounds the comparison:
+
+| A refusal starts shedding | Idle CPU | Refused operations | Verdict |
+|---|---|---|---|
+| Always (40443bb) | 1 to 29% | 5,461 | Pass |
+| In the first 2 s with a leader, only above 8,192 pending (48472ba, chosen) | Not noted | 0 | Pass |
+| The same, at 7ece7d4 | 6 to 33% | 18,435 | 98.7% offered |
+| Only above 4,096 pending, at any time (not kept) | 1 to 9% | 20,978 | 98.3% offered |
+
+So the problem is not solved. In the third run, one replica of shard 0 sent 16,943 refusals within a second; the history
+does not record their reason. Whether the coalescing change of 7ece7d4 contributed was not isolated. The third rule
+passed mixed-faults and maintenance with about half of the CPU idle, but it showed no gain here, and the p99 of the
+overload campaign was 3.1 s instead of 0.5 to 0.8 s.

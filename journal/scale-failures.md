@@ -23,7 +23,8 @@ The timestamp needs no new state and survives elections. The guess that repeated
 call aborted more than 6 times in any variant. Aborts still have no bound.
 
 A waiter also gave up its queue positions behind every holder older than 100 ms, so a series of slow holders could
-overtake it forever. Now it does so a second time only behind a holder older than 1 s.
+overtake it forever. Now it does so a second time only behind a holder older than 5 s. That threshold was 1 s
+(the "1 s rule" below) until 839f234: readers of a popular directory still yielded to every whole-shard outage.
 
 ## Measurements that would have proved nothing
 
@@ -47,7 +48,7 @@ None of these broke a safety promise. Load averages are those of the whole machi
 | rename-storm, nine times | 42 to 157 | Timeouts, four times as `unexplained-timeout` | 15 cores or fewer, of the 19 or more that it uses. Three of the runs tried longer stalls, fewer contended names or wider spacing; none of that was kept. |
 | rename-storm | 20 to 31 | Slowest rename 9.5 s; deep chains in 2 of 5 first and middle faults | That rename waited for one name which 34 operations/s competed for, behind a waiter that kept yielding. Before the 1 s rule. |
 
-rename-storm has not passed on real processes. In the simulator, which has no CPU limit, 6 of its 15 power losses gave
+rename-storm had not yet passed on processes. In the simulator, which has no CPU limit, 6 of its 15 power losses gave
 23,700 renames/s, a chain of depth 14 or more at each, and a slowest operation of 0.71 s (0.74 s without the 1 s rule).
 That points at CPU time, but only a run on an idle machine can show it. The 1 s rule has a unit test and no measured gain.
 
@@ -55,3 +56,28 @@ The reduced fsync-freeze once reported `wrong-scan` on 2 cores: a follower's dir
 history was not kept, and 28 similar runs did not repeat it, so the cause is unconfirmed. Two flaws of the harness would
 give that result together: it could judge the cluster idle from old statuses, and a scan reported the LSN of its last
 page only. It now confirms with new statuses, and reports the first page's LSN, which makes such a scan a gap.
+
+## Release builds, with the idle CPU recorded
+
+The load average proved a poor guide, so these runs sampled the machine's idle share every 5 s.
+
+| rename-storm at | Idle | Result |
+|---|---|---|
+| 40443bb | 37%, then 2 to 6% | `unexplained-timeout`; 3,923 timeouts. The backlog grew from the moment that builds started. |
+| 2d91b75 | 25 to 30% | Pass; slowest operation 1.7 s |
+| 2d91b75, seed 2 | Not noted | Pass; 2.3 s |
+| 48472ba | 4 to 21% | 13.4 s; a deep chain in 1 of 5 faults on the first shard. The backlog grew while 4% was idle. |
+| 7ece7d4 | 35 to 44% | Pass; 1.9 s; a deep chain in 3 of 5 faults on the first shard, which is the minimum |
+
+A profile of the servers is flat: 49% in the kernel, and no function of ours above 3%. So nothing was changed for this
+campaign. The passes come after 2d91b75, which orders lock queues by the age of a call; its own gain was not measured.
+
+**Read coalescing broke flush-window.** At 48472ba it reached 8,950 pending writes, although two thirds of the CPU were
+idle in the first stalls. A leader writes once per loop iteration, and coalescing allows one iteration per millisecond,
+so each stall ran into its 10 s timeout; 9,818 operations timed out. A longer stall would have changed the test. Instead,
+7ece7d4 stops coalescing while an endpoint has fewer than half as many writes as sparse reads, and the campaign passed.
+This serves only the size of the window. It costs wakeups during a stall, which were not measured separately.
+
+mixed-faults passed at 40443bb with 2,492 refused operations, and at 48472ba with none; maintenance and fsync-freeze
+passed at 48472ba. At 7ece7d4 all three were inconclusive, with no idle CPU for most of each run (docs/performance.md).
+They were not repeated at that commit. No run of this section broke a safety promise.
