@@ -61,3 +61,11 @@ positions.
 A directory move locks the parent pointers from the destination up to the source's parent or the root. The starting
 design locked both chains up to their common ancestor. The source's chain is not needed: the locked path alone proves
 that the destination is not below the moved directory, and it saves one round trip per level.
+
+## A message storm between two leaders
+
+Nine of 250 simulator sweeps never finished; seeds 208854 and 245286 are from two of them. A leader took the sender of
+any transaction message for the leader of that shard, and sent a new leader everything that was unanswered. With a
+deposed leader and its successor both reachable, each answer changed the guess and caused many more messages. Only the
+partition within a shard keeps two leaders reachable for long enough. The known leader now changes only with a higher
+term, so there is at most one such retransmission per term.

@@ -45,7 +45,7 @@ impl Leader {
         from: ReplicaId,
         message: TransactionMessage,
     ) {
-        self.handle_leader_hint(host, from.shard, self.router.infer_hint(from));
+        self.router.verify_sender(host, from);
         match message {
             // The origin repeats these. Later steps are always accepted, because they free locks.
             TransactionMessage::Fetch { .. } | TransactionMessage::Begin(_)

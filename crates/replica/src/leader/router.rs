@@ -101,15 +101,19 @@ impl Router {
         self.unanswered.remove(&exchange);
     }
 
-    /// Returns the hint that follows from `sender` acting as the leader of its shard.
-    pub fn infer_hint(&self, sender: ReplicaId) -> LeaderHint {
-        LeaderHint { leader: Some(sender.index), ..self.hints[usize::from(sender.shard.0)] }
+    /// Asks `sender`, which acts as a leader, for its term unless it is the known leader. Trusting
+    /// it outright would let a deposed leader and its successor trigger retransmissions in turn,
+    /// each of which causes more.
+    pub fn verify_sender(&self, host: &mut Host, sender: ReplicaId) {
+        if self.hints[usize::from(sender.shard.0)].leader != Some(sender.index) {
+            host.gate.send_leader_query(sender);
+        }
     }
 
     /// Returns whether `hint` names a new leader, which then gets every unanswered message.
     pub fn update_hint(&mut self, host: &mut Host, shard: ShardId, hint: LeaderHint) -> bool {
         let known = &mut self.hints[usize::from(shard.0)];
-        if hint.leader.is_none() || hint.term < known.term || hint == *known {
+        if hint.leader.is_none() || hint.term <= known.term {
             return false;
         }
         *known = hint;
