@@ -47,9 +47,10 @@ the final scan. Both are fixed.
 | 48 + 15 | 16 | 62,500/s | Pass |
 | 192 + 58 | 64 | 250,000/s | `liveness` violation (timeouts); 81% of the load offered; 100 failovers |
 | 192 + 58 | 64 | 125,000/s | `liveness` violation (timeouts); 100 failovers |
+| 144 + 76, the fastest of the 250 | 48 | 187,500/s | `liveness` violation (timeouts); 86% offered; so a few slow machines are not the cause |
 
-Neither failed run broke a safety promise, and neither reached its final scan. One load machine was sampled in the
-second: it had no idle time, 34% of its core was stolen by its host, the tunnel took 45% and the load process 10%. The
+No failed run broke a safety promise, and none reached its final scan. One load machine was sampled at
+125,000/s: it had no idle time, 34% of its core was stolen by its host, the tunnel took 45% and the load process 10%. The
 likely cause is that a load process spreads the same rate over four times as many connections, so fewer requests share
 a packet. Since 250 machines were not clean, 1,000 were not tried. The next steps are to batch by machine instead of by
 shard, and to check on the agents: all history passes through the controller, whose merge is one thread.
