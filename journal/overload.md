@@ -60,3 +60,6 @@ So the problem is not solved. In the third run, one replica of shard 0 sent 16,9
 does not record their reason. Whether the coalescing change of 7ece7d4 contributed was not isolated. The third rule
 passed mixed-faults and maintenance with about half of the CPU idle, but it showed no gain here, and the p99 of the
 overload campaign was 3.1 s instead of 0.5 to 0.8 s.
+
+On two cores, the overload test once queued 77,000 `readdir` calls on one shared connection before shedding began, and
+1,678 timed out. A client that sheds now also limits each shard to 32,768 pending operations, refusals or not.

@@ -119,7 +119,7 @@ impl<T> ClientCore<T> {
                 self.handle_not_leader(sender, id.client, hint);
             }
             ServerMessage::Refusal { id, reason } => {
-                if reason == Refusal::Overloaded && self.shared.config.sheds_load {
+                if reason == Refusal::Overloaded {
                     self.shared.leader_mut(sender.shard).handle_overload(now);
                 }
                 if let Some(session) = self.sessions.get_mut(&id.client) {

@@ -78,7 +78,8 @@ impl<T> Shared<T> {
 
     pub(crate) fn can_admit_operation(&self, shard: ShardId) -> bool {
         self.pending_count < self.config.max_pending_operations
-            && self.leaders[usize::from(shard.0)].can_admit_operation(self.now)
+            && (!self.config.sheds_load
+                || self.leaders[usize::from(shard.0)].can_admit_operation(self.now))
     }
 
     pub(crate) fn add_operation(&mut self, shard: ShardId) {
