@@ -81,3 +81,30 @@ This serves only the size of the window. It costs wakeups during a stall, which 
 mixed-faults passed at 40443bb with 2,492 refused operations, and at 48472ba with none; maintenance and fsync-freeze
 passed at 48472ba. At 7ece7d4 all three were inconclusive, with no idle CPU for most of each run (docs/performance.md).
 They were not repeated at that commit. No run of this section broke a safety promise.
+
+## Results by commit
+
+`flushline run campaigns/NAME.toml`: 16 shards, 4,000 clients, seed 1, release build. One run at each of two commits, on
+a shared 32-core AMD EPYC machine. In the runs marked *starved*, other jobs left under 5% of the CPU idle for some or all
+of the time. Give these campaigns an idle machine; `rename-storm` uses 16 cores on average.
+
+| Campaign | Commit | Verdict | Measured |
+|---|---|---|---|
+| `rename-storm` | 7ece7d4 | `pass`, 35 s | 23,600 renames/s, 92% cross-shard; chain depth 15; 15 failovers; slowest operation 1.9 s; depth 8 in 3, 5 and 5 of the first, middle and last shard's faults (minimum 3) |
+| | 48472ba | `inconclusive`, starved | Slowest operation 13.4 s; depth 8 in 1 fault on the first shard |
+| `flush-window` | 7ece7d4 | `pass`, 28 s | 9 disks with 10,000 pending writes, up to 9,859 of them overwrites; all 27 crashes replayed |
+| | 48472ba | `inconclusive` | 8,950 pending writes and 9,818 timeouts; fixed by 7ece7d4 |
+| `overload` | 7ece7d4 | `pass`, 29 s | 5.8 times the peak of 34,700/s; results at 84% of it; recovery in 0.8 s; 97 MiB |
+| | 48472ba | `pass`, 28 s | 4.8 times the peak of 42,100/s; results at 100% of it; recovery in 0.6 s; 104 MiB |
+| `mixed-faults` | 7ece7d4 | `inconclusive`, starved | 43,278 operations refused; 95.0% offered |
+| | 48472ba | `pass`, 18 s | 38 faults; 30 failovers; none refused; slowest operation 3.2 s |
+| `maintenance` | 7ece7d4 | `inconclusive`, starved | 6,699 operations refused; 98.5% offered |
+| | 48472ba | `pass`, 6 s | 48 steps at 40,000 operations/s; no client error; slowest operation 124 ms |
+| `fsync-freeze` | 7ece7d4 | `inconclusive`, starved | 16 of 20 freezes; fsync recovery 2.2 s; p99 ratio 2.2; 98.8% offered |
+| | 48472ba | `pass`, 77 s | 20 freezes with up to 4,000 parked fsyncs; 1 thread |
+
+On a busy machine, clients also shed load in the nightly: one shortened to 88 failovers offered 98.7% at 7ece7d4.
+
+At 26ec8c2, beside a soak and a two-core test run, four passed. `rename-storm` had a slowest operation of 9.0 s, and
+`flush-window` reached its window on 3 of 9 disks, with 2,828 timeouts. Neither cause is known. A leader writes once per
+loop iteration, so a slower machine needs longer for 10,000 writes, and the scheduler waits only 10 s.
