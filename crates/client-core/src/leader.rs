@@ -15,8 +15,8 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// The probe interval is this fraction of the silence so far, so it prolongs a stall by at most 3%.
 const PROBE_INTERVAL_DIVISOR: u32 = 32;
-/// The most pending operations on one shard. A shared connection can queue more than its leader
-/// serves within the operation timeout before the first refusal comes back.
+/// The most pending operations on a shard with a leader. A shared connection can queue more than
+/// that serves within the operation timeout before the first refusal comes back.
 const MAX_SHARD_OPERATIONS: usize = 1 << 15;
 /// For how long after a refusal a shard counts as overloaded.
 const OVERLOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -93,7 +93,7 @@ impl LeaderTracker {
 
     /// After an overload the limit doubles in each interval, so the load returns gradually.
     pub(crate) fn can_admit_operation(&self, now: Timestamp) -> bool {
-        if self.pending_count >= MAX_SHARD_OPERATIONS {
+        if self.is_confirmed && self.pending_count >= MAX_SHARD_OPERATIONS {
             return false;
         }
         let Some(time) = self.last_overload else { return true };
