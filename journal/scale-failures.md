@@ -108,3 +108,7 @@ On a busy machine, clients also shed load in the nightly: one shortened to 88 fa
 At 26ec8c2, beside a soak and a two-core test run, four passed. `rename-storm` had a slowest operation of 9.0 s, and
 `flush-window` reached its window on 3 of 9 disks, with 2,828 timeouts. Neither cause is known. A leader writes once per
 loop iteration, so a slower machine needs longer for 10,000 writes, and the scheduler waits only 10 s.
+
+The reduced rename-storm test missed its chain at the first shard's power loss again, on 2 cores. Its second stall began
+together with the last shard's power loss, which probably left one real attempt. It now has four separate rounds and
+requires 12 failovers instead of 6; its other requirements are unchanged.

@@ -357,9 +357,12 @@ fn reduced_rename_storm_campaign_passes() {
     // One long stall of the last shard overlaps the other two power losses at any speed.
     campaign.faults.remove(1);
     (campaign.faults[0].at_s, campaign.faults[0].duration_s) = (Some(2.0), Some(5.0));
-    campaign.faults.iter_mut().for_each(|fault| fault.count = Some(2));
+    // At this rate a power loss does not always meet a chain, so each kind gets four attempts.
+    for fault in &mut campaign.faults {
+        (fault.count, fault.every_s) = (Some(4), Some(8.0));
+    }
     let require = &mut campaign.require;
-    require.failovers = Some(6);
+    require.failovers = Some(12);
     for minimums in require.faults.values_mut() {
         (minimums.count, minimums.lock_chain_depth) = (Some(1), 2);
     }
