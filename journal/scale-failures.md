@@ -111,4 +111,6 @@ loop iteration, so a slower machine needs longer for 10,000 writes, and the sche
 
 The reduced rename-storm test missed its chain at the first shard's power loss again, on 2 cores. Its second stall began
 together with the last shard's power loss, which probably left one real attempt. It now has four separate rounds and
-requires 12 failovers instead of 6; its other requirements are unchanged.
+requires 12 failovers instead of 6; its other requirements are unchanged. One of four runs still missed. A link forms
+only if the next rename prepares during the previous one's flush, and a chain from shard 0 needs 14 of them, so the test
+now uses 15 ms flushes. Neither change has had a second reader.

@@ -369,7 +369,10 @@ fn reduced_rename_storm_campaign_passes() {
     require.rename_patterns.values_mut().for_each(|count| *count = 5);
     require.errnos.retain(|&kind, _| kind != OperationKind::Create);
     require.errnos.values_mut().flat_map(|counts| counts.values_mut()).for_each(|count| *count = 1);
-    TestRun::start(Some(&campaign.to_toml()), "").wait_for_report(0);
+    // A link of a chain forms only if the next rename prepares within one flush. With so few chains,
+    // all 14 links need flushes that outlast scheduling delays.
+    let options = "--set disk.flush_latency_ms.median=15 --set disk.flush_latency_ms.p99=20";
+    TestRun::start(Some(&campaign.to_toml()), options).wait_for_report(0);
 }
 
 #[test]
