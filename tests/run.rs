@@ -104,6 +104,19 @@ impl TestRun {
     }
 }
 
+impl Drop for TestRun {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            common::print_logs(&self.output_path().join("logs"));
+            if let Ok(status) = self.build_command("cluster status --cluster").output() {
+                eprintln!("{}", String::from_utf8_lossy(&status.stdout));
+            }
+            common::print_file_tail(&self.directory.path().join("stderr"));
+            common::keep_directory(&mut self.directory);
+        }
+    }
+}
+
 #[test]
 fn embedded_campaign_passes_and_check_and_replay_agree() {
     let mut run = TestRun::start(None, "");

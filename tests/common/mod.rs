@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test binary uses a different subset")]
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
@@ -15,6 +16,7 @@ use tempfile::TempDir;
 
 /// Only a hang reaches it.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_PRINTED_LINES: usize = 30;
 
 /// `arguments` is split at whitespace.
 pub fn build_command(arguments: &str) -> Command {
@@ -54,6 +56,27 @@ pub fn list_processes(directory: &Path) -> Vec<u64> {
         command_line.contains(directory.to_str()?).then_some(pid)
     };
     fs::read_dir("/proc").unwrap().flatten().filter_map(get_pid).collect()
+}
+
+/// Prints the end of each file in `log_directory`.
+pub fn print_logs(log_directory: &Path) {
+    let entries = log_directory.read_dir().into_iter().flatten().flatten();
+    for path in BTreeSet::from_iter(entries.map(|entry| entry.path())) {
+        print_file_tail(&path);
+    }
+}
+
+pub fn print_file_tail(path: &Path) {
+    let text = fs::read_to_string(path).unwrap_or_default();
+    let lines: Vec<_> = text.lines().filter(|line| !line.is_empty()).collect();
+    let tail = &lines[lines.len().saturating_sub(MAX_PRINTED_LINES)..];
+    eprintln!("==> {}\n{}", path.display(), tail.join("\n"));
+}
+
+/// Keeps the evidence of a failure that may not repeat.
+pub fn keep_directory(directory: &mut TempDir) {
+    directory.disable_cleanup(true);
+    eprintln!("kept {}", directory.path().display());
 }
 
 /// A process whose output is read line by line. Dropping it kills the process.
@@ -174,10 +197,8 @@ impl Drop for TestCluster {
                 "{}",
                 String::from_utf8_lossy(&status.map_or(Vec::new(), |status| status.stdout))
             );
-            for entry in self.path().join("logs").read_dir().into_iter().flatten().flatten() {
-                let log = fs::read_to_string(entry.path()).unwrap_or_default();
-                eprintln!("{}:\n{log}", entry.file_name().display());
-            }
+            print_logs(&self.path().join("logs"));
+            keep_directory(&mut self.directory);
         }
         _ = self.build_command("cluster down").output();
     }
@@ -248,5 +269,19 @@ impl TestAgents {
 
     pub fn inventory_path(&self) -> PathBuf {
         self.path().join("inventory.toml")
+    }
+}
+
+impl Drop for TestAgents {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            for index in 0..self.addresses.len() {
+                let deployments = self.agent_path(index).join("deployments").read_dir();
+                for deployment in deployments.into_iter().flatten().flatten() {
+                    print_logs(&deployment.path().join("logs"));
+                }
+            }
+            keep_directory(&mut self.directory);
+        }
     }
 }
