@@ -57,6 +57,12 @@ impl<T> ClientCore<T> {
         }
     }
 
+    /// Lets subscriptions and open handles expire, so that [`Self::pending_count`] reaches zero
+    /// even if a shard never answers.
+    pub fn stop_renewals(&mut self) {
+        self.shared.renews_leases = false;
+    }
+
     /// Requests inode ids of every shard, so that no first create waits for a grant.
     pub fn prefetch_ids(&mut self, now: Timestamp) {
         self.shared.now = now;

@@ -33,6 +33,7 @@ pub(crate) struct Shared<T> {
     pub(crate) config: Config,
     pub(crate) now: Timestamp,
     pub(crate) pending_count: usize,
+    pub(crate) renews_leases: bool,
     pub(crate) schedule_delay: Duration,
     pub(crate) timers: BTreeSet<(Timestamp, Timer)>,
     pub(crate) outputs: VecDeque<Output<T>>,
@@ -47,6 +48,7 @@ impl<T> Shared<T> {
         Self {
             now: Timestamp::default(),
             pending_count: 0,
+            renews_leases: true,
             schedule_delay: Duration::ZERO,
             timers: BTreeSet::new(),
             outputs: VecDeque::new(),

@@ -18,7 +18,6 @@ use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
 
 /// Bounds the delay of a request from the parent, and the lag of the history's watermark.
 const MAX_POLL_TIMEOUT: Duration = Duration::from_millis(10);
-const FINISH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs until [`LoadRequest::Finish`], or until standard input closes.
 pub fn run_load_process(directory: &RunDirectory) -> anyhow::Result<()> {
@@ -31,7 +30,7 @@ pub fn run_load_process(directory: &RunDirectory) -> anyhow::Result<()> {
         let request = serde_json::from_str(&line).context("invalid load request")?;
         let status = serde_json::to_string(&runner.handle_request(request))?;
         if request == LoadRequest::Finish {
-            runner.finish_history()?;
+            runner.history.finish()?;
             return Ok(writeln!(io::stdout(), "{status}")?);
         }
         writeln!(io::stdout(), "{status}")?;
@@ -86,15 +85,6 @@ impl LoadRunner {
         history_error.map_or(Ok(()), |error| Err(error.into()))
     }
 
-    /// The core renews subscriptions by itself, so an operation may have started since the drain.
-    fn finish_history(mut self) -> anyhow::Result<()> {
-        let deadline = read_clock() + FINISH_TIMEOUT;
-        while self.driver.core().pending_count() > 0 && read_clock() < deadline {
-            self.run_iteration()?;
-        }
-        Ok(self.history.finish()?)
-    }
-
     fn handle_request(&mut self, request: LoadRequest) -> LoadStatus {
         match request {
             LoadRequest::GetStatus => {}
@@ -108,7 +98,10 @@ impl LoadRunner {
                 }
             }
             LoadRequest::SkewClocks { offset_ms } => self.workload.skew_clocks(offset_ms),
-            LoadRequest::Stop | LoadRequest::Finish => self.workload.stop_load(read_clock()),
+            LoadRequest::Stop | LoadRequest::Finish => {
+                self.workload.stop_load(read_clock());
+                self.driver.core_mut().stop_renewals();
+            }
         }
         LoadStatus {
             counts: self.workload.counts(),

@@ -37,7 +37,7 @@ pub enum LoadRequest {
     SkewClocks {
         offset_ms: i64,
     },
-    /// Ends the arrivals. Pending operations continue.
+    /// Ends the arrivals and the renewals of subscriptions. Pending operations continue.
     Stop,
     /// Ends the history stream and the process.
     Finish,

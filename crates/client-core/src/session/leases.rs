@@ -83,6 +83,9 @@ impl<T> Session<T> {
     }
 
     pub(super) fn renew_leases(&mut self, shared: &mut Shared<T>) {
+        if !shared.renews_leases {
+            return;
+        }
         if !self.leases.subscriptions.is_empty() {
             if self.leases.next_renewal <= shared.now {
                 self.leases.next_renewal = shared.now + WATCH_RENEWAL_INTERVAL;
@@ -129,7 +132,7 @@ impl<T> Session<T> {
 
     fn renew_subscription(&mut self, shared: &mut Shared<T>, directory: InodeId) {
         let subscription = &self.leases.subscriptions[&directory];
-        if !subscription.is_renewing {
+        if shared.renews_leases && !subscription.is_renewing {
             let caller = subscription.caller.clone();
             self.submit_internal(shared, caller, Operation::Watch { directory });
         }

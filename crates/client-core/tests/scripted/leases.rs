@@ -70,6 +70,20 @@ fn renewal_detects_lost_last_notices_a_dropped_subscription_and_a_removed_direct
 }
 
 #[test]
+fn core_drains_without_a_leader_once_renewals_are_stopped() {
+    let mut fixture = start_watch();
+    fixture.hints[0] = None;
+    fixture.advance_ms(TIMEOUT_MS + 3000);
+    assert_eq!(fixture.core.pending_count(), 1);
+    fixture.core.stop_renewals();
+    fixture.advance_ms(TIMEOUT_MS);
+    assert_eq!(fixture.core.pending_count(), 0);
+    fixture.hints[0] = build_hint(1, 0);
+    fixture.core.handle_disconnect(fixture.now, fixture.get_leader_route(ShardId(0)));
+    assert_eq!(fixture.core.pending_count(), 0);
+}
+
+#[test]
 fn open_handle_is_kept_alive_until_it_is_closed() {
     let mut fixture = Fixture::new();
     let (inode, session_timeout_ms) = (build_directory(1), SESSION_TIMEOUT.as_millis() as u64);
