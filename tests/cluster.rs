@@ -80,6 +80,28 @@ fn shard_waits_for_an_operator_after_losing_a_majority_of_its_disk_files() {
 }
 
 #[test]
+fn zeroed_superblock_never_yields_an_empty_shard() {
+    for (replica_count, zeroed_count) in [(1, 1), (3, 1), (3, 2), (3, 3)] {
+        let cluster = TestCluster::start(&format!("--shards 1 --replicas {replica_count}"));
+        cluster.run("fs mkdir /a");
+        cluster.run("cluster down");
+        for index in 0..zeroed_count {
+            let path = cluster.path().join(format!("disks/s0r{index}.disk"));
+            fs::File::options().write(true).open(path).unwrap().write_all(&[0; 512]).unwrap();
+        }
+        if 2 * zeroed_count < replica_count {
+            cluster.run("cluster up");
+            assert_eq!(cluster.list_names("/"), json!(["a"]));
+        } else {
+            cluster.assert_fails("cluster --timeout 2 up", 4, "");
+            let output = cluster.build_command("cluster status --json").output().unwrap();
+            let status = String::from_utf8(output.stdout).unwrap();
+            assert!(!status.replace(' ', "").contains(r#""is_serving":true"#), "{status}");
+        }
+    }
+}
+
+#[test]
 fn agent_restarts_a_killed_server_and_reports_the_exit() {
     let cluster = TestCluster::start("--shards 1");
     cluster.run("fs mkdir /a");
