@@ -16,7 +16,40 @@ use tempfile::TempDir;
 
 /// Only a hang reaches it.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+const CORES_PER_TEST: usize = 4;
 const MAX_PRINTED_LINES: usize = 30;
+
+/// Held by each test that starts processes, until its thread ends.
+///
+/// The test runner assumes one core per test. A cluster has many processes and production timeouts,
+/// which it misses if it gets only that one.
+struct CorePermit;
+
+static FREE_PERMIT_COUNT: LazyLock<Mutex<usize>> = LazyLock::new(|| {
+    Mutex::new(std::thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_TEST))
+});
+static PERMIT_RELEASED: Condvar = Condvar::new();
+
+impl CorePermit {
+    fn acquire() -> Self {
+        let free_count = FREE_PERMIT_COUNT.lock().unwrap();
+        *PERMIT_RELEASED.wait_while(free_count, |count| *count == 0).unwrap() -= 1;
+        Self
+    }
+}
+
+impl Drop for CorePermit {
+    fn drop(&mut self) {
+        *FREE_PERMIT_COUNT.lock().unwrap() += 1;
+        PERMIT_RELEASED.notify_one();
+    }
+}
+
+/// Blocks until the calling thread holds a [`CorePermit`].
+pub fn reserve_cores() {
+    thread_local!(static PERMIT: CorePermit = CorePermit::acquire());
+    PERMIT.with(|_| ());
+}
 
 /// `arguments` is split at whitespace.
 pub fn build_command(arguments: &str) -> Command {
@@ -131,6 +164,7 @@ pub struct TestCluster {
 impl TestCluster {
     /// `options` are those of `cluster up`.
     pub fn start(options: &str) -> Self {
+        reserve_cores();
         let cluster = Self { directory: TempDir::new().unwrap() };
         cluster.run(&format!("cluster up {options}"));
         cluster
@@ -218,6 +252,7 @@ impl TestAgents {
 
     /// Starts one agent for each element of `inventory_keys`, which is added to its inventory entry.
     pub fn start_with_keys(inventory_keys: &[&str]) -> Self {
+        reserve_cores();
         let mut agents = Self {
             processes: Vec::new(),
             addresses: Vec::new(),
