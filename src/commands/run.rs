@@ -13,9 +13,6 @@ use super::campaign_arguments::{CampaignArguments, create_output_directory, writ
 use crate::exit::{Exit, reject_input};
 
 const DEFAULT_OUTPUT_PARENT: &str = "flushline-runs";
-const BASE_HANG_TIMEOUT_S: u64 = 300;
-/// Loading the namespace and scanning it are single steps, so the timeout grows with its size.
-const FILES_PER_HANG_TIMEOUT_S: u64 = 50_000;
 
 /// Run a campaign on real processes, and check its history
 #[derive(clap::Args)]
@@ -45,9 +42,10 @@ pub struct Arguments {
     #[arg(long)]
     continue_after_violation: bool,
 
-    /// End the run if one step makes no progress for this long [default: 300, plus 20 per million files]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..1 << 32))]
-    hang_timeout_s: Option<u64>,
+    /// End the run if one step makes no progress for this long
+    #[arg(long, value_name = "N", default_value_t = 300)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
+    hang_timeout_s: u64,
 
     /// End the run if the output directory exceeds this size
     #[arg(long, value_name = "N", default_value_t = 102_400)]
@@ -79,10 +77,8 @@ impl Arguments {
         if let Some(warning) = Resources::read_available(directory.path())?.check_needs(needs)? {
             eprintln!("warning: {warning}");
         }
-        let default_timeout_s =
-            BASE_HANG_TIMEOUT_S + campaign.namespace.files / FILES_PER_HANG_TIMEOUT_S;
         let limits = RunLimits {
-            hang_timeout: Duration::from_secs(self.hang_timeout_s.unwrap_or(default_timeout_s)),
+            hang_timeout: Duration::from_secs(self.hang_timeout_s),
             max_output_bytes: self.max_output_mib << 20,
         };
         let options = RunOptions {

@@ -3,14 +3,18 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
-use flushline_campaign::Report;
+use flushline_agent::{Deployment, DeploymentConfig, Inventory};
+use flushline_campaign::{Campaign, Report};
 use flushline_history::{Event, HarnessEvent, RunDirectory, Source, StreamReader};
+use flushline_operator::Operator;
+use flushline_protocol::ShardId;
 use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::TestRun;
-use crate::common::{TestAgents, list_processes, run_command, send_signal, wait_until};
+use crate::common::{TIMEOUT, TestAgents, list_processes, run_command, send_signal, wait_until};
 
 const EXTERNAL_CAMPAIGN: &str = r#"
 cluster.shards = 2
@@ -120,6 +124,25 @@ fn labels_that_were_truncated_unread_are_inconclusive() {
     send_signal(controller_pid, Signal::CONT);
     let report = external.finish(3);
     assert!(report.gaps.iter().any(|gap| gap.contains("some committed entries")), "{report}");
+}
+
+#[test]
+fn agents_report_the_progress_of_a_bulk_load_and_of_a_scan() {
+    let (agents, directory) = (TestAgents::start(1), tempfile::tempdir().unwrap());
+    let inventory = Inventory::read_file(&agents.inventory_path()).unwrap();
+    let campaign = Campaign::parse_text("", "cluster = { shards = 1, replicas = 1 }", &[]).unwrap();
+    let config = DeploymentConfig::from_campaign(&campaign);
+    let deployment =
+        Deployment::start(&RunDirectory::new(directory.path()), config, Some(&inventory)).unwrap();
+    let operator = Operator { deployment, timeout: TIMEOUT };
+    wait_until("the bulk load is reported", || operator.deployment.take_progress());
+    operator.wait_until_healthy(ShardId(0)).unwrap();
+    wait_until("heartbeats report no progress", || {
+        std::thread::sleep(Duration::from_secs(2));
+        !operator.deployment.take_progress()
+    });
+    operator.deployment.scan_replicas().unwrap();
+    wait_until("the scan is reported", || operator.deployment.take_progress());
 }
 
 #[test]

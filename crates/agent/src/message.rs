@@ -153,7 +153,10 @@ pub(crate) enum AgentMessage {
         result: Result<Bytes, AgentError>,
     },
     Observation(Observation),
-    Heartbeat,
+    /// `has_progressed`: a bulk load or a scan has advanced since the previous heartbeat.
+    Heartbeat {
+        has_progressed: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -211,7 +211,7 @@ impl Controller<'_, '_> {
         storage.bytes_per_file = divide_count(used_bytes, storage.file_count as f64);
 
         let deployment = self.deployment;
-        let _task = self.progress.watchdog.watch_task("the final scan");
+        let _task = self.progress.watchdog.watch_agent_task("the final scan");
         let scan = self.scope.spawn(move || deployment.scan_replicas());
         // A large scan takes minutes, and an interrupted run must not wait for it.
         self.wait_until(Duration::MAX, |_| Ok(scan.is_finished()))

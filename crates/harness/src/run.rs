@@ -90,7 +90,7 @@ fn collect_results(
     save_results: impl Fn(RunResults),
 ) -> anyhow::Result<()> {
     let (directory, inventory) = (&options.directory, options.inventory.as_ref());
-    let start_task = progress.watchdog.watch_task("the start of the cluster");
+    let start_task = progress.watchdog.watch_agent_task("the start of the cluster");
     progress.print_line(format_args!(
         "loading {} files and starting {} servers in {}",
         campaign.namespace.files,
@@ -101,8 +101,9 @@ fn collect_results(
     let recorder = Recorder::open(directory)?;
     let config =
         DeploymentConfig { mutant: options.mutant, ..DeploymentConfig::from_campaign(campaign) };
-    let deployment = &Arc::new(Deployment::start(directory, config, inventory)?);
+    let deployment = &Arc::new(Deployment::create(directory, config, inventory)?);
     progress.watchdog.set_deployment(deployment);
+    deployment.start_servers(true)?;
     drop(start_task);
     let agent_count = inventory.map_or(1, Inventory::count_load_agents);
     let process_count = count_load_processes(campaign, agent_count, raise_descriptor_limit());

@@ -31,6 +31,7 @@ pub struct RunLimits {
 /// Watched until it is dropped.
 pub struct Task {
     name: String,
+    runs_on_agents: bool,
     /// Counted by the watchdog, so that the suspension of the controller is not a hang.
     idle_tick_count: AtomicU32,
 }
@@ -51,7 +52,17 @@ pub struct Watchdog {
 impl Watchdog {
     #[must_use]
     pub fn watch_task(&self, name: impl Into<String>) -> Arc<Task> {
-        let task = Arc::new(Task { name: name.into(), idle_tick_count: AtomicU32::new(0) });
+        self.add_task(name.into(), false)
+    }
+
+    /// Watches a bulk load or a scan, whose progress the agents report.
+    #[must_use]
+    pub fn watch_agent_task(&self, name: impl Into<String>) -> Arc<Task> {
+        self.add_task(name.into(), true)
+    }
+
+    fn add_task(&self, name: String, runs_on_agents: bool) -> Arc<Task> {
+        let task = Arc::new(Task { name, runs_on_agents, idle_tick_count: AtomicU32::new(0) });
         self.tasks.lock().expect("no holder panics").push(Arc::downgrade(&task));
         task
     }
@@ -87,23 +98,31 @@ impl Watchdog {
                 break failure;
             }
         };
-        let get_deployment = || self.deployment.get().and_then(Weak::upgrade);
-        if let Some(Err(error)) = get_deployment().map(|it| write_status_dump(&it, directory)) {
+        if let Some(Err(error)) = self.get_deployment().map(|it| write_status_dump(&it, directory))
+        {
             tracing::warn!("cannot write the status dump: {error:#}");
         }
         self.failure.get_or_init(|| failure.to_string());
         let delay = limits.hang_timeout.min(MAX_ESCALATION_DELAY);
         if receiver.recv_timeout(delay).is_err() {
-            get_deployment().inspect(|deployment| deployment.abandon_cluster());
+            self.get_deployment().inspect(|deployment| deployment.abandon_cluster());
             _ = receiver.recv_timeout(delay);
         }
         Err(failure)
     }
 
+    fn get_deployment(&self) -> Option<Arc<Deployment>> {
+        self.deployment.get()?.upgrade()
+    }
+
     fn check_tasks(&self, RunLimits { hang_timeout, .. }: RunLimits) -> anyhow::Result<()> {
+        let have_agents_progressed = self.get_deployment().is_some_and(|it| it.take_progress());
         let mut tasks = self.tasks.lock().expect("no holder panics");
         tasks.retain(|task| task.strong_count() > 0);
         for task in tasks.iter().filter_map(Weak::upgrade) {
+            if task.runs_on_agents && have_agents_progressed {
+                task.record_progress();
+            }
             ensure!(
                 TICK_INTERVAL * task.idle_tick_count.fetch_add(1, Ordering::Relaxed) < hang_timeout,
                 "watchdog: {} made no progress for {hang_timeout:?} (--hang-timeout-s)",

@@ -26,6 +26,16 @@ impl Deployment {
         config: DeploymentConfig,
         inventory: Option<&Inventory>,
     ) -> Result<Self, AgentError> {
+        let deployment = Self::create(directory, config, inventory)?;
+        deployment.start_servers(true).map(|()| deployment)
+    }
+
+    /// The first half of [`Self::start`], for a caller that supervises the bulk load.
+    pub fn create(
+        directory: &RunDirectory,
+        config: DeploymentConfig,
+        inventory: Option<&Inventory>,
+    ) -> Result<Self, AgentError> {
         if Self::load_config(directory)?.is_some() {
             let message = format!("{} already holds a cluster", directory.path().display());
             return Err(AgentError::InvalidRequest(message));
@@ -37,8 +47,7 @@ impl Deployment {
             None if cluster.has_secrets() => {}
             None => cluster.store_secrets(&Secrets::generate(None))?,
         }
-        let deployment = Self::open(directory, manifest).map_err(AgentError::from_failure)?;
-        deployment.start_servers(true).map(|()| deployment)
+        Self::open(directory, manifest).map_err(AgentError::from_failure)
     }
 
     /// Starts whatever is not running of the cluster in `directory`, on its existing disks.
@@ -147,7 +156,8 @@ impl Deployment {
         Ok(deployment)
     }
 
-    fn start_servers(&self, is_new_cluster: bool) -> Result<(), AgentError> {
+    /// Prepares the disks first, with the initial namespace if `is_new_cluster`.
+    pub fn start_servers(&self, is_new_cluster: bool) -> Result<(), AgentError> {
         self.call_all::<()>(&WorkRequest::PrepareDisks { is_new_cluster }.into())?;
         self.manifest.store(&self.directory)?;
         self.call_all::<()>(&WorkRequest::StartServers(self.topology.clone()).into())?;

@@ -6,6 +6,8 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -49,6 +51,7 @@ impl PendingReply {
 pub struct AgentLinks {
     commands: Sender<Command>,
     waker: Waker,
+    has_progressed: Arc<AtomicBool>,
     thread: Option<JoinHandle<()>>,
 }
 
@@ -72,6 +75,7 @@ impl AgentLinks {
         let link_indexes = connections.zip(0..).collect();
         let (commands, receiver) = mpsc::channel();
         let waker = endpoint.waker();
+        let has_progressed = Arc::default();
         let worker = Worker {
             deployment,
             endpoint,
@@ -80,9 +84,15 @@ impl AgentLinks {
             link_indexes,
             last_call_id: 0,
             subscriber: None,
+            has_progressed: Arc::clone(&has_progressed),
         };
         let builder = std::thread::Builder::new().name("agent-links".into());
-        Ok(Self { commands, waker, thread: Some(builder.spawn(move || worker.run(&receiver))?) })
+        let thread = Some(builder.spawn(move || worker.run(&receiver))?);
+        Ok(Self { commands, waker, has_progressed, thread })
+    }
+
+    pub fn take_progress(&self) -> bool {
+        self.has_progressed.swap(false, Ordering::Relaxed)
     }
 
     pub fn start_call(&self, agent: usize, request: AgentRequest) -> PendingReply {
@@ -132,6 +142,7 @@ struct Worker {
     link_indexes: HashMap<ConnectionId, usize>,
     last_call_id: u64,
     subscriber: Option<Sender<Observation>>,
+    has_progressed: Arc<AtomicBool>,
 }
 
 impl Worker {
@@ -194,7 +205,9 @@ impl Worker {
             AgentMessage::Observation(observation) => {
                 self.subscriber.take_if(|sender| sender.send(observation).is_err());
             }
-            AgentMessage::Heartbeat => {}
+            AgentMessage::Heartbeat { has_progressed } => {
+                self.has_progressed.fetch_or(has_progressed, Ordering::Relaxed);
+            }
         }
     }
 

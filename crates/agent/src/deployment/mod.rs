@@ -98,6 +98,11 @@ impl Deployment {
         self.call_each(&WorkRequest::GetStatus.into())
     }
 
+    /// Returns whether a bulk load or a scan has advanced since the last call. Does not block.
+    pub fn take_progress(&self) -> bool {
+        self.links.take_progress()
+    }
+
     pub fn check_replica(&self, replica: ReplicaId) -> Result<(), AgentError> {
         self.find_agent(replica).map(drop)
     }

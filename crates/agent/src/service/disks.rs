@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 
 use anyhow::Context;
+use bytes::Bytes;
 use flushline_campaign::DiskContent;
 use flushline_dataset::Dataset;
-use flushline_disk::{FileDevice, Image};
+use flushline_disk::{BlockDevice, FileDevice, Image, IoCommand, IoError};
 use flushline_drive::{DriveConfig, DriveFault, DriveHost, HostConfig};
 use flushline_history::{Source, StreamWriter};
 use flushline_protocol::ShardId;
@@ -42,7 +43,7 @@ impl Machine {
         run_in_parallel(shards, |(shard, servers)| {
             let path = directory.base_image_path(shard);
             self.load_missing_file(&dataset, shard, &path)?;
-            let base = Image::open_base(&path)?;
+            let base = Image::open_base_with_progress(&path, || self.context.record_progress())?;
             servers.iter().try_for_each(|server| server.start_drive(drive_config, &base))
         })?;
         Ok(())
@@ -58,10 +59,28 @@ impl Machine {
             return Ok(());
         }
         let config = &self.context.config;
-        create_disk_file(path, config.store.capacity_bytes, |device| {
+        create_disk_file(path, config.store.capacity_bytes, |file| {
+            let device = &mut ProgressDevice { file, context: &self.context };
             flushline_loader::load_shard(dataset, shard, device, config.store, config.seed)?;
             Ok(())
         })
+    }
+}
+
+/// Counts each command of a bulk load as progress.
+struct ProgressDevice<'a> {
+    file: &'a mut FileDevice,
+    context: &'a MachineContext,
+}
+
+impl BlockDevice for ProgressDevice<'_> {
+    fn capacity_bytes(&self) -> u64 {
+        self.file.capacity_bytes()
+    }
+
+    fn execute_command(&mut self, command: IoCommand) -> Result<Bytes, IoError> {
+        self.context.record_progress();
+        self.file.execute_command(command)
     }
 }
 

@@ -30,6 +30,14 @@ pub struct MachineContext {
     pub is_detached: AtomicBool,
     /// Once set, no process starts.
     pub is_ending: AtomicBool,
+    /// Each heartbeat reports and clears it.
+    pub has_progressed: AtomicBool,
+}
+
+impl MachineContext {
+    pub fn record_progress(&self) {
+        self.has_progressed.store(true, Ordering::Relaxed);
+    }
 }
 
 struct ManagedLoad {
@@ -59,6 +67,7 @@ impl Machine {
             network_rules: Mutex::default(),
             is_detached: AtomicBool::new(false),
             is_ending: AtomicBool::new(false),
+            has_progressed: AtomicBool::new(false),
         });
         let mut servers = BTreeMap::new();
         for &(replica, address) in replicas {

@@ -172,9 +172,7 @@ impl Agent {
             let now = read_clock();
             if now >= heartbeat_time {
                 heartbeat_time = now + HEARTBEAT_INTERVAL;
-                for &connection in &self.connections {
-                    self.endpoint.send(connection, &AgentMessage::Heartbeat);
-                }
+                self.send_heartbeats();
                 if self.deployment.as_ref().is_some_and(|active| {
                     active.awaits_controller() && now - active.disconnect_time > CONTROLLER_TIMEOUT
                 }) {
@@ -197,6 +195,15 @@ impl Agent {
                 self.endpoint.flush();
                 return Ok(());
             }
+        }
+    }
+
+    fn send_heartbeats(&mut self) {
+        let has_progressed = self.deployment.as_ref().is_some_and(|active| {
+            active.machine.context.has_progressed.swap(false, Ordering::Relaxed)
+        });
+        for &connection in &self.connections {
+            self.endpoint.send(connection, &AgentMessage::Heartbeat { has_progressed });
         }
     }
 

@@ -63,6 +63,7 @@ fn scan_replica(server: &ManagedServer, dataset: &Dataset) -> anyhow::Result<()>
             connection.send_request(&request);
         }
         diff.compare_page(records, &mut record_event);
+        server.context.record_progress();
         if is_last {
             break applied;
         }

@@ -28,7 +28,7 @@ pub struct BaseFile {
 
 impl Base {
     /// Returns the base and its length.
-    pub fn open(path: &Path) -> io::Result<(Self, u64)> {
+    pub fn open(path: &Path, record_progress: impl Fn()) -> io::Result<(Self, u64)> {
         let file = File::open(path)?;
         let length = file.metadata()?.len();
         if length % SECTOR_BYTES as u64 != 0 {
@@ -40,6 +40,7 @@ impl Base {
         for index in base.list_allocated_chunks()? {
             base.read_at(index * CHUNK_BYTES as u64, &mut buffer)?;
             base.hash_sum = base.hash_sum.wrapping_add(hash_chunk(index, &buffer));
+            record_progress();
         }
         Ok((Self::File(Arc::new(base)), length))
     }

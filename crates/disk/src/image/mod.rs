@@ -48,8 +48,13 @@ impl Image {
     /// Uses a raw file, which must never change afterwards, as the base. Reads its allocated
     /// extents once for the digest, so open it once and clone the result.
     pub fn open_base(path: &Path) -> io::Result<Self> {
-        let (base, capacity_bytes) =
-            Base::open(path).map_err(|error| crate::file::add_path(path, error))?;
+        Self::open_base_with_progress(path, || ())
+    }
+
+    /// Like [`Self::open_base`], and calls `record_progress` after each chunk.
+    pub fn open_base_with_progress(path: &Path, record_progress: impl Fn()) -> io::Result<Self> {
+        let (base, capacity_bytes) = Base::open(path, record_progress)
+            .map_err(|error| crate::file::add_path(path, error))?;
         Ok(Self { capacity_bytes, base, deltas: Arc::default() })
     }
 
