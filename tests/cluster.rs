@@ -32,6 +32,8 @@ fn run_under_load(cluster: &TestCluster, procedure: impl FnOnce() + Send) {
 
 #[test]
 fn data_and_clients_survive_down_and_up() {
+    // Another test could bind the ports of the stopped cluster, which its client would not follow.
+    common::cores::reserve_all_cores();
     for options in ["--disk file", "--disk simulated", "--replicas 1", "--replicas 5"] {
         let cluster = TestCluster::start(&format!("--shards 2 {options}"));
         let mut client = cluster.start_batch_client();

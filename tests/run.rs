@@ -42,7 +42,7 @@ struct TestRun {
 impl TestRun {
     /// Without `campaign_text`, runs the embedded campaign.
     fn start(campaign_text: Option<&str>, options: &str) -> Self {
-        common::reserve_cores();
+        common::cores::reserve_cores();
         let directory = TempDir::new().unwrap();
         let mut command = build_command(&format!("run {options} --output"));
         command.arg(directory.path().join("output"));

@@ -2,11 +2,14 @@
 
 #![allow(dead_code, reason = "each test binary uses a different subset")]
 
+pub mod cores;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::mpsc::{self, Receiver};
 use std::time::{Duration, Instant};
 
@@ -18,38 +21,6 @@ use tempfile::TempDir;
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 const CORES_PER_TEST: usize = 4;
 const MAX_PRINTED_LINES: usize = 30;
-
-/// Held by each test that starts processes, until its thread ends.
-///
-/// The test runner assumes one core per test. A cluster has many processes and production timeouts,
-/// which it misses if it gets only that one.
-struct CorePermit;
-
-static FREE_PERMIT_COUNT: LazyLock<Mutex<usize>> = LazyLock::new(|| {
-    Mutex::new(std::thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_TEST))
-});
-static PERMIT_RELEASED: Condvar = Condvar::new();
-
-impl CorePermit {
-    fn acquire() -> Self {
-        let free_count = FREE_PERMIT_COUNT.lock().unwrap();
-        *PERMIT_RELEASED.wait_while(free_count, |count| *count == 0).unwrap() -= 1;
-        Self
-    }
-}
-
-impl Drop for CorePermit {
-    fn drop(&mut self) {
-        *FREE_PERMIT_COUNT.lock().unwrap() += 1;
-        PERMIT_RELEASED.notify_one();
-    }
-}
-
-/// Blocks until the calling thread holds a [`CorePermit`].
-pub fn reserve_cores() {
-    thread_local!(static PERMIT: CorePermit = CorePermit::acquire());
-    PERMIT.with(|_| ());
-}
 
 /// `arguments` is split at whitespace.
 pub fn build_command(arguments: &str) -> Command {
@@ -164,7 +135,7 @@ pub struct TestCluster {
 impl TestCluster {
     /// `options` are those of `cluster up`.
     pub fn start(options: &str) -> Self {
-        reserve_cores();
+        cores::reserve_cores();
         let cluster = Self { directory: TempDir::new().unwrap() };
         cluster.run(&format!("cluster up {options}"));
         cluster
@@ -238,6 +209,12 @@ impl Drop for TestCluster {
     }
 }
 
+/// Returns three octets. With its own addresses, a stopped agent cannot lose its ports to another test.
+fn allocate_loopback_subnet() -> String {
+    static NEXT_INDEX: AtomicU8 = AtomicU8::new(0);
+    format!("127.{}.{}", 1 + std::process::id() % 254, NEXT_INDEX.fetch_add(1, Ordering::Relaxed))
+}
+
 /// Agents that stand for separate machines: each has its own directory, and all use TLS.
 pub struct TestAgents {
     pub processes: Vec<BackgroundProcess>,
@@ -252,7 +229,7 @@ impl TestAgents {
 
     /// Starts one agent for each element of `inventory_keys`, which is added to its inventory entry.
     pub fn start_with_keys(inventory_keys: &[&str]) -> Self {
-        reserve_cores();
+        cores::reserve_cores();
         let mut agents = Self {
             processes: Vec::new(),
             addresses: Vec::new(),
@@ -261,13 +238,14 @@ impl TestAgents {
         let secrets = agents.path().join("secrets");
         run_command(build_command("cluster create-secrets --cluster").arg(&secrets), 0);
         let mut inventory = String::from("secrets = \"secrets\"\n");
+        let subnet = allocate_loopback_subnet();
         for (index, keys) in inventory_keys.iter().enumerate() {
             let directory = agents.agent_path(index);
             fs::create_dir(&directory).unwrap();
             for entry in secrets.read_dir().unwrap().flatten() {
                 fs::copy(entry.path(), directory.join(entry.file_name())).unwrap();
             }
-            let process = agents.spawn_agent(index, &format!("127.0.0.{}:0", index + 2));
+            let process = agents.spawn_agent(index, &format!("{subnet}.{}:0", index + 1));
             let address = process.read_line(TIMEOUT).unwrap();
             inventory += &format!("[[agents]]\naddress = {address:?}\n{keys}\n");
             agents.addresses.push(address);
