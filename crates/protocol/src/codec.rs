@@ -1,5 +1,6 @@
 //! The encoding of messages and records: postcard, versioned by the enclosing connection or file.
 
+use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
 /// Exchanged when a connection opens. Postcard has no field tags, so any change to a message other
@@ -16,7 +17,35 @@ pub enum DecodeError {
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("writing to a vector cannot fail");
+    postcard::serialize_with_flavor(value, Appender(buffer))
+        .expect("writing to a vector cannot fail");
+}
+
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    /// Most slices are short varints. A copy of constant length needs no call to `memmove`.
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [first] => self.0.push(first),
+            [first, second] => self.0.extend_from_slice(&[first, second]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
