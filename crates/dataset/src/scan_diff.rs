@@ -3,7 +3,7 @@
 use std::iter::Peekable;
 
 use flushline_history::ScanEvent;
-use flushline_protocol::{Lsn, NamespaceRecord, ShardId};
+use flushline_protocol::{Inode, Lsn, NamespaceRecord, ShardId};
 
 use crate::Dataset;
 
@@ -24,7 +24,7 @@ impl<'a> ScanDiff<'a> {
     pub fn compare_page(&mut self, records: Vec<NamespaceRecord>, mut emit: impl FnMut(ScanEvent)) {
         self.record_count += records.len() as u64;
         for record in records {
-            if self.initial_records.next_if_eq(&record).is_some() {
+            if self.initial_records.next_if(|next| is_same_record(next, &record)).is_some() {
                 continue;
             }
             let key = record.to_key();
@@ -42,5 +42,21 @@ impl<'a> ScanDiff<'a> {
     pub fn finish(self, applied: Lsn, mut emit: impl FnMut(ScanEvent)) {
         self.initial_records.for_each(|record| emit(ScanEvent::Missing(record.to_key())));
         emit(ScanEvent::Finished { applied, record_count: self.record_count });
+    }
+}
+
+/// Equivalent to `==`, which passes the dangling pointers of two empty symlink targets to `memcmp`.
+/// With AVX-512, its masked loads from an unmapped page take longer than decoding the record.
+fn is_same_record(left: &NamespaceRecord, right: &NamespaceRecord) -> bool {
+    match (left, right) {
+        (NamespaceRecord::Inode(left), NamespaceRecord::Inode(right))
+            if left.symlink_target.is_empty() =>
+        {
+            let Inode { attributes, open_count, symlink_target, xattrs } = right;
+            symlink_target.is_empty()
+                && (attributes, open_count, xattrs)
+                    == (&left.attributes, &left.open_count, &left.xattrs)
+        }
+        _ => left == right,
     }
 }
