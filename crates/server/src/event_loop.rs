@@ -1,5 +1,5 @@
 //! Each iteration delivers disk completions, peer messages and a bounded amount of client input,
-//! advances the replica once, and then submits its disk commands and sends its messages as batches.
+//! advances the replica, and then submits its disk commands and sends its messages as batches.
 
 use std::convert::Infallible;
 use std::hash::{BuildHasher, RandomState};
@@ -92,8 +92,12 @@ impl Server {
         loop {
             let start_time = read_clock();
             self.handle_ready_inputs()?;
-            self.replica.advance(self.read_replica_clock());
-            self.handle_outputs()?;
+            self.advance_replica()?;
+            if !self.disk_completions.is_empty() {
+                // A write that completed at once gets its flush without another poll.
+                self.deliver_disk_completions();
+                self.advance_replica()?;
+            }
             self.network.endpoint.flush();
 
             let now = read_clock();
@@ -119,14 +123,18 @@ impl Server {
         replica_timeout.min(network_timeout).min(TICK_INTERVAL)
     }
 
-    fn handle_ready_inputs(&mut self) -> Result<(), ServerError> {
-        if self.network.endpoint.is_descriptor_ready() {
-            self.disk.drain_completions(&mut self.disk_completions)?;
-        }
+    fn deliver_disk_completions(&mut self) {
         let now = self.read_replica_clock();
         for completion in self.disk_completions.drain(..) {
             self.replica.handle_input(now, Input::Disk(completion));
         }
+    }
+
+    fn handle_ready_inputs(&mut self) -> Result<(), ServerError> {
+        if self.network.endpoint.is_descriptor_ready() {
+            self.disk.drain_completions(&mut self.disk_completions)?;
+        }
+        self.deliver_disk_completions();
         let (mut inputs, mut overdue_flags) = (Vec::new(), [false; PREFETCH_INPUT_COUNT]);
         loop {
             while inputs.len() < PREFETCH_INPUT_COUNT
@@ -188,7 +196,8 @@ impl Server {
         Ok(Some(AdminReply::Done))
     }
 
-    fn handle_outputs(&mut self) -> Result<(), ServerError> {
+    fn advance_replica(&mut self) -> Result<(), ServerError> {
+        self.replica.advance(self.read_replica_clock());
         while let Some(output) = self.replica.poll_output() {
             self.recorder.record_output(&output)?;
             match output {
