@@ -10,6 +10,9 @@ use std::time::Duration;
 use flushline_protocol::Timestamp;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Clients are read less often than peers and the disk: each batch of requests costs a read round, an
+/// append and three flushes, and an operation waits for this interval once but for a poll at each hop.
+const CLIENT_INTERVAL: Duration = Duration::from_millis(3);
 /// A read is sparse if its connection was idle for this long.
 const MIN_IDLE_TIME: Duration = Duration::from_millis(20);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -18,6 +21,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) struct Coalescer {
     is_active: bool,
     iteration_start: Timestamp,
+    last_client_time: Timestamp,
     sample_start: Timestamp,
     sparse_read_count: u32,
     dense_read_count: u32,
@@ -32,11 +36,24 @@ impl Coalescer {
             // Below one read per interval, a delay would form no batch. A server that answers few
             // requests is waiting for a flush. Coalescing would limit it to 1,000 log writes per
             // second, too few for a flush stall to expose a large window of pending writes.
-            let is_active = POLL_INTERVAL * self.sparse_read_count >= elapsed
+            self.is_active = POLL_INTERVAL * self.sparse_read_count >= elapsed
                 && self.sparse_read_count > self.dense_read_count
                 && 2 * self.write_count >= self.sparse_read_count;
-            *self = Self { is_active, iteration_start: now, sample_start: now, ..Self::default() };
+            self.sample_start = now;
+            (self.sparse_read_count, self.dense_read_count, self.write_count) = (0, 0, 0);
         }
+    }
+
+    /// Returns whether this iteration reads clients. `has_backlog` says that the last one read only
+    /// some of them.
+    pub fn admit_clients(&mut self, has_backlog: bool) -> bool {
+        let is_due = !self.is_active
+            || has_backlog
+            || self.iteration_start - self.last_client_time >= CLIENT_INTERVAL;
+        if is_due {
+            self.last_client_time = self.iteration_start;
+        }
+        is_due
     }
 
     /// Counts a read, and updates the `last_read_time` of its connection.
@@ -88,6 +105,22 @@ mod tests {
             let delay = simulate_reads(&mut coalescer, connection_count, read_count);
             assert_eq!(delay, Duration::ZERO, "connection_count {connection_count}");
         }
+    }
+
+    #[test]
+    fn clients_wait_for_their_interval_only_under_sparse_traffic_without_a_backlog() {
+        let count_admissions = |coalescer: &mut Coalescer, has_backlog| {
+            let is_admitted = |_: &u32| {
+                coalescer.iteration_start = coalescer.iteration_start + CLIENT_INTERVAL / 2;
+                coalescer.admit_clients(has_backlog)
+            };
+            (0..10).filter(is_admitted).count()
+        };
+        let mut coalescer = Coalescer::default();
+        assert_eq!(count_admissions(&mut coalescer, false), 10);
+        simulate_reads(&mut coalescer, 4000, 5000);
+        assert_eq!(count_admissions(&mut coalescer, false), 5);
+        assert_eq!(count_admissions(&mut coalescer, true), 10);
     }
 
     #[test]

@@ -52,6 +52,8 @@ pub(super) struct InputState {
     priority_queue: ReadQueue,
     handshake_queue: ReadQueue,
     client_queue: ReadQueue,
+    /// This iteration reads only `priority_queue`.
+    is_deferring_clients: bool,
     /// When the last wait for readiness ended.
     pub poll_time: Timestamp,
     /// For how long the current connection has waited to be read to its end.
@@ -77,10 +79,16 @@ impl InputState {
     }
 
     pub fn has_work(&self) -> bool {
-        self.current.is_some()
-            || !self.priority_queue.ids.is_empty()
-            || !self.handshake_queue.ids.is_empty()
-            || !self.client_queue.ids.is_empty()
+        self.current.is_some() || !self.priority_queue.ids.is_empty() || self.has_client_backlog()
+    }
+
+    pub fn has_client_input(&self) -> bool {
+        !self.handshake_queue.ids.is_empty() || !self.client_queue.ids.is_empty()
+    }
+
+    /// Whether client input exceeded the budget of this iteration.
+    pub fn has_client_backlog(&self) -> bool {
+        !self.is_deferring_clients && self.has_client_input()
     }
 
     pub fn queue_read(&mut self, id: ConnectionId, connection: &mut Connection) {
@@ -101,7 +109,8 @@ impl InputState {
         }
     }
 
-    pub fn start_iteration(&mut self) {
+    pub fn start_iteration(&mut self, reads_clients: bool) {
+        self.is_deferring_clients = !reads_clients;
         self.priority_queue.due_count = self.priority_queue.ids.len();
         self.handshake_queue.due_count =
             self.handshake_queue.ids.len().min(MAX_HANDSHAKE_READS_PER_ITERATION);
@@ -118,6 +127,9 @@ impl InputState {
     }
 
     fn pop_due(&mut self) -> Option<ConnectionId> {
+        if self.is_deferring_clients {
+            return self.priority_queue.pop_due();
+        }
         let has_budget = self.client_budget_bytes > 0;
         self.priority_queue
             .pop_due()

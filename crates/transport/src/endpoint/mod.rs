@@ -179,10 +179,11 @@ impl Endpoint {
 
     /// Flushes, then blocks until there may be an event, a wakeup, or `timeout` has passed. The
     /// kernel rounds `timeout` up to milliseconds. Under sparse traffic from many connections, an
-    /// event or a wakeup may wait for up to a millisecond.
+    /// event or a wakeup may wait for up to a millisecond, and a client's input for a few.
     pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         self.flush();
         let has_work = self.input.has_work() || !self.close_events.is_empty();
+        let has_client_backlog = self.input.has_client_backlog();
         let listener_timeout = self.listener.as_ref().and_then(Listener::get_timeout);
         let timeouts = [timeout, listener_timeout, has_work.then_some(Duration::ZERO)];
         let mut timeout = timeouts.into_iter().flatten().min();
@@ -191,6 +192,9 @@ impl Endpoint {
             let delay = self.coalescer.compute_delay(read_clock());
             std::thread::sleep(delay);
             timeout = timeout.map(|timeout| timeout.saturating_sub(delay));
+        }
+        if self.input.has_client_input() {
+            timeout = Some(Duration::ZERO);
         }
         match self.poll.poll(&mut self.readiness_events, timeout) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
@@ -212,7 +216,7 @@ impl Endpoint {
         }
         self.coalescer.start_iteration(read_clock());
         self.serve_listener(is_listener_ready);
-        self.input.start_iteration();
+        self.input.start_iteration(self.coalescer.admit_clients(has_client_backlog));
         Ok(())
     }
 
