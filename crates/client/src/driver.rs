@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use flushline_client_core::{ClientCore, Config, ConnectionGroup, Output, Route};
 use flushline_protocol::codec::{self, DecodeError};
-use flushline_protocol::{ClientId, ClientMessage, ConnectionId, ReplicaId, Timestamp};
+use flushline_protocol::{
+    ClientId, ClientMessage, ConnectionId, ReplicaId, ServerMessage, Timestamp,
+};
 use flushline_transport::{
     CloseReason, ClusterDirectory, Connector, Endpoint, Event, FileError, Identity, Topology,
     Waker, read_clock,
@@ -133,6 +135,9 @@ impl<T> Driver<T> {
                     let route @ Route { replica, .. } = self.routes[&connection];
                     let message = codec::decode(payload)
                         .map_err(|error| DriverError::InvalidMessage { replica, error })?;
+                    if let ServerMessage::Reply(reply) = &message {
+                        self.endpoint.record_session_input(connection, reply.id.client);
+                    }
                     self.core.handle_message(now, route, message);
                 }
                 Event::Closed { connection, reason, .. } => {

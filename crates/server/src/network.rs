@@ -208,6 +208,9 @@ impl Network {
     ) -> Option<Input> {
         match result {
             Ok(Input::Client { connection, message }) => {
+                if let ClientMessage::Request(request) = &message {
+                    self.endpoint.record_session_input(connection, request.id.client);
+                }
                 self.submit_transfer(Transfer::FromClient(connection, message))
             }
             Ok(input) => Some(input),

@@ -69,7 +69,6 @@ pub(crate) struct Connection {
     pub unparsed_input: Vec<u8>,
     pub output: Vec<u8>,
     pub handshake_bytes: usize,
-    pub last_read_time: Timestamp,
     /// `unparsed_input` may hold whole frames, and nothing is read until they are parsed.
     pub is_parse_suspended: bool,
     pub is_read_queued: bool,
@@ -93,7 +92,6 @@ impl Connection {
             unparsed_input: Vec::new(),
             output: Vec::new(),
             handshake_bytes: 0,
-            last_read_time: Timestamp(0),
             is_parse_suspended: false,
             is_read_queued: false,
             unread_since: Timestamp(0),

@@ -1,20 +1,20 @@
 //! Decides when an endpoint polls at a fixed interval instead of waking for each message.
 //!
-//! Thousands of mostly idle connections never form a batch by themselves, so each message pays for a
-//! wakeup, and on a leader for its own read round or append. A connection that sends again as soon
+//! Thousands of mostly idle sessions never form a batch by themselves, so each message pays for a
+//! wakeup, and on a leader for its own read round or append. A session that sends again as soon
 //! as it has its reply would lose throughput to any delay, so only sparse traffic is coalesced.
 //! `journal/nightly-cost.md` has the measurements.
 
 use std::time::Duration;
 
-use flushline_protocol::Timestamp;
+use flushline_protocol::{ClientId, ConnectionId, Timestamp};
+use rustc_hash::FxHashSet;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Clients are read less often than peers and the disk: each batch of requests costs a read round, an
 /// append and three flushes, and an operation waits for this interval once but for a poll at each hop.
 const CLIENT_INTERVAL: Duration = Duration::from_millis(3);
-/// A read is sparse if its connection was idle for this long.
-const MIN_IDLE_TIME: Duration = Duration::from_millis(20);
+/// Traffic is sparse if the average active session has fewer than two messages in this time.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -23,9 +23,10 @@ pub(super) struct Coalescer {
     iteration_start: Timestamp,
     last_client_time: Timestamp,
     sample_start: Timestamp,
-    sparse_read_count: u32,
-    dense_read_count: u32,
-    write_count: u32,
+    /// The sessions with input in this sample. Its duration bounds their number.
+    sessions: FxHashSet<(ConnectionId, ClientId)>,
+    input_count: u32,
+    output_count: u32,
 }
 
 impl Coalescer {
@@ -33,14 +34,15 @@ impl Coalescer {
         self.iteration_start = now;
         let elapsed = now - self.sample_start;
         if elapsed >= SAMPLE_INTERVAL {
-            // Below one read per interval, a delay would form no batch. A server that answers few
+            // Below one message per interval, a delay would form no batch. A server that answers few
             // requests is waiting for a flush. Coalescing would limit it to 1,000 log writes per
             // second, too few for a flush stall to expose a large window of pending writes.
-            self.is_active = POLL_INTERVAL * self.sparse_read_count >= elapsed
-                && self.sparse_read_count > self.dense_read_count
-                && 2 * self.write_count >= self.sparse_read_count;
-            self.sample_start = now;
-            (self.sparse_read_count, self.dense_read_count, self.write_count) = (0, 0, 0);
+            let session_count = self.sessions.len() as u32;
+            self.is_active = POLL_INTERVAL * session_count >= elapsed
+                && 2 * session_count > self.input_count
+                && 2 * self.output_count >= session_count;
+            (self.sample_start, self.input_count, self.output_count) = (now, 0, 0);
+            self.sessions.clear();
         }
     }
 
@@ -56,18 +58,13 @@ impl Coalescer {
         is_due
     }
 
-    /// Counts a read, and updates the `last_read_time` of its connection.
-    pub fn record_read(&mut self, last_read_time: &mut Timestamp) {
-        let previous_time = std::mem::replace(last_read_time, self.iteration_start);
-        if self.iteration_start - previous_time >= MIN_IDLE_TIME {
-            self.sparse_read_count += 1;
-        } else {
-            self.dense_read_count += 1;
-        }
+    pub fn record_input(&mut self, connection: ConnectionId, client: ClientId) {
+        self.input_count += 1;
+        self.sessions.insert((connection, client));
     }
 
-    pub fn record_write(&mut self) {
-        self.write_count += 1;
+    pub fn record_output(&mut self) {
+        self.output_count += 1;
     }
 
     /// Returns how long to sleep before the next poll.
@@ -80,30 +77,26 @@ impl Coalescer {
 mod tests {
     use super::*;
 
-    /// Reads `connection_count` connections in turn for one second, and returns the final delay.
-    fn simulate_reads(
-        coalescer: &mut Coalescer,
-        connection_count: usize,
-        read_count: u32,
-    ) -> Duration {
+    /// Reads `session_count` sessions of one connection in turn for one second.
+    /// Returns the final delay.
+    fn simulate_reads(coalescer: &mut Coalescer, session_count: u64, read_count: u32) -> Duration {
         let mut now = coalescer.iteration_start;
-        let mut read_times = vec![now; connection_count];
-        for index in 0..read_count as usize {
+        for index in 0..u64::from(read_count) {
             now = now + Duration::from_secs(1) / read_count;
             coalescer.start_iteration(now);
-            coalescer.record_read(&mut read_times[index % connection_count]);
-            coalescer.record_write();
+            coalescer.record_input(ConnectionId(1), ClientId(index % session_count));
+            coalescer.record_output();
         }
         coalescer.compute_delay(now)
     }
 
     #[test]
-    fn only_frequent_reads_of_mostly_idle_connections_are_delayed() {
+    fn only_frequent_reads_of_mostly_idle_sessions_are_delayed() {
         let mut coalescer = Coalescer::default();
-        for (connection_count, read_count) in [(1, 5000), (500, 100_000), (4000, 500)] {
+        for (session_count, read_count) in [(1, 5000), (500, 100_000), (4000, 500)] {
             assert_eq!(simulate_reads(&mut coalescer, 4000, 5000), POLL_INTERVAL);
-            let delay = simulate_reads(&mut coalescer, connection_count, read_count);
-            assert_eq!(delay, Duration::ZERO, "connection_count {connection_count}");
+            let delay = simulate_reads(&mut coalescer, session_count, read_count);
+            assert_eq!(delay, Duration::ZERO, "session_count {session_count}");
         }
     }
 
@@ -127,7 +120,7 @@ mod tests {
     fn unanswered_reads_are_not_delayed() {
         let mut coalescer = Coalescer::default();
         assert_eq!(simulate_reads(&mut coalescer, 4000, 5000), POLL_INTERVAL);
-        (0..250).for_each(|_| coalescer.record_read(&mut Timestamp(0)));
+        (0..250).for_each(|number| coalescer.record_input(ConnectionId(2), ClientId(number)));
         let now = coalescer.iteration_start + SAMPLE_INTERVAL;
         coalescer.start_iteration(now);
         assert_eq!(coalescer.compute_delay(now), Duration::ZERO);

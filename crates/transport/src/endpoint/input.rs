@@ -201,10 +201,6 @@ impl Endpoint {
         {
             input.continue_read(id, connection);
         }
-        // Without a listener, this endpoint is the client's end of every connection.
-        if connection.origin.is_client() || self.listener.is_none() {
-            self.coalescer.record_read(&mut connection.last_read_time);
-        }
         input.delay = input.poll_time - connection.unread_since;
         if connection.origin.is_client() {
             let cost_bytes = READ_COST_BYTES + input.read_buffer.len();

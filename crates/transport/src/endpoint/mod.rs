@@ -14,7 +14,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_protocol::ConnectionId;
+use flushline_protocol::{ClientId, ConnectionId};
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll};
 use rustc_hash::FxHashMap;
@@ -148,9 +148,19 @@ impl Endpoint {
         if is_overflow {
             return self.fail_connection(id, CloseReason::OutputOverflow);
         }
+        // Without a listener, this endpoint is the client's end of every connection.
+        if connection.origin.is_client() || self.listener.is_none() {
+            self.coalescer.record_output();
+        }
         connection.output.reserve(INITIAL_OUTPUT_BYTES);
         frame::append_message(message, &mut connection.output);
         queue_write(&mut self.write_queue, id, connection);
+    }
+
+    /// Reports that a frame of `connection` was a request of `client`, or a reply to it. These calls
+    /// decide whether [`Self::wait`] treats the traffic as sparse.
+    pub fn record_session_input(&mut self, connection: ConnectionId, client: ClientId) {
+        self.coalescer.record_input(connection, client);
     }
 
     /// Discards the connection's unsent output and unread input. It produces no further event.
@@ -178,7 +188,7 @@ impl Endpoint {
     }
 
     /// Flushes, then blocks until there may be an event, a wakeup, or `timeout` has passed. The
-    /// kernel rounds `timeout` up to milliseconds. Under sparse traffic from many connections, an
+    /// kernel rounds `timeout` up to milliseconds. Under sparse traffic from many sessions, an
     /// event or a wakeup may wait for up to a millisecond, and a client's input for a few.
     pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         self.flush();
@@ -259,9 +269,6 @@ impl Endpoint {
             return false;
         }
         connection.is_write_queued = false;
-        if is_client || self.listener.is_none() {
-            self.coalescer.record_write();
-        }
         let result = if connection.is_write_blocked { Ok(()) } else { connection.write_output() };
         if is_client {
             self.client_backlog_bytes -= connection.backlog_bytes;
