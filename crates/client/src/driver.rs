@@ -85,10 +85,6 @@ impl<T> Driver<T> {
         })
     }
 
-    pub fn enable_io_uring(&mut self) -> io::Result<()> {
-        self.endpoint.enable_io_uring()
-    }
-
     pub fn core(&self) -> &ClientCore<T> {
         &self.core
     }

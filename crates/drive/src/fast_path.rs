@@ -64,7 +64,6 @@ pub struct FastPath {
     config: DriveConfig,
     capacity_bytes: u64,
     random: Random,
-    is_enabled: bool,
     ring: Ring,
     buffer: Vec<u8>,
     timer: OwnedFd,
@@ -86,7 +85,6 @@ impl FastPath {
             capacity_bytes: greeting.capacity_bytes,
             random: Random::new(greeting.config.seed),
             ring,
-            is_enabled: std::env::var_os("FLUSHLINE_SOCKET_DISK").is_none(),
             buffer: Vec::new(),
             timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
             flushes: Vec::new(),
@@ -108,7 +106,7 @@ impl FastPath {
         completions: &mut Vec<IoCompletion>,
     ) -> io::Result<()> {
         self.changed_ranges.extend(requests.iter().filter_map(get_written_range));
-        if let Some(lease) = self.ring.get_lease().filter(|_| self.is_enabled) {
+        if let Some(lease) = self.ring.get_lease() {
             self.publish_writes_and_flushes(lease, requests, completions)?;
             requests.retain(|request| {
                 let Some(data) = self.read_base(&request.command) else { return true };

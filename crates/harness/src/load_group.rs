@@ -62,11 +62,7 @@ pub fn count_load_processes(campaign: &Campaign, agent_count: usize, descriptor_
     let group_limit = descriptor_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT) / replica_count;
     let (max_rate, max_client_count) = match load.connections {
         ConnectionMode::PerClient => (MAX_PER_CLIENT_OPS_PER_S, group_limit.max(2) - 1),
-        ConnectionMode::Shared => (
-            flushline_transport::read_switch!("FLUSHLINE_PROCESS_RATE", MAX_SHARED_OPS_PER_S as u64)
-                as f64,
-            u64::MAX,
-        ),
+        ConnectionMode::Shared => (MAX_SHARED_OPS_PER_S, u64::MAX),
     };
     let phase_rates = campaign.phases.iter().filter_map(|phase| phase.ops_per_s);
     let rate_minimum = (phase_rates.fold(load.ops_per_s, f64::max) / max_rate).ceil() as u64;

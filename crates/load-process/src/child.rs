@@ -63,9 +63,6 @@ impl LoadRunner {
         let mut workload = Workload::new(&load, &phases, dataset, share, seed);
         let client_config = workload.build_client_config(topology.replica_count());
         let mut driver = Driver::new(client_config, cluster)?;
-        if std::env::var_os("FLUSHLINE_IO_URING").is_some() {
-            driver.enable_io_uring()?;
-        }
         workload.open_sessions(read_clock(), driver.core_mut());
         let history = StreamWriter::open(directory, Source::Clients(share.index))?;
         Ok(Self { workload, driver, history })

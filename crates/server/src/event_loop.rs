@@ -15,7 +15,7 @@ use flushline_protocol::{
 };
 use flushline_replica::{Input, Output, Replica, ReplicaConfig};
 use flushline_store::StoreConfig;
-use flushline_transport::{ClusterDirectory, FileError, read_clock, read_switch, read_toml};
+use flushline_transport::{ClusterDirectory, FileError, read_clock, read_toml};
 
 use crate::network::{Network, Transfer};
 use crate::recorder::Recorder;
@@ -58,14 +58,11 @@ impl Server {
 
         let store = read_toml(&get_store_config_path(cluster.path()))?;
         let store = StoreConfig { capacity_bytes: disk.capacity_bytes(), ..store };
-        let mut node = NodeConfig {
+        let node = NodeConfig {
             preferred_leader: replica.shard.get_preferred_leader(replica_count),
             override_restart_rule: config.override_restart_rule,
             ..NodeConfig::new(replica.index, replica_count, seed, store)
         };
-        if read_switch!("FLUSHLINE_FIXED_TIMEOUT", 0) == 1 {
-            node.timeouts.max_election = node.timeouts.election;
-        }
         let replica_config = ReplicaConfig { shard: replica.shard, shard_count, is_test, node };
         let open_stream =
             || StreamWriter::open(&RunDirectory::new(cluster.path()), Source::Server(replica));
@@ -96,7 +93,7 @@ impl Server {
             let start_time = read_clock();
             self.handle_ready_inputs()?;
             self.advance_replica()?;
-            if !self.disk_completions.is_empty() && read_switch!("FLUSHLINE_ONE_PASS", 0) == 0 {
+            if !self.disk_completions.is_empty() {
                 // A write that completed at once gets its flush without another poll.
                 self.deliver_disk_completions();
                 self.advance_replica()?;

@@ -65,9 +65,6 @@ impl Network {
     ) -> Result<Self, ServerError> {
         let address = topology.get_address(replica).ok_or(ServerError::UnknownReplica(replica))?;
         let mut endpoint = Endpoint::new()?;
-        if std::env::var_os("FLUSHLINE_IO_URING").is_some() {
-            endpoint.enable_io_uring()?;
-        }
         endpoint
             .listen(address, secrets.create_acceptor()?)
             .map_err(|error| ServerError::Listen { address, error })?;

@@ -68,8 +68,6 @@ pub(crate) struct Connection {
     pub origin: Origin,
     pub unparsed_input: Vec<u8>,
     pub output: Vec<u8>,
-    /// With io_uring, the bytes that the kernel has delivered.
-    pub received: Option<Vec<u8>>,
     pub handshake_bytes: usize,
     /// `unparsed_input` may hold whole frames, and nothing is read until they are parsed.
     pub is_parse_suspended: bool,
@@ -93,7 +91,6 @@ impl Connection {
             origin,
             unparsed_input: Vec::new(),
             output: Vec::new(),
-            received: None,
             handshake_bytes: 0,
             is_parse_suspended: false,
             is_read_queued: false,
@@ -112,15 +109,6 @@ impl Connection {
     /// Reads once into the empty `buffer`, and returns whether another read is needed. A short read
     /// has drained the socket, so no second call has to confirm that with `EAGAIN`.
     pub fn read_input(&mut self, buffer: &mut Vec<u8>) -> Result<bool, CloseReason> {
-        if let Some(received) = &mut self.received {
-            if received.is_empty() && self.is_closing {
-                return Err(CloseReason::EndOfStream);
-            }
-            let length = received.len().min(buffer.capacity());
-            buffer.extend_from_slice(&received[..length]);
-            *received = received[length..].to_vec();
-            return Ok(self.is_closing || !received.is_empty());
-        }
         match recv(&self.stream, spare_capacity(buffer), RecvFlags::empty()) {
             Ok((0, _)) => Err(CloseReason::EndOfStream),
             Ok(_) => Ok(self.is_closing || buffer.len() == buffer.capacity()),

@@ -24,14 +24,3 @@ pub use handshake::{Acceptor, Connector, HANDSHAKE_TIMEOUT, Identity};
 pub use secrets::{Secrets, TlsIdentity, Token};
 pub use socket::{PortReservation, raise_descriptor_limit};
 pub use tls::TlsError;
-
-/// The value of the environment variable `$name`, which selects a variant for a measurement.
-#[macro_export]
-macro_rules! read_switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|text| text.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}

@@ -51,11 +51,7 @@ impl Coalescer {
     pub fn admit_clients(&mut self, has_backlog: bool) -> bool {
         let is_due = !self.is_active
             || has_backlog
-            || self.iteration_start - self.last_client_time
-                >= Duration::from_millis(crate::read_switch!(
-                    "FLUSHLINE_CLIENT_MS",
-                    CLIENT_INTERVAL.as_millis() as u64
-                ));
+            || self.iteration_start - self.last_client_time >= CLIENT_INTERVAL;
         if is_due {
             self.last_client_time = self.iteration_start;
         }
@@ -64,8 +60,6 @@ impl Coalescer {
 
     pub fn record_input(&mut self, connection: ConnectionId, client: ClientId) {
         self.input_count += 1;
-        let is_by_connection = crate::read_switch!("FLUSHLINE_BY_CONNECTION", 0) == 1;
-        let client = if is_by_connection { ClientId(0) } else { client };
         self.sessions.insert((connection, client));
     }
 

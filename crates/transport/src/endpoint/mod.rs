@@ -6,7 +6,6 @@
 mod coalescing;
 mod input;
 mod listener;
-mod uring;
 
 use std::collections::VecDeque;
 use std::io;
@@ -65,7 +64,6 @@ impl Waker {
 /// Non-blocking connections, outgoing and accepted, for one thread.
 pub struct Endpoint {
     poll: Poll,
-    ring: Option<uring::Ring>,
     readiness_events: Events,
     waker: Waker,
     listener: Option<Listener>,
@@ -84,7 +82,6 @@ impl Endpoint {
         Ok(Self {
             waker: Waker(Arc::new(mio::Waker::new(poll.registry(), WAKE_TOKEN)?)),
             poll,
-            ring: None,
             readiness_events: Events::with_capacity(MAX_READINESS_EVENTS),
             listener: None,
             connections: FxHashMap::default(),
@@ -183,9 +180,6 @@ impl Endpoint {
 
     /// Writes queued messages, those for clients last. [`Self::wait`] does this too.
     pub fn flush(&mut self) {
-        if self.ring.is_some() {
-            return self.flush_ring();
-        }
         let mut queue = std::mem::take(&mut self.write_queue);
         for includes_clients in [false, true] {
             queue.retain(|&id| !self.write_connection(id, includes_clients));
@@ -212,11 +206,7 @@ impl Endpoint {
         if self.input.has_client_input() {
             timeout = Some(Duration::ZERO);
         }
-        let result = match self.ring {
-            Some(_) => self.wait_on_ring(timeout),
-            None => self.poll.poll(&mut self.readiness_events, timeout),
-        };
-        match result {
+        match self.poll.poll(&mut self.readiness_events, timeout) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => {}
         }
@@ -266,12 +256,7 @@ impl Endpoint {
     ) -> io::Result<()> {
         let interest = Interest::READABLE | Interest::WRITABLE;
         let token = mio::Token(id.0 as usize);
-        if let Some(ring) = &mut self.ring {
-            connection.received = Some(Vec::new());
-            ring.start_receive(id, connection.stream.as_raw_fd());
-        } else {
-            self.poll.registry().register(&mut connection.stream, token, interest)?;
-        }
+        self.poll.registry().register(&mut connection.stream, token, interest)?;
         self.connections.insert(id, connection);
         Ok(())
     }
@@ -298,9 +283,6 @@ impl Endpoint {
 
     fn remove_connection(&mut self, id: ConnectionId) -> Option<Connection> {
         let connection = self.connections.remove(&id)?;
-        if let Some(ring) = self.ring.as_mut().filter(|_| !connection.is_closing) {
-            ring.cancel_receive(id);
-        }
         self.client_backlog_bytes -= connection.backlog_bytes;
         Some(connection)
     }
