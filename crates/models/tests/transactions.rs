@@ -2,7 +2,11 @@
 //!
 //! Each shard executes ahead of its saved state, and a failover loses the unsaved entries. A sent
 //! message stays deliverable forever, which covers loss, retransmission and reordering. Each shard
-//! has one lock, and its LSNs count only prepares. A deposed leader takes no further step.
+//! has one lock, and its LSNs count only prepares.
+//!
+//! A deposed leader of the deciding shard keeps receiving reports and votes. It can save no entry,
+//! so its output gate never opens again once it has an unsaved one. A deposed leader of another
+//! shard is omitted: it sends only what its log determines, which it could do before the failover.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,6 +14,8 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 
 /// Shards 0 and 1 prepare.
 const DECIDING_SHARD: usize = 2;
+/// The index in `State::shards` of the deciding shard's previous leader.
+const DEPOSED_LEADER: usize = 3;
 const MAX_PREPARES_PER_SHARD: u8 = 2;
 const MAX_UNSAVED_ENTRIES: usize = 2;
 const MAX_FAILOVERS: u8 = 2;
@@ -27,6 +33,8 @@ enum Variant {
     EarlyRetirement,
     /// A retirement does not save the bound that rejects late votes.
     VolatileRetirementBound,
+    /// A vote is rejected from a report in memory, without a saved bound.
+    UnsavedRetirement,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -91,25 +99,42 @@ struct Shard {
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 struct State {
-    shards: [Shard; DECIDING_SHARD + 1],
+    shards: [Shard; DEPOSED_LEADER + 1],
+    has_deposed_leader: bool,
     network: BTreeSet<Message>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
     Prepare(Proposal),
-    Decide { proposal: Proposal, has_all_locks: bool },
-    Resolve { is_commit: bool },
+    Decide {
+        proposal: Proposal,
+        has_all_locks: bool,
+    },
+    Resolve {
+        is_commit: bool,
+    },
     ReportResolved,
-    RecordReport { shard: u8, lsn: u8 },
+    RecordReport {
+        shard: u8,
+        lsn: u8,
+    },
     Retire(TransactionId),
     SaveEntry,
     FailOver,
+    /// A failover after which the previous leader keeps running.
+    DeposeLeader,
 }
 
 impl Shard {
     fn executed(&self) -> &Records {
         self.unsaved.last().map_or(&self.saved, |(records, _)| records)
+    }
+
+    fn start_next_term(&mut self) {
+        self.term += 1;
+        self.unsaved.clear();
+        self.resolved_below = [self.saved.retired_below, 0];
     }
 
     /// Returns the records of a new entry, or `None` at the bound of the model.
@@ -133,6 +158,7 @@ impl Protocol {
     fn list_message_steps(&self, index: usize, records: &Records, message: Message) -> Vec<Step> {
         let prepares = records.prepared.unwrap_or_default().prepares;
         let prepared_id = prepares[0].map(|position| position.lsn);
+        let index = index.min(DECIDING_SHARD);
         match message {
             Message::Proposal(proposal) if proposal.prepares.iter().flatten().count() != index => {
                 vec![]
@@ -179,17 +205,19 @@ impl Protocol {
     fn decide_transaction(
         &self,
         state: &mut State,
+        index: usize,
         proposal: Proposal,
         has_all_locks: bool,
     ) -> Option<()> {
-        let shard = &mut state.shards[DECIDING_SHARD];
+        let shard = &mut state.shards[index];
         let prepares = proposal.prepares.map(Option::unwrap);
         let id = prepares[0].lsn;
         if shard.executed().decisions.contains_key(&id) {
             return None;
         }
-        if id < shard.executed().retired_below {
-            state.send_message(DECIDING_SHARD, Message::Retired(id), false);
+        let is_unsaved = self.variant == Variant::UnsavedRetirement && id < shard.resolved_below[0];
+        if is_unsaved || id < shard.executed().retired_below {
+            state.send_message(index, Message::Retired(id), is_unsaved);
             return Some(());
         }
         let records = shard.append_entry()?;
@@ -199,7 +227,7 @@ impl Protocol {
         records.execution_count += u8::from(decision.is_commit);
         records.decisions.insert(id, decision);
         let bypasses_gate = self.variant == Variant::EarlyDecision;
-        state.send_message(DECIDING_SHARD, Message::Decision(decision), bypasses_gate);
+        state.send_message(index, Message::Decision(decision), bypasses_gate);
         Some(())
     }
 
@@ -219,13 +247,17 @@ impl Model for Protocol {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
-        let failover_count: u8 = state.shards.iter().map(|shard| shard.term).sum();
-        for (index, shard) in state.shards.iter().enumerate() {
+        let terms = state.shards[..DEPOSED_LEADER].iter().map(|shard| shard.term);
+        let may_fail_over = terms.sum::<u8>() < MAX_FAILOVERS;
+        let leader_count = DEPOSED_LEADER + usize::from(state.has_deposed_leader);
+        for (index, shard) in state.shards[..leader_count].iter().enumerate() {
+            let is_current = index != DEPOSED_LEADER;
             let records = shard.executed();
             let may_abort = self.variant == Variant::AbortOnTimeout && records.prepared.is_some();
             let local_steps = [
-                (!shard.unsaved.is_empty()).then_some(Step::SaveEntry),
-                (failover_count < MAX_FAILOVERS).then_some(Step::FailOver),
+                (is_current && !shard.unsaved.is_empty()).then_some(Step::SaveEntry),
+                (is_current && may_fail_over).then_some(Step::FailOver),
+                (index == DECIDING_SHARD && may_fail_over).then_some(Step::DeposeLeader),
                 (index != DECIDING_SHARD).then_some(Step::ReportResolved),
                 may_abort.then_some(Step::Resolve { is_commit: false }),
             ];
@@ -245,7 +277,7 @@ impl Model for Protocol {
         match step {
             Step::Prepare(proposal) => self.prepare_transaction(&mut next, index, proposal)?,
             Step::Decide { proposal, has_all_locks } => {
-                self.decide_transaction(&mut next, proposal, has_all_locks)?
+                self.decide_transaction(&mut next, index, proposal, has_all_locks)?
             }
             Step::Resolve { is_commit } => {
                 let records = shard.append_entry()?;
@@ -276,11 +308,16 @@ impl Model for Protocol {
                 shard.saved = records;
                 next.network.extend(gated);
             }
-            Step::FailOver => {
-                shard.term += 1;
-                shard.unsaved.clear();
-                shard.resolved_below = [shard.saved.retired_below, 0];
+            Step::FailOver => shard.start_next_term(),
+            Step::DeposeLeader => {
+                let deposed = Shard { term: 0, ..shard.clone() };
+                shard.start_next_term();
+                (next.shards[DEPOSED_LEADER], next.has_deposed_leader) = (deposed, true);
             }
+        }
+        // A deposed leader whose gate is closed forever equals one that has stopped.
+        if !next.shards[DEPOSED_LEADER].unsaved.is_empty() {
+            return None;
         }
         Some(next)
     }
@@ -341,10 +378,14 @@ fn each_broken_variant_is_refuted() {
         (Variant::DecisionIgnoresPrepares, EXACTLY_ONCE),
         (Variant::EarlyRetirement, ATOMICITY),
         (Variant::VolatileRetirementBound, EXACTLY_ONCE),
+        (Variant::UnsavedRetirement, ATOMICITY),
     ] {
         let builder = Protocol { variant, origin_shard: 0 }.checker();
         let checker =
             builder.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
-        println!("{variant:?}: {:?}", checker.assert_any_discovery(property).into_actions());
+        let actions = checker.assert_any_discovery(property).into_actions();
+        println!("{variant:?}: {actions:?}");
+        let has_deposed_step = actions.iter().any(|(index, _)| *index == DEPOSED_LEADER);
+        assert!(has_deposed_step || variant != Variant::UnsavedRetirement);
     }
 }
