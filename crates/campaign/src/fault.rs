@@ -29,6 +29,7 @@ pub enum FaultKind {
     CorruptBlock,
     Partition,
     LossyNetwork,
+    DeposedLeader,
     ClockJump,
     ClientDeath,
     TransferLeadership,
@@ -146,9 +147,11 @@ impl FaultKind {
             Self::Freeze => &["duration_s", "flush_stall_s", "stall_peers", "killed_clients"],
             Self::FlushStall => &["duration_s", "background", "killed_clients"],
             Self::Pause => &["duration_s", "background"],
-            Self::FlushFailure | Self::DiskFull | Self::RollingRestart | Self::ReplaceReplica => {
-                &["duration_s"]
-            }
+            Self::FlushFailure
+            | Self::DiskFull
+            | Self::DeposedLeader
+            | Self::RollingRestart
+            | Self::ReplaceReplica => &["duration_s"],
             Self::CorruptBlock => &["duration_s", "leader_down"],
             Self::Partition => {
                 &["duration_s", "background", "direction", "affects_clients", "within_shard"]
@@ -243,6 +246,9 @@ impl FaultConfig {
         }
         if self.target == Target::LeaderThenSuccessor && self.kind != FaultKind::PowerLoss {
             return reject_key("target", "\"leader-then-successor\" needs kind \"power-loss\"");
+        }
+        if self.kind == FaultKind::DeposedLeader && self.target != Target::Transaction {
+            return reject_key("target", "kind \"deposed-leader\" needs target \"transaction\"");
         }
         let candidates = campaign.cluster.list_shards().filter(|&shard| self.is_candidate(shard));
         if self.target == Target::Transaction && candidates.count() < 2 {

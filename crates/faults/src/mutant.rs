@@ -71,6 +71,8 @@ pub enum Mutant {
     ReorderedOverwrite,
     /// A delayed copy of a request executes after its reply record was released.
     LateCopyExecutes,
+    /// A leader, even a deposed one, rejects a vote as retired from a report that it has not saved.
+    UnsavedRetirement,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -128,7 +130,9 @@ impl Mutant {
             | Self::EarlyDecision
             | Self::HopChecksExecutedLsn => Promise::Dependency,
             Self::EarlyIdGrant => Promise::UniqueIds,
-            Self::PrepareLostAtTruncation | Self::AbortOnTimeout => Promise::Atomicity,
+            Self::PrepareLostAtTruncation | Self::AbortOnTimeout | Self::UnsavedRetirement => {
+                Promise::Atomicity
+            }
             Self::ReplyNotPersisted | Self::LateCopyExecutes => Promise::ExactlyOnce,
             Self::NoCycleCheck => Promise::Namespace,
             Self::StaleRead => Promise::Linearizability,

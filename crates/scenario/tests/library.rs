@@ -46,6 +46,7 @@ fn scenario_fails_with_the_mutant_of_its_bug() {
         ("clients/read-from-deposed-leader", StaleRead),
         ("clients/watch", EarlyNotice),
         ("cross-shard/rename-without-client", HopChecksExecutedLsn),
+        ("cross-shard/vote-to-deposed-leader", UnsavedRetirement),
         ("locks/abandoned-waiter", WaiterLeaksLock),
         ("messages/lost-before-failover", ReplyNotPersisted),
         ("recovery/crash-during-recovery", NoFlushAfterRecovery),

@@ -77,6 +77,7 @@ impl Planner<'_> {
                 |replica| Action::SetDiskFull { replica, is_full: false },
             ),
             FaultKind::Partition | FaultKind::LossyNetwork => self.plan_network_fault(),
+            FaultKind::DeposedLeader => self.plan_deposed_leader(),
             FaultKind::ClockJump => self.plan_clock_jump(),
             FaultKind::ClientDeath => self.kill_clients(self.fault.killed_clients.or(Some(1))),
             FaultKind::TransferLeadership => {
@@ -131,6 +132,44 @@ impl Planner<'_> {
             build_rules(&self.targets, &peers, fault.direction.unwrap_or_default(), &effect);
         self.steps.push_back(Step::SetNetworkRules(rules));
         self.add_sleep(self.duration);
+        self.steps.push_back(Step::SetNetworkRules(Vec::new()));
+    }
+
+    /// The hardest case for a deciding shard: its previous leader still acts as one, when a
+    /// participant that missed the successor's decisions repeats its votes to every replica.
+    fn plan_deposed_leader(&mut self) {
+        let mut leaders = [self.targets[0], self.targets[self.targets.len() / 2]];
+        leaders.sort_unstable();
+        let [participant, decider] = leaders;
+        let partition = NetworkRule { loss_percent: 100, ..NetworkRule::default() };
+        let lost_decisions = NetworkRule {
+            to: EndpointSet::Replicas(self.monitor.get_shard(participant.shard).rank_replicas()),
+            message_type: Some("decision".to_owned()),
+            ..partition.clone()
+        };
+        let lost_successor_messages = NetworkRule {
+            from: EndpointSet::ShardPeers(vec![decider]),
+            message_type: None,
+            ..lost_decisions.clone()
+        };
+        let isolate_decider = |peers, other_rule| {
+            let mut rules = build_rules(&[decider], &[peers], Direction::Both, &partition);
+            rules.push(other_rule);
+            Step::SetNetworkRules(rules)
+        };
+
+        // A paused leader does not notice that it has lost its quorum.
+        let other_replicas = EndpointSet::ReplicasExcept(vec![decider]);
+        self.steps.push_back(isolate_decider(other_replicas, lost_decisions));
+        self.apply_action(Action::Pause(decider));
+        self.add_sleep(self.duration);
+        let followers = EndpointSet::ShardPeers(vec![decider]);
+        self.steps.push_back(isolate_decider(followers, lost_successor_messages));
+        self.apply_action(Action::Resume(decider));
+        self.add_sleep(self.duration / 10);
+        // The participant's next leader does not know who leads the deciding shard.
+        self.apply_action(Action::Kill(participant));
+        self.restart_after(self.duration / 4);
         self.steps.push_back(Step::SetNetworkRules(Vec::new()));
     }
 

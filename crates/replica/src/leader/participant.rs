@@ -231,6 +231,11 @@ impl Leader {
                 decided.decision.position.lsn,
                 TransactionMessage::Decision(decided.decision.clone()),
             ),
+            None if Mutant::UnsavedRetirement.is_active()
+                && self.transactions.is_resolved(id.shard, id.lsn) =>
+            {
+                (Lsn(0), TransactionMessage::Retired(id))
+            }
             // A deposed leader lacks its successor's decisions. Only a saved bound proves that this
             // log held the decision: it was appended after the decision was saved.
             None if self.transactions.is_retired(id) => {

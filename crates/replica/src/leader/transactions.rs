@@ -194,7 +194,7 @@ impl Transactions {
         self.retired_below.get(&id.shard).is_some_and(|retired_below| id.lsn < *retired_below)
     }
 
-    fn is_resolved(&self, shard: ShardId, prepare: Lsn) -> bool {
+    pub fn is_resolved(&self, shard: ShardId, prepare: Lsn) -> bool {
         self.resolved_below.get(&shard).is_some_and(|resolved_below| prepare < *resolved_below)
     }
 
