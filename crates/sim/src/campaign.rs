@@ -15,7 +15,7 @@ use flushline_history::RunDirectory;
 use flushline_protocol::{FileTime, Timestamp};
 use flushline_workload::{Context, LoadCounts, LoadShare, Workload};
 
-use crate::panics::catch_panic;
+use crate::watchdog::run_with_watchdog;
 use crate::{Cluster, ClusterEvent, InputTrace, SimulationError};
 
 /// The campaign that `flushline sim` runs without a file.
@@ -28,6 +28,8 @@ const GRANTED_IDS_PER_CLIENT: u32 = 4;
 const STATUS_INTERVAL: Duration = Duration::from_millis(10);
 /// Shards without a fault are polled at every this many intervals.
 const HEALTHY_POLL_PERIOD: u64 = 10;
+/// In wall time. It also covers loading the namespace and the final check.
+const EVENT_TIMEOUT: Duration = Duration::from_secs(300);
 const START_WALL_TIME: FileTime = FileTime(1_800_000_000_000_000_000);
 
 #[derive(Clone, Debug, Default)]
@@ -40,14 +42,14 @@ pub struct RunOptions {
     pub output_directory: Option<RunDirectory>,
 }
 
-/// Runs `campaign` with `seed` on the calling thread. Fails only if the values that the seed
+/// Runs `campaign` with `seed` on one thread. Fails only if the values that the seed
 /// chooses from `[vary]` do not fit together; every other failure is in the report.
 pub fn run_seed(
     campaign: &Campaign,
     seed: u64,
     options: &RunOptions,
 ) -> Result<Report, CampaignError> {
-    build_report(campaign, seed, options, &mut None)
+    Ok(build_report(campaign, seed, options, None)?.0)
 }
 
 /// Like [`run_seed`], and also returns the operations and faults of the run.
@@ -56,8 +58,7 @@ pub fn record_inputs(
     seed: u64,
     options: &RunOptions,
 ) -> Result<(Report, InputTrace), CampaignError> {
-    let mut inputs = Some(InputTrace::default());
-    let report = build_report(campaign, seed, options, &mut inputs)?;
+    let (report, inputs) = build_report(campaign, seed, options, Some(InputTrace::default()))?;
     Ok((report, inputs.unwrap_or_default()))
 }
 
@@ -65,30 +66,42 @@ fn build_report(
     campaign: &Campaign,
     seed: u64,
     options: &RunOptions,
-    inputs: &mut Option<InputTrace>,
-) -> Result<Report, CampaignError> {
+    mut inputs: Option<InputTrace>,
+) -> Result<(Report, Option<InputTrace>), CampaignError> {
     let start_time = Instant::now();
     let campaign = campaign.resolve(seed)?;
-    let mut simulate = || {
-        let simulation = Simulation::start(&campaign, options.output_directory.clone());
-        simulation.map(|it| it.run_to_end(inputs)).map_err(|error| error.to_string())
-    };
-    let results = catch_panic(|| match options.mutant {
-        Some(mutant) => mutant.activate_during(simulate).map_err(|error| error.to_string())?,
-        None => simulate(),
+    let outcome = run_with_watchdog(EVENT_TIMEOUT, {
+        let (campaign, options) = (campaign.clone(), options.clone());
+        move || Ok((simulate_campaign(&campaign, options, &mut inputs)?, inputs))
     });
+    let (results, inputs) = outcome
+        .flatten()
+        .unwrap_or_else(|error| (RunResults { errors: vec![error], ..Default::default() }, None));
     let results = RunResults {
         command: format!("{} --seed {seed}", options.command),
         wall_time: start_time.elapsed(),
         ..results
-            .flatten()
-            .unwrap_or_else(|error| RunResults { errors: vec![error], ..Default::default() })
     };
     let mut report = Report::new(&campaign, results);
     if let Some(Err(error)) = options.output_directory.as_ref().map(|it| report.write_file(it)) {
         report.add_error(SimulationError::Io(error).to_string());
     }
-    Ok(report)
+    Ok((report, inputs))
+}
+
+fn simulate_campaign(
+    campaign: &Campaign,
+    options: RunOptions,
+    inputs: &mut Option<InputTrace>,
+) -> Result<RunResults, String> {
+    let simulate = || {
+        let simulation = Simulation::start(campaign, options.output_directory);
+        simulation.map(|it| it.run_to_end(inputs)).map_err(|error| error.to_string())
+    };
+    match options.mutant {
+        Some(mutant) => mutant.activate_during(simulate).map_err(|error| error.to_string())?,
+        None => simulate(),
+    }
 }
 
 /// Whether the checker, as opposed to the scheduler, finds the promise of `mutant` violated.

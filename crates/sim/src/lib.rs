@@ -10,6 +10,7 @@ mod panics;
 mod queue;
 mod recorder;
 mod sweep;
+mod watchdog;
 
 pub use campaign::{EMBEDDED_CAMPAIGN, RunOptions, is_mutant_detected, record_inputs, run_seed};
 pub use cluster::{Cluster, ClusterEvent};
