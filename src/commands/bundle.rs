@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use flushline_bundle::{BundleError, BundleWriter, unpack_bundle};
-use flushline_checker::{CrashSummary, Violation};
+use flushline_checker::{Actor, CrashSummary, Violation};
 use flushline_disk::get_crash_path;
 use flushline_history::RunDirectory;
+use flushline_protocol::ShardId;
 use serde_json::Value;
 
 use super::campaign_arguments::create_output_directory;
@@ -53,7 +54,7 @@ impl Arguments {
         let crashes = report.measurements.iter().flat_map(|measurements| &measurements.crashes);
         let crashes: Vec<_> = crashes
             .filter(|crash| crash.time <= violation.time)
-            .filter(|crash| violation.shard.is_none_or(|shard| shard == crash.replica.shard))
+            .filter(|crash| involves_shard(violation, crash.replica.shard))
             .collect();
         let path = self.output.display();
         let file = File::create_new(&self.output).with_context(|| format!("--output {path}"));
@@ -67,6 +68,17 @@ impl Arguments {
         )?;
         Ok(Exit::Success)
     }
+}
+
+/// Whether `shard` is that of `violation`, or appears in its evidence.
+fn involves_shard(violation: &Violation, shard: ShardId) -> bool {
+    let mut actors = violation.evidence.iter().flat_map(|step| [Some(step.actor), step.peer]);
+    violation.shard.is_none_or(|own_shard| own_shard == shard)
+        || actors.any(|actor| match actor {
+            Some(Actor::Shard(other_shard)) => other_shard == shard,
+            Some(Actor::Server(replica) | Actor::Disk(replica)) => replica.shard == shard,
+            Some(Actor::Client(_) | Actor::Harness) | None => false,
+        })
 }
 
 /// Returns the length of the bundle.
