@@ -130,6 +130,9 @@ impl Router {
                 Sent::Vote { to, request, .. } | Sent::Decision { to, request, .. },
             ) => {
                 self.clients.add_participants(request, [replica.shard, to], &self.faults);
+                if let ServerEvent::Sent(Sent::Decision { .. }) = event {
+                    self.clients.add_decision(time, request);
+                }
             }
             ServerEvent::LockWaitStarted { waiter, blocker } => {
                 let previous = self.waits.add_wait(replica, waiter, blocker);

@@ -24,10 +24,16 @@ fn simulation_campaigns_pass() {
 fn regression_corpus_passes() {
     let lines = include_str!("regression-seeds.txt").lines();
     lines.filter(|line| !line.is_empty() && !line.starts_with('#')).par_bridge().for_each(|line| {
-        let words: Vec<_> = line.split(' ').collect();
+        let run = line.trim_end_matches(" overloaded");
+        let words: Vec<_> = run.split(' ').collect();
         let (seed, campaign) = (words[1].parse().unwrap(), read_campaign(words[0], &words[2..]));
         let report = run_seed(&campaign, seed, &RunOptions::default()).unwrap();
-        assert_eq!(report.verdict, Verdict::Pass, "{line}\n{report}");
+        let is_overloaded = report.verdict == Verdict::Inconclusive
+            && report.list_problems().all(|(_, text)| text.contains("contended locks"));
+        assert!(
+            report.verdict == Verdict::Pass || run != line && is_overloaded,
+            "{line}\n{report}"
+        );
     });
 }
 

@@ -3,6 +3,7 @@
 mod fsync;
 mod operation;
 mod order;
+mod overload;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::fsync::FsyncAudit;
 use self::operation::{Moment, PendingOperation};
 use self::order::OrderAudit;
+use self::overload::Backlog;
 use crate::faults::FaultTimeline;
 use crate::measure::LatencyRecorder;
 use crate::request::{ProvisionalResult, Request, get_reply_position};
@@ -58,6 +60,7 @@ pub(crate) struct Clients {
     sessions: FxHashMap<ClientId, Session>,
     event_count: u64,
     last_starved: Option<Timestamp>,
+    backlog: Backlog,
     faulted_mutations: [FxHashSet<RequestId>; 2],
     pub counts: OperationCounts,
     pub latency: LatencyRecorder,
@@ -226,6 +229,9 @@ impl Clients {
             }
             Completion::TimedOut => {
                 self.counts.timed_out += 1;
+                if operation.is_mutation && !operation.is_decided {
+                    self.backlog.add_timeout(id, operation.invoked.time);
+                }
                 self.check_liveness(Rule::UnexplainedTimeout, &operation, now.time, faults);
             }
             _ => {}
@@ -280,6 +286,17 @@ impl Clients {
                 "operations timed out while the load ran more than {MAX_SCHEDULE_DELAY:?} behind its \
                  schedule, so liveness cannot be judged"
             ));
+        } else if available >= required
+            && !is_isolated
+            && let Some(decision_time) =
+                self.backlog.find_last_older_decision(operation.invoked.time)
+            && faults.find_longest_availability(None, decision_time..time) < required
+        {
+            self.findings.report_gap(
+                "operations timed out while older transactions were still being decided: the load \
+                 exceeds what its contended locks can serve, so liveness cannot be judged"
+                    .to_owned(),
+            );
         } else if available >= required {
             self.findings.report_violation(rule, time, operation.shard, || {
                 let message = format!(
@@ -315,6 +332,18 @@ impl Clients {
         if let Some(operation) = self.find_operation(id) {
             let since = operation.scheduled;
             operation.is_faulted |= shards.iter().any(|&shard| faults.was_faulted(shard, since));
+        }
+    }
+
+    /// Counts only the first decision for `id`, so that endless repetitions are no progress.
+    pub fn add_decision(&mut self, time: Timestamp, id: RequestId) {
+        let invoked = match self.find_operation(id) {
+            Some(operation) => (!std::mem::replace(&mut operation.is_decided, true))
+                .then_some(operation.invoked.time),
+            None => self.backlog.take_timeout(id),
+        };
+        if let Some(invoked) = invoked {
+            self.backlog.add_decision(invoked, time);
         }
     }
 

@@ -31,6 +31,8 @@ pub(super) struct PendingOperation {
     /// Where the order audit keeps the invocation and the provisional reply, if it does.
     pub order_indexes: [Option<usize>; 2],
     pub has_waited_for_lock: bool,
+    /// A transaction for it has been decided.
+    pub is_decided: bool,
     /// It needed a faulted shard: directly, through a lock wait or through client order.
     pub is_faulted: bool,
 }
@@ -61,6 +63,7 @@ impl PendingOperation {
             provisional: None,
             order_indexes: [None; 2],
             has_waited_for_lock: false,
+            is_decided: false,
             is_faulted: false,
         }
     }

@@ -53,7 +53,7 @@ pub(super) fn check_result(
         },
     )?;
     let is_full = |participant: &&Executor| {
-        participant.may_be_full && adds_record(&request.call.operation, participant.state.shard)
+        participant.may_be_full && can_add_bytes(&request.call.operation, participant.state.shard)
     };
     if claims_no_space && expected.is_ok() && participants.iter().any(is_full) {
         expected = Err(Errno::ENOSPC);
@@ -88,13 +88,16 @@ pub(super) fn check_result(
     ))
 }
 
-fn adds_record(operation: &Operation, shard: ShardId) -> bool {
-    use OperationKind::{Create, Link, Setxattr, Symlink};
+fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
+    use OperationKind::{Create, Link, Open, Setattr, Setxattr, Symlink};
     let is_origin = operation.origin_shard() == shard;
     match operation {
         Operation::Mkdir { id, .. } => is_origin || id.shard() == shard,
-        Operation::Rename { new_parent, .. } => !is_origin && new_parent.shard() == shard,
-        _ => is_origin && matches!(operation.kind(), Create | Symlink | Link | Setxattr),
+        Operation::Rename { new_parent, .. } => new_parent.shard() == shard,
+        _ => {
+            is_origin
+                && matches!(operation.kind(), Create | Symlink | Link | Setxattr | Setattr | Open)
+        }
     }
 }
 

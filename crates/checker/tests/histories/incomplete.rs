@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flushline_checker::Rule;
-use flushline_history::{Completion, Event, HarnessEvent, ServerEvent, Source};
+use flushline_history::{Completion, Event, HarnessEvent, Sent, ServerEvent, Source};
 use flushline_protocol::{Errno, Operation};
 
 use crate::builder::{FOLLOWER, History, LEADER};
@@ -114,6 +114,33 @@ fn timeout_in_a_starved_load_process_is_a_gap() {
     let report = history.check_history();
     assert_eq!(report.violations, []);
     assert!(report.gaps[0].ends_with("liveness cannot be judged"), "{:?}", report.gaps);
+}
+
+#[test]
+fn timeout_is_a_gap_only_while_older_transactions_are_decided() {
+    // Overload, starvation, a leaked lock, and a decision that is repeated in vain.
+    for (is_other_older, decision_times_s, is_gap) in [
+        (true, &[19][..], true),
+        (false, &[19], false),
+        (true, &[10], false),
+        (true, &[10, 19], false),
+    ] {
+        let mut history = History::new();
+        let ids = ["f", "g"].map(|name| history.invoke_sync(build_unlink(A, name)));
+        let (id, request) = (ids[usize::from(is_other_older)], ids[usize::from(!is_other_older)]);
+        for time_s in 0..20 {
+            if decision_times_s.contains(&time_s) {
+                let position = history.get_last_position(LEADER.shard);
+                history.send_message(LEADER, Sent::Decision { to: S1, request, position });
+            }
+            history.advance_time(Duration::from_secs(1));
+        }
+        history.complete_operation(id, Completion::TimedOut);
+        let report = history.check_history();
+        let is_violation = report.violations.iter().any(|it| it.rule == Rule::UnexplainedTimeout);
+        assert_eq!(is_violation, !is_gap, "{decision_times_s:?}");
+        assert_eq!(report.gaps.iter().any(|gap| gap.contains("contended locks")), is_gap);
+    }
 }
 
 #[test]
