@@ -60,6 +60,15 @@ pub fn needs_space(operation: &Operation, shard: ShardId) -> bool {
     }
 }
 
+/// Whether `operation` can enlarge the records of `shard` at all, if only by a few bytes.
+pub fn can_grow_shard(operation: &Operation, shard: ShardId) -> bool {
+    match operation {
+        Operation::Open { .. } | Operation::Setattr { .. } => operation.origin_shard() == shard,
+        Operation::Rename { new_parent, .. } => new_parent.shard() == shard,
+        _ => needs_space(operation, shard),
+    }
+}
+
 /// Returns the objects outside the origin shard that `operation` may read and that follow from its
 /// arguments alone, so that one round trip can fetch them together.
 pub fn list_named_objects(operation: &Operation) -> Vec<Object> {

@@ -15,4 +15,4 @@ pub mod value;
 mod xattrs;
 
 pub use context::{View, update_contents};
-pub use execute::{Execution, execute_call, list_named_objects, needs_space};
+pub use execute::{Execution, can_grow_shard, execute_call, list_named_objects, needs_space};

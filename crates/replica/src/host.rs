@@ -2,7 +2,7 @@
 
 use flushline_consensus::{Node, NodeConfig};
 use flushline_history::ServerEvent;
-use flushline_namespace::needs_space;
+use flushline_namespace::{can_grow_shard, needs_space};
 use flushline_protocol::{LeaderHint, LogPosition, Lsn, Operation, ShardId, Timestamp};
 
 use crate::gate::Gate;
@@ -33,7 +33,9 @@ impl Host {
 
     /// Whether this shard is too low on space for `operation`.
     pub fn lacks_space(&self, operation: &Operation) -> bool {
-        self.node.store().is_low_on_space() && needs_space(operation, self.config.shard)
+        let (store, shard) = (self.node.store(), self.config.shard);
+        store.is_low_on_space() && needs_space(operation, shard)
+            || store.is_out_of_space() && can_grow_shard(operation, shard)
     }
 
     pub fn leader_hint(&self) -> LeaderHint {

@@ -48,6 +48,11 @@ impl BlockBuilder {
         self.records.len()
     }
 
+    /// The bytes that `finish_into` would append.
+    pub fn encoded_bytes(&self) -> usize {
+        self.records.len() + 4 * (self.restarts.len() + 1)
+    }
+
     /// Still valid after `finish_into`.
     pub fn last_key(&self) -> &[u8] {
         &self.last_key

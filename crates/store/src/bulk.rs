@@ -32,8 +32,11 @@ impl<'a> BulkLoader<'a> {
     /// Panics unless `key` is greater than the previous key.
     pub fn add_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
         assert!(self.builder.is_in_order(key), "key {key:?} is not greater than the previous key");
+        if self.builder.is_full_for(key, Some(value)) {
+            self.write_table()?;
+        }
         self.builder.add_record(key, Some(value));
-        if self.builder.is_full() { self.write_table() } else { Ok(()) }
+        Ok(())
     }
 
     /// Flushes the device and returns the bytes written.

@@ -24,6 +24,8 @@ const SPACE_AMPLIFICATION_DIVISOR: u64 = 8;
 const MIN_RECLAIMED_CHECKPOINTS: u64 = 32;
 /// From this run count on, compaction precedes checkpoints, so the log fills and writers wait.
 const MAX_RUN_COUNT: usize = 32;
+/// Bounds the cursors of a checkpoint that merges a backlog of memtables.
+const MAX_MEMTABLES_PER_CHECKPOINT: usize = 16;
 /// A long compaction commits a manifest, and so frees its inputs, after this many tables.
 const TABLES_PER_COMMIT: usize = 16;
 /// Records merged per applied write. It exceeds the write amplification, so no backlog grows.
@@ -32,8 +34,8 @@ const MAX_STEP_RECORDS: usize = 32_768;
 
 #[derive(Clone, Copy)]
 enum JobKind {
-    /// Writes the oldest immutable memtable as a new run.
-    Checkpoint,
+    /// Writes the oldest `memtable_count` immutable memtables as one new run.
+    Checkpoint { memtable_count: usize },
     /// Writes the next table of the run at `output_index`.
     Compaction { output_index: usize },
 }
@@ -43,6 +45,7 @@ struct Job {
     builder: TableBuilder,
     should_cache: bool,
     next_key: Vec<u8>,
+    is_table_full: bool,
     tables: Vec<Table>,
 }
 
@@ -54,16 +57,11 @@ pub struct Compactor {
     /// Set when no compaction is due, until the runs change.
     is_compacted: bool,
     /// While set, all runs are compacted whenever there are several.
-    is_low_on_space: bool,
+    needs_space: bool,
     write_count: usize,
 }
 
 impl Compactor {
-    pub fn set_low_on_space(&mut self, is_low_on_space: bool) {
-        self.is_compacted &= self.is_low_on_space == is_low_on_space;
-        self.is_low_on_space = is_low_on_space;
-    }
-
     /// Enlarges the next step in proportion to the foreground writes.
     pub fn count_writes(&mut self, write_count: usize) {
         self.write_count += write_count;
@@ -78,22 +76,28 @@ impl Compactor {
     }
 
     /// Starts the most urgent job, unless one is running.
-    pub fn schedule_job(&mut self, config: &StoreConfig, tree: &mut Tree, volume: &mut Volume) {
+    pub fn schedule_job(
+        &mut self,
+        config: &StoreConfig,
+        tree: &mut Tree,
+        volume: &mut Volume,
+        is_low_on_space: bool,
+    ) {
         if self.job.is_some() {
             return;
         }
-        let can_checkpoint = !tree.immutable_memtables.is_empty();
-        // Checkpoints must not take the space that compaction needs in order to free any.
-        let has_space = tree.immutable_memtables.back().is_some_and(|memtable| {
-            !self.is_low_on_space || volume.allocator.keeps_compaction_reserve(memtable.size_bytes)
-        });
-        let prefers_checkpoint = has_space && tree.runs.len() < MAX_RUN_COUNT;
+        let fitting_count = count_fitting_memtables(tree, volume);
+        let is_checkpoint_blocked = fitting_count == 0 && !tree.immutable_memtables.is_empty();
+        let needs_space = is_low_on_space || is_checkpoint_blocked;
+        self.is_compacted &= std::mem::replace(&mut self.needs_space, needs_space) == needs_space;
+        let prefers_checkpoint = fitting_count > 0 && tree.runs.len() < MAX_RUN_COUNT;
         let (kind, inputs) = if !prefers_checkpoint
             && let Some(output_index) = self.select_compaction(config, tree, volume)
         {
             (JobKind::Compaction { output_index }, tree.get_input_range(output_index))
-        } else if has_space || can_checkpoint && !tree.is_pinned() {
-            (JobKind::Checkpoint, 0..0)
+        } else if fitting_count > 0 || is_checkpoint_blocked && !tree.is_pinned() {
+            // With nothing left to compact, only the removals in a memtable can free any space.
+            (JobKind::Checkpoint { memtable_count: fitting_count.max(1) }, 0..0)
         } else {
             return;
         };
@@ -106,6 +110,7 @@ impl Compactor {
             // Recent records are likely to be read; a large output would only displace them.
             should_cache: input_bytes <= config.cache_bytes as u64 / 4,
             next_key: inputs.first().map(|run| run.start_key.clone()).unwrap_or_default(),
+            is_table_full: false,
             tables: Vec::new(),
         });
     }
@@ -118,7 +123,7 @@ impl Compactor {
         volume: &Volume,
     ) -> Option<usize> {
         // Inputs that a snapshot pins are not freed, so compacting them could fill the disk.
-        let is_low_on_space = || self.is_low_on_space || volume.allocator.spare_bytes() == 0;
+        let is_low_on_space = || self.needs_space || volume.allocator.spare_bytes() == 0;
         if self.is_compacted || tree.is_pinned() && is_low_on_space() {
             return None;
         }
@@ -126,7 +131,7 @@ impl Compactor {
         let idle_runs = &tree.runs[..unfinished_index.unwrap_or(tree.runs.len())];
         let sizes: Vec<u64> = idle_runs.iter().map(|run| run.size_bytes()).collect();
         let needs_space =
-            self.is_low_on_space && sizes.len() > 1 || exceeds_space_limit(config, &sizes);
+            self.needs_space && sizes.len() > 1 || exceeds_space_limit(config, &sizes);
         let inputs = if unfinished_index.is_none() && needs_space {
             Some(0..sizes.len())
         } else {
@@ -156,20 +161,20 @@ impl Compactor {
         let result = job.merge_records(tree, volume, record_limit.min(MAX_STEP_RECORDS));
         self.awaited_read = result.err().map(|CacheMiss(token)| token);
         let is_exhausted = result == Ok(ControlFlow::Continue(()));
-        if is_exhausted || job.builder.is_full() {
+        if is_exhausted || std::mem::take(&mut job.is_table_full) {
             job.tables.extend(volume.write_table(&mut job.builder, job.should_cache)?);
         }
         match job.kind {
-            JobKind::Checkpoint if is_exhausted => {
+            JobKind::Checkpoint { memtable_count } if is_exhausted => {
                 self.is_compacted = false;
-                job.finish_checkpoint(tree);
+                job.finish_checkpoint(tree, memtable_count);
                 volume.io.mark_crash_point(CrashPoint::CheckpointTablesWritten);
                 return Ok(Some(CrashPoint::CheckpointManifestWritten));
             }
             JobKind::Compaction { output_index } if is_exhausted || !job.tables.is_empty() => {
                 let table_count = job.extend_output(tree, output_index, is_exhausted);
                 let is_commit_due = is_exhausted || table_count.is_multiple_of(TABLES_PER_COMMIT);
-                if is_commit_due || volume.allocator.spare_bytes() == 0 {
+                if is_commit_due || !volume.allocator.can_allocate_freely() {
                     volume.io.mark_crash_point(CrashPoint::CompactionTablesWritten);
                     return Ok(Some(CrashPoint::CompactionManifestWritten));
                 }
@@ -187,26 +192,36 @@ impl Job {
         volume: &mut Volume,
         mut record_limit: usize,
     ) -> Result<ControlFlow<()>, CacheMiss> {
-        let (memtable, inputs) = match self.kind {
-            JobKind::Checkpoint => (tree.immutable_memtables.back(), 0..0),
-            JobKind::Compaction { output_index } => (None, tree.get_input_range(output_index)),
+        let (memtable_count, inputs) = match self.kind {
+            JobKind::Checkpoint { memtable_count } => (memtable_count, 0..0),
+            JobKind::Compaction { output_index } => (0, tree.get_input_range(output_index)),
         };
+        let newer_count = tree.immutable_memtables.len() - memtable_count;
         let merge = Merge {
-            memtables: Vec::from_iter(memtable.map(Arc::as_ref)),
+            memtables: tree.immutable_memtables.range(newer_count..).map(Arc::as_ref).collect(),
             runs: &tree.runs[inputs],
             read_ahead_count: SEQUENTIAL_READ_AHEAD_COUNT,
         };
-        merge.visit_records(volume, &mut self.next_key, |key, value| {
-            self.builder.add_record(key, value);
+        let flow = merge.visit_records(volume, &mut self.next_key, |key, value| {
+            self.is_table_full = self.builder.is_full_for(key, value);
+            if !self.is_table_full {
+                self.builder.add_record(key, value);
+            }
             record_limit = record_limit.saturating_sub(1);
-            let should_stop = record_limit == 0 || self.builder.is_full();
+            let should_stop = record_limit == 0 || self.is_table_full;
             if should_stop { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        })
+        })?;
+        if self.is_table_full {
+            // The successor of the rejected key is that key followed by a zero byte.
+            self.next_key.pop();
+        }
+        Ok(flow)
     }
 
-    fn finish_checkpoint(self, tree: &mut Tree) {
-        let memtable = tree.immutable_memtables.pop_back().expect("checkpoint has no memtable");
-        tree.checkpoint = memtable.position;
+    fn finish_checkpoint(self, tree: &mut Tree, memtable_count: usize) {
+        let newer_count = tree.immutable_memtables.len() - memtable_count;
+        tree.checkpoint = tree.immutable_memtables[newer_count].position;
+        tree.immutable_memtables.truncate(newer_count);
         tree.row_cache.clear();
         if !self.tables.is_empty() {
             tree.runs.insert(0, Arc::new(Run { tables: self.tables, ..Run::default() }));
@@ -231,6 +246,20 @@ impl Job {
         }
         table_count
     }
+}
+
+/// Counts the oldest memtables that fit without taking the space that compaction needs.
+fn count_fitting_memtables(tree: &Tree, volume: &Volume) -> usize {
+    if tree.immutable_memtables.is_empty() {
+        return 0;
+    }
+    let memtables = tree.immutable_memtables.iter().rev().take(MAX_MEMTABLES_PER_CHECKPOINT);
+    let fitting =
+        memtables.scan(volume.allocator.max_checkpoint_bytes(), |free_bytes, memtable| {
+            *free_bytes = free_bytes.checked_sub(memtable.size_bytes)?;
+            Some(())
+        });
+    fitting.count()
 }
 
 fn exceeds_space_limit(config: &StoreConfig, sizes: &[u64]) -> bool {

@@ -31,9 +31,13 @@ impl KeyHash {
     }
 }
 
+pub fn compute_filter_bytes(key_count: usize) -> usize {
+    (key_count * BITS_PER_KEY).div_ceil(8).next_multiple_of(LINE_BYTES)
+}
+
 pub fn append_filter(output: &mut Vec<u8>, hashes: &[KeyHash]) {
     let start = output.len();
-    let filter_bytes = (hashes.len() * BITS_PER_KEY).div_ceil(8).next_multiple_of(LINE_BYTES);
+    let filter_bytes = compute_filter_bytes(hashes.len());
     output.resize(start + filter_bytes, 0);
     for hash in hashes {
         hash.list_probes(filter_bytes).for_each(|(index, mask)| output[start + index] |= mask);

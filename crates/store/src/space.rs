@@ -4,7 +4,8 @@
 //! snapshot or a command in flight. There is no stored free list and no explicit release.
 //!
 //! Free space fragments as a disk fills. So tables shrink to fit the free ranges, and the end of
-//! the region is kept for manifests, which cannot.
+//! the region is kept for manifests, which cannot. One table is built at a time, so the range that its
+//! builder was sized for is still free when it is complete.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,9 +19,12 @@ use crate::StoreError;
 /// The alignment of every region and extent: the largest supported sector.
 pub const ALIGNMENT_BYTES: u64 = 4096;
 const RESERVE_DIVISOR: u64 = 8;
+/// Limits a table to this fraction of the region. A compaction keeps one partly merged table of
+/// each of up to 32 runs, and these must fit in a quarter of the reserve.
+const MAX_TABLE_DIVISOR: u64 = RESERVE_DIVISOR * 4 * 32;
 /// The space for manifests: three descriptions of each table, up to a fraction of the region.
 const MANIFEST_BYTES_PER_TABLE: u64 = 1024;
-const MANIFEST_AREA_DIVISOR: u64 = 32;
+const MANIFEST_AREA_DIVISOR: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
@@ -32,8 +36,12 @@ pub struct Extent {
 }
 
 impl Extent {
+    pub fn padded_bytes(&self) -> u64 {
+        u64::from(self.length).next_multiple_of(ALIGNMENT_BYTES)
+    }
+
     fn end_offset(&self) -> u64 {
-        self.offset.saturating_add(u64::from(self.length).next_multiple_of(ALIGNMENT_BYTES))
+        self.offset.saturating_add(self.padded_bytes())
     }
 }
 
@@ -55,7 +63,9 @@ impl Allocator {
         mut extents: Vec<Arc<Extent>>,
     ) -> Self {
         extents.sort_by_key(|extent| extent.offset);
-        Self { region, table_bytes: table_bytes as u64, extents, last_id: seed }
+        let max_bytes = region.end.saturating_sub(region.start) / MAX_TABLE_DIVISOR;
+        let table_bytes = (table_bytes as u64).min(max_bytes).max(ALIGNMENT_BYTES);
+        Self { region, table_bytes, extents, last_id: seed }
     }
 
     pub fn generate_id(&mut self) -> u64 {
@@ -64,28 +74,33 @@ impl Allocator {
     }
 
     pub fn allocate_table(&mut self, id: u64, length: usize) -> Result<Arc<Extent>, StoreError> {
-        self.allocate_extent(id, length, self.table_end_offset())
+        self.allocate_extent(id, length, self.region.start..self.table_end_offset())
     }
 
     pub fn allocate_manifest(&mut self, id: u64, length: usize) -> Result<Arc<Extent>, StoreError> {
-        self.allocate_extent(id, length, self.region.end)
+        // A mostly empty disk stays sparse. Elsewhere a table may be about to take the free range.
+        let is_sparse =
+            self.iter_used().all(|extent| extent.end_offset() <= self.region.end / 4 * 3);
+        let start_offset = if is_sparse { self.region.start } else { self.table_end_offset() };
+        self.allocate_extent(id, length, start_offset..self.region.end)
+            .or_else(|_| self.allocate_extent(id, length, self.region.clone()))
     }
 
     fn allocate_extent(
         &mut self,
         id: u64,
         length: usize,
-        max_end_offset: u64,
+        bounds: Range<u64>,
     ) -> Result<Arc<Extent>, StoreError> {
         self.extents.retain(|extent| Arc::strong_count(extent) > 1);
         let length = u32::try_from(length).expect("extent length exceeds 4 GiB");
-        let mut extent = Extent { id, offset: self.region.start, length };
+        let mut extent = Extent { id, offset: bounds.start, length };
         let mut index = 0;
         while self.extents.get(index).is_some_and(|next| next.offset < extent.end_offset()) {
-            extent.offset = self.extents[index].end_offset();
+            extent.offset = extent.offset.max(self.extents[index].end_offset());
             index += 1;
         }
-        if extent.end_offset() > max_end_offset {
+        if extent.end_offset() > bounds.end {
             return Err(StoreError::NoSpace { required_bytes: length.into() });
         }
         self.extents.insert(index, Arc::new(extent));
@@ -102,7 +117,7 @@ impl Allocator {
 
     /// Includes everything below the allocator's region.
     pub fn used_bytes(&self) -> u64 {
-        let lengths = self.iter_used().map(|extent| extent.end_offset() - extent.offset);
+        let lengths = self.iter_used().map(|extent| extent.padded_bytes());
         self.region.start + lengths.sum::<u64>()
     }
 
@@ -111,15 +126,29 @@ impl Allocator {
         self.count_free_bytes().saturating_sub(self.reserved_bytes())
     }
 
-    /// Whether half of the reserve would remain after allocating `size_bytes`.
-    pub fn keeps_compaction_reserve(&self, size_bytes: u64) -> bool {
-        size_bytes + self.reserved_bytes() / 2 <= self.count_free_bytes()
+    /// The free space, without the half of the reserve that only compaction may use.
+    pub fn max_checkpoint_bytes(&self) -> u64 {
+        self.count_free_bytes().saturating_sub(self.reserved_bytes() / 2)
     }
 
-    /// The data size at which the next table should end, so that it fits with its filter and index.
-    pub fn choose_table_bytes(&self) -> usize {
-        let largest_bytes = self.iter_free_lengths().max().unwrap_or(0).max(ALIGNMENT_BYTES);
-        self.table_bytes.min(largest_bytes / 8 * 5) as usize
+    /// Whether a table of the full size fits, and a quarter of the reserve is free.
+    pub fn can_allocate_freely(&self) -> bool {
+        self.count_free_bytes() >= self.reserved_bytes() / 4
+            && self.find_largest_free_bytes() >= self.table_bytes
+    }
+
+    /// The size at which a table should end.
+    pub fn table_bytes(&self) -> u64 {
+        self.table_bytes
+    }
+
+    /// The size of a tree that leaves exactly the reserve free.
+    pub fn max_tree_bytes(&self) -> u64 {
+        (self.table_end_offset() - self.region.start).saturating_sub(self.reserved_bytes())
+    }
+
+    pub fn find_largest_free_bytes(&self) -> u64 {
+        self.iter_free_lengths().max().unwrap_or(0)
     }
 
     fn count_free_bytes(&self) -> u64 {
@@ -138,10 +167,11 @@ impl Allocator {
     fn table_end_offset(&self) -> u64 {
         let region_bytes = self.region.end - self.region.start;
         let manifest_bytes = region_bytes / self.table_bytes * MANIFEST_BYTES_PER_TABLE;
-        self.region.end - manifest_bytes.min(region_bytes / MANIFEST_AREA_DIVISOR)
+        let end_offset = self.region.end - manifest_bytes.min(region_bytes / MANIFEST_AREA_DIVISOR);
+        end_offset - end_offset % ALIGNMENT_BYTES
     }
 
-    fn reserved_bytes(&self) -> u64 {
+    pub fn reserved_bytes(&self) -> u64 {
         (self.region.end - self.region.start) / RESERVE_DIVISOR
     }
 }

@@ -1,6 +1,7 @@
 //! The store's state machine and its interface for the log and the tree.
 
 mod commit;
+mod fullness;
 mod opening;
 mod snapshot;
 
@@ -12,6 +13,7 @@ use flushline_faults::Mutant;
 use flushline_protocol::LogPosition;
 
 use self::commit::Committer;
+use self::fullness::Fullness;
 use self::opening::Phase;
 use self::snapshot::Install;
 pub use self::snapshot::{Snapshot, SnapshotChunk};
@@ -41,6 +43,7 @@ pub struct Store {
     tree: Tree,
     compactor: Compactor,
     committer: Committer,
+    fullness: Fullness,
     install: Option<Install>,
     /// The log offset of the memtable's first entry.
     memtable_offset: u64,
@@ -62,6 +65,7 @@ impl Store {
             tree: Tree::default(),
             compactor: Compactor::default(),
             committer: Committer::default(),
+            fullness: Fullness::default(),
             install: None,
             memtable_offset: 0,
             unapplied_offset: 0,
@@ -129,15 +133,16 @@ impl Store {
         if is_due || has_entries && is_urgent {
             self.rotate_memtable();
         }
-        let Self { config, tree, volume, compactor, .. } = self;
-        if !self.committer.is_reclaiming_space()
+        let Self { config, tree, volume, compactor, committer, .. } = self;
+        if !committer.is_reclaiming_space()
             && let Some(crash_point) = compactor.run_step(config, tree, volume)?
         {
-            self.committer.request_commit(Some(crash_point));
-            self.committer.is_using_reserve = volume.allocator.spare_bytes() == 0;
+            committer.request_commit(Some(crash_point));
+            committer.awaits_space = !volume.allocator.can_allocate_freely();
         }
-        compactor.set_low_on_space(is_low_on_space);
-        compactor.schedule_job(config, tree, volume);
+        if !committer.is_reclaiming_space() && self.install.is_none() {
+            compactor.schedule_job(config, tree, volume, is_low_on_space);
+        }
         volume.cache.evict_blocks(config.cache_bytes);
         self.begin_commit()
     }

@@ -10,11 +10,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::BlockBuilder;
 use crate::cache::{BlockHandle, BlockId};
-use crate::encoding::{append_checksum, write_varint};
-use crate::filter::{KeyHash, append_filter};
+use crate::encoding::{CHECKSUM_BYTES, append_checksum, write_varint};
+use crate::filter::{KeyHash, append_filter, compute_filter_bytes};
 use crate::key::{KeyPrefix, PrefixedKey};
-use crate::space::{Allocator, Extent};
+use crate::space::{ALIGNMENT_BYTES, Allocator, Extent};
 use crate::{StoreConfig, StoreError};
+
+/// The most that one record adds to a table besides its value and two copies of its key: varints and
+/// a restart offset in the data block and in the index, the block's handle, and three checksums.
+const MAX_RECORD_OVERHEAD_BYTES: usize = 2 * (9 + 4) + 10 + 3 * CHECKSUM_BYTES;
+/// A table continues until its padding is at most this fraction of it. So the space that a run
+/// occupies hardly depends on where its tables end, and rewriting it cannot use up the reserve.
+const MAX_PADDING_DIVISOR: u64 = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Table {
@@ -61,8 +68,11 @@ pub struct TableBuilder {
     config: StoreConfig,
     is_oldest_run: bool,
     extent_id: u64,
-    /// `config.table_bytes`, or less on a nearly full disk.
-    table_bytes: usize,
+    table_bytes: u64,
+    /// The largest free range when the table was started.
+    max_bytes: u64,
+    /// An upper bound of the size of the current table.
+    size_bytes: u64,
     data: Vec<u8>,
     handles: Vec<BlockHandle>,
     block: BlockBuilder,
@@ -79,7 +89,9 @@ impl TableBuilder {
             config,
             is_oldest_run,
             extent_id: allocator.generate_id(),
-            table_bytes: allocator.choose_table_bytes(),
+            table_bytes: allocator.table_bytes(),
+            max_bytes: allocator.find_largest_free_bytes(),
+            size_bytes: 0,
             data: Vec::new(),
             handles: Vec::new(),
             block: BlockBuilder::default(),
@@ -101,19 +113,36 @@ impl TableBuilder {
             return;
         }
         self.has_records = true;
+        self.size_bytes = self.compute_bytes_with(key, value);
         self.block.add_record(key, value);
         if self.block.size_bytes() >= self.config.block_bytes {
             self.finish_data_block();
         }
     }
 
-    pub fn is_full(&self) -> bool {
-        self.data.len() >= self.table_bytes
+    /// Returns an upper bound of the table's size if this record were its last.
+    fn compute_bytes_with(&self, key: &[u8], value: Option<&[u8]>) -> u64 {
+        let filter_bytes =
+            if self.is_oldest_run { 0 } else { compute_filter_bytes(self.hashes.len() + 1) };
+        let block_bytes = self.data.len() + self.block.encoded_bytes() + self.index.encoded_bytes();
+        let record_bytes = MAX_RECORD_OVERHEAD_BYTES + 2 * key.len() + value.map_or(0, <[u8]>::len);
+        (block_bytes + filter_bytes + record_bytes) as u64
+    }
+
+    /// Whether the current table must end before this record.
+    pub fn is_full_for(&self, key: &[u8], value: Option<&[u8]>) -> bool {
+        let next_bytes = self.compute_bytes_with(key, value);
+        if self.size_bytes == 0 || next_bytes <= self.table_bytes.min(self.max_bytes) {
+            return false;
+        }
+        let padded_bytes = self.size_bytes.next_multiple_of(ALIGNMENT_BYTES);
+        let is_dense = padded_bytes - self.size_bytes <= padded_bytes / MAX_PADDING_DIVISOR;
+        next_bytes > self.max_bytes || next_bytes > padded_bytes && is_dense
     }
 
     fn finish_data_block(&mut self) {
         if self.data.is_empty() {
-            self.data.reserve(self.config.table_bytes + self.config.table_bytes / 8);
+            self.data.reserve((self.table_bytes + self.table_bytes / 8) as usize);
         }
         self.block.finish_into(&mut self.data);
         let handle = self.seal_block();
@@ -153,7 +182,7 @@ impl TableBuilder {
         let index = self.seal_block();
         let extent = allocator.allocate_table(self.extent_id, self.data.len())?;
         self.extent_id = allocator.generate_id();
-        self.table_bytes = allocator.choose_table_bytes();
+        (self.size_bytes, self.max_bytes) = (0, allocator.find_largest_free_bytes());
         let last_key = Bytes::copy_from_slice(self.block.last_key()).into();
         Ok(Some(BuiltTable {
             table: Table { extent, last_key, index, filter },

@@ -124,7 +124,8 @@ impl Leader {
             } else if session.is_acknowledged(id.sequence) && !Mutant::LateCopyExecutes.is_active()
             {
                 return task.refuse(host, Refusal::Acknowledged);
-            } else if !session.has_capacity_for(id.sequence) && !task.prediction.is_proposed() {
+            } else if !session.has_capacity_for(host, id.sequence) && !task.prediction.is_proposed()
+            {
                 return task.refuse(host, Refusal::Overloaded);
             }
         }

@@ -68,9 +68,12 @@ impl Session {
     }
 
     /// Whether `sequence` may take a reply record. The oldest mutation always may, because the
-    /// client can acknowledge nothing until it has that result.
-    pub fn has_capacity_for(&self, sequence: Sequence) -> bool {
-        self.replies.len() < MAX_UNACKNOWLEDGED_MUTATIONS || sequence == self.acknowledged_below
+    /// client can acknowledge nothing until it has that result. A shard that is out of space gives
+    /// the others no new slot.
+    pub fn has_capacity_for(&self, host: &Host, sequence: Sequence) -> bool {
+        let has_slot = !self.free_slots.is_empty() || !host.node.store().is_out_of_space();
+        has_slot && self.replies.len() < MAX_UNACKNOWLEDGED_MUTATIONS
+            || sequence == self.acknowledged_below
     }
 }
 

@@ -54,8 +54,7 @@ impl Client {
         names
     }
 
-    /// Replays are exempt from `ENOSPC`, so they take a shard well beyond the threshold. At the
-    /// threshold itself, a compaction that packs tables better can make space.
+    /// Replays are exempt from `ENOSPC`, so they can take a shard beyond its first threshold.
     fn replay_symlink(&mut self, parent: InodeId, number: u64) -> Name {
         let getattr =
             self.build_request(Operation::Getattr { inode: InodeId::new(parent.shard(), 100) });
@@ -89,13 +88,10 @@ fn fill_and_empty_shard(full_index: usize, store: StoreConfig) {
     let (full, other) = (directories[full_index], directories[1 - full_index]);
     client.run_operation(build_mkdir(InodeId::ROOT, "full", full)).unwrap();
     client.run_operation(build_mkdir(InodeId::ROOT, "other", other)).unwrap();
-    let mut names = client.fill_directory(full);
+    let names = client.fill_directory(full);
     let table_bytes = store.capacity_bytes - store.log_bytes;
     assert!(4000 * names.len() as u64 > table_bytes * 3 / 4, "only {} symlinks fit", names.len());
-    let (fitting_count, replay_count) = (names.len(), names.len() / 200);
-    for _ in 0..replay_count {
-        names.push(client.replay_symlink(full, 100 + names.len() as u64));
-    }
+    let fitting_count = names.len();
 
     client.run_operation(build_create(other, "f", 11)).unwrap();
     for operation in [
@@ -114,7 +110,7 @@ fn fill_and_empty_shard(full_index: usize, store: StoreConfig) {
     // Far fewer removals than would cause a checkpoint by themselves.
     client.run_operation(build_move(full, &names[0], other)).unwrap();
     let build_unlink = |name: &Name| Operation::Unlink { parent: full, name: name.clone() };
-    let removed_count = 20 + 2 * replay_count;
+    let removed_count = 20;
     names[1..removed_count]
         .iter()
         .for_each(|name| client.run_operation(build_unlink(name)).unwrap());
@@ -124,7 +120,27 @@ fn fill_and_empty_shard(full_index: usize, store: StoreConfig) {
     client.run_operation(build_move(other, &names[0], full)).unwrap();
     let remaining = names[..1].iter().chain(&names[removed_count..]);
     remaining.for_each(|name| client.run_operation(build_unlink(name)).unwrap());
-    assert!(client.fill_directory(full).len() + 10 + replay_count >= fitting_count);
+    assert!(client.fill_directory(full).len() + 10 >= fitting_count);
+}
+
+#[test]
+fn shard_that_grows_into_its_reserve_accepts_only_removals() {
+    let store = StoreConfig::tiny(4 << 20, 512);
+    let mut client = Client { cluster: Cluster::start_with_store(1, store), sequence: 0 };
+    let parent = InodeId::new(ShardId(0), 10);
+    client.run_operation(build_mkdir(InodeId::ROOT, "full", parent)).unwrap();
+    let mut names = client.fill_directory(parent);
+    assert_eq!(client.run_operation(build_move(parent, &names[1], InodeId::ROOT)), Ok(()));
+    // The reserve is 256 KiB.
+    for _ in 0..30 {
+        names.push(client.replay_symlink(parent, 100 + names.len() as u64));
+    }
+    let rename = build_move(parent, &names[2], InodeId::ROOT);
+    assert_eq!(client.run_operation(rename.clone()), Err(Errno::ENOSPC));
+    for name in names.drain(3..43) {
+        client.run_operation(Operation::Unlink { parent, name }).unwrap();
+    }
+    assert_eq!(client.run_operation(rename), Ok(()));
 }
 
 #[test]

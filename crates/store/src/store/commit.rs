@@ -19,10 +19,6 @@ use crate::log_writer::LogPrefix;
 use crate::manifest::{Manifest, Superblock};
 use crate::{StoreError, StoreOutput};
 
-/// Being low on space ends only at this much spare space, so that small changes in the padding of
-/// tables do not toggle it.
-const MIN_REGAINED_BYTES: u64 = 32 << 10;
-
 struct Flush {
     /// `None` if the flush covers no new frame.
     log_prefix: Option<LogPrefix>,
@@ -41,15 +37,13 @@ struct Commit {
 pub struct Committer {
     /// The durable superblock and manifest. Their references keep their extents allocated.
     pub superblock: Superblock,
-    manifest: Manifest,
+    pub manifest: Manifest,
     /// The crash points of the next commit, if one is due.
     request: Option<BTreeSet<CrashPoint>>,
     commit: Option<Commit>,
     flush: Option<Flush>,
-    /// As of the last commit or request for one.
-    pub is_using_reserve: bool,
-    /// The log offset at which the entries after the durable checkpoint fill the spare space.
-    low_space_offset: u64,
+    /// Whether free ranges were scarce at the last commit or request for one.
+    pub awaits_space: bool,
 }
 
 impl Committer {
@@ -59,7 +53,7 @@ impl Committer {
 
     /// Whether background work must wait for the space that the current commit releases.
     pub fn is_reclaiming_space(&self) -> bool {
-        self.is_using_reserve && (self.commit.is_some() || self.request.is_some())
+        self.awaits_space && (self.commit.is_some() || self.request.is_some())
     }
 
     pub fn request_commit(&mut self, crash_point: Option<CrashPoint>) {
@@ -68,23 +62,6 @@ impl Committer {
 }
 
 impl Store {
-    /// Whether the tree, with the entries that no checkpoint holds yet, reaches into the reserve
-    /// for compaction. A leader must then refuse mutations that add records: the store fails with
-    /// `NoSpace` when the reserve is used up.
-    pub fn is_low_on_space(&self) -> bool {
-        self.log_writer.queued_end_offset() >= self.committer.low_space_offset
-    }
-
-    pub(super) fn measure_space(&mut self) {
-        let was_low = self.is_low_on_space();
-        let committer = &mut self.committer;
-        let replay_offset = self.log_writer.find_replay_offset(committer.manifest.checkpoint.lsn);
-        let spare_bytes = self.volume.allocator.spare_bytes();
-        committer.is_using_reserve = spare_bytes == 0;
-        let stays_low = was_low && spare_bytes < MIN_REGAINED_BYTES;
-        committer.low_space_offset = if stays_low { 0 } else { replay_offset + spare_bytes };
-    }
-
     pub(super) fn submit_flush(&mut self) {
         if self.committer.flush.is_some() {
             return;

@@ -118,6 +118,7 @@ impl Store {
 
     /// Starts writing a second tree beside the current one, replacing an unfinished install. Fails
     /// with `NoSpace` (store still usable) if both do not fit: then `format` and begin again.
+    /// Checkpoints and compactions wait until the install ends, so that they cannot take its space.
     pub fn begin_install(&mut self, size_bytes: u64) -> Result<(), StoreError> {
         self.assert_open();
         self.abort_install();
@@ -125,6 +126,7 @@ impl Store {
         if !self.tree.runs.is_empty() && size_bytes > self.volume.allocator.spare_bytes() {
             return Err(StoreError::NoSpace { required_bytes: size_bytes });
         }
+        self.compactor = Compactor::default();
         let builder = TableBuilder::new(self.config, &mut self.volume.allocator, true);
         self.install = Some(Install { builder, run: Run::default(), chunk_count: 0 });
         Ok(())
@@ -146,10 +148,10 @@ impl Store {
             if !install.builder.is_in_order(cursor.key()) {
                 return Err(MALFORMED);
             }
-            install.builder.add_record(cursor.key(), cursor.value());
-            if install.builder.is_full() {
+            if install.builder.is_full_for(cursor.key(), cursor.value()) {
                 install.write_table(&mut self.volume);
             }
+            install.builder.add_record(cursor.key(), cursor.value());
             if !cursor.advance()? {
                 break;
             }
