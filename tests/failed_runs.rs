@@ -101,6 +101,26 @@ fn bundle_replays_without_its_run_directory() {
 }
 
 #[test]
+fn bundle_holds_the_crashes_of_both_participants_and_no_others() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = "set cluster.shards=3
+        c1: mkdir /remote --shard 1
+        c1: create /f
+        s0r1,s1r0,s2r0: power-off
+        s1: stall-flush
+        c1: rename /f /remote/f &
+        sleep 300ms
+        recover";
+    std::fs::write(directory.path().join("abort.scenario"), scenario).unwrap();
+    let arguments = "scenario abort.scenario --mutant abort-on-timeout --output cases";
+    run_in_directory(&directory, arguments, 1);
+    let arguments = "bundle cases/1-abort --violation inconsistent-outcome --output bundle";
+    let output = run_in_directory(&directory, arguments, 0);
+    assert!(output.contains(" 2 crash records"), "{output}");
+    run_in_directory(&directory, "bundle --verify bundle --output unpacked", 0);
+}
+
+#[test]
 fn failed_process_run_is_bundled_and_found_in_the_simulator() {
     let directory = tempfile::tempdir().unwrap();
     run_in_directory(

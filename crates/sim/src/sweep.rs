@@ -1,6 +1,6 @@
 //! Runs a range of seeds in parallel and sums their reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Mutex;
 use std::time::Instant;
@@ -42,6 +42,8 @@ pub struct SweepReport {
     pub failed_seeds: BTreeMap<u64, String>,
     pub failover_count: u64,
     pub spurious_election_count: u64,
+    /// The lowest seeds with a spurious election.
+    pub spurious_election_seeds: BTreeSet<u64>,
     pub crash_count: u64,
     /// `per_s` is per second of wall time.
     pub operations: Operations,
@@ -107,6 +109,12 @@ impl SweepReport {
             self.failed_seeds.insert(report.seed, format!("{label}: {text}"));
             if self.failed_seeds.len() > MAX_LISTED_SEEDS {
                 self.failed_seeds.pop_last();
+            }
+        }
+        if report.spurious_election_count > 0 {
+            self.spurious_election_seeds.insert(report.seed);
+            if self.spurious_election_seeds.len() > MAX_PRINTED_SEEDS {
+                self.spurious_election_seeds.pop_last();
             }
         }
         for violation in &report.violations {
@@ -179,7 +187,9 @@ impl fmt::Display for SweepReport {
             "failovers",
             format!("{} verified, {rate:.0}/s per thread", self.failover_count),
         )?;
-        write_row("elections", format!("{} spurious", self.spurious_election_count))?;
+        let seeds = self.spurious_election_seeds.iter().map(|seed| format!(", seed {seed}"));
+        let seeds: String = seeds.collect();
+        write_row("elections", format!("{} spurious{seeds}", self.spurious_election_count))?;
         write_row("crashes", format!("{} disks", self.crash_count))?;
         let Operations { checked, provisional_lost, .. } = self.operations;
         write_row("operations", format!("{checked} checked, {provisional_lost} provisional lost"))?;
