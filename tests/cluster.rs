@@ -236,6 +236,21 @@ fn restarted_agents_resume_their_servers_until_the_cluster_is_down() {
 }
 
 #[test]
+fn empty_machine_at_the_same_address_is_rebuilt_under_load() {
+    let mut agents = TestAgents::start(3);
+    let cluster = TestCluster::start(&format!("--inventory {}", agents.inventory_path().display()));
+    run_under_load(&cluster, || {
+        for index in 0..3 {
+            agents.kill_agent(index);
+            fs::remove_dir_all(agents.agent_path(index).join("deployments")).unwrap();
+            fs::remove_file(agents.agent_path(index).join("resume.toml")).unwrap();
+            agents.restart_agent(index);
+            cluster.run("cluster up");
+        }
+    });
+}
+
+#[test]
 fn completions_cover_nested_commands() {
     let script = common::run_command(&mut common::build_command("completions bash"), 0);
     assert!(script.contains("rolling-restart") && script.contains("--strategy"));
