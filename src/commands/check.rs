@@ -7,9 +7,7 @@ use std::time::{Duration, Instant};
 use flushline_campaign::{Campaign, Verdict};
 use flushline_checker::{CheckReport, Checker};
 use flushline_dataset::Dataset;
-use flushline_history::{
-    Event, HarnessEvent, HistoryReader, RunDirectory, Source, StreamError, StreamReader,
-};
+use flushline_history::{Event, HarnessEvent, RunDirectory, Source, StreamError, StreamReader};
 
 use super::explain::RecordedReport;
 use crate::exit::{Exit, reject_input};
@@ -37,7 +35,7 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
         let start = Instant::now();
         let thread_count = self.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
-        let CheckReport { violations, gaps, measurements } =
+        let CheckReport { violations, gaps, measurements, .. } =
             check_directory(&RunDirectory::new(self.directory), thread_count.get())?;
         let verdict = match (violations.is_empty(), gaps.is_empty()) {
             (false, _) => Verdict::Violation,
@@ -74,18 +72,11 @@ pub fn check_directory(
         campaign.build_checker_config(read_clock_uncertainty(directory).map_err(reject_input)?);
     let dataset = Dataset::new(&campaign.namespace, config.shard_count, campaign.seed);
     let mut checker = Checker::new(config, Arc::new(dataset)).with_threads(thread_count);
-    let mut history = HistoryReader::open(directory).map_err(reject_input)?;
-    let mut record_count = 0;
-    while let Some((source, record)) = history.read_record().map_err(reject_input)? {
-        checker.push_record(source, record);
-        record_count += 1;
+    if let Some(measurements) = report.and_then(|report| report.measurements) {
+        checker.expect_records(measurements.record_count);
     }
-    let expected_count = report.and_then(|report| Some(report.measurements?.record_count));
-    if let Some(expected_count) = expected_count.filter(|&expected| expected > record_count) {
-        checker.mark_incomplete(format!(
-            "the history has {record_count} of the run's {expected_count} records"
-        ));
-    }
+    checker.add_finished_streams(directory).map_err(reject_input)?;
+    while checker.read_window().map_err(reject_input)? {}
     Ok(checker.finish())
 }
 

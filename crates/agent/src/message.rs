@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flushline_campaign::{Action, Observation, Trigger};
 use flushline_disk::Strategy;
-use flushline_history::{Record, Source, StreamCursor};
+use flushline_history::{Source, StreamCursor};
 use flushline_load_process::{LoadProcessConfig, LoadRequest};
 use flushline_protocol::{NetworkRule, ReplicaId, ShardId, Timestamp};
 use flushline_transport::{FileError, Topology};
@@ -99,9 +99,13 @@ pub(crate) enum WorkRequest {
     },
     /// Records the final scan of every replica.
     ScanReplicas,
+    /// Makes each later `ReadHistory` audit the new records of the replicas first.
+    StartAudits(flushline_checker::Config),
     /// Returns a `Vec<HistoryChunk>` with one element per stream. A missing cursor is the start.
     ReadHistory {
         cursors: BTreeMap<Source, StreamCursor>,
+        /// All processes have stopped. Until then, audited streams stay on the agent.
+        is_final: bool,
     },
     /// Returns the names of the files: `Vec<String>`.
     ListFiles(FileGroup),
@@ -140,7 +144,10 @@ pub(crate) enum FileGroup {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HistoryChunk {
     pub source: Source,
-    pub records: Vec<Record>,
+    /// The time of each record and the length of its event.
+    pub records: Vec<(Timestamp, usize)>,
+    /// The controller copies the events without decoding them.
+    pub events: Bytes,
     pub cursor: StreamCursor,
     pub watermark: Timestamp,
 }

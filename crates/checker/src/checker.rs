@@ -1,23 +1,29 @@
-//! Moves batches of records through the stages.
+//! Moves windows of records through the stages.
 
+use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_history::{Event, HarnessEvent, InitialNamespace, Record, Source};
+use flushline_history::{
+    InitialNamespace, Record, RunDirectory, Source, StreamError, StreamFollower,
+};
 use flushline_protocol::{ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::audit::TransactionAudit;
 use crate::execution::advance_executors;
 use crate::final_checks::FinalChecks;
+use crate::merge::{Batch, take_batch};
+use crate::partition::{END_OF_TIME, Partition, to_partition_key};
 use crate::router::Router;
 use crate::rule::Findings;
-use crate::shard::ShardChecker;
+use crate::shard::{ShardChecker, ShardInput};
 use crate::workers::{Stage, Workers};
 use crate::{CheckReport, Progress};
 
-/// Records per batch and shard. Batches depend on nothing else, so neither does the report.
-const BATCH_SIZE: usize = 1024;
+/// Windows end at the multiples of this. They depend on nothing else, so neither does the report.
+const WINDOW_NS: u64 = 32_000_000;
 
 /// What the checker must know besides the history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,17 +38,28 @@ pub struct Config {
 
 /// Checks one history, which starts with empty logs on the initial namespace.
 ///
-/// With threads, the caller fills one batch while the router has the previous one and the shards
-/// the one before.
+/// With threads, the partitions decode one window while the router has the previous one and the
+/// shards the one before.
 pub struct Checker {
     config: Config,
+    /// For the partitions and the router.
+    input_workers: Workers,
+    /// For the shards. In a shared pool, a thread that waits inside a round of re-execution would
+    /// take on a long task of another stage, and delay every later round.
     workers: Workers,
-    batch: Vec<(Source, Record)>,
+    /// In the order of their keys, which is that of records with equal times.
+    partitions: Vec<Partition>,
+    window_end: Timestamp,
     router: Stage<Router>,
+    /// The part of the router's window that goes from partitions directly to shards. Absent if the
+    /// router has no window.
+    shard_batches: Option<ShardBatches>,
     cluster: Stage<Cluster>,
     progress: Progress,
-    findings: Findings,
+    expected_record_count: u64,
 }
+
+type ShardBatches = Vec<(ShardId, Batch<ShardInput>)>;
 
 struct Cluster {
     shards: Vec<ShardChecker>,
@@ -55,76 +72,196 @@ impl Checker {
         let build_shard = |shard| ShardChecker::new(ShardId(shard), &config, initial.clone());
         let shards = (0..config.shard_count).map(build_shard).collect();
         Self {
+            input_workers: Workers::default(),
             workers: Workers::default(),
-            batch: Vec::new(),
+            partitions: Vec::new(),
+            window_end: Timestamp(0),
+            shard_batches: None,
             router: Stage::new(Router::new(&config)),
             cluster: Stage::new(Cluster { shards, transactions: TransactionAudit::default() }),
             progress: Progress::default(),
-            findings: Findings::default(),
+            expected_record_count: 0,
             config,
         }
     }
 
     /// Spreads the work over up to `thread_count` threads. The report does not depend on that count.
     pub fn with_threads(self, thread_count: usize) -> Self {
-        let useful_count = 2 + usize::from(self.config.shard_count) / 4;
-        Self { workers: Workers::new(thread_count.min(useful_count)), ..self }
+        if thread_count < 2 {
+            return self;
+        }
+        let limit = usize::from(self.config.shard_count);
+        let [input_workers, workers] = [thread_count / 2, thread_count.div_ceil(2)]
+            .map(|count| Workers::new(count.min(limit)));
+        Self { input_workers, workers, ..self }
     }
 
-    /// Adds the next record of the history, merged by time.
-    #[inline]
-    pub fn push_record(&mut self, source: Source, record: Record) {
-        if let Event::Harness(HarnessEvent::RecordsLost { reason }) = &record.event {
-            self.mark_incomplete(reason.clone());
+    /// Adds the next record of a history that is not read from files, merged by time.
+    pub fn push_record(&mut self, source: Source, Record { time, event }: Record) {
+        if time >= self.window_end {
+            self.start_window(time);
         }
-        self.batch.push((source, record));
-        if self.batch.len() == BATCH_SIZE * usize::from(self.config.shard_count) {
-            self.advance_pipeline();
+        self.find_partition(source).decoder.add_event(time, event);
+    }
+
+    /// Reads the streams of `sources` while they are written. They need not exist yet. A replica has
+    /// either its audit stream or its server and disk streams.
+    pub fn follow_streams(
+        &mut self,
+        directory: &RunDirectory,
+        sources: impl IntoIterator<Item = Source>,
+    ) {
+        for source in sources {
+            self.add_stream(source, directory.stream_path(source));
         }
+    }
+
+    /// Declares that the writers of the followed streams have stopped.
+    pub fn stop_following(&mut self) {
+        self.partitions.iter_mut().for_each(|partition| partition.streams.stop_following());
+    }
+
+    /// Adds the streams of `directory` other than the followed ones, which must have been read to
+    /// their end. An audit stream stands in only for a server stream that is missing or unfinished.
+    pub fn add_finished_streams(&mut self, directory: &RunDirectory) -> Result<(), StreamError> {
+        let mut streams = directory.open_streams()?;
+        let followed: BTreeSet<_> = self.partitions.iter().map(|partition| partition.key).collect();
+        streams.retain(|stream| !followed.contains(&to_partition_key(stream.source())));
+        let is_audit = |source: &Source| matches!(source, Source::Audit(_));
+        let sources = streams.iter().map(|stream| stream.source());
+        let mut audited: BTreeSet<_> = sources.filter(is_audit).map(to_partition_key).collect();
+        for stream in streams.iter().filter(|stream| stream.is_finished()) {
+            audited.remove(&stream.source());
+        }
+        for stream in streams {
+            let source = stream.source();
+            if is_audit(&source) == audited.contains(&to_partition_key(source)) {
+                self.add_stream(source, stream.path().to_owned());
+            }
+        }
+        self.stop_following();
+        self.window_end = Timestamp(0);
+        Ok(())
+    }
+
+    fn add_stream(&mut self, source: Source, path: PathBuf) {
+        self.find_partition(source).streams.add_stream(source, StreamFollower::new(path));
+    }
+
+    fn find_partition(&mut self, source: Source) -> &mut Partition {
+        let key = to_partition_key(source);
+        let index = self.partitions.partition_point(|partition| partition.key < key);
+        if self.partitions.get(index).is_none_or(|partition| partition.key != key) {
+            self.partitions.insert(index, Partition::new(key, &self.config));
+        }
+        &mut self.partitions[index]
+    }
+
+    /// Reads the next window of the streams. Returns false at their end or, while following, until
+    /// the slowest writer has passed the window.
+    pub fn read_window(&mut self) -> Result<bool, StreamError> {
+        let end = self.window_end;
+        let read_partition = |partition: &mut Partition| partition.read_before(end);
+        let mut next_time = END_OF_TIME;
+        for time in self.workers.map_items(&mut self.partitions, read_partition) {
+            next_time = next_time.min(time?);
+        }
+        if next_time >= end {
+            self.start_window(next_time);
+        } else {
+            self.drain_pipeline();
+        }
+        Ok((end..END_OF_TIME).contains(&next_time))
     }
 
     /// Declares that records are missing, for example because an agent was lost. The report then
     /// keeps only the violations that no missing record could explain. A run that merely stops
     /// early needs no such call.
     pub fn mark_incomplete(&mut self, reason: String) {
-        self.findings.report_gap(reason);
+        self.router.wait_until_idle().findings.report_gap(reason);
     }
 
-    /// Returns the counts so far, which lag behind the records pushed.
+    /// Makes the history incomplete if it turns out to have fewer records than `record_count`.
+    pub fn expect_records(&mut self, record_count: u64) {
+        self.expected_record_count = record_count;
+    }
+
+    /// Returns the counts so far, which lag by two windows while records keep arriving.
     pub fn get_progress(&self) -> Progress {
         self.progress
     }
 
-    fn advance_pipeline(&mut self) {
-        let (router, cluster) = (self.router.wait_until_idle(), self.cluster.wait_until_idle());
-        self.progress = cluster.measure_progress(router);
-        cluster.take_inputs(router);
-        std::mem::swap(&mut router.batch, &mut self.batch);
-        let (now, workers) = (router.now, self.workers.clone());
-        self.cluster
-            .start_task(&self.workers, move |cluster| cluster.process_inputs(Some(now), &workers));
-        self.router.start_task(&self.workers, Router::route_batch);
+    /// Passes every window to the next stage, and opens the one that contains `time`.
+    fn start_window(&mut self, time: Timestamp) {
+        self.window_end = get_window_end(time);
+        self.partitions.iter_mut().for_each(|partition| partition.decoder.end_window());
+        // Only a live check visits empty windows, so they must have no effect.
+        if self.partitions.iter().all(|partition| partition.decoder.outputs.is_empty()) {
+            return self.drain_pipeline();
+        }
+        self.pass_window_to_shards();
+        let (router, shard_batches) =
+            (self.router.wait_until_idle(), self.shard_batches.insert(Vec::new()));
+        for Partition { decoder, .. } in &mut self.partitions {
+            router.batches.push(take_batch(&mut decoder.outputs.router));
+            if let Some(replica) = decoder.replica {
+                shard_batches.push((replica.shard, take_batch(&mut decoder.outputs.shard)));
+            }
+        }
+        self.router.start_task(&self.input_workers, Router::route_window);
     }
 
-    pub fn finish(self) -> CheckReport {
-        let Self { config, workers, findings, .. } = self;
+    fn pass_window_to_shards(&mut self) {
+        let (router, cluster) = (self.router.wait_until_idle(), self.cluster.wait_until_idle());
+        self.progress = cluster.measure_progress(router);
+        if let Some(batches) = self.shard_batches.take() {
+            cluster.take_inputs(batches, router);
+            let (now, workers) = (Some(router.now), self.workers.clone());
+            self.cluster
+                .start_task(&self.workers, move |cluster| cluster.process_inputs(now, &workers));
+        }
+    }
+
+    /// Makes the progress cover every complete window, since a violation may be the last activity.
+    fn drain_pipeline(&mut self) {
+        self.pass_window_to_shards();
+        self.progress =
+            self.cluster.wait_until_idle().measure_progress(self.router.wait_until_idle());
+    }
+
+    pub fn finish(mut self) -> CheckReport {
+        self.start_window(END_OF_TIME);
+        self.drain_pipeline();
+        let Self { config, workers, expected_record_count, .. } = self;
         let (mut router, mut cluster) = (self.router.into_value(), self.cluster.into_value());
-        router.batch = self.batch;
-        router.route_batch();
         router.abandon_operations();
-        cluster.take_inputs(&mut router);
+        cluster.take_inputs(Vec::new(), &mut router);
         cluster.process_inputs(None, &workers);
         let Cluster { shards, transactions } = cluster;
+        let mut findings = std::mem::take(&mut router.findings);
+        if router.record_count < expected_record_count {
+            findings.report_gap(format!(
+                "the history has {} of the run's {expected_record_count} records",
+                router.record_count
+            ));
+        }
         let is_incomplete = !findings.gaps.is_empty();
         FinalChecks { config, workers, router, shards, transactions, findings, is_incomplete }
             .build_report()
     }
 }
 
+fn get_window_end(time: Timestamp) -> Timestamp {
+    Timestamp((time.0 - time.0 % WINDOW_NS).saturating_add(WINDOW_NS))
+}
+
 impl Cluster {
-    fn take_inputs(&mut self, router: &mut Router) {
+    fn take_inputs(&mut self, batches: ShardBatches, router: &mut Router) {
+        for (shard, batch) in batches {
+            self.shards[usize::from(shard.0)].inbox.push(batch);
+        }
         for (shard, inbox) in self.shards.iter_mut().zip(&mut router.inboxes) {
-            std::mem::swap(&mut shard.inbox, inbox);
+            shard.inbox.push(take_batch(inbox));
         }
     }
 
@@ -139,11 +276,13 @@ impl Cluster {
         advance_executors(&mut executors, workers);
     }
 
-    fn measure_progress(&self, Router { clients, .. }: &Router) -> Progress {
+    fn measure_progress(&self, router: &Router) -> Progress {
+        let clients = &router.clients;
         let counts = self.shards.iter().flat_map(|shard| shard.executor.checked_counts.values());
         let findings =
             self.shards.iter().flat_map(|shard| [&shard.findings, &shard.executor.findings]);
-        let findings = findings.chain([&clients.findings, &self.transactions.findings]);
+        let findings =
+            findings.chain([&router.findings, &clients.findings, &self.transactions.findings]);
         Progress {
             checked_count: counts.chain(clients.counts.by_kind.values()).sum(),
             violation_count: findings.map(Findings::count_occurrences).sum(),

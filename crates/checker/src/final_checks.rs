@@ -33,7 +33,8 @@ impl FinalChecks {
         // Freeing a large model on one thread would delay the verdict.
         let mut shards: Vec<_> = self.shards.into_iter().map(Some).collect();
         self.workers.map_items(&mut shards, |shard| *shard = None);
-        CheckReport { violations, gaps: self.findings.gaps, measurements }
+        let fired_crash_points = self.router.fired_crash_points;
+        CheckReport { violations, gaps: self.findings.gaps, measurements, fired_crash_points }
     }
 
     fn check_final_state(&mut self) {
@@ -72,14 +73,12 @@ impl FinalChecks {
         let mut measurements = self.router.take_measurements();
         let operations = &mut measurements.operations;
         for shard in &mut self.shards {
-            measurements.crashes.extend(shard.take_crashes());
             operations.cross_shard += shard.executor.cross_shard_count;
             for (&kind, count) in &shard.executor.checked_counts {
                 *operations.by_kind.entry(kind).or_default() += count;
             }
         }
         operations.checked = operations.by_kind.values().sum();
-        measurements.crashes.sort_by_key(|crash| (crash.time, crash.crash_id));
         measurements
     }
 

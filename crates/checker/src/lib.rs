@@ -3,9 +3,9 @@
 //! It verifies every promise of `docs/semantics.md` over every operation, and shares no code with
 //! the disk, the store or the server. `docs/checker.md` lists its rules and what it trusts.
 //!
-//! Records pass through three stages, a batch at a time. The router follows clients and faults.
-//! Each shard then audits its disks and messages in time order. Finally the committed logs are
-//! re-executed on a model, in log order. The last two stages run in parallel across shards.
+//! Records pass through three stages, one window of time after another. Partitions decode the streams
+//! and audit each replica's disk and messages. The router follows clients and faults. Each shard
+//! assembles its committed log, which is re-executed on a model. Only the router is sequential.
 
 mod audit;
 mod checker;
@@ -18,7 +18,9 @@ mod faults;
 mod final_checks;
 mod final_status;
 mod measure;
+mod merge;
 mod model;
+mod partition;
 mod report;
 mod request;
 mod router;
@@ -30,5 +32,6 @@ mod workers;
 
 pub use audit::find_flushed_positions;
 pub use checker::{Checker, Config};
+pub use partition::{AuditWriter, read_encoded_record};
 pub use report::*;
 pub use rule::Rule;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flushline_faults::Promise;
+use flushline_faults::{CrashPoint, Promise};
 use flushline_protocol::{ClientId, Errno, OperationKind, ReplicaId, ShardId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,8 @@ pub struct CheckReport {
     /// Why the history is incomplete, if it is.
     pub gaps: Vec<String>,
     pub measurements: Measurements,
+    /// How often each crash point froze a replica.
+    pub fired_crash_points: BTreeMap<CrashPoint, u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

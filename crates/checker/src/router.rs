@@ -1,23 +1,43 @@
-//! The sequential stage: follows what spans shards, and passes each record on to its shard.
+//! The sequential stage: follows clients and faults, and passes each operation on to its shard.
 
-use flushline_history::{DiskEvent, Event, HarnessEvent, Record, Sent, ServerEvent, Source};
+use std::collections::BTreeMap;
+
+use flushline_faults::CrashPoint;
+use flushline_history::{HarnessEvent, Sent, ServerEvent, Source};
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use rustc_hash::FxHashMap;
 
-use crate::clients::Clients;
+use crate::audit::{AuditSummary, ClusterEvent};
+use crate::clients::{ClientInput, Clients};
 use crate::faults::FaultTimeline;
 use crate::final_status::FinalStatuses;
 use crate::measure::{FailoverTracker, WaitGraph};
+use crate::merge::{Batch, merge_batches};
+use crate::rule::Findings;
 use crate::shard::ShardInput;
-use crate::{Config, FaultCoverage, Measurements};
+use crate::{Config, CrashSummary, FaultCoverage, Measurements};
 
-pub(crate) type Inbox = Vec<(Timestamp, ShardInput)>;
+type Inbox = Batch<ShardInput>;
+
+pub(crate) enum RouterInput {
+    Client(ClientInput),
+    /// The replica is within the topology.
+    Replica(ReplicaId, Box<ClusterEvent>),
+    Harness(Box<HarnessEvent>),
+    /// How many records of the source were decoded, at the time of the last one.
+    Decoded(Source, u64),
+    /// A record that does not belong in the streams of the source.
+    Misplaced(Source),
+}
 
 pub(crate) struct Router {
-    replica_count: u8,
-    /// The records to route next.
-    pub batch: Vec<(Source, Record)>,
-    record_count: u64,
+    /// The window to route next, by partition.
+    pub batches: Vec<Batch<RouterInput>>,
+    /// The violations of the replicas' audits. Its gaps say why records were lost.
+    pub findings: Findings,
+    crashes: Vec<CrashSummary>,
+    pub fired_crash_points: BTreeMap<CrashPoint, u64>,
+    pub record_count: u64,
     freeze_count: u64,
     /// The time of the latest record.
     pub now: Timestamp,
@@ -43,8 +63,10 @@ impl Router {
     pub fn new(config: &Config) -> Self {
         let shards = 0..config.shard_count;
         Self {
-            replica_count: config.replica_count,
-            batch: Vec::new(),
+            batches: Vec::new(),
+            findings: Findings::default(),
+            crashes: Vec::new(),
+            fired_crash_points: BTreeMap::new(),
             record_count: 0,
             freeze_count: 0,
             now: Timestamp(0),
@@ -58,24 +80,15 @@ impl Router {
         }
     }
 
-    pub fn route_batch(&mut self) {
-        let mut batch = std::mem::take(&mut self.batch);
-        self.record_count += batch.len() as u64;
-        for (source, record) in batch.drain(..) {
-            self.now = self.now.max(record.time);
-            self.stream_ends.insert(source, record.time);
-            self.route_record(source, record);
-        }
-        self.batch = batch;
+    pub fn route_window(&mut self) {
+        let mut batches = std::mem::take(&mut self.batches);
+        merge_batches(&mut batches, |time, input| self.handle_input(time, input));
     }
 
-    fn route_record(&mut self, source: Source, Record { time, event }: Record) {
-        let (replica, input) = match (source, event) {
-            (Source::Server(replica), Event::Server(event)) if self.contains(replica) => {
-                self.observe_server_event(time, replica, &event);
-                (replica, ShardInput::Server(replica.index, event))
-            }
-            (Source::Clients(_), Event::Client(event)) => {
+    fn handle_input(&mut self, time: Timestamp, input: RouterInput) {
+        self.now = self.now.max(time);
+        match input {
+            RouterInput::Client(event) => {
                 let route = |shard, input| route_input(&mut self.inboxes, time, shard, input);
                 let acknowledged = self.clients.handle_event(time, event, &self.faults, route);
                 if let Some((shard, term)) = acknowledged
@@ -83,32 +96,37 @@ impl Router {
                 {
                     failovers.acknowledge_mutation(time, term);
                 }
-                return;
             }
-            (Source::Disk(replica), Event::Disk(event)) if self.contains(replica) => {
-                if matches!(event, DiskEvent::Replaced | DiskEvent::Corrupted { .. }) {
+            RouterInput::Replica(replica, event) => match *event {
+                ClusterEvent::Server(event) => {
+                    // An audit stream may be cut off before its first summary.
+                    self.stream_ends.entry(Source::Server(replica)).or_insert(time);
+                    self.observe_server_event(time, replica, &event);
+                }
+                ClusterEvent::DiskDamaged => {
                     self.update_coverage(time, replica, |coverage| coverage.damaged_disks += 1);
                 }
-                (replica, ShardInput::Disk(replica.index, event))
+                ClusterEvent::Audited(summary) => self.add_summary(time, replica, *summary),
+            },
+            RouterInput::Harness(event) => self.handle_harness_event(time, *event),
+            RouterInput::Decoded(source, record_count) => {
+                self.record_count += record_count;
+                self.stream_ends.insert(source, time);
             }
-            (Source::Scan(replica), Event::Scan(event)) if self.contains(replica) => {
-                (replica, ShardInput::Scan(replica.index, event))
-            }
-            (Source::Harness, Event::Harness(event)) => {
-                return self.handle_harness_event(time, event);
-            }
-            _ => {
-                let reason = format!(
-                    "stream {source:?} is outside the topology or holds another stream's records"
-                );
-                return self.clients.findings.report_gap(reason);
-            }
-        };
-        route_input(&mut self.inboxes, time, replica.shard, input);
+            RouterInput::Misplaced(source) => self.clients.findings.report_gap(format!(
+                "stream {source:?} is outside the topology or holds another stream's records"
+            )),
+        }
     }
 
-    fn contains(&self, replica: ReplicaId) -> bool {
-        usize::from(replica.shard.0) < self.inboxes.len() && replica.index.0 < self.replica_count
+    fn add_summary(&mut self, time: Timestamp, replica: ReplicaId, mut summary: AuditSummary) {
+        summary.convert_to_clock(time);
+        self.record_count += summary.record_count;
+        self.stream_ends.insert(Source::Server(replica), summary.complete_until);
+        self.crashes.append(&mut summary.crashes);
+        for violation in summary.violations {
+            self.findings.merge_violation(violation);
+        }
     }
 
     /// Attributes an effect to the latest fault in progress on the shard of `replica`.
@@ -168,7 +186,10 @@ impl Router {
                 self.update_coverage(time, replica, |coverage| coverage.clock_jumps += 1)
             }
             ServerEvent::StoppedLeading => self.waits.remove_waits(|other| other == replica),
-            ServerEvent::Frozen { .. } => {
+            ServerEvent::Frozen { crash_point } => {
+                if let Some(point) = crash_point {
+                    *self.fired_crash_points.entry(point).or_default() += 1;
+                }
                 self.freeze_count += 1;
                 failovers.stop_replica(time, replica);
             }
@@ -199,7 +220,8 @@ impl Router {
                 }
                 self.faults.add_action(time, fault_id, replica, action);
             }
-            HarnessEvent::ClocksCompared { .. } | HarnessEvent::RecordsLost { .. } => {}
+            HarnessEvent::ClocksCompared { .. } => {}
+            HarnessEvent::RecordsLost { reason } => self.findings.report_gap(reason),
             HarnessEvent::FaultEnded { fault_id } => self.faults.end_fault(time, fault_id),
             HarnessEvent::FinalStatus { replica, status } => {
                 self.final_statuses.add_status(time, replica, *status)
@@ -220,6 +242,7 @@ impl Router {
             freeze_count: self.freeze_count,
             operations: std::mem::take(&mut self.clients.counts),
             fault_coverage: std::mem::take(&mut self.clients.fault_coverage),
+            crashes: std::mem::take(&mut self.crashes),
             lock_chain_depth: self.waits.measure_max_depth(),
             ..Measurements::default()
         };
@@ -228,6 +251,7 @@ impl Router {
             measurements.stalls.append(&mut failovers.stalls);
             measurements.leader_changes.append(&mut failovers.leader_changes);
         }
+        measurements.crashes.sort_by_key(|crash| (crash.time, crash.crash_id));
         measurements.stalls.sort_by_key(|stall| stall.start);
         measurements.leader_changes.sort_by_key(|change| change.time);
         measurements

@@ -174,19 +174,21 @@ impl Findings {
         self.violations.values().map(|violation| violation.occurrence_count).sum()
     }
 
-    pub fn merge_findings(&mut self, other: Self) {
-        for (rule, mut violation) in other.violations {
-            match self.violations.entry(rule) {
-                Entry::Vacant(slot) => drop(slot.insert(violation)),
-                Entry::Occupied(slot) => {
-                    let earliest = slot.into_mut();
-                    if violation.time < earliest.time {
-                        std::mem::swap(earliest, &mut violation);
-                    }
-                    earliest.occurrence_count += violation.occurrence_count;
+    pub fn merge_violation(&mut self, mut violation: Violation) {
+        match self.violations.entry(violation.rule) {
+            Entry::Vacant(slot) => drop(slot.insert(violation)),
+            Entry::Occupied(slot) => {
+                let earliest = slot.into_mut();
+                if violation.time < earliest.time {
+                    std::mem::swap(earliest, &mut violation);
                 }
+                earliest.occurrence_count += violation.occurrence_count;
             }
         }
+    }
+
+    pub fn merge_findings(&mut self, other: Self) {
+        other.violations.into_values().for_each(|violation| self.merge_violation(violation));
         other.gaps.into_iter().for_each(|reason| self.report_gap(reason));
     }
 

@@ -16,7 +16,7 @@ impl Workers {
             rayon::ThreadPoolBuilder::new().thread_name(|index| format!("checker-{index}"));
         // The stage that waits for a task reports its panic.
         let builder = builder.num_threads(thread_count).panic_handler(drop);
-        Self((thread_count > 1).then(|| builder.build().ok().map(Arc::new)).flatten())
+        Self(builder.build().ok().map(Arc::new))
     }
 
     /// Spares the calls of [`Self::map_items`] inside `function` a thread switch each.

@@ -1,38 +1,26 @@
 //! Feeds the history to the checker while it is written, so that the verdict follows the run closely.
-//!
-//! One thread decodes and merges the streams, and another routes the records to the checker's workers.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use flushline_campaign::Campaign;
 use flushline_checker::{CheckReport, Checker};
 use flushline_dataset::Dataset;
-use flushline_faults::CrashPoint;
-use flushline_history::{
-    Event, HistoryReader, Record, RunDirectory, ServerEvent, Source, StreamError,
-};
+use flushline_history::{RunDirectory, Source, StreamError};
 
 use crate::progress::Progress;
-use crate::run::join_thread;
-use crate::watchdog::Task;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_BATCH_RECORDS: usize = 4096;
-const MAX_QUEUED_BATCHES: usize = 32;
-/// The checker shares the machine with the processes under test, whose timing it must not disturb.
+/// Applies if the checker shares the machine with the servers, whose timing it must not disturb.
 const CORES_PER_CHECKER_THREAD: usize = 4;
-
-/// How often each crash point froze a replica.
-type CrashPointCounts = BTreeMap<CrashPoint, u64>;
-type Batch = Vec<(Source, Record)>;
 
 pub struct LiveCheck<'a> {
     pub campaign: &'a Campaign,
     pub directory: &'a RunDirectory,
     pub load_process_count: u32,
+    /// Whether the agents audit their replicas, and send audit streams during the run.
+    pub has_agent_audits: bool,
     pub progress: &'a Progress,
 }
 
@@ -42,52 +30,46 @@ impl LiveCheck<'_> {
         &self,
         clock_uncertainty: Duration,
         end: Receiver<()>,
-    ) -> anyhow::Result<(CheckReport, CrashPointCounts)> {
+    ) -> anyhow::Result<CheckReport> {
         let task = &self.progress.watchdog.watch_task("the checker");
         let Campaign { cluster, seed, ref namespace, .. } = *self.campaign;
         let config = self.campaign.build_checker_config(clock_uncertainty);
         let dataset = Arc::new(Dataset::new(namespace, cluster.shards, seed));
-        let thread_count = rayon::current_num_threads().div_ceil(CORES_PER_CHECKER_THREAD);
+        let cores_per_thread = if self.has_agent_audits { 1 } else { CORES_PER_CHECKER_THREAD };
+        let thread_count = rayon::current_num_threads().div_ceil(cores_per_thread);
         let mut checker = Checker::new(config, dataset).with_threads(thread_count);
-        let mut crash_points = CrashPointCounts::new();
-        std::thread::scope(|scope| {
-            let (sender, batches) = mpsc::sync_channel(MAX_QUEUED_BATCHES);
-            let reader = scope.spawn(move || self.read_history(&end, &sender, task));
-            for batch in batches {
-                for (source, record) in batch {
-                    if let Event::Server(ServerEvent::Frozen { crash_point: Some(point) }) =
-                        record.event
-                    {
-                        *crash_points.entry(point).or_default() += 1;
-                    }
-                    checker.push_record(source, record);
-                }
+        let read_windows = |checker: &mut Checker| {
+            task.record_progress();
+            while checker.read_window()? {
+                task.record_progress();
                 self.progress.update_counts(|counts| counts.check = checker.get_progress());
             }
-            join_thread(reader)
-        })?;
-        Ok((checker.finish(), crash_points))
+            Ok::<_, StreamError>(())
+        };
+        checker.follow_streams(self.directory, self.list_live_sources());
+        while end.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+            read_windows(&mut checker)?;
+        }
+        checker.stop_following();
+        read_windows(&mut checker)?;
+        checker.add_finished_streams(self.directory)?;
+        read_windows(&mut checker)?;
+        Ok(checker.finish())
     }
 
-    fn read_history(
-        &self,
-        end: &Receiver<()>,
-        sender: &SyncSender<Batch>,
-        task: &Task,
-    ) -> Result<(), StreamError> {
-        let replicas = self.campaign.cluster.list_replicas();
-        let has_disk_streams = !self.campaign.schedule.external_faults;
-        let replica_sources = replicas
-            .flat_map(|replica| [Source::Server(replica), Source::Disk(replica)])
-            .filter(|source| has_disk_streams || !matches!(source, Source::Disk(_)));
-        let client_sources = (0..self.load_process_count).map(Source::Clients);
-        let sources = replica_sources.chain(client_sources).chain([Source::Harness]);
-        let mut history = HistoryReader::follow(self.directory, sources);
-        while end.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            send_available_records(&mut history, sender, task)?;
+    fn list_live_sources(&self) -> Vec<Source> {
+        let mut sources = vec![Source::Harness];
+        sources.extend((0..self.load_process_count).map(Source::Clients));
+        for replica in self.campaign.cluster.list_replicas() {
+            if self.has_agent_audits {
+                sources.push(Source::Audit(replica));
+            } else if self.campaign.schedule.external_faults {
+                sources.push(Source::Server(replica));
+            } else {
+                sources.extend([Source::Server(replica), Source::Disk(replica)]);
+            }
         }
-        history.stop_following()?;
-        send_available_records(&mut history, sender, task)
+        sources
     }
 }
 
@@ -95,29 +77,10 @@ impl LiveCheck<'_> {
 pub fn check_finished_history(
     campaign: &Campaign,
     directory: &RunDirectory,
-) -> anyhow::Result<(CheckReport, CrashPointCounts)> {
+) -> anyhow::Result<CheckReport> {
     let progress = &Progress::new(std::time::Instant::now());
-    let check = LiveCheck { campaign, directory, load_process_count: 1, progress };
+    let check =
+        LiveCheck { campaign, directory, load_process_count: 1, has_agent_audits: false, progress };
     let (_, end) = mpsc::channel();
     check.check_history(Duration::ZERO, end)
-}
-
-fn send_available_records(
-    history: &mut HistoryReader,
-    sender: &SyncSender<Batch>,
-    task: &Task,
-) -> Result<(), StreamError> {
-    loop {
-        // If the checker hangs, its queue fills and this loop blocks.
-        task.record_progress();
-        let mut batch = Vec::with_capacity(MAX_BATCH_RECORDS);
-        while batch.len() < MAX_BATCH_RECORDS
-            && let Some(record) = history.read_record()?
-        {
-            batch.push(record);
-        }
-        if batch.is_empty() || sender.send(batch).is_err() {
-            return Ok(());
-        }
-    }
 }

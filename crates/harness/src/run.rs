@@ -109,8 +109,18 @@ fn collect_results(
     let process_count = count_load_processes(campaign, agent_count, raise_descriptor_limit());
     let loads = LoadGroup { deployment, process_count };
 
-    let check = LiveCheck { campaign, directory, load_process_count: process_count, progress };
     let clock_uncertainty = deployment.get_clock_uncertainty();
+    let has_agent_audits = inventory.is_some() && !campaign.schedule.external_faults;
+    if has_agent_audits {
+        deployment.start_audits(campaign.build_checker_config(clock_uncertainty))?;
+    }
+    let check = LiveCheck {
+        campaign,
+        directory,
+        load_process_count: process_count,
+        has_agent_audits,
+        progress,
+    };
     std::thread::scope(|scope| {
         let (end_sender, end_receiver) = mpsc::channel();
         let checker = scope.spawn(|| check.check_history(clock_uncertainty, end_receiver));
@@ -118,14 +128,14 @@ fn collect_results(
         save_results(results.clone());
         drop(end_sender);
         progress.print_line("completing the check");
-        (results.check, results.fired_crash_points) = join_thread(checker)?;
+        results.check = join_thread(checker)?;
         anyhow::Ok(())
     })?;
     let final_uncertainty = deployment.get_clock_uncertainty();
     if final_uncertainty > clock_uncertainty && !results.check.violations.is_empty() {
         progress.print_line("checking again, because the clock uncertainty has grown");
         let (_, end) = mpsc::channel();
-        (results.check, _) = check.check_history(final_uncertainty, end)?;
+        results.check = check.check_history(final_uncertainty, end)?;
     }
     if campaign.require.replayed_crashes_percent.is_some() && !results.crashes.is_empty() {
         progress.print_line("replaying the crashes");

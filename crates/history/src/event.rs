@@ -22,6 +22,9 @@ pub enum Source {
     /// The clients of one load process.
     Clients(u32),
     Scan(ReplicaId),
+    /// What an agent's audit of a replica's server and disk streams passes to the controller. Its
+    /// records are the checker's own, not [`Event`]s.
+    Audit(ReplicaId),
 }
 
 /// An output is timestamped before it leaves and an input after it arrives, so on one clock a cause

@@ -15,5 +15,6 @@ pub use log_mark::LogMark;
 pub use run_directory::RunDirectory;
 pub use sent::{ReplyClass, Sent};
 pub use stream::{
-    HistoryReader, StreamCursor, StreamError, StreamErrorKind, StreamReader, StreamWriter,
+    HistoryReader, StreamCursor, StreamError, StreamErrorKind, StreamFollower, StreamReader,
+    StreamWriter,
 };

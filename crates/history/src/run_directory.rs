@@ -89,6 +89,7 @@ impl fmt::Display for Source {
             Self::Server(replica) => write!(formatter, "server-{replica}"),
             Self::Clients(index) => write!(formatter, "clients-{index}"),
             Self::Scan(replica) => write!(formatter, "scan-{replica}"),
+            Self::Audit(replica) => write!(formatter, "audit-{replica}"),
         }
     }
 }

@@ -2,7 +2,7 @@ use std::{fs, iter, thread};
 
 use flushline_history::{
     Event, HarnessEvent, HistoryReader, Record, RunDirectory, Source, StreamError, StreamErrorKind,
-    StreamReader, StreamWriter,
+    StreamFollower, StreamReader, StreamWriter,
 };
 use flushline_protocol::Timestamp;
 use tempfile::TempDir;
@@ -33,11 +33,6 @@ fn append_records(writer: &mut StreamWriter, indexes: impl IntoIterator<Item = u
 fn read_stream(directory: &RunDirectory) -> Result<Vec<Record>, StreamError> {
     let mut reader = StreamReader::open(&directory.stream_path(SOURCE))?;
     iter::from_fn(|| reader.read_record().transpose()).collect()
-}
-
-fn read_merged_indexes(reader: &mut HistoryReader) -> Vec<u64> {
-    let records = iter::from_fn(|| reader.read_record().unwrap());
-    records.map(|(_, record)| record.time.0 / 1000).collect()
 }
 
 #[test]
@@ -77,24 +72,33 @@ fn reader_follows_a_concurrent_writer_and_resumes_from_a_cursor() {
 }
 
 #[test]
-fn merge_advances_to_the_lowest_watermark() {
+fn follower_returns_the_events_before_a_time_and_a_bound_on_the_next() {
     let (_guard, directory) = create_directory();
-    let mut reader = HistoryReader::follow(&directory, [SOURCE, Source::Harness]);
-    let mut busy_writer = StreamWriter::open(&directory, SOURCE).unwrap();
-    append_records(&mut busy_writer, [1, 3, 5, 7]);
-    assert_eq!(read_merged_indexes(&mut reader), [0; 0]);
+    let mut follower = StreamFollower::new(directory.stream_path(SOURCE));
+    let read_before = |follower: &mut StreamFollower, end| {
+        let mut times = Vec::new();
+        let bound = follower.read_before(Timestamp(end), |time, _: Event| times.push(time.0));
+        (times, bound.unwrap().0)
+    };
+    assert_eq!(read_before(&mut follower, 3000), (vec![], 0));
+    let mut writer = StreamWriter::open(&directory, SOURCE).unwrap();
+    append_records(&mut writer, [1, 3, 5]);
+    assert_eq!(read_before(&mut follower, 3000), (vec![1000], 3000));
+    assert_eq!(read_before(&mut follower, 9000), (vec![3000, 5000], 5000));
+    writer.advance_watermark(Timestamp(6000));
+    assert_eq!(read_before(&mut follower, 9000), (vec![], 6000));
+    follower.stop_following();
+    assert_eq!(read_before(&mut follower, 9000), (vec![], u64::MAX));
+}
 
-    let mut idle_writer = StreamWriter::open(&directory, Source::Harness).unwrap();
-    append_records(&mut idle_writer, [2]);
-    assert_eq!(read_merged_indexes(&mut reader), [1, 2]);
-    idle_writer.advance_watermark(Timestamp(6000));
-    assert_eq!(read_merged_indexes(&mut reader), [3, 5]);
-
-    append_records(&mut StreamWriter::open(&directory, Source::Clients(1)).unwrap(), [4, 8]);
-    reader.stop_following().unwrap();
-    assert_eq!(read_merged_indexes(&mut reader), [5, 7, 8]);
-    let mut offline_reader = HistoryReader::open(&directory).unwrap();
-    assert_eq!(read_merged_indexes(&mut offline_reader), [1, 2, 3, 4, 5, 7, 8]);
+#[test]
+fn streams_are_merged_by_time() {
+    let (_guard, directory) = create_directory();
+    append_records(&mut StreamWriter::open(&directory, SOURCE).unwrap(), [1, 3, 4]);
+    append_records(&mut StreamWriter::open(&directory, Source::Harness).unwrap(), [2, 5]);
+    let mut reader = HistoryReader::open(&directory).unwrap();
+    let records = iter::from_fn(|| reader.read_record().unwrap());
+    assert!(records.map(|(_, record)| record.time.0 / 1000).eq(1..=5));
 }
 
 #[test]

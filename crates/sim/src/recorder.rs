@@ -10,7 +10,7 @@ use flushline_campaign::{Campaign, RunResults};
 use flushline_checker::Checker;
 use flushline_dataset::Dataset;
 use flushline_disk::{Crash, CrashWriter};
-use flushline_history::{Event, Record, RunDirectory, ServerEvent, Source, StreamWriter};
+use flushline_history::{Event, Record, RunDirectory, Source, StreamWriter};
 use flushline_protocol::{ReplicaId, Timestamp, codec};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -58,9 +58,6 @@ impl Recorder {
 
     pub fn record_event(&mut self, time: Timestamp, source: Source, event: Event) {
         tracing::debug!("{:.6} {source:?} {event:?}", to_seconds(time));
-        if let Event::Server(ServerEvent::Frozen { crash_point: Some(point) }) = event {
-            *self.results.fired_crash_points.entry(point).or_default() += 1;
-        }
         if let Some(inputs) = &mut self.inputs {
             inputs.add_event(time, source, &event);
         }

@@ -200,7 +200,8 @@ fn run_random_calls(seed: u64, errnos: &mut BTreeSet<String>) -> CheckReport {
 fn servers_and_model_agree_on_random_calls() {
     let (mut errnos, mut kinds) = (BTreeSet::new(), BTreeSet::new());
     for seed in 0..SEED_COUNT {
-        let CheckReport { violations, gaps, measurements } = run_random_calls(seed, &mut errnos);
+        let CheckReport { violations, gaps, measurements, .. } =
+            run_random_calls(seed, &mut errnos);
         assert!(violations.is_empty(), "seed {seed}: {}", violations[0]);
         assert!(gaps.is_empty(), "seed {seed}: {gaps:?}");
         assert!(measurements.operations.checked >= CALL_COUNT as u64 * 9 / 10);

@@ -5,6 +5,7 @@ use std::collections::btree_map::Entry;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
+use anyhow::Context;
 use bytes::Bytes;
 use flushline_history::{Source, StreamCursor, StreamWriter};
 use rayon::prelude::*;
@@ -27,14 +28,19 @@ pub struct Mirror {
 }
 
 impl Deployment {
+    /// Makes the agents audit their replicas. [`Self::download_history`] then copies the audit
+    /// streams, and the server and disk streams follow when the cluster stops.
+    pub fn start_audits(&self, config: flushline_checker::Config) -> Result<(), AgentError> {
+        self.call_all::<()>(&WorkRequest::StartAudits(config).into()).map(drop)
+    }
+
     /// Appends new records of the agents' streams to local copies, on the controller's clock, and
     /// returns their number. Call it repeatedly during a run. On one machine it does nothing.
     pub fn download_history(&self) -> Result<usize, AgentError> {
         if self.manifest.has_private_agent {
             return Ok(0);
         }
-        self.download_records(|agent| !self.manifest.may_restart(agent))
-            .map_err(AgentError::from_failure)
+        self.download_records(false).map_err(AgentError::from_failure)
     }
 
     pub(super) fn download_run_files(&self) -> Result<(), AgentError> {
@@ -42,7 +48,7 @@ impl Deployment {
             return Ok(());
         }
         let download = || {
-            while self.download_records(|_| true)? > 0 {}
+            while self.download_records(true)? > 0 {}
             for (_, mirror) in self.mirrors.lock().drain(..).flatten() {
                 mirror.writer.finish()?;
             }
@@ -66,13 +72,14 @@ impl Deployment {
         download().map_err(AgentError::from_failure)
     }
 
-    fn download_records(&self, is_selected: impl Fn(usize) -> bool) -> anyhow::Result<usize> {
+    fn download_records(&self, is_final: bool) -> anyhow::Result<usize> {
+        let is_selected = |agent| is_final || !self.manifest.may_restart(agent);
         let mut mirrors = self.mirrors.lock();
         mirrors.resize_with(self.manifest.agents.len(), Mirrors::new);
         let selected = mirrors.iter_mut().enumerate().filter(|&(agent, _)| is_selected(agent));
         let calls = selected.map(|(agent, mirrors)| {
             let cursors = mirrors.iter().map(|(&source, mirror)| (source, mirror.cursor)).collect();
-            let request = WorkRequest::ReadHistory { cursors };
+            let request = WorkRequest::ReadHistory { cursors, is_final };
             (agent, self.links.start_call(agent, request.into()), mirrors)
         });
         let replies = Vec::from_iter(calls)
@@ -95,7 +102,7 @@ impl Deployment {
     ) -> anyhow::Result<usize> {
         let clock = self.get_clock(agent);
         let mut record_count = 0;
-        for HistoryChunk { source, records, cursor, watermark } in chunks {
+        for HistoryChunk { source, records, events, cursor, watermark } in chunks {
             let mirror = match mirrors.entry(source) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => entry.insert(Mirror {
@@ -103,8 +110,11 @@ impl Deployment {
                     writer: StreamWriter::open(&self.directory, source)?,
                 }),
             };
-            for record in &records {
-                mirror.writer.append(clock.to_local_time(record.time), &record.event)?;
+            let mut events = &events[..];
+            for &(time, length) in &records {
+                let event = events.split_off(..length).context("a history chunk is truncated")?;
+                let copy_event = |block: &mut Vec<u8>| block.extend_from_slice(event);
+                mirror.writer.append_encoded(clock.to_local_time(time), copy_event)?;
             }
             mirror.writer.advance_watermark(clock.to_local_time(watermark));
             mirror.cursor = cursor;

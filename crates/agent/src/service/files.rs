@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use flushline_checker::read_encoded_record;
 use flushline_history::{RunDirectory, Source, StreamCursor, StreamReader};
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
@@ -14,6 +15,7 @@ use super::reject_request;
 use crate::message::{FileGroup, HistoryChunk};
 
 const MAX_CHUNK_RECORDS: usize = 32_768;
+const MAX_CHUNK_EVENT_BYTES: usize = 2 << 20;
 const MAX_CHUNK_BYTES: u64 = 4 << 20;
 
 fn get_group_directory(directory: &RunDirectory, group: FileGroup) -> PathBuf {
@@ -64,19 +66,27 @@ pub fn read_file(
 pub fn read_history(
     directory: &RunDirectory,
     cursors: &BTreeMap<Source, StreamCursor>,
+    is_deferred: impl Fn(Source) -> bool,
 ) -> anyhow::Result<Vec<HistoryChunk>> {
     if !directory.history_directory().exists() {
         return Ok(Vec::new());
     }
-    let read_chunk = |path: PathBuf| {
-        let source = StreamReader::open(&path)?.source();
+    let read_chunk = |source| {
         let cursor = cursors.get(&source).copied().unwrap_or_default();
-        let mut reader = StreamReader::open_at(&path, cursor)?;
-        let records = std::iter::from_fn(|| reader.read_record().transpose());
-        let records = records.take(MAX_CHUNK_RECORDS).collect::<Result<_, _>>()?;
-        Ok(HistoryChunk { source, records, cursor: reader.cursor(), watermark: reader.watermark() })
+        let mut reader = StreamReader::open_at(&directory.stream_path(source), cursor)?;
+        let (mut records, mut events) = (Vec::new(), Vec::new());
+        while records.len() < MAX_CHUNK_RECORDS
+            && events.len() < MAX_CHUNK_EVENT_BYTES
+            && let Some((time, event)) = read_encoded_record(&mut reader)?
+        {
+            records.push((time, event.len()));
+            events.extend_from_slice(event);
+        }
+        let (cursor, watermark) = (reader.cursor(), reader.watermark());
+        Ok(HistoryChunk { source, records, events: events.into(), cursor, watermark })
     };
-    directory.list_stream_paths()?.into_iter().map(read_chunk).collect()
+    let sources = directory.open_streams()?.into_iter().map(|stream| stream.source());
+    sources.filter(|&source| !is_deferred(source)).map(read_chunk).collect()
 }
 
 #[cfg(test)]

@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::ensure;
 use bytes::Bytes;
-use flushline_history::{RunDirectory, Source, StreamWriter};
+use flushline_checker::AuditWriter;
+use flushline_history::{RunDirectory, Source, StreamCursor, StreamWriter};
 use flushline_load_process::{LoadProcess, LoadProcessConfig};
 use flushline_protocol::{NetworkRule, ReplicaId};
 use flushline_server::get_store_config_path;
@@ -17,7 +18,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::server::ManagedServer;
 use super::{Notifier, encode_reply, files, reject_request, run_in_parallel};
-use crate::message::WorkRequest;
+use crate::message::{HistoryChunk, WorkRequest};
 use crate::{AgentStatus, DeploymentConfig, ProcessStatistics, RestartMode, ServerState};
 
 /// What the servers of a machine share.
@@ -49,6 +50,7 @@ pub struct Machine {
     pub context: Arc<MachineContext>,
     pub servers: BTreeMap<ReplicaId, Arc<ManagedServer>>,
     load_processes: Mutex<BTreeMap<u32, Arc<ManagedLoad>>>,
+    audits: Mutex<Vec<AuditWriter>>,
 }
 
 impl Machine {
@@ -73,7 +75,12 @@ impl Machine {
         for &(replica, address) in replicas {
             servers.insert(replica, ManagedServer::open(Arc::clone(&context), replica, address)?);
         }
-        Ok(Arc::new(Self { context, servers, load_processes: Mutex::default() }))
+        Ok(Arc::new(Self {
+            context,
+            servers,
+            load_processes: Mutex::default(),
+            audits: Mutex::default(),
+        }))
     }
 
     pub fn list_addresses(&self) -> Vec<(ReplicaId, SocketAddr)> {
@@ -116,14 +123,35 @@ impl Machine {
                 Ok(encode_reply(load.process.lock().call(&request)?))
             }
             WorkRequest::ScanReplicas => self.scan_replicas().map(encode_reply),
-            WorkRequest::ReadHistory { cursors } => {
-                files::read_history(directory, &cursors).map(encode_reply)
+            WorkRequest::StartAudits(config) => {
+                let open_audit = |&replica| AuditWriter::open(directory, replica, &config);
+                *self.audits.lock() =
+                    self.servers.keys().map(open_audit).collect::<Result<_, _>>()?;
+                Ok(encode_reply(()))
+            }
+            WorkRequest::ReadHistory { cursors, is_final } => {
+                self.read_history(&cursors, is_final).map(encode_reply)
             }
             WorkRequest::ListFiles(group) => files::list_files(directory, group).map(encode_reply),
             WorkRequest::ReadFile { group, name, offset } => {
                 files::read_file(directory, group, &name, offset).map(encode_reply)
             }
         }
+    }
+
+    fn read_history(
+        &self,
+        cursors: &BTreeMap<Source, StreamCursor>,
+        is_final: bool,
+    ) -> anyhow::Result<Vec<HistoryChunk>> {
+        let mut audits = self.audits.lock();
+        if is_final {
+            audits.drain(..).try_for_each(AuditWriter::finish)?;
+        }
+        audits.iter_mut().try_for_each(AuditWriter::audit_new_records)?;
+        let is_deferred =
+            |source| !audits.is_empty() && matches!(source, Source::Server(_) | Source::Disk(_));
+        files::read_history(&self.context.directory, cursors, is_deferred)
     }
 
     /// Kills and reaps every process. A load process that is in a call is reaped by that call.

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use flushline_checker::{CheckReport, Latency, Measurements, Violation};
 use flushline_disk::CrashSummary;
-use flushline_faults::CrashPoint;
 use flushline_history::RunDirectory;
 use flushline_protocol::Timestamp;
 use flushline_workload::{PatternCounts, RenamePattern};
@@ -57,7 +56,6 @@ pub struct RunResults {
     pub check: CheckReport,
     pub crashes: Vec<CrashSummary>,
     /// How often each crash point froze a replica.
-    pub fired_crash_points: BTreeMap<CrashPoint, u64>,
     pub max_server_thread_count: u64,
     pub resource_growth: Option<ResourceGrowth>,
     pub replayed_crash_count: Option<u64>,
@@ -157,7 +155,7 @@ impl Coverage {
         let parked_waiters = results.schedule.faults.iter().map(|fault| fault.parked_waiters);
         let pending_writes = results.crashes.iter().map(|crash| crash.pending_write_count);
         let overwrites = measurements.crashes.iter().map(|crash| crash.overwrite_count);
-        let crash_points = results.fired_crash_points.iter();
+        let crash_points = results.check.fired_crash_points.iter();
         Self {
             parked_waiters: parked_waiters.max().unwrap_or(0),
             machine_restarts: results.schedule.machine_restart_count,
@@ -219,7 +217,7 @@ impl Report {
     /// Evaluates the requirements of `campaign` and decides the verdict.
     pub fn new(campaign: &Campaign, results: RunResults) -> Self {
         let coverage = Coverage::new(&results);
-        let CheckReport { mut violations, gaps, measurements } = results.check;
+        let CheckReport { mut violations, gaps, measurements, .. } = results.check;
         violations.extend(results.schedule.violations);
         violations.sort_by_key(|violation| violation.time);
         let faults = results.schedule.faults;

@@ -8,8 +8,10 @@ use flushline_history::{ReplyClass, Sent};
 use flushline_protocol::{
     ConsensusClaim, LogPosition, Lsn, ReplicaId, ReplicaIndex, RequestId, Term, Timestamp,
 };
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::replica::convert_times;
 use super::{CommittedLog, DiskAudit};
 use crate::request::Request;
 use crate::rule::Findings;
@@ -21,6 +23,17 @@ pub(crate) struct ProvisionalSend {
     pub time: Timestamp,
     pub replica: ReplicaId,
     pub frontier: Lsn,
+}
+
+/// A message that its sender's own records do not justify, or cannot compare with the committed log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct UnverifiedSend {
+    /// On the clock of `evidence`.
+    time: Timestamp,
+    sent: Sent,
+    position: LogPosition,
+    frontier: Lsn,
+    evidence: Vec<Step>,
 }
 
 struct Acknowledgement {
@@ -84,7 +97,7 @@ impl OutputAudit {
 
     /// Returns the frontier, after bringing it up to date if it is below `needed`. As in Raft, a
     /// quorum counts only from the first entry of the leader's term.
-    fn advance_frontier(&mut self, needed: Lsn) -> Lsn {
+    pub fn advance_frontier(&mut self, needed: Lsn) -> Lsn {
         let process = &mut self.process;
         if process.frontier >= needed {
             return process.frontier;
@@ -106,32 +119,22 @@ impl OutputAudit {
         process.frontier
     }
 
-    pub fn record_provisional_send(
-        &mut self,
-        time: Timestamp,
-        position: LogPosition,
-    ) -> ProvisionalSend {
-        ProvisionalSend {
-            time,
-            replica: self.replica,
-            frontier: self.advance_frontier(position.lsn),
-        }
-    }
-
-    pub fn check_message<'a>(
+    /// Returns what the shard must judge, unless the message is certain to be in order.
+    pub fn check_message(
         &mut self,
         time: Timestamp,
         sent: Sent,
-        log: &CommittedLog,
-        find_request: impl Fn(RequestId) -> Option<&'a Request>,
         findings: &mut Findings,
-    ) {
+    ) -> Option<Box<UnverifiedSend>> {
         self.check_barrier(time, sent, findings);
         let position = match sent {
             Sent::Reply { class: ReplyClass::Provisional, .. } | Sent::Refusal | Sent::Advisory => {
-                return;
+                return None;
             }
-            Sent::Consensus { to, claim } => return self.check_claim(time, to, claim, findings),
+            Sent::Consensus { to, claim } => {
+                self.check_claim(time, to, claim, findings);
+                return None;
+            }
             Sent::Reply { position, .. }
             | Sent::Notice { position, .. }
             | Sent::Vote { position, .. }
@@ -139,28 +142,14 @@ impl OutputAudit {
             | Sent::ResolvedBelow { position } => position,
         };
         let frontier = self.advance_frontier(position.lsn);
-        if position.lsn <= frontier && !log.contradicts(position) {
-            return;
-        }
-        let request = match sent {
-            Sent::Reply { id, .. }
-            | Sent::Vote { request: id, .. }
-            | Sent::Decision { request: id, .. } => find_request(id),
-            _ => None,
-        };
-        findings.report_violation(select_rule(sent, request), time, self.replica.shard, || {
-            let step = self.explain_message(time, sent);
-            let reason = if position.lsn > frontier {
-                format!("while a quorum had flushed the log only to LSN {frontier}")
-            } else {
-                "although another entry is committed at that LSN".into()
-            };
-            let message = format!("{} sent {} {reason}", self.replica, step.text);
-            let mut evidence = self.explain_frontier();
-            evidence.extend(request.map(Request::explain_invocation));
-            evidence.push(step);
-            (message, evidence)
-        });
+        // If the committed log contradicts what this process applied, that is `divergent-logs`.
+        let Process { term_start, applied, .. } = self.process;
+        let is_applied =
+            position.term == term_start.term && (term_start.lsn..=applied).contains(&position.lsn);
+        (position.lsn > frontier || !is_applied).then(|| {
+            let evidence = self.explain_frontier();
+            Box::new(UnverifiedSend { time, sent, position, frontier, evidence })
+        })
     }
 
     fn check_barrier(&self, time: Timestamp, sent: Sent, findings: &mut Findings) {
@@ -168,7 +157,7 @@ impl OutputAudit {
             return;
         };
         findings.report_violation(Rule::OutputWhileFrozen, time, self.replica.shard, || {
-            let step = self.explain_message(time, sent);
+            let step = explain_message(self.replica, time, sent);
             let message = format!("{} sent {} while frozen", self.replica, step.text);
             (message, vec![Step::new(frozen, step.actor, "freezes"), step])
         });
@@ -184,7 +173,7 @@ impl OutputAudit {
         let Some(DiskAudit { log, .. }) = &self.disk else { return };
         if !log.supports_claim(to, claim) {
             findings.report_violation(Rule::UnflushedClaim, time, self.replica.shard, || {
-                let step = self.explain_message(time, Sent::Consensus { to, claim });
+                let step = explain_message(self.replica, time, Sent::Consensus { to, claim });
                 let message =
                     format!("{} sent {} before a flush covered it", self.replica, step.text);
                 let mut evidence = log.explain_flushes();
@@ -199,46 +188,82 @@ impl OutputAudit {
         let acknowledgements = self.process.acknowledgements.iter().map(|latest| {
             let claim = ConsensusClaim::Acknowledgement { term: latest.term, lsn: latest.lsn };
             let text = format!("{} (its last)", describe_claim(claim));
-            Step::new(latest.time, self.to_peer(latest.from), text)
+            Step::new(latest.time, to_peer(self.replica, latest.from), text)
                 .with_peer(Actor::Server(self.replica))
         });
         flushes.chain(acknowledgements).collect()
     }
+}
 
-    fn to_peer(&self, index: ReplicaIndex) -> Actor {
-        Actor::Server(ReplicaId { index, ..self.replica })
-    }
-
-    fn explain_message(&self, time: Timestamp, sent: Sent) -> Step {
-        let (peer, text) = match sent {
-            Sent::Reply { id, position, class } => {
-                let class = match class {
-                    ReplyClass::Provisional => "provisional",
-                    ReplyClass::Succeeded => "success",
-                    ReplyClass::IdGrant => "id grant",
-                    ReplyClass::Failed => "error",
-                    ReplyClass::Lost => "loss",
-                };
-                (Some(Actor::Client(id.client)), format!("the {class} reply to {id} at {position}"))
-            }
-            Sent::Notice { client, position } => {
-                (Some(Actor::Client(client)), format!("a notice of the change at {position}"))
-            }
-            Sent::Consensus { to, claim } => (Some(self.to_peer(to)), describe_claim(claim)),
-            Sent::Vote { to, request, position } => {
-                (Some(Actor::Shard(to)), format!("the vote for {request} prepared at {position}"))
-            }
-            Sent::Decision { to, request, position } => {
-                (Some(Actor::Shard(to)), format!("the decision on {request} at {position}"))
-            }
-            Sent::ResolvedBelow { position } => {
-                (None, format!("a report of the prepares resolved at {position}"))
-            }
-            Sent::Refusal => (None, "a refusal".into()),
-            Sent::Advisory => (None, "a query or a hint".into()),
+impl UnverifiedSend {
+    /// `time` is that of the message on the controller's clock.
+    pub fn check_position<'a>(
+        self,
+        time: Timestamp,
+        replica: ReplicaId,
+        log: &CommittedLog,
+        find_request: impl Fn(RequestId) -> Option<&'a Request>,
+        findings: &mut Findings,
+    ) {
+        let Self { time: local_time, sent, position, frontier, mut evidence } = self;
+        if position.lsn <= frontier && !log.contradicts(position) {
+            return;
+        }
+        let request = match sent {
+            Sent::Reply { id, .. }
+            | Sent::Vote { request: id, .. }
+            | Sent::Decision { request: id, .. } => find_request(id),
+            _ => None,
         };
-        Step { time, actor: Actor::Server(self.replica), peer, text }
+        findings.report_violation(select_rule(sent, request), time, replica.shard, || {
+            let step = explain_message(replica, time, sent);
+            let reason = if position.lsn > frontier {
+                format!("while a quorum had flushed the log only to LSN {frontier}")
+            } else {
+                "although another entry is committed at that LSN".into()
+            };
+            let message = format!("{replica} sent {} {reason}", step.text);
+            convert_times(evidence.iter_mut().map(|step| &mut step.time), local_time, time);
+            evidence.extend(request.map(Request::explain_invocation));
+            evidence.push(step);
+            (message, evidence)
+        });
     }
+}
+
+fn to_peer(replica: ReplicaId, index: ReplicaIndex) -> Actor {
+    Actor::Server(ReplicaId { index, ..replica })
+}
+
+fn explain_message(replica: ReplicaId, time: Timestamp, sent: Sent) -> Step {
+    let (peer, text) = match sent {
+        Sent::Reply { id, position, class } => {
+            let class = match class {
+                ReplyClass::Provisional => "provisional",
+                ReplyClass::Succeeded => "success",
+                ReplyClass::IdGrant => "id grant",
+                ReplyClass::Failed => "error",
+                ReplyClass::Lost => "loss",
+            };
+            (Some(Actor::Client(id.client)), format!("the {class} reply to {id} at {position}"))
+        }
+        Sent::Notice { client, position } => {
+            (Some(Actor::Client(client)), format!("a notice of the change at {position}"))
+        }
+        Sent::Consensus { to, claim } => (Some(to_peer(replica, to)), describe_claim(claim)),
+        Sent::Vote { to, request, position } => {
+            (Some(Actor::Shard(to)), format!("the vote for {request} prepared at {position}"))
+        }
+        Sent::Decision { to, request, position } => {
+            (Some(Actor::Shard(to)), format!("the decision on {request} at {position}"))
+        }
+        Sent::ResolvedBelow { position } => {
+            (None, format!("a report of the prepares resolved at {position}"))
+        }
+        Sent::Refusal => (None, "a refusal".into()),
+        Sent::Advisory => (None, "a query or a hint".into()),
+    };
+    Step { time, actor: Actor::Server(replica), peer, text }
 }
 
 /// Names the promise that an early release of `sent` breaks.

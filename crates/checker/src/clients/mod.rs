@@ -1,6 +1,7 @@
 //! Follows each client's operations in the order of its own stream, and routes them to their shards.
 
 mod fsync;
+mod input;
 mod operation;
 mod order;
 mod overload;
@@ -8,19 +9,20 @@ mod overload;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flushline_history::{ClientEvent, Completion};
+use flushline_history::Completion;
 use flushline_protocol::{
     ClientId, Durability, OperationKind, RequestId, Sequence, ShardId, Term, Timestamp,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::fsync::FsyncAudit;
+pub(crate) use self::input::ClientInput;
 use self::operation::{Moment, PendingOperation};
 use self::order::OrderAudit;
 use self::overload::Backlog;
 use crate::faults::FaultTimeline;
 use crate::measure::LatencyRecorder;
-use crate::request::{ProvisionalResult, Request, get_reply_position};
+use crate::request::{Request, get_reply_position};
 use crate::rule::Findings;
 use crate::shard::ShardInput;
 use crate::{FaultCoverage, OperationCounts, Rule};
@@ -73,31 +75,28 @@ impl Clients {
     pub fn handle_event(
         &mut self,
         time: Timestamp,
-        event: ClientEvent,
+        event: ClientInput,
         faults: &FaultTimeline,
         mut route: impl FnMut(ShardId, ShardInput),
     ) -> Option<(ShardId, Term)> {
         self.event_count += 1;
         let now = Moment { number: self.event_count, time };
         match event {
-            ClientEvent::Invoked { id, call, durability, schedule_delay } => {
+            ClientInput::Invoked { request, durability, schedule_delay } => {
+                let Request { id, ref call, .. } = *request;
                 let mut operation = PendingOperation::new(id, &call.operation, now, schedule_delay);
                 operation.is_async = durability == Durability::Async;
-                let shard = operation.shard;
+                route(operation.shard, ShardInput::Invoked(request));
                 self.start_operation(operation);
-                let request =
-                    Request { id, call, invoked: time, provisional: None, completion: None };
-                route(shard, ShardInput::Invoked(Box::new(request)));
             }
-            ClientEvent::Provisional { id, position, success } => {
+            ClientInput::Provisional { id, result } => {
                 if let Some(shard) = self.accept_provisional(now, id, faults) {
-                    let result = ProvisionalResult { time, position, result: Ok(success) };
-                    route(shard, ShardInput::Provisional(id, Box::new(result)));
+                    route(shard, ShardInput::Provisional(id, result));
                 } else {
                     self.report_unmatched(id);
                 }
             }
-            ClientEvent::Completed { id, completion } => {
+            ClientInput::Completed { id, completion } => {
                 if let Some(operation) = self.complete_operation(now, id, &completion, faults) {
                     let position =
                         get_reply_position(&completion).filter(|_| operation.is_mutation);
@@ -106,25 +105,25 @@ impl Clients {
                 }
                 self.report_unmatched(id);
             }
-            ClientEvent::FsyncInvoked { id, schedule_delay } => {
+            ClientInput::FsyncInvoked { id, schedule_delay } => {
                 self.start_operation(PendingOperation::new_fsync(id, now, schedule_delay));
             }
-            ClientEvent::FsyncCompleted { id, unsaved } => {
+            ClientInput::FsyncCompleted { id, unsaved } => {
                 if self.complete_fsync(time, id, &unsaved, faults).is_none() {
                     self.report_unmatched(id);
                 }
             }
-            ClientEvent::NoticeReceived(notice) => {
+            ClientInput::NoticeReceived(notice) => {
                 route(notice.directory.shard(), ShardInput::Notice(notice))
             }
-            ClientEvent::Died(client) => {
+            ClientInput::Died(client) => {
                 self.counts.dead_clients += 1;
                 let session = self.sessions.remove(&client).unwrap_or_default();
                 if let Some(fault_id) = session.find_fault_blocking_fsync(time, faults) {
                     self.fault_coverage.entry(fault_id).or_default().killed_waiters += 1;
                 }
                 for PendingOperation { id, shard, .. } in session.pending.into_values() {
-                    route(shard, ShardInput::Completed(id, Completion::TimedOut));
+                    route(shard, ShardInput::Completed(id, Completion::TimedOut.into()));
                 }
             }
         }
@@ -378,7 +377,10 @@ impl Clients {
             self.findings.report_gap(format!("the history ends while {operation} is pending"));
         }
         for operation in operations {
-            route(operation.shard, ShardInput::Completed(operation.id, Completion::TimedOut));
+            route(
+                operation.shard,
+                ShardInput::Completed(operation.id, Completion::TimedOut.into()),
+            );
             self.check_liveness(Rule::NoResult, &operation, end, faults);
         }
     }

@@ -315,14 +315,21 @@ impl History {
         }
     }
 
-    pub fn feed_checker(&self, thread_count: usize) -> Checker {
-        let config = Config {
+    pub fn build_config(&self) -> Config {
+        Config {
             shard_count: 2,
             replica_count: 3,
             clock_uncertainty: self.clock_uncertainty,
             min_full_sector: MIN_FULL_SECTOR,
-        };
-        let mut checker = Checker::new(config, Arc::new(SmallNamespace)).with_threads(thread_count);
+        }
+    }
+
+    pub fn build_checker(&self, thread_count: usize) -> Checker {
+        Checker::new(self.build_config(), Arc::new(SmallNamespace)).with_threads(thread_count)
+    }
+
+    pub fn feed_checker(&self, thread_count: usize) -> Checker {
+        let mut checker = self.build_checker(thread_count);
         let mut records = self.records.clone();
         records.sort_by_key(|(_, record)| record.time);
         for (source, record) in records {

@@ -6,3 +6,4 @@ mod measurements;
 mod namespace;
 mod porcupine;
 mod rules;
+mod streams;

@@ -4,6 +4,7 @@
 //! there, so it survives a kill of its writer and costs no system call. When the staging area is
 //! full, its records are sealed into a block. `docs/formats.md` specifies the bytes.
 
+mod follower;
 mod mapping;
 mod merge;
 mod reader;
@@ -12,6 +13,7 @@ mod writer;
 use std::io;
 use std::path::{Path, PathBuf};
 
+pub use follower::StreamFollower;
 pub use merge::HistoryReader;
 pub use reader::{StreamCursor, StreamReader};
 pub use writer::StreamWriter;

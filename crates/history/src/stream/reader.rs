@@ -4,11 +4,14 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use flushline_protocol::Timestamp;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::mapping::{FIRST_BLOCK_OFFSET, Mapping};
 use super::{BLOCK_HEADER_BYTES, MAX_BLOCK_BYTES, StreamError, StreamErrorKind};
-use crate::{Event, Record, Source};
+use crate::{Record, Source};
+
+type DecodedEvent<'a, T> = (Timestamp, T, &'a [u8]);
 
 /// A position between two records. The default is the start of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +45,8 @@ pub struct StreamReader {
     block: Vec<u8>,
     /// Known once `block` is complete.
     next_block_offset: Option<u64>,
+    /// Where the next event is in `block`, once its time has been decoded into `watermark`.
+    event_offset: Option<usize>,
     watermark: Timestamp,
 }
 
@@ -59,12 +64,17 @@ impl StreamReader {
             cursor,
             block: Vec::new(),
             next_block_offset: None,
+            event_offset: None,
             watermark: Timestamp(0),
         })
     }
 
     pub fn source(&self) -> Source {
         self.mapping.source
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     pub fn cursor(&self) -> StreamCursor {
@@ -77,27 +87,54 @@ impl StreamReader {
         self.watermark
     }
 
-    /// Returns `None` after the last committed record. A later call may find more.
-    pub fn read_record(&mut self) -> Result<Option<Record>, StreamError> {
-        self.decode_record().map_err(|kind| kind.with_path(&self.path))
+    /// Whether the writer has declared that no record follows.
+    pub fn is_finished(&self) -> bool {
+        self.mapping.load_watermark().0 == u64::MAX
     }
 
-    fn decode_record(&mut self) -> Result<Option<Record>, StreamErrorKind> {
-        while self.cursor.record_offset >= self.block.len() {
-            if !self.load_records()? {
+    /// Returns `None` after the last committed record. A later call may find more.
+    pub fn read_record(&mut self) -> Result<Option<Record>, StreamError> {
+        Ok(self.read_event()?.map(|(time, event, _)| Record { time, event }))
+    }
+
+    /// Returns the time of the next record without consuming it.
+    #[inline]
+    pub fn peek_time(&mut self) -> Result<Option<Timestamp>, StreamError> {
+        while self.event_offset.is_none() {
+            if self.cursor.record_offset < self.block.len() {
+                let (delta, event_offset) = self.decode_value(self.cursor.record_offset)?;
+                self.watermark = Timestamp(self.cursor.delta_base.0.saturating_add(delta));
+                self.event_offset = Some(event_offset);
+            } else if !self.load_records().map_err(|kind| kind.with_path(&self.path))? {
                 return Ok(None);
             }
         }
-        let bytes = &self.block[self.cursor.record_offset..];
-        let Ok(((delta, event), remainder)) = postcard::take_from_bytes::<(u64, Event)>(bytes)
-        else {
-            return Err(StreamErrorKind::DamagedBlock { offset: self.cursor.block_offset });
+        Ok(Some(self.watermark))
+    }
+
+    /// Like [`Self::read_record`], for a stream of `T`. It also returns the encoding of the event.
+    #[inline]
+    pub fn read_event<T: DeserializeOwned>(
+        &mut self,
+    ) -> Result<Option<DecodedEvent<'_, T>>, StreamError> {
+        let (Some(time), Some(start)) = (self.peek_time()?, self.event_offset.take()) else {
+            return Ok(None);
         };
-        let time = Timestamp(self.cursor.delta_base.0.saturating_add(delta));
-        self.cursor.record_offset = self.block.len() - remainder.len();
-        self.cursor.delta_base = time;
-        self.watermark = time;
-        Ok(Some(Record { time, event }))
+        let (event, end) = self.decode_value(start)?;
+        (self.cursor.record_offset, self.cursor.delta_base) = (end, time);
+        Ok(Some((time, event, &self.block[start..end])))
+    }
+
+    /// Returns the value at `offset` of the block, and the offset after it.
+    #[inline]
+    fn decode_value<T: DeserializeOwned>(&self, offset: usize) -> Result<(T, usize), StreamError> {
+        match postcard::take_from_bytes(&self.block[offset..]) {
+            Ok((value, remainder)) => Ok((value, self.block.len() - remainder.len())),
+            Err(_) => {
+                let kind = StreamErrorKind::DamagedBlock { offset: self.cursor.block_offset };
+                Err(kind.with_path(&self.path))
+            }
+        }
     }
 
     /// Returns false if every committed record has been read.

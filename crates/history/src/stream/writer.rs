@@ -69,9 +69,19 @@ impl StreamWriter {
 
     /// Commits a record. A `time` before the watermark or the previous record is raised to it.
     pub fn append(&mut self, time: Timestamp, event: &Event) -> Result<(), StreamError> {
+        self.append_encoded(time, |block| codec::encode_into(event, block))
+    }
+
+    /// Like [`Self::append`], for an event that `encode_event` appends to its argument.
+    pub fn append_encoded(
+        &mut self,
+        time: Timestamp,
+        encode_event: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<(), StreamError> {
         let time = time.max(self.watermark);
         let offset = self.block.len();
-        codec::encode_into(&(time.0 - self.delta_base.0, event), &mut self.block);
+        codec::encode_into(&(time.0 - self.delta_base.0), &mut self.block);
+        encode_event(&mut self.block);
         self.delta_base = time;
         if self.block.len() > STAGING_BYTES {
             self.seal_block().map_err(|kind| kind.with_path(&self.path))?;

@@ -199,7 +199,7 @@ impl Driver for ProcessDriver<'_> {
         self.deployment.stop()?;
         self.client_stream.finish()?;
         self.harness_stream.finish()?;
-        let (check, fired_crash_points) = check_finished_history(self.campaign, self.directory)?;
-        Ok(RunResults { check, fired_crash_points, ..self.results })
+        let check = check_finished_history(self.campaign, self.directory)?;
+        Ok(RunResults { check, ..self.results })
     }
 }

@@ -10,6 +10,7 @@ use flushline_checker::Rule;
 use strum::IntoEnumIterator;
 
 use crate::builder::History;
+use crate::streams::check_streams;
 
 /// Turns each scenario into a test that runs it without and with its fault.
 macro_rules! define_scenarios {
@@ -32,7 +33,10 @@ fn assert_detected(rule: Rule, write_scenario: fn(&mut History, bool)) {
     let [correct, faulty] = [false, true].map(|is_faulty| {
         let mut history = History::new();
         write_scenario(&mut history, is_faulty);
-        history.check_history().violations
+        let report = history.check_history();
+        assert_eq!(check_streams(&history, false), report, "streams in files");
+        assert_eq!(check_streams(&history, true), report, "audits on an agent");
+        report.violations
     });
     assert_eq!(correct, [], "the correct history must break no rule");
     let rules: Vec<_> = faulty.iter().map(|violation| violation.rule).collect();

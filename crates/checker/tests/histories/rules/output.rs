@@ -21,6 +21,7 @@ super::define_scenarios! {
     EarlyProvisionalReply: depend_through_own_operation,
     OutputWhileFrozen: reply_while_frozen,
     TwoLeaders: lead_same_term,
+    TwoLeaders: lead_same_term_after_restart,
     DivergentLogs: overwrite_committed_entry,
     DivergentLogs: apply_other_label,
 }
@@ -137,6 +138,12 @@ fn reply_while_frozen(history: &mut History, is_faulty: bool) {
         history.record_server(LEADER, ServerEvent::Thawed);
     }
     history.send_message(LEADER, Sent::Reply { id, position, class: ReplyClass::Succeeded });
+}
+
+fn lead_same_term_after_restart(history: &mut History, is_faulty: bool) {
+    let interruption = if is_faulty { ServerEvent::Started } else { ServerEvent::StoppedLeading };
+    history.record_server(LEADER, interruption);
+    history.record_server(LEADER, ServerEvent::StartedLeading { term: Term(1) });
 }
 
 fn lead_same_term(history: &mut History, is_faulty: bool) {

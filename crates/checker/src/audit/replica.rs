@@ -1,0 +1,204 @@
+//! Everything that is checked from the server and disk streams of one replica alone.
+//!
+//! It consumes most records of a history, and emits the few events that other checks need. In a run
+//! on several machines it executes on the replica's agent, and its events form the audit stream.
+
+use flushline_history::{DiskEvent, EntryLabel, ReplyClass, Sent, ServerEvent};
+use flushline_protocol::{LogPosition, Lsn, ReplicaId, Term, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::DiskAudit;
+use super::output::{OutputAudit, UnverifiedSend};
+use crate::rule::Findings;
+use crate::{Config, CrashSummary, Violation};
+
+/// A record of an audit stream. A change of its encoding needs a new history format version.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum AuditEvent {
+    Shard(ShardEvent),
+    Cluster(ClusterEvent),
+}
+
+/// For the checks of the replica's shard.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ShardEvent {
+    Applied {
+        position: LogPosition,
+        label: EntryLabel,
+        is_leading: bool,
+    },
+    ProvisionalSent {
+        position: LogPosition,
+        frontier: Lsn,
+    },
+    UnverifiedSent(Box<UnverifiedSend>),
+    StartedLeading {
+        term: Term,
+        process_number: u32,
+    },
+    OutOfSpace(LogPosition),
+    /// The first write beyond `min_full_sector`.
+    DiskMayBeFull,
+}
+
+/// For the router.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ClusterEvent {
+    Server(ServerEvent),
+    DiskDamaged,
+    Audited(Box<AuditSummary>),
+}
+
+/// The results for the records since the previous summary.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AuditSummary {
+    /// Of the last record, on the clock of the other fields.
+    time: Timestamp,
+    pub record_count: u64,
+    /// The time of the last record of the stream that ends first.
+    pub complete_until: Timestamp,
+    pub violations: Vec<Violation>,
+    pub crashes: Vec<CrashSummary>,
+}
+
+impl AuditSummary {
+    /// `time` is that of the summary's own record.
+    pub fn convert_to_clock(&mut self, time: Timestamp) {
+        let violations = self.violations.iter_mut().flat_map(|violation| {
+            violation.evidence.iter_mut().map(|step| &mut step.time).chain([&mut violation.time])
+        });
+        let crashes = self.crashes.iter_mut().map(|crash| &mut crash.time);
+        convert_times(violations.chain(crashes).chain([&mut self.complete_until]), self.time, time);
+    }
+}
+
+/// A download converts only the time of a record to the controller's clock. This moves the `times`
+/// inside the record by the same offset.
+pub(super) fn convert_times<'a>(
+    times: impl Iterator<Item = &'a mut Timestamp>,
+    agent_time: Timestamp,
+    controller_time: Timestamp,
+) {
+    let offset_ns = controller_time.0.wrapping_sub(agent_time.0) as i64;
+    times.for_each(|time| time.0 = time.0.saturating_add_signed(offset_ns));
+}
+
+pub(crate) struct ReplicaAudit {
+    output: OutputAudit,
+    /// Absent once a write has exceeded it.
+    min_full_sector: Option<u64>,
+    findings: Findings,
+    record_count: u64,
+    process_count: u32,
+    last_disk_time: Option<Timestamp>,
+    last_server_time: Option<Timestamp>,
+}
+
+impl ReplicaAudit {
+    pub fn new(replica: ReplicaId, config: &Config) -> Self {
+        Self {
+            output: OutputAudit::new(replica, config.replica_count),
+            min_full_sector: Some(config.min_full_sector),
+            findings: Findings::default(),
+            record_count: 0,
+            process_count: 0,
+            last_disk_time: None,
+            last_server_time: None,
+        }
+    }
+
+    pub fn handle_disk_event(
+        &mut self,
+        time: Timestamp,
+        event: DiskEvent,
+        mut emit: impl FnMut(AuditEvent),
+    ) {
+        self.record_count += 1;
+        self.last_disk_time = Some(time);
+        match &event {
+            DiskEvent::WriteSubmitted { sector, checksums, .. } => {
+                let end_sector = sector.saturating_add(checksums.len() as u64);
+                if self.min_full_sector.take_if(|limit| end_sector > *limit).is_some() {
+                    emit(AuditEvent::Shard(ShardEvent::DiskMayBeFull));
+                }
+            }
+            DiskEvent::Replaced | DiskEvent::Corrupted { .. } => {
+                emit(AuditEvent::Cluster(ClusterEvent::DiskDamaged));
+            }
+            _ => {}
+        }
+        let OutputAudit { disk, replica, .. } = &mut self.output;
+        let disk = disk.get_or_insert_with(|| DiskAudit::new(*replica));
+        disk.handle_event(time, event, &mut self.findings);
+    }
+
+    #[inline]
+    pub fn handle_server_event(
+        &mut self,
+        time: Timestamp,
+        event: ServerEvent,
+        mut emit: impl FnMut(AuditEvent),
+    ) {
+        self.record_count += 1;
+        self.last_server_time = Some(time);
+        let output = &mut self.output;
+        let mut emit_to_shard = |event| emit(AuditEvent::Shard(event));
+        match event {
+            ServerEvent::Sent(sent) => {
+                if let Some(send) = output.check_message(time, sent, &mut self.findings) {
+                    emit_to_shard(ShardEvent::UnverifiedSent(send));
+                }
+                if let Sent::Reply { position, class: ReplyClass::Provisional, .. } = sent {
+                    let frontier = output.advance_frontier(position.lsn);
+                    emit_to_shard(ShardEvent::ProvisionalSent { position, frontier });
+                }
+                if !matches!(sent, Sent::Vote { .. } | Sent::Decision { .. }) {
+                    return;
+                }
+            }
+            ServerEvent::AcknowledgementReceived { from, term, lsn } => {
+                return output.receive_acknowledgement(time, from, term, lsn);
+            }
+            ServerEvent::Applied { position, entry: label } => {
+                output.apply_entry(position);
+                let is_leading = output.process.is_leading;
+                return emit_to_shard(ShardEvent::Applied { position, label, is_leading });
+            }
+            ServerEvent::Started => {
+                output.process = Default::default();
+                self.process_count += 1;
+            }
+            ServerEvent::Frozen { .. } => output.process.frozen_since = Some(time),
+            ServerEvent::Thawed => output.process.frozen_since = None,
+            ServerEvent::StartedLeading { term } => {
+                output.process.is_leading = true;
+                let process_number = self.process_count;
+                emit_to_shard(ShardEvent::StartedLeading { term, process_number });
+            }
+            ServerEvent::StoppedLeading => output.process.is_leading = false,
+            ServerEvent::FormattingForSpace => {
+                output.disk.iter_mut().for_each(DiskAudit::discard_log)
+            }
+            ServerEvent::OutOfSpace { position } => emit_to_shard(ShardEvent::OutOfSpace(position)),
+            ServerEvent::LockWaitStarted { .. }
+            | ServerEvent::LockWaitEnded { .. }
+            | ServerEvent::MessagesFiltered { .. }
+            | ServerEvent::ClockJumped => {}
+        }
+        emit(AuditEvent::Cluster(ClusterEvent::Server(event)));
+    }
+
+    /// Returns `None` if there has been no record since the previous summary.
+    pub fn take_summary(&mut self) -> Option<(Timestamp, AuditEvent)> {
+        let ends = [self.last_disk_time, self.last_server_time].into_iter().flatten();
+        let time = ends.clone().max().filter(|_| self.record_count > 0)?;
+        let summary = AuditSummary {
+            time,
+            record_count: std::mem::take(&mut self.record_count),
+            complete_until: ends.min()?,
+            violations: self.findings.take_violations(),
+            crashes: self.output.disk.iter_mut().flat_map(|disk| disk.crashes.drain(..)).collect(),
+        };
+        Some((time, AuditEvent::Cluster(ClusterEvent::Audited(Box::new(summary)))))
+    }
+}
