@@ -3,7 +3,7 @@
 use flushline_protocol::{ClientId, Lsn, RequestId, Timestamp};
 use rustc_hash::FxHashMap;
 
-use crate::model::{Footprint, Object};
+use crate::model::{Footprint, Object, PageRange};
 
 const MIN_PRUNE_SIZE: usize = 1024;
 
@@ -40,6 +40,8 @@ pub(super) struct Conflict {
 #[derive(Default)]
 pub(super) struct AccessTable {
     objects: FxHashMap<Object, ObjectAccesses>,
+    /// In log order.
+    pages: Vec<(Access, PageRange)>,
     retained_count: usize,
 }
 
@@ -78,12 +80,25 @@ impl AccessTable {
             _ => find_access(object, true).or_else(|| find_access(object, false)),
         };
         let for_read = footprint.reads.iter().find_map(|&object| find_access(object, true));
-        for_read.or_else(|| footprint.list_writes().find_map(find_for_write))
+        for_read
+            .or_else(|| footprint.list_writes().find_map(find_for_write))
+            .or_else(|| self.find_changed_page(prepare, footprint))
+    }
+
+    fn find_changed_page(&self, prepare: Lsn, footprint: &Footprint) -> Option<Conflict> {
+        let mut pages = self.pages.iter().rev().take_while(|(access, _)| access.lsn >= prepare);
+        pages.find_map(|&(access, ref page)| {
+            let effect = footprint.effects.iter().find(|effect| page.is_changed_by(effect))?;
+            Some(Conflict { object: effect.to_object()?, access, is_write: false })
+        })
     }
 
     pub fn record_reads(&mut self, access: Access, footprint: &Footprint) {
         for &object in &footprint.reads {
-            self.objects.entry(object).or_default().read = access;
+            match (object, &footprint.page) {
+                (Object::Contents(_), Some(page)) => self.pages.push((access, page.clone())),
+                _ => self.objects.entry(object).or_default().read = access,
+            }
         }
     }
 
@@ -100,12 +115,13 @@ impl AccessTable {
     }
 
     pub fn needs_pruning(&self) -> bool {
-        self.objects.len() > 2 * self.retained_count + MIN_PRUNE_SIZE
+        self.objects.len() + self.pages.len() > 2 * self.retained_count + MIN_PRUNE_SIZE
     }
 
     pub fn prune_before(&mut self, lsn: Lsn) {
         self.objects.retain(|_, accesses| accesses.read.lsn.max(accesses.write.lsn) >= lsn);
-        self.retained_count = self.objects.len();
+        self.pages.retain(|(access, _)| access.lsn >= lsn);
+        self.retained_count = self.objects.len() + self.pages.len();
         self.objects.shrink_to(2 * (self.retained_count + MIN_PRUNE_SIZE));
     }
 }

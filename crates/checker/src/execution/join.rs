@@ -43,12 +43,7 @@ impl OpenPrepare {
 /// and then the ready decisions are evaluated in shard order, so the result is deterministic.
 pub(crate) fn advance_executors(executors: &mut [&mut Executor], workers: &Workers) {
     let sequential = Workers::default();
-    let workers = if executors.len() < MIN_PARALLEL_SHARD_COUNT && std::env::var_os("PAR").is_none()
-    {
-        &sequential
-    } else {
-        workers
-    };
+    let workers = if executors.len() < MIN_PARALLEL_SHARD_COUNT { &sequential } else { workers };
     workers.run_in_pool(|| {
         loop {
             workers.map_items(executors, |executor| executor.execute_entries());

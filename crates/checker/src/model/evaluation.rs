@@ -7,7 +7,7 @@ use flushline_protocol::{
     Sequence, ShardId, Success,
 };
 
-use super::{Effect, Footprint, Object, ShardState};
+use super::{Effect, Footprint, Object, PageRange, ShardState};
 
 pub(super) const READ: u16 = 4;
 pub(super) const WRITE: u16 = 2;
@@ -47,6 +47,7 @@ pub(crate) fn evaluate_call(
     footprint: &mut Footprint,
 ) -> Result<OperationResult, ForeignShard> {
     footprint.reads.clear();
+    footprint.page = None;
     footprint.effects.clear();
     let mut evaluation =
         Evaluation { states, id, caller: &call.caller, time: call.time, footprint };
@@ -210,6 +211,8 @@ impl<'a> Evaluation<'a> {
         let state = self.read_object(Object::Contents(directory))?;
         let mut entries = state.list_entries(directory, after, limit + 1);
         let is_last = entries.len() <= limit;
+        let next_name = entries.get(limit).map(|entry| entry.name.clone());
+        self.footprint.page = Some(PageRange { directory, after: after.cloned(), next_name });
         entries.truncate(limit);
         Ok(Success::Page { entries, is_last })
     }

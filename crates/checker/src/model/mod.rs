@@ -92,10 +92,30 @@ impl Effect {
     }
 }
 
+/// The names on which the result of a readdir depends.
+#[derive(Clone, Debug)]
+pub(crate) struct PageRange {
+    directory: InodeId,
+    after: Option<Name>,
+    /// The first name beyond the page, which shows that it is not the last one.
+    next_name: Option<Name>,
+}
+
+impl PageRange {
+    pub fn is_changed_by(&self, effect: &Effect) -> bool {
+        let Effect::SetEntry { parent, name, .. } = effect else { return false };
+        *parent == self.directory
+            && Some(name) > self.after.as_ref()
+            && self.next_name.as_ref().is_none_or(|next_name| name <= next_name)
+    }
+}
+
 /// What an operation read and what it changes.
 #[derive(Debug, Default)]
 pub(crate) struct Footprint {
     pub reads: Vec<Object>,
+    /// Narrows the read of `Contents`, for conflicts but not for dependencies.
+    pub page: Option<PageRange>,
     pub effects: Vec<Effect>,
 }
 
@@ -104,6 +124,7 @@ impl Footprint {
     pub fn take_part(&mut self, shard: ShardId) -> Self {
         Self {
             reads: self.reads.extract_if(.., |object| object.shard() == shard).collect(),
+            page: None,
             effects: self.effects.extract_if(.., |effect| effect.shard() == shard).collect(),
         }
     }

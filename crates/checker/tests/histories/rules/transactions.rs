@@ -1,7 +1,9 @@
 //! Cross-shard transactions.
 
 use flushline_history::EntryLabel;
-use flushline_protocol::{Errno, Lsn, Success, TransactionId};
+use flushline_protocol::{
+    Child, DirectoryEntry, Errno, InodeId, Lsn, Operation, Success, TransactionId,
+};
 
 use crate::builder::History;
 use crate::namespace::*;
@@ -12,6 +14,8 @@ super::define_scenarios! {
     ForgottenPrepare: forget_prepare,
     InDoubtConflict: read_source_of_committed_rename,
     InDoubtConflict: overwrite_source_of_committed_rename,
+    InDoubtConflict: list_source_of_committed_rename,
+    InDoubtConflict: end_page_before_source_of_committed_rename,
     MissingParticipant: rename_without_destination_shard,
     TreeShape: move_directory_below_itself,
 }
@@ -50,6 +54,34 @@ fn read_source_of_committed_rename(history: &mut History, is_faulty: bool) {
     if is_faulty {
         history.run_read(build_lookup(A, "f"), build_found(A));
     }
+    history.resolve_transaction(id, transaction, MOVED);
+}
+
+fn list_source_of_committed_rename(history: &mut History, is_faulty: bool) {
+    let id = history.invoke_sync(build_rename(A, "f", B, "g"));
+    let transaction = history.decide_transaction(id);
+    let after = Some(to_name(if is_faulty { "e" } else { "f" }));
+    let entries =
+        Vec::from_iter(is_faulty.then(|| DirectoryEntry { name: to_name("f"), child: FILE }));
+    let page = Success::Page { entries, is_last: true };
+    history.run_read(Operation::Readdir { directory: A, after, limit: 1 }, Ok(page));
+    history.resolve_transaction(id, transaction, MOVED);
+}
+
+/// Unless `e` exists, whether the page of `d` is the last one depends on `f`.
+fn end_page_before_source_of_committed_rename(history: &mut History, is_faulty: bool) {
+    for (name, number) in [("d", 5), (if is_faulty { "h" } else { "e" }, 6)] {
+        let (operation, result) = build_create(name, number);
+        history.run_mutation(operation, result);
+    }
+    let id = history.invoke_sync(build_rename(A, "f", B, "g"));
+    let transaction = history.decide_transaction(id);
+    let child = Child { id: InodeId::new(S0, 5), ..FILE };
+    let page = Success::Page {
+        entries: vec![DirectoryEntry { name: to_name("d"), child }],
+        is_last: false,
+    };
+    history.run_read(Operation::Readdir { directory: A, after: None, limit: 1 }, Ok(page));
     history.resolve_transaction(id, transaction, MOVED);
 }
 
