@@ -110,6 +110,8 @@ pub enum MixOperation {
 pub enum RenamePattern {
     /// Renames over consecutive shards, each of whose target is the source of the next.
     Chain,
+    /// A chain that is issued from its last rename to its first, so that no link depends on a race.
+    OrderedChain,
     /// `a` to `b` and `b` to `a`, on two shards.
     OppositeOrder,
     /// Two directories, each moved into the other.

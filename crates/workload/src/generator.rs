@@ -3,6 +3,8 @@
 //! An operation that lacks a target, such as an unlink with no file to remove, becomes the
 //! operation that provides one. So every mix sustains itself.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use flushline_client_core::{AUTOMATIC_ID, Failure, select_shard};
 use flushline_dataset::Owner;
@@ -31,12 +33,14 @@ pub(crate) struct Submission {
     pub caller: Credentials,
     pub operation: Operation,
     pub effect: Effect,
+    /// The time from its arrival until it is due.
+    pub delay: Duration,
 }
 
 impl Submission {
     pub fn new(Owner { uid, gid }: Owner, operation: Operation) -> Self {
         let caller = Credentials { uid, gid, groups: Vec::new() };
-        Self { client: None, caller, operation, effect: Effect::None }
+        Self { client: None, caller, operation, effect: Effect::None, delay: Duration::ZERO }
     }
 
     pub fn with_effect(self, effect: Effect) -> Self {

@@ -1,6 +1,8 @@
-//! Groups of operations that different clients issue at one instant, so that their locks collide.
+//! Groups of operations that different clients issue together, so that their locks collide.
 //!
 //! A pattern of `n` operations stands for `n` rename arrivals, which keeps the configured rate.
+
+use std::time::Duration;
 
 use flushline_protocol::{FileKind, ShardId};
 
@@ -8,6 +10,9 @@ use crate::RenamePattern;
 use crate::generator::{Generator, Submission, build_rmdir, build_tracked_rename};
 use crate::sampling::sample_weighted;
 use crate::targets::{Directory, Entry};
+
+/// The time that each rename of an ordered chain has to lock its source before the next is issued.
+const CHAIN_LINK_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Generator {
     /// Returns false if this rename arrival is an independent rename.
@@ -34,7 +39,7 @@ impl Generator {
         let config = &self.targets.config;
         let patterns = config.rename_pattern_percent.iter().map(|(&pattern, percent)| {
             let operation_count = match pattern {
-                RenamePattern::Chain => config.chain_depth + 1,
+                RenamePattern::Chain | RenamePattern::OrderedChain => config.chain_depth + 1,
                 RenamePattern::OppositeOrder | RenamePattern::MutualAncestor => 2,
                 RenamePattern::RmdirRace => 3,
             };
@@ -49,7 +54,7 @@ impl Generator {
         use FileKind::{Directory, File};
         let other_shard = self.targets.sample_other_shard(shard);
         match pattern {
-            RenamePattern::Chain => {
+            RenamePattern::Chain | RenamePattern::OrderedChain => {
                 // Locks are taken in shard order, so a rename holds its source while it waits for
                 // its target only if the shards ascend. The last target needs one shard more.
                 let source_count = u64::from(self.targets.config.chain_depth) + 1;
@@ -95,12 +100,19 @@ impl Generator {
         };
         let (first, last) = (&entries[0], &entries[entries.len() - 1]);
         match pattern {
-            RenamePattern::Chain => {
+            RenamePattern::Chain | RenamePattern::OrderedChain => {
                 let next_shard =
                     (u64::from(last.key.parent.id.shard().0) + 1) % self.targets.shard_count;
                 let directory = self.targets.sample_directory_on(ShardId(next_shard as u16));
                 let renames = entries.windows(2).map(|pair| rename_onto(&pair[0], &pair[1]));
-                renames.chain([self.build_move(last, directory)]).collect()
+                let mut renames: Vec<_> =
+                    renames.chain([self.build_move(last, directory)]).collect();
+                if pattern == RenamePattern::OrderedChain {
+                    for (index, rename) in (0..).zip(renames.iter_mut().rev()) {
+                        rename.delay = index * CHAIN_LINK_INTERVAL;
+                    }
+                }
+                renames
             }
             RenamePattern::OppositeOrder => {
                 vec![rename_onto(first, last), rename_onto(last, first)]

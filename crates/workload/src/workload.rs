@@ -1,5 +1,6 @@
 //! The clients of one driver, and the submission of their operations.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,6 +92,8 @@ pub struct Workload {
     start_time: Option<Timestamp>,
     start_wall_time: FileTime,
     clock_offset_ms: i64,
+    /// Submissions with a delay, by their due time, each with the index of its client.
+    delayed_submissions: BTreeMap<Timestamp, Vec<(usize, Submission, Durability)>>,
     unsubscribed_watchers: Vec<ClientId>,
     evicted_clients: Vec<ClientId>,
     counts: LoadCounts,
@@ -117,6 +120,7 @@ impl Workload {
             start_time: None,
             start_wall_time: FileTime(0),
             clock_offset_ms: 0,
+            delayed_submissions: BTreeMap::new(),
             unsubscribed_watchers: Vec::new(),
             evicted_clients: Vec::new(),
             counts: LoadCounts::default(),
@@ -181,7 +185,8 @@ impl Workload {
     pub fn next_deadline(&self) -> Option<Timestamp> {
         let start_time = self.start_time?;
         if self.unsubscribed_watchers.is_empty() && self.evicted_clients.is_empty() {
-            return Some(start_time + self.schedule.peek_offset()?);
+            let delayed_time = self.delayed_submissions.keys().next().copied();
+            return self.get_step_time().into_iter().chain(delayed_time).min();
         }
         Some(start_time)
     }
@@ -200,9 +205,17 @@ impl Workload {
                 Submission::new(directory.owner, Operation::Watch { directory: directory.id });
             self.submit_operation(now, now, client, watch, Durability::Sync, core);
         }
+        while let Some(entry) = self.delayed_submissions.first_entry()
+            && *entry.key() <= now
+        {
+            let (due, submissions) = entry.remove_entry();
+            for (index, submission, durability) in submissions {
+                self.submit_operation(now, due, self.clients[index], submission, durability, core);
+            }
+        }
         let mut submissions = Vec::new();
         for _ in 0..MAX_STEPS_PER_ADVANCE {
-            let Some(due) = self.next_deadline().filter(|&due| due <= now) else { break };
+            let Some(due) = self.get_step_time().filter(|&due| due <= now) else { break };
             let step = self.schedule.pop_step();
             // A burst uses the same clients for its mutations and its fsyncs.
             let (first_index, sync_percent) = match step {
@@ -214,11 +227,17 @@ impl Workload {
             };
             self.expand_step(step, &mut submissions);
             for (index, submission) in (first_index..).zip(submissions.drain(..)) {
-                let client = submission.client.unwrap_or(self.clients[index % self.clients.len()]);
+                let index = index % self.clients.len();
                 let is_async = submission.operation.is_mutation()
                     && !self.generator.targets.sample_percent(sync_percent);
                 let durability = if is_async { Durability::Async } else { Durability::Sync };
-                self.submit_operation(now, due, client, submission, durability, core);
+                if submission.delay.is_zero() {
+                    let client = submission.client.unwrap_or(self.clients[index]);
+                    self.submit_operation(now, due, client, submission, durability, core);
+                } else {
+                    let delayed = self.delayed_submissions.entry(due + submission.delay);
+                    delayed.or_default().push((index, submission, durability));
+                }
             }
         }
     }
@@ -253,6 +272,10 @@ impl Workload {
 
     fn config(&self) -> &LoadConfig {
         &self.generator.targets.config
+    }
+
+    fn get_step_time(&self) -> Option<Timestamp> {
+        Some(self.start_time? + self.schedule.peek_offset()?)
     }
 
     fn expand_step(&mut self, step: Step, submissions: &mut Vec<Submission>) {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use flushline_dataset::{Dataset, NamespaceConfig};
 use flushline_namespace::value::{self, MalformedRecord};
@@ -101,6 +102,7 @@ struct Executed {
     share_index: usize,
     operation: Operation,
     result: OperationResult,
+    delay: Duration,
 }
 
 /// Returns the operations of each arrival.
@@ -117,7 +119,7 @@ fn run_generators(config: LoadConfig, files: u64, shard_count: u16) -> Vec<Vec<E
         let (share_index, mut submissions) = (arrival_index % 2, Vec::new());
         let generator: &mut Generator = &mut generators[share_index];
         generator.generate_operations(&mut submissions);
-        let execute_submission = |Submission { caller, mut operation, effect, .. }| {
+        let execute_submission = |Submission { caller, mut operation, effect, delay, .. }| {
             sequence += 1;
             let origin_shard = operation.origin_shard();
             if let Operation::Create { id, .. }
@@ -132,7 +134,7 @@ fn run_generators(config: LoadConfig, files: u64, shard_count: u16) -> Vec<Vec<E
             let execution = execute_call(&mut namespace, id, &call).unwrap();
             execution.effects.into_iter().for_each(|effect| namespace.apply_effect(effect));
             generator.apply_result(id, effect, execution.result.clone().map_err(Failure::Errno));
-            Executed { share_index, operation: call.operation, result: execution.result }
+            Executed { share_index, operation: call.operation, result: execution.result, delay }
         };
         submissions.into_iter().map(execute_submission).collect()
     };
@@ -266,6 +268,15 @@ fn chains_link_ascending_shards() {
             assert_eq!((new_parent, new_name), (parent, name));
             assert_eq!(pair[0].operation.origin_shard().0 + 1, parent.shard().0);
         }
+    }
+}
+
+#[test]
+fn ordered_chains_are_issued_from_the_last_shard_to_the_first() {
+    for mut chain in run_pattern(RenamePattern::OrderedChain) {
+        chain.sort_by_key(|executed| executed.operation.origin_shard());
+        assert_eq!(chain.len(), 9);
+        assert!(chain.is_sorted_by(|earlier, later| earlier.delay > later.delay));
     }
 }
 
