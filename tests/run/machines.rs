@@ -103,16 +103,31 @@ fn external_outages_are_counted_and_lose_nothing() {
     assert!(operations.offered > 1000 && operations.checked >= operations.offered);
 }
 
-#[test]
-fn older_disks_on_a_whole_shard_violate_durability() {
+/// `extra_restart_count` restarts raise the term between the copy of the disks and their return.
+fn assert_rollback_violates_durability(extra_restart_count: usize) {
     let mut external = ExternalRun::start("");
     let get_copy_path = |path: &Path| path.with_extension("old");
     external.restart_agents(&SERVER_AGENTS, |path| copy_sparse_file(path, &get_copy_path(path)));
     external.wait_for_progress();
+    for _ in 0..extra_restart_count {
+        external.restart_agents(&SERVER_AGENTS, |_| ());
+        external.wait_for_progress();
+    }
     external.restart_agents(&SERVER_AGENTS, |path| fs::rename(get_copy_path(path), path).unwrap());
     let report = external.finish(1);
     let mut promises = report.violations.iter().map(|violation| violation.promise.to_string());
     assert!(promises.any(|promise| promise == "durability"), "{report}");
+}
+
+#[test]
+fn older_disks_on_a_whole_shard_violate_durability() {
+    assert_rollback_violates_durability(0);
+}
+
+/// Clients ignore a leader whose term is below one that they know, so the history falls silent.
+#[test]
+fn older_disks_with_a_lower_term_violate_durability() {
+    assert_rollback_violates_durability(2);
 }
 
 #[test]
