@@ -1,19 +1,20 @@
 //! Sorted records with prefix compression: the format of data blocks, indexes and snapshot chunks.
 //!
 //! A record is three varints (shared key length, suffix length, value tag), the key suffix and the
-//! value. Every `RESTART_INTERVAL`th record shares nothing, and the block ends with the `u32`
-//! offsets of those records and their count. Decoding accepts arbitrary bytes.
+//! value. Every `RESTART_INTERVAL`th record is a restart, which shares nothing. The block ends with
+//! a [`Footer`] that describes the restarts. Decoding accepts arbitrary bytes.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 
 use crate::MalformedData;
+use crate::cpu_cache::{LINE_BYTES, prefetch_bytes, prefetch_line};
 use crate::encoding::{read_varints, write_value_tag, write_varint};
 use crate::key::{compare_keys, count_shared_bytes};
 
-const RESTART_INTERVAL: usize = 32;
-const CACHE_LINE_BYTES: usize = 64;
+const RESTART_INTERVAL: usize = 16;
+const TYPICAL_FOOTER_BYTES: usize = 3 * LINE_BYTES;
 const MALFORMED: MalformedData = MalformedData("block");
 
 #[derive(Default)]
@@ -60,11 +61,28 @@ impl BlockBuilder {
 
     /// Appends the block to `output` and starts an empty one.
     pub fn finish_into(&mut self, output: &mut Vec<u8>) {
-        output.append(&mut self.records);
-        self.restarts.push(self.restarts.len() as u32);
-        output.extend(self.restarts.drain(..).flat_map(u32::to_le_bytes));
+        let get_key = |offset: &u32| {
+            decode_restart_key(&self.records, *offset as usize).expect("add_record wrote it")
+        };
+        let [first_key, last_key] =
+            [self.restarts.first(), self.restarts.last()].map(|it| it.map_or(&[][..], get_key));
+        let prefix = &first_key[..count_shared_bytes(first_key, last_key).min(u8::MAX.into())];
+        let heads = self.restarts.iter().map(|offset| to_head(&get_key(offset)[prefix.len()..]));
+        output.extend_from_slice(&self.records);
+        output.extend(self.restarts.iter().copied().chain(heads).flat_map(u32::to_le_bytes));
+        output.extend_from_slice(prefix);
+        output.push(prefix.len() as u8);
+        output.extend((self.restarts.len() as u32).to_le_bytes());
+        self.records.clear();
+        self.restarts.clear();
         self.record_count = 0;
     }
+}
+
+/// Returns the first four bytes, padded with zeros, as an integer with the same order.
+#[inline]
+fn to_head(bytes: &[u8]) -> u32 {
+    u32::from_be_bytes(std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0)))
 }
 
 /// The location of one record's parts within its block.
@@ -93,84 +111,139 @@ impl Record {
     }
 }
 
-/// Splits a block into its records and its restart offsets.
-fn split_block(block: &[u8]) -> Option<(&[u8], &[[u8; 4]])> {
-    let (rest, count) = block.split_last_chunk()?;
-    let records_length = rest.len().checked_sub(4 * u32::from_le_bytes(*count) as usize)?;
-    let (records, restarts) = rest.split_at(records_length);
-    Some((records, restarts.as_chunks().0))
-}
-
-/// Loads `bytes` independently, so that their CPU cache misses overlap. The search that follows
-/// would wait for them one at a time.
 #[inline]
-pub fn prefetch_bytes<'a>(bytes: impl Iterator<Item = &'a u8>) {
-    std::hint::black_box(bytes.fold(0, |all, byte| all | byte));
+fn decode_restart_key(records: &[u8], offset: usize) -> Option<&[u8]> {
+    Some(&records[Record::decode(records, offset)?.suffix])
 }
 
-/// Yields the first byte of each restart record.
-fn iter_restart_bytes(block: &[u8]) -> impl Iterator<Item = &u8> {
-    let (records, restarts) = split_block(block).unwrap_or_default();
-    restarts.iter().filter_map(|restart| records.get(u32::from_le_bytes(*restart) as usize))
+/// Usually locates a key's restart without reading any record, each of which is a CPU cache miss.
+struct Footer<'a> {
+    offsets: &'a [[u8; 4]],
+    /// For each restart, the four bytes of its key that follow `prefix`.
+    heads: &'a [[u8; 4]],
+    /// Common to the keys of all restarts.
+    prefix: &'a [u8],
 }
 
-/// The records between two restarts.
-struct Interval<'a> {
+/// Splits a block into its records and its footer.
+#[inline]
+fn split_block(block: &[u8]) -> Option<(&[u8], Footer<'_>)> {
+    let (mut records, &[prefix_length, count @ ..]) = block.split_last_chunk::<5>()?;
+    let mut take_last = |length: usize| records.split_off(records.len().checked_sub(length)?..);
+    let prefix = take_last(prefix_length.into())?;
+    let heads = take_last(4 * u32::from_le_bytes(count) as usize)?.as_chunks().0;
+    let offsets = take_last(4 * heads.len())?.as_chunks().0;
+    Some((records, Footer { offsets, heads, prefix }))
+}
+
+/// Finds the first record whose key is at least `target`, without building any key. Each step
+/// prefetches what the next one reads, so a caller can interleave the steps of many searches.
+pub struct BlockSearch<'a, 'k> {
     records: &'a [u8],
-    range: Range<usize>,
+    offsets: &'a [[u8; 4]],
+    target: &'k [u8],
+    /// Earlier restarts are at most `target`, and later ones are above it.
+    undecided_restarts: Range<usize>,
 }
 
-impl Interval<'_> {
-    /// Yields one byte of each CPU cache line.
-    fn iter_line_bytes(&self) -> impl Iterator<Item = &u8> {
-        self.records.get(self.range.clone()).unwrap_or_default().iter().step_by(CACHE_LINE_BYTES)
+impl<'a, 'k> BlockSearch<'a, 'k> {
+    #[inline]
+    pub fn prefetch_footer(block: &[u8]) {
+        prefetch_bytes(&block[block.len().saturating_sub(TYPICAL_FOOTER_BYTES)..]);
     }
-}
 
-/// Returns the interval in which a scan for `target` starts.
-fn find_interval<'a>(block: &'a [u8], target: &[u8]) -> Result<Interval<'a>, MalformedData> {
-    let (records, mut restarts) = split_block(block).ok_or(MALFORMED)?;
-    let mut range = 0..records.len();
-    while !restarts.is_empty() {
-        let middle = restarts.len() / 2;
-        let restart = u32::from_le_bytes(restarts[middle]) as usize;
-        let record = Record::decode(records, restart).ok_or(MALFORMED)?;
-        if compare_keys(&records[record.suffix], target).is_gt() {
-            (range.end, restarts) = (restart, &restarts[..middle]);
+    #[inline]
+    pub fn new(block: &'a [u8], target: &'k [u8]) -> Result<Self, MalformedData> {
+        let (records, Footer { offsets, heads, prefix }) = split_block(block).ok_or(MALFORMED)?;
+        let length = count_shared_bytes(prefix, target);
+        let undecided_restarts = if length == prefix.len() {
+            let head = to_head(&target[length..]);
+            heads.partition_point(|other| u32::from_le_bytes(*other) < head)
+                ..heads.partition_point(|other| u32::from_le_bytes(*other) <= head)
+        } else if target.get(length) < prefix.get(length) {
+            0..0
         } else {
-            (range.start, restarts) = (restart, &restarts[middle + 1..]);
-        }
+            heads.len()..heads.len()
+        };
+        let search = Self { records, offsets, target, undecided_restarts };
+        let restarts = search.undecided_restarts.clone();
+        restarts.filter_map(|index| records.get(search.get_offset(index))).for_each(prefetch_line);
+        Ok(search)
     }
-    Ok(Interval { records, range })
-}
 
-/// Finds the first record whose key is at least `target`, without building any key. The result's
-/// key is `target[..shared_length]` followed by its suffix.
-fn seek_record(block: &[u8], target: &[u8]) -> Result<Option<Record>, MalformedData> {
-    prefetch_bytes(iter_restart_bytes(block));
-    let interval = find_interval(block, target)?;
-    prefetch_bytes(interval.iter_line_bytes());
-    scan_interval(interval, target)
-}
+    #[inline]
+    fn get_offset(&self, restart_index: usize) -> usize {
+        let offset = self.offsets.get(restart_index);
+        offset.map_or(self.records.len(), |offset| u32::from_le_bytes(*offset) as usize)
+    }
 
-fn scan_interval(interval: Interval, target: &[u8]) -> Result<Option<Record>, MalformedData> {
-    let (records, mut offset) = (interval.records, interval.range.start);
-    // The previous key is below `target` and shares `matched_length` bytes with it. A record that
-    // shares more with the previous key repeats the byte that made it smaller.
-    let mut matched_length = 0;
-    while offset < records.len() {
-        let record = Record::decode(records, offset).ok_or(MALFORMED)?;
-        if record.shared_length <= matched_length {
-            let (suffix, rest) = (&records[record.suffix.clone()], &target[record.shared_length..]);
+    /// Returns the records from the last restart that is known to be at most `target` to the next.
+    #[inline]
+    fn get_interval(&self) -> Range<usize> {
+        let index = self.undecided_restarts.start;
+        index.checked_sub(1).map_or(0, |index| self.get_offset(index))..self.get_offset(index)
+    }
+
+    #[inline]
+    pub fn select_interval(&mut self) -> Result<(), MalformedData> {
+        while !self.undecided_restarts.is_empty() {
+            let middle = self.undecided_restarts.start.midpoint(self.undecided_restarts.end);
+            let key = decode_restart_key(self.records, self.get_offset(middle)).ok_or(MALFORMED)?;
+            if compare_keys(key, self.target).is_gt() {
+                self.undecided_restarts.end = middle;
+            } else {
+                self.undecided_restarts.start = middle + 1;
+            }
+        }
+        prefetch_bytes(self.records.get(self.get_interval()).ok_or(MALFORMED)?);
+        Ok(())
+    }
+
+    /// The result's key is `target[..shared_length]` followed by its suffix.
+    #[inline]
+    fn scan_interval(&self) -> Result<Option<Record>, MalformedData> {
+        let (records, mut offset) = (self.records, self.get_interval().start);
+        while offset != records.len() {
+            let record = Record::decode(records, offset).ok_or(MALFORMED)?;
+            let suffix = &records[record.suffix.clone()];
+            let rest = self.target.get(record.shared_length..).ok_or(MALFORMED)?;
             let length = count_shared_bytes(suffix, rest);
             if suffix.get(length) >= rest.get(length) {
                 return Ok(Some(record));
             }
-            matched_length = record.shared_length + length;
+            let target_rank = compute_rank(record.shared_length + length, rest[length]);
+            offset = skip_records(records, record.end, target_rank);
         }
+        Ok(None)
+    }
+
+    #[inline]
+    pub fn find_successor(&self) -> Result<Option<Successor<'a>>, MalformedData> {
+        Ok(self.scan_interval()?.map(|record| Successor {
+            value: record.value_range().map(|range| &self.records[range]),
+            is_exact: self.records[record.suffix] == self.target[record.shared_length..],
+        }))
+    }
+}
+
+/// Orders the keys above some key by their first difference from it: a later or smaller differing
+/// byte gives a smaller key.
+#[inline(always)]
+fn compute_rank(shared_length: usize, next_byte: u8) -> i64 {
+    i64::from(next_byte) - ((shared_length as i64) << 8)
+}
+
+/// Returns the offset of the first record from `offset` on whose rank is at least `target_rank`.
+/// The target has the same rank relative to every skipped key, so all of those are below it.
+#[inline(always)]
+fn skip_records(records: &[u8], mut offset: usize, target_rank: i64) -> usize {
+    while let Some(record) = Record::decode(records, offset)
+        && let Some(&next_byte) = records.get(record.suffix.start)
+        && compute_rank(record.shared_length, next_byte) < target_rank
+    {
         offset = record.end;
     }
-    Ok(None)
+    offset
 }
 
 /// The first record at or after a target key.
@@ -179,34 +252,14 @@ pub struct Successor<'a> {
     pub value: Option<&'a [u8]>,
 }
 
-impl<'a> Successor<'a> {
-    fn new(block: &'a [u8], target: &[u8], record: Record) -> Self {
-        Self {
-            value: record.value_range().map(|range| &block[range]),
-            is_exact: block[record.suffix] == target[record.shared_length..],
-        }
-    }
-}
-
 pub fn find_successor<'a>(
     block: &'a [u8],
     target: &[u8],
 ) -> Result<Option<Successor<'a>>, MalformedData> {
-    Ok(seek_record(block, target)?.map(|record| Successor::new(block, target, record)))
-}
-
-/// Like [`find_successor`] for each block and target, with the CPU cache misses of all blocks
-/// overlapping. A malformed block gives `None`.
-pub fn find_successors<'a>(targets: &[(&'a [u8], &[u8])]) -> Vec<Option<Successor<'a>>> {
-    prefetch_bytes(targets.iter().filter_map(|(block, _)| block.last()));
-    prefetch_bytes(targets.iter().flat_map(|(block, _)| iter_restart_bytes(block)));
-    let intervals =
-        Vec::from_iter(targets.iter().map(|(block, target)| find_interval(block, target).ok()));
-    prefetch_bytes(intervals.iter().flatten().flat_map(Interval::iter_line_bytes));
-    let successors = std::iter::zip(targets, intervals).map(|((block, target), interval)| {
-        Some(Successor::new(block, target, scan_interval(interval?, target).ok()??))
-    });
-    successors.collect()
+    BlockSearch::prefetch_footer(block);
+    let mut search = BlockSearch::new(block, target)?;
+    search.select_interval()?;
+    search.find_successor()
 }
 
 /// Always positioned on a record.
@@ -220,8 +273,10 @@ pub struct BlockCursor {
 impl BlockCursor {
     /// Returns `None` if every key is below `target`.
     pub fn seek(mut block: Bytes, target: &[u8]) -> Result<Option<Self>, MalformedData> {
-        let Some(record) = seek_record(&block, target)? else { return Ok(None) };
-        block.truncate(split_block(&block).ok_or(MALFORMED)?.0.len());
+        let mut search = BlockSearch::new(&block, target)?;
+        search.select_interval()?;
+        let Some(record) = search.scan_interval()? else { return Ok(None) };
+        block.truncate(search.records.len());
         let key = [&target[..record.shared_length], &block[record.suffix.clone()]].concat();
         Ok(Some(Self { records: block, record, key }))
     }
@@ -246,5 +301,42 @@ impl BlockCursor {
         self.key.truncate(self.record.shared_length);
         self.key.extend_from_slice(&self.records[self.record.suffix.clone()]);
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use flushline_random::Random;
+
+    use super::*;
+
+    #[test]
+    fn searches_match_a_sorted_set() {
+        let mut random = Random::new(1);
+        let mut draw_index = |bound: usize| random.next_u64() as usize % bound;
+        for _ in 0..300 {
+            // Few byte values give equal heads, and keys that differ only in trailing zeros.
+            let (prefix_length, key_count) = ([0, 3, 300][draw_index(3)], draw_index(200));
+            let mut draw_key = |prefix_length: usize| {
+                let suffix = (0..draw_index(9)).map(|_| [0, 0, 1, 255][draw_index(4)]);
+                Vec::from_iter(std::iter::repeat_n(1, prefix_length).chain(suffix))
+            };
+            let keys = BTreeSet::from_iter((0..key_count).map(|_| draw_key(prefix_length)));
+            let (mut builder, mut block) = (BlockBuilder::default(), Vec::new());
+            keys.iter().for_each(|key| builder.add_record(key, Some(key)));
+            builder.finish_into(&mut block);
+
+            let targets = (0..100).map(|index| draw_key(prefix_length.saturating_sub(index % 3)));
+            for target in targets.chain(keys.clone()) {
+                let found = find_successor(&block, &target).unwrap();
+                let expected = keys.range(target.clone()..).next();
+                assert_eq!(
+                    found.map(|found| (found.value, found.is_exact)),
+                    expected.map(|key| (Some(&key[..]), *key == target))
+                );
+            }
+        }
     }
 }

@@ -86,6 +86,7 @@ pub struct BlockCache {
 }
 
 impl BlockCache {
+    #[inline]
     pub fn get_block(&self, id: BlockId) -> Option<&Bytes> {
         let block = self.blocks.get(&id)?;
         block.last_used_round.set(self.round);

@@ -1,7 +1,8 @@
 //! A Bloom filter whose probes for one key stay within one cache line. About 1% false positives.
 
+use crate::cpu_cache::LINE_BYTES;
+
 const BITS_PER_KEY: usize = 10;
-const LINE_BYTES: usize = 64;
 const PROBE_COUNT: usize = 6;
 
 #[derive(Clone, Copy)]
@@ -20,13 +21,13 @@ impl KeyHash {
         (((self.0 >> 32) as usize * (filter_bytes / LINE_BYTES)) >> 32) * LINE_BYTES
     }
 
-    /// Yields the byte index and the bit mask of each probe.
-    fn list_probes(self, filter_bytes: usize) -> impl Iterator<Item = (usize, u8)> {
-        let line_offset = self.get_line_offset(filter_bytes);
+    /// Yields the byte index within a line and the bit mask of each probe.
+    #[inline]
+    fn list_probes(self) -> impl Iterator<Item = (usize, u8)> {
         let bits = self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        (1..=PROBE_COUNT).map(move |probe| {
-            let bit_index = (bits >> (64 - 9 * probe)) as usize % (8 * LINE_BYTES);
-            (line_offset + bit_index / 8, 1 << (bit_index % 8))
+        (0..PROBE_COUNT).map(move |probe| {
+            let bit_index = (bits >> (55 - 9 * probe)) as usize % (8 * LINE_BYTES);
+            (bit_index / 8, 1 << (bit_index % 8))
         })
     }
 }
@@ -40,20 +41,30 @@ pub fn append_filter(output: &mut Vec<u8>, hashes: &[KeyHash]) {
     let filter_bytes = compute_filter_bytes(hashes.len());
     output.resize(start + filter_bytes, 0);
     for hash in hashes {
-        hash.list_probes(filter_bytes).for_each(|(index, mask)| output[start + index] |= mask);
+        let line = &mut output[start + hash.get_line_offset(filter_bytes)..][..LINE_BYTES];
+        hash.list_probes().for_each(|(index, mask)| line[index] |= mask);
     }
 }
 
-/// Yields the first and the last byte of the line for `hash`, which may span two CPU cache lines.
-pub fn list_probed_bytes(filter: &[u8], hash: KeyHash) -> impl Iterator<Item = &u8> {
-    let offset = hash.get_line_offset(filter.len());
-    filter.get(offset).into_iter().chain(filter.get(offset + LINE_BYTES - 1))
+/// The part of a filter that holds the probes of one key.
+pub struct FilterLine<'a>(pub &'a [u8; LINE_BYTES]);
+
+impl<'a> FilterLine<'a> {
+    /// An empty `filter` excludes nothing.
+    #[inline]
+    pub fn new(filter: &'a [u8], hash: KeyHash) -> Self {
+        let line = filter[hash.get_line_offset(filter.len())..].first_chunk();
+        Self(line.unwrap_or(&[u8::MAX; LINE_BYTES]))
+    }
+
+    /// Tests all probes: an early exit is an unpredictable branch, after which the CPU cannot start
+    /// loading the next run's filter.
+    #[inline]
+    pub fn may_contain(&self, hash: KeyHash) -> bool {
+        hash.list_probes().fold(0, |unset, (index, mask)| unset | mask & !self.0[index]) == 0
+    }
 }
 
-/// Tests all probes: an early exit is an unpredictable branch, after which the CPU cannot start
-/// loading the next run's filter.
 pub fn may_contain(filter: &[u8], hash: KeyHash) -> bool {
-    let probes = hash.list_probes(filter.len());
-    let unset_bits = probes.map(|(index, mask)| filter.get(index).map_or(0, |byte| mask & !byte));
-    unset_bits.fold(0, |all, bit| all | bit) == 0
+    FilterLine::new(filter, hash).may_contain(hash)
 }

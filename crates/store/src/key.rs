@@ -30,14 +30,29 @@ pub fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
 
 /// The first 20 bytes of a key, padded with zeros. Most comparisons need no more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct KeyPrefix([u32; 5]);
+#[repr(Rust, packed(4))]
+pub struct KeyPrefix(u128, u32);
 
 impl KeyPrefix {
+    #[inline]
     pub fn new(key: &[u8]) -> Self {
-        let mut words = [[0; 4]; 5];
-        let length = key.len().min(size_of::<Self>());
-        words.as_flattened_mut()[..length].copy_from_slice(&key[..length]);
-        Self(words.map(u32::from_be_bytes))
+        let bytes: [u8; 20] = key
+            .first_chunk()
+            .copied()
+            .unwrap_or_else(|| std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)));
+        let [high @ .., a, b, c, d] = bytes;
+        Self(u128::from_be_bytes(high), u32::from_be_bytes([a, b, c, d]))
+    }
+
+    /// Orders two keys, and calls `break_tie` only if their prefixes are equal. It has no other
+    /// branch, because a binary search would mispredict it half of the time.
+    #[inline(always)]
+    pub fn is_below(self, other: Self, break_tie: impl FnOnce() -> bool) -> bool {
+        let (Self(high, low), Self(other_high, other_low)) = (self, other);
+        if (high ^ other_high) | u128::from(low ^ other_low) == 0 {
+            return break_tie();
+        }
+        high.borrowing_sub(other_high, low < other_low).1
     }
 }
 
@@ -51,8 +66,9 @@ pub struct PrefixedKey {
 
 impl PrefixedKey {
     /// `prefix` must be that of `key`.
+    #[inline]
     pub fn is_below(&self, key: &[u8], prefix: KeyPrefix) -> bool {
-        (self.prefix, &*self.bytes) < (prefix, key)
+        self.prefix.is_below(prefix, || *self.bytes < *key)
     }
 }
 

@@ -11,6 +11,7 @@ mod bulk;
 mod cache;
 mod compaction;
 mod config;
+mod cpu_cache;
 mod encoding;
 mod filter;
 mod frame;

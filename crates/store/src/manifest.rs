@@ -16,7 +16,7 @@ use crate::table::Run;
 use crate::{HardState, StoreConfig, StoreError};
 
 const MAGIC: [u8; 8] = *b"FLSTORE\0";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// This size, the magic, the version field and the checksum are the same in every format version.
 pub const SUPERBLOCK_BYTES: usize = 512;
 

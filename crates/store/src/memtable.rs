@@ -69,12 +69,14 @@ impl Memtable {
     }
 
     fn find_sorted_position(&self, key: &[u8], prefix: KeyPrefix) -> (usize, usize) {
-        let compare = |(other, id): &SortKey| {
-            other.cmp(&prefix).then_with(|| self.records.get_key(*id).cmp(key))
-        };
-        let leaf_index = self.separators.partition_point(|other| compare(other).is_le());
+        let get_key = |id: &RecordId| self.records.get_key(*id);
+        let leaf_index = (self.separators)
+            .partition_point(|(other, id)| other.is_below(prefix, || get_key(id) <= key));
         let leaf = self.leaves.get(leaf_index).map_or(&[][..], Vec::as_slice);
-        (leaf_index, leaf.partition_point(|other| compare(other).is_lt()))
+        (
+            leaf_index,
+            leaf.partition_point(|(other, id)| other.is_below(prefix, || get_key(id) < key)),
+        )
     }
 
     fn insert_key(&mut self, key: &[u8], hash: KeyHash) -> RecordId {

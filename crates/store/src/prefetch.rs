@@ -4,9 +4,10 @@
 //! before the next one starts, so the misses of different keys overlap. A key that needs a disk
 //! read, or that meets a false positive of a filter or a malformed block, is left to `Tree::get`.
 
-use crate::block::{Successor, find_successors, prefetch_bytes};
+use crate::block::{BlockSearch, Successor};
 use crate::cache::{BlockCache, BlockHandle, BlockId};
-use crate::filter::{KeyHash, list_probed_bytes, may_contain};
+use crate::cpu_cache::prefetch_bytes;
+use crate::filter::{FilterLine, KeyHash};
 use crate::table::Table;
 use crate::tree::{Tree, iter_candidate_tables};
 use crate::volume::decode_handle;
@@ -42,21 +43,18 @@ impl Tree {
 
         let mut candidates = Vec::with_capacity(lookups.len() * self.runs.len());
         for (index, lookup) in lookups.iter().enumerate() {
-            candidates.extend(iter_candidate_tables(&self.runs, lookup.key).map(|table| {
-                // An empty filter excludes nothing.
+            for table in iter_candidate_tables(&self.runs, lookup.key) {
                 let filter = table.filter.and_then(|handle| get_block(cache, table, handle));
-                (index, table, filter.unwrap_or_default())
-            }));
+                let line = FilterLine::new(filter.unwrap_or_default(), lookup.hash);
+                prefetch_bytes(line.0);
+                candidates.push((index, table, line));
+            }
         }
-        prefetch_bytes(
-            (candidates.iter())
-                .flat_map(|(index, _, filter)| list_probed_bytes(filter, lookups[*index].hash)),
-        );
 
         let mut searches = Vec::with_capacity(lookups.len());
         for tables in candidates.chunk_by(|left, right| left.0 == right.0) {
             let lookup = lookups[tables[0].0];
-            match tables.iter().position(|(.., filter)| may_contain(filter, lookup.hash)) {
+            match tables.iter().position(|(.., line)| line.may_contain(lookup.hash)) {
                 Some(index) => {
                     let (table, is_last_table) = (tables[index].1, index + 1 == tables.len());
                     searches.push(Search { lookup, table, handle: table.index, is_last_table });
@@ -64,34 +62,48 @@ impl Tree {
                 None => _ = self.row_cache.set_record(lookup.key, lookup.hash, None),
             }
         }
-        let searches = search_blocks(cache, searches).filter_map(|(search, entry)| {
-            Some(Search { handle: decode_handle(entry.value)?, ..search })
+        let mut data_searches = Vec::with_capacity(searches.len());
+        search_blocks(cache, &searches, |search, entry| {
+            data_searches
+                .extend(decode_handle(entry.value).map(|handle| Search { handle, ..*search }));
         });
-        for (search, found) in search_blocks(cache, searches.collect()) {
+        search_blocks(cache, &data_searches, |search, found| {
             if found.is_exact || search.is_last_table {
                 let Lookup { key, hash } = search.lookup;
                 let value = found.value.filter(|_| found.is_exact);
                 self.row_cache.set_record(key, hash, value.inspect(|value| visit(key, value)));
             }
-        }
+        });
     }
 }
 
+#[inline]
 fn get_block<'a>(cache: &'a BlockCache, table: &Table, handle: BlockHandle) -> Option<&'a [u8]> {
     Some(cache.get_block(BlockId::new(&table.extent, handle))?)
 }
 
 /// Omits the searches whose block is not cached or has no successor of the key.
 fn search_blocks<'a>(
-    cache: &'a BlockCache,
-    mut searches: Vec<Search<'a>>,
-) -> impl Iterator<Item = (Search<'a>, Successor<'a>)> {
-    let mut targets = Vec::with_capacity(searches.len());
-    searches.retain(|search| {
-        let block = get_block(cache, search.table, search.handle);
-        targets.extend(block.map(|block| (block, search.lookup.key)));
-        block.is_some()
-    });
-    std::iter::zip(searches, find_successors(&targets))
-        .filter_map(|(search, found)| Some((search, found?)))
+    cache: &BlockCache,
+    searches: &[Search<'a>],
+    mut visit: impl FnMut(&Search<'a>, Successor),
+) {
+    let blocks = Vec::from_iter(
+        searches
+            .iter()
+            .map(|search| get_block(cache, search.table, search.handle).unwrap_or_default()),
+    );
+    blocks.iter().copied().for_each(BlockSearch::prefetch_footer);
+    let mut block_searches = Vec::with_capacity(searches.len());
+    for (search, block) in std::iter::zip(searches, blocks) {
+        if let Ok(block_search) = BlockSearch::new(block, search.lookup.key) {
+            block_searches.push((search, block_search));
+        }
+    }
+    block_searches.retain_mut(|(_, block_search)| block_search.select_interval().is_ok());
+    for (search, block_search) in &block_searches {
+        if let Ok(Some(successor)) = block_search.find_successor() {
+            visit(search, successor);
+        }
+    }
 }

@@ -52,6 +52,7 @@ impl Run {
     }
 
     /// `prefix` must be that of `key`.
+    #[inline]
     pub fn find_tables_by_prefix(&self, key: &[u8], prefix: KeyPrefix) -> &[Table] {
         &self.tables[self.tables.partition_point(|table| table.last_key.is_below(key, prefix))..]
     }
