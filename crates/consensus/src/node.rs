@@ -9,7 +9,7 @@ use flushline_protocol::{
     ConsensusMessage, LogPosition, LogStatus, Lsn, Nonce, ReadRound, ReplicaIndex, RestartResponse,
     Role, Term, Timestamp,
 };
-use flushline_store::{Store, StoreError, StoreOutput, WriteBatch};
+use flushline_store::{Store, StoreError, StoreOutput, WriteBatch, WriteBatchBuilder};
 
 use crate::context::Context;
 use crate::leader::Leader;
@@ -168,12 +168,18 @@ impl Node {
     }
 
     /// Requires `is_serving`, and at most [`crate::MAX_PROPOSAL_BYTES`] in `label` and `batch`.
-    pub fn propose(&mut self, label: &[u8], batch: &WriteBatch) -> LogPosition {
+    /// The returned batch shares its memory with the log entry.
+    pub fn propose(
+        &mut self,
+        label: &[u8],
+        batch: &WriteBatchBuilder,
+    ) -> (LogPosition, WriteBatch) {
         let leader = self.state.as_serving_leader().expect("the node is not serving");
         let position = leader.next_position(&self.context);
         let payload = encode_payload(&mut leader.payload_buffer, label, batch);
+        let batch = WriteBatch::decode(payload.slice(payload.len() - batch.as_bytes().len()..));
         leader.queue_proposal(payload);
-        position
+        (position, batch.expect("a builder encodes a valid batch"))
     }
 
     /// Returns a round that starts after this call. Its confirmation proves that no later term had

@@ -2,7 +2,7 @@
 //! An empty payload has an empty label and no writes.
 
 use bytes::{Buf, Bytes, BytesMut};
-use flushline_store::{MAX_ENTRY_BYTES, WriteBatch};
+use flushline_store::{MAX_ENTRY_BYTES, WriteBatch, WriteBatchBuilder};
 
 /// The largest sum of the lengths of a proposal's label and encoded batch.
 pub const MAX_PROPOSAL_BYTES: usize = MAX_ENTRY_BYTES - size_of::<u16>();
@@ -11,7 +11,7 @@ pub const MAX_PROPOSAL_BYTES: usize = MAX_ENTRY_BYTES - size_of::<u16>();
 const PAYLOAD_BUFFER_BYTES: usize = 16 << 10;
 
 /// Splits the result off `buffer`.
-pub fn encode_payload(buffer: &mut BytesMut, label: &[u8], batch: &WriteBatch) -> Bytes {
+pub fn encode_payload(buffer: &mut BytesMut, label: &[u8], batch: &WriteBatchBuilder) -> Bytes {
     let length = label.len() + batch.as_bytes().len();
     assert!(length <= MAX_PROPOSAL_BYTES, "a proposal of {length} bytes exceeds the limit");
     let label_length = u16::try_from(label.len()).expect("a label is shorter than 64 KiB");

@@ -6,6 +6,7 @@ use flushline_namespace::{can_grow_shard, needs_space};
 use flushline_protocol::{LeaderHint, LogPosition, Lsn, Operation, ShardId, Timestamp};
 
 use crate::gate::Gate;
+use crate::leader::DraftBuffers;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicaConfig {
@@ -22,6 +23,7 @@ pub struct Host {
     pub now: Timestamp,
     pub node: Node,
     pub gate: Gate,
+    pub draft_buffers: DraftBuffers,
 }
 
 impl Host {

@@ -52,7 +52,13 @@ enum ServingState {
 impl Replica {
     pub fn new(config: ReplicaConfig, now: Timestamp) -> Self {
         Self {
-            host: Host { config, now, node: Node::new(config.node, now), gate: Gate::default() },
+            host: Host {
+                config,
+                now,
+                node: Node::new(config.node, now),
+                gate: Gate::default(),
+                draft_buffers: Default::default(),
+            },
             leader: None,
             scans: Scans::default(),
             prefetch_keys: Vec::new(),

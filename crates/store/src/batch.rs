@@ -45,7 +45,7 @@ impl WriteBatch {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn read_write<'a>(input: &mut &'a [u8]) -> Option<(&'a [u8], Option<&'a [u8]>)> {
     let [key_length, value_tag] = read_varints(input)?;
     let key = input.split_off(..key_length)?;
@@ -79,6 +79,14 @@ impl WriteBatchBuilder {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
     }
 
     pub fn finish(self) -> WriteBatch {

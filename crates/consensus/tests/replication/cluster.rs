@@ -300,7 +300,7 @@ impl Cluster {
         let Some(node) = node.filter(|node| node.has_capacity()) else { return };
         self.proposal_count += 1;
         let (number, expected) = (self.proposal_count, node.next_position());
-        assert_eq!(node.propose(&number.to_le_bytes(), &build_batch(number)), expected);
+        assert_eq!(node.propose(&number.to_le_bytes(), &build_batch(number)).0, expected);
         self.submit_read(index);
     }
 

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use bytes::{Buf, Bytes};
 use flushline_protocol::{LogPosition, Lsn, Term};
-use flushline_store::{WriteBatch, WriteBatchBuilder};
+use flushline_store::WriteBatchBuilder;
 
 pub type Records = BTreeMap<Vec<u8>, Vec<u8>>;
 
-pub fn build_batch(number: u64) -> WriteBatch {
+pub fn build_batch(number: u64) -> WriteBatchBuilder {
     let mut builder = WriteBatchBuilder::default();
     builder.put(format!("key{}", number % 500).as_bytes(), &number.to_le_bytes().repeat(8));
-    builder.finish()
+    builder
 }
 
 #[derive(Default)]
@@ -37,7 +37,7 @@ impl Oracle {
         }
         assert_eq!(position.lsn.0, self.applied_lsn().0 + 1, "safety: an entry was skipped");
         if let Ok(number) = label.clone().try_get_u64_le() {
-            for (key, value) in build_batch(number).iter() {
+            for (key, value) in build_batch(number).finish().iter() {
                 self.records.insert(key.to_vec(), value.unwrap().to_vec());
             }
         }

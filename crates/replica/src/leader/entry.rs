@@ -17,13 +17,19 @@ use super::tasks::{Stop, TaskResult, Wait};
 use crate::gate::Message;
 use crate::host::Host;
 
+/// Passed from each entry to the next, so that they stay allocated and in the CPU cache.
+#[derive(Default)]
+pub struct DraftBuffers {
+    batch: WriteBatchBuilder,
+    value: Vec<u8>,
+}
+
 pub struct DraftEntry {
     /// The position that the entry will have.
     pub position: LogPosition,
     /// The client that gets a provisional reply for the entry.
     pub replaying_client: Option<ClientId>,
-    batch: WriteBatchBuilder,
-    value_buffer: Vec<u8>,
+    buffers: DraftBuffers,
     changed_objects: ObjectHashes,
     watched_changes: Vec<(InodeId, Name, Option<Child>)>,
 }
@@ -34,13 +40,13 @@ impl DraftEntry {
     }
 
     pub fn delete(&mut self, key: &Key) {
-        self.batch.delete(key);
+        self.buffers.batch.delete(key);
     }
 
     fn put_with(&mut self, key: &Key, encode: impl FnOnce(&mut Vec<u8>)) {
-        self.value_buffer.clear();
-        encode(&mut self.value_buffer);
-        self.batch.put(key, &self.value_buffer);
+        self.buffers.value.clear();
+        encode(&mut self.buffers.value);
+        self.buffers.batch.put(key, &self.buffers.value);
     }
 
     /// Adds the write of an effect that replaces a whole record.
@@ -77,8 +83,7 @@ impl Leader {
         let mut draft = DraftEntry {
             position: host.node.next_position(),
             replaying_client: None,
-            batch: WriteBatchBuilder::with_capacity(384),
-            value_buffer: Vec::with_capacity(128),
+            buffers: std::mem::take(&mut host.draft_buffers),
             changed_objects: ObjectHashes::new(),
             watched_changes: Vec::new(),
         };
@@ -127,10 +132,11 @@ impl Leader {
         label: &EntryLabel,
         mut draft: DraftEntry,
     ) -> LogPosition {
-        let batch = draft.batch.finish();
-        draft.value_buffer.clear();
-        codec::encode_into(label, &mut draft.value_buffer);
-        let position = host.node.propose(&draft.value_buffer, &batch);
+        draft.buffers.value.clear();
+        codec::encode_into(label, &mut draft.buffers.value);
+        let (position, batch) = host.node.propose(&draft.buffers.value, &draft.buffers.batch);
+        draft.buffers.batch.clear();
+        host.draft_buffers = draft.buffers;
         assert_eq!(position, draft.position, "another entry was appended after the draft");
         if let EntryLabel::Executed(_)
         | EntryLabel::Decided { is_executed: true, .. }

@@ -30,6 +30,7 @@ use flushline_protocol::{
 use flushline_store::ReadToken;
 use rustc_hash::FxHashMap;
 
+pub use self::entry::DraftBuffers;
 use self::locks::{LockDuration, LockTable};
 pub use self::overlay::IndependenceProof;
 use self::overlay::Overlay;
