@@ -6,6 +6,7 @@ use flushline_protocol::{
     AttributeChanges, Attributes, Child, DirectoryEntry, Errno, FileKind, InodeId,
     MAX_PAGE_ENTRIES, Name, Operation, ShardId, Success, XattrMode,
 };
+use futures_util::future::try_join_all;
 
 use crate::{Client, Error, Failure, Result};
 
@@ -102,21 +103,26 @@ impl Client {
         Ok(execute_typed!(self, operation, Success::XattrNames(names) => names).value)
     }
 
-    /// Asks the shards one after another, so the sum is not atomic.
+    /// Asks each shard separately, so the sum is not atomic.
     pub async fn statfs(&self) -> Result<Usage> {
-        let mut total = Usage::default();
-        for shard in (0..self.shard_count()).map(ShardId) {
-            execute_typed!(
-                self,
-                Operation::Statfs { shard },
-                Success::Usage { inode_count, capacity_bytes, used_bytes } => {
-                    total.inode_count += inode_count;
-                    total.capacity_bytes += capacity_bytes;
-                    total.used_bytes += used_bytes;
-                }
-            );
-        }
-        Ok(total)
+        let usages =
+            try_join_all((0..self.shard_count()).map(|shard| self.read_usage(ShardId(shard))));
+        Ok(usages.await?.into_iter().fold(Usage::default(), |total, usage| Usage {
+            inode_count: total.inode_count + usage.inode_count,
+            capacity_bytes: total.capacity_bytes + usage.capacity_bytes,
+            used_bytes: total.used_bytes + usage.used_bytes,
+        }))
+    }
+
+    async fn read_usage(&self, shard: ShardId) -> Result<Usage> {
+        let usage = execute_typed!(
+            self,
+            Operation::Statfs { shard },
+            Success::Usage { inode_count, capacity_bytes, used_bytes } => {
+                Usage { inode_count, capacity_bytes, used_bytes }
+            }
+        );
+        Ok(usage.value)
     }
 
     pub(crate) async fn lookup_entry(

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use flushline_protocol::{
     Attributes, Child, DirectoryEntry, Durability, Errno, FileKind, InodeId, Name, ShardId,
 };
-use futures_util::future::try_join_all;
+use futures_util::future::{join, try_join_all};
 
+use crate::executor::spawn_inline;
 use crate::io_thread::Command;
 use crate::provisional_directories::DirectoryKey;
 use crate::{Client, Error, Mutation, Result};
@@ -142,8 +143,10 @@ impl Client {
         path: impl AsRef<Path>,
         new_path: impl AsRef<Path>,
     ) -> Result<Mutation<Attributes>> {
-        let inode = self.resolve_path(path, FinalSymlink::NoFollow).await?.id;
-        let (parent, name) = self.resolve_parent(new_path).await?;
+        let (source, destination) =
+            join(self.resolve_path(path, FinalSymlink::NoFollow), self.resolve_parent(new_path))
+                .await;
+        let (inode, (parent, name)) = (source?.id, destination?);
         self.link(parent, name, inode).await
     }
 
@@ -190,8 +193,9 @@ impl Client {
         new_path: impl AsRef<Path>,
         no_replace: bool,
     ) -> Result<Mutation<InodeId>> {
-        let (parent, name) = self.resolve_parent(path).await?;
-        let (new_parent, new_name) = self.resolve_parent(new_path.as_ref()).await?;
+        let (source, destination) =
+            join(self.resolve_parent(path), self.resolve_parent(new_path.as_ref())).await;
+        let ((parent, name), (new_parent, new_name)) = (source?, destination?);
         if to_bytes(new_path.as_ref()).ends_with(b"/")
             && self.lookup(parent, name.clone()).await?.kind != FileKind::Directory
         {
@@ -215,7 +219,17 @@ impl Client {
         }
     }
 
+    /// Runs on the I/O thread, which saves two wakeups for each component.
     async fn walk_components(
+        &self,
+        components: Vec<Bytes>,
+        final_symlink: FinalSymlink,
+    ) -> Result<(Child, Option<Attributes>)> {
+        let client = self.clone();
+        spawn_inline(async move { client.lookup_components(components, final_symlink).await }).await
+    }
+
+    async fn lookup_components(
         &self,
         mut components: Vec<Bytes>,
         final_symlink: FinalSymlink,
