@@ -26,11 +26,26 @@ pub enum Table {
 /// A key or a key prefix. All but those with very long names stay on the stack. At 128 bytes in
 /// all, a move still needs no call of `memcpy`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Key(SmallVec<[u8; 112]>);
+pub struct Key(SmallVec<[u8; INLINE_KEY_BYTES]>);
+
+const INLINE_KEY_BYTES: usize = 112;
 
 impl Key {
     pub fn new(table: Table) -> Self {
         Self(SmallVec::from_slice(&[table as u8]))
+    }
+
+    /// Equals `new`, `with_integer` and `with_bytes`, each of which moves the whole key.
+    #[inline(always)]
+    fn from_parts(table: Table, id: InodeId, suffix: &[u8]) -> Self {
+        let (mut bytes, length) = ([0; INLINE_KEY_BYTES], 9 + suffix.len());
+        if length > INLINE_KEY_BYTES {
+            return Self::new(table).with_integer(id.0).with_bytes(suffix);
+        }
+        bytes[0] = table as u8;
+        bytes[1..9].copy_from_slice(&id.0.to_be_bytes());
+        bytes[9..length].copy_from_slice(suffix);
+        Self(SmallVec::from_buf_and_len(bytes, length))
     }
 
     pub fn with_integer(self, integer: u64) -> Self {
@@ -49,19 +64,21 @@ impl Key {
 
     /// The prefix of the entries of `directory`.
     pub fn for_directory(directory: InodeId) -> Self {
-        Self::new(Table::Entry).with_integer(directory.0)
+        Self::from_parts(Table::Entry, directory, &[])
     }
 
+    #[inline]
     pub fn for_entry(parent: InodeId, name: &Name) -> Self {
-        Self::for_directory(parent).with_bytes(name.as_bytes())
+        Self::from_parts(Table::Entry, parent, name.as_bytes())
     }
 
+    #[inline]
     pub fn for_inode(id: InodeId) -> Self {
-        Self::new(Table::Inode).with_integer(id.0)
+        Self::from_parts(Table::Inode, id, &[])
     }
 
     pub fn for_parent(directory: InodeId) -> Self {
-        Self::new(Table::Parent).with_integer(directory.0)
+        Self::from_parts(Table::Parent, directory, &[])
     }
 
     pub fn for_record(key: &RecordKey) -> Self {
@@ -73,6 +90,7 @@ impl Key {
     }
 
     /// Returns `None` for the objects that have no key of their own.
+    #[inline]
     pub fn for_object(object: &Object) -> Option<Self> {
         Some(match object {
             Object::Entry(parent, name) => Self::for_entry(*parent, name),
@@ -96,6 +114,7 @@ impl From<&[u8]> for Key {
 impl Deref for Key {
     type Target = [u8];
 
+    #[inline]
     fn deref(&self) -> &[u8] {
         &self.0
     }

@@ -25,7 +25,7 @@ use crate::{DiskLocation, ServerConfig, ServerError, get_store_config_path};
 /// change to log.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// Enough to overlap CPU cache misses, and few enough that the loaded lines stay in the cache.
-const PREFETCH_INPUT_COUNT: usize = 16;
+const PREFETCH_INPUT_COUNT: usize = 32;
 /// The transport numbers connections from 1, so replies to this one are dropped.
 const NO_CONNECTION: ConnectionId = ConnectionId(0);
 
@@ -81,7 +81,11 @@ impl Server {
         };
         server.recorder.record_event(ServerEvent::Started)?;
         for request in config.initial_faults.into_iter().map(AdminRequest::InjectFault) {
-            server.handle_input(Input::Admin { connection: NO_CONNECTION, request }, false)?;
+            server.handle_input(
+                server.read_replica_clock(),
+                Input::Admin { connection: NO_CONNECTION, request },
+                false,
+            )?;
         }
         tracing::info!(%replica, pid = std::process::id(), "server started");
         Ok(server)
@@ -145,8 +149,9 @@ impl Server {
             }
             let is_last_batch = inputs.len() < PREFETCH_INPUT_COUNT;
             self.replica.prefetch_records(&inputs);
+            let now = self.read_replica_clock();
             for (input, is_overdue) in inputs.drain(..).zip(overdue_flags) {
-                self.handle_input(input, is_overdue)?;
+                self.handle_input(now, input, is_overdue)?;
             }
             if is_last_batch {
                 return Ok(());
@@ -154,16 +159,21 @@ impl Server {
         }
     }
 
-    fn handle_input(&mut self, input: Input, is_overdue: bool) -> Result<(), ServerError> {
+    fn handle_input(
+        &mut self,
+        now: Timestamp,
+        input: Input,
+        is_overdue: bool,
+    ) -> Result<(), ServerError> {
         self.recorder.record_input(&input)?;
         if let Input::Admin { connection, request } = &input
             && let Some(reply) = self.handle_driver_request(request)?
         {
             self.network.endpoint.send(*connection, &reply);
         } else if is_overdue {
-            self.replica.handle_overdue_input(self.read_replica_clock(), input);
+            self.replica.handle_overdue_input(now, input);
         } else {
-            self.replica.handle_input(self.read_replica_clock(), input);
+            self.replica.handle_input(now, input);
         }
         Ok(())
     }

@@ -42,10 +42,12 @@ impl RecordMap {
     }
 
     /// `Some(None)` is a tombstone.
+    #[inline]
     pub fn find_record(&self, key: &[u8], hash: KeyHash) -> Option<Option<&[u8]>> {
         self.find_id(key, hash).map(|id| self.get_value(id))
     }
 
+    #[inline]
     pub fn find_id(&self, key: &[u8], hash: KeyHash) -> Option<RecordId> {
         let hash = hash.to_u32();
         let is_match = |slot: &(u32, RecordId)| slot.0 == hash && self.get_key(slot.1) == key;
@@ -83,10 +85,12 @@ impl RecordMap {
             .copy_from_slice(fields.map(u32::to_ne_bytes).as_flattened());
     }
 
+    #[inline]
     pub fn get_key(&self, id: RecordId) -> &[u8] {
         &self.arena[id.0 as usize + HEADER_BYTES..][..self.read_field(id, 0)]
     }
 
+    #[inline]
     pub fn get_value(&self, id: RecordId) -> Option<&[u8]> {
         let length = self.read_field(id, 2).checked_sub(1)?;
         Some(&self.arena[self.read_field(id, 1)..][..length])
