@@ -40,6 +40,10 @@ impl Outbox {
     }
 
     pub fn pop(&mut self) -> Option<Output> {
+        if self.ready.is_empty() {
+            // Restarts the ring at its beginning, which is still in the CPU cache.
+            self.ready.clear();
+        }
         self.ready.pop_front()
     }
 

@@ -4,6 +4,7 @@
 
 mod entry;
 mod eviction;
+mod indexed_queue;
 mod locks;
 mod origin;
 mod overlay;

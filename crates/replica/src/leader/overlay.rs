@@ -1,15 +1,16 @@
 //! The executed state: the store, overlaid with the entries above the durable frontier.
 
-use std::collections::{VecDeque, hash_map};
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::ops::ControlFlow;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{ClientId, Lock, LockMode, Lsn, Object};
 use flushline_store::{CacheMiss, Store, WriteBatch};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
+use super::indexed_queue::IndexedQueue;
 use super::tasks::TaskResult;
 use super::unsaved_writes::UnsavedWrites;
 
@@ -18,7 +19,6 @@ use super::unsaved_writes::UnsavedWrites;
 pub struct IndependenceProof(());
 
 /// Stands for an object in dependency tracking. A collision only adds a needless dependency.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct ObjectHash(u64);
 
 pub type ObjectHashes = SmallVec<[ObjectHash; 4]>;
@@ -30,7 +30,6 @@ impl ObjectHash {
 }
 
 struct UnsavedChange {
-    /// The last entry that changed the object.
     lsn: Lsn,
     /// Present if every unsaved change of the object got a provisional reply to this client.
     replaying_client: Option<ClientId>,
@@ -39,9 +38,9 @@ struct UnsavedChange {
 #[derive(Default)]
 pub struct Overlay {
     writes: UnsavedWrites,
-    changes: FxHashMap<ObjectHash, UnsavedChange>,
+    changes: IndexedQueue<UnsavedChange>,
     /// One for each batch of `writes`.
-    entries: VecDeque<(Lsn, ObjectHashes)>,
+    lsns: VecDeque<Lsn>,
 }
 
 impl Overlay {
@@ -54,33 +53,32 @@ impl Overlay {
         replaying_client: Option<ClientId>,
     ) {
         self.writes.push_batch(batch);
-        for object in &objects {
-            let change =
-                self.changes.entry(*object).or_insert(UnsavedChange { lsn, replaying_client });
-            change.lsn = lsn;
-            change.replaying_client.take_if(|client| Some(*client) != replaying_client);
+        for object in objects {
+            let replaying_client = replaying_client.filter(|_| {
+                self.find_last_change(&object)
+                    .is_none_or(|last| last.replaying_client == replaying_client)
+            });
+            self.changes.push_back(object.0, UnsavedChange { lsn, replaying_client }, |_| true);
         }
-        self.entries.push_back((lsn, objects));
+        self.lsns.push_back(lsn);
     }
 
     /// Removes the entries that the store has applied.
     pub fn advance_frontier(&mut self, frontier: Lsn) {
-        while let Some((_, objects)) = self.entries.pop_front_if(|(lsn, ..)| *lsn <= frontier) {
+        while self.lsns.pop_front_if(|lsn| *lsn <= frontier).is_some() {
             self.writes.pop_batch();
-            for object in objects {
-                if let hash_map::Entry::Occupied(change) = self.changes.entry(object)
-                    && change.get().lsn <= frontier
-                {
-                    change.remove();
-                }
-            }
         }
+        self.changes.pop_front_while(|change| change.lsn <= frontier);
+    }
+
+    fn find_last_change(&self, object: &ObjectHash) -> Option<&UnsavedChange> {
+        self.changes.find_newest(object.0, |_| true)
     }
 
     /// A commutative update observes nothing, so it depends on nothing.
     fn iter_observed_changes(&self, locks: &[Lock]) -> impl Iterator<Item = &UnsavedChange> {
         let observed = locks.iter().filter(|lock| lock.mode != LockMode::Update);
-        observed.filter_map(|lock| self.changes.get(&ObjectHash::new(&lock.object)))
+        observed.filter_map(|lock| self.find_last_change(&ObjectHash::new(&lock.object)))
     }
 
     /// Returns the last unsaved entry that an execution with `locks` observed, or LSN 0.

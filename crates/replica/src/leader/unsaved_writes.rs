@@ -9,13 +9,11 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use flushline_store::WriteBatch;
-use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
-/// Locates the last write of a key.
-#[derive(Clone, Copy, PartialEq, Eq)]
+use super::indexed_queue::IndexedQueue;
+
 struct WriteId {
-    key_hash: u64,
     batch_number: usize,
     offset: usize,
 }
@@ -34,12 +32,9 @@ struct BatchQueue {
 }
 
 impl BatchQueue {
+    #[inline]
     fn get_write(&self, id: &WriteId) -> (&[u8], Option<&[u8]>) {
         self.batches[id.batch_number - self.first_batch_number].get_write(id.offset)
-    }
-
-    fn has_key(&self, id: &WriteId, key_hash: u64, key: &[u8]) -> bool {
-        id.key_hash == key_hash && self.get_write(id).0 == key
     }
 
     fn end_batch_number(&self) -> usize {
@@ -50,15 +45,9 @@ impl BatchQueue {
 #[derive(Default)]
 pub struct UnsavedWrites {
     queue: BatchQueue,
-    index: HashTable<WriteId>,
+    index: IndexedQueue<WriteId>,
     /// By the first byte of the keys.
     sorted_tables: BTreeMap<u8, SortedKeys>,
-}
-
-fn iter_writes(batch: &WriteBatch, batch_number: usize) -> impl Iterator<Item = (WriteId, &[u8])> {
-    batch.iter_key_offsets().map(move |(key, offset)| {
-        (WriteId { key_hash: FxBuildHasher.hash_one(key), batch_number, offset }, key)
-    })
 }
 
 impl UnsavedWrites {
@@ -66,28 +55,28 @@ impl UnsavedWrites {
         let batch_number = self.queue.end_batch_number();
         self.queue.batches.push_back(batch);
         let queue = &self.queue;
-        for (id, key) in iter_writes(&queue.batches[queue.batches.len() - 1], batch_number) {
-            let has_key = |other: &WriteId| queue.has_key(other, id.key_hash, key);
-            self.index.entry(id.key_hash, has_key, |other| other.key_hash).insert(id);
+        for (key, offset) in queue.batches[queue.batches.len() - 1].iter_key_offsets() {
+            let id = WriteId { batch_number, offset };
+            self.index
+                .push_back(FxBuildHasher.hash_one(key), id, |id| queue.get_write(id).0 == key);
         }
     }
 
     /// Removes the oldest batch.
     pub fn pop_batch(&mut self) {
-        let batch = self.queue.batches.pop_front().expect("no batch is unsaved");
-        for (id, _) in iter_writes(&batch, self.queue.first_batch_number) {
-            if let Ok(entry) = self.index.find_entry(id.key_hash, |other| *other == id) {
-                entry.remove();
-            }
-        }
+        self.queue.batches.pop_front().expect("no batch is unsaved");
+        self.index.pop_front_while(|id| id.batch_number == self.queue.first_batch_number);
         self.queue.first_batch_number += 1;
     }
 
     /// `Some(None)` is a deletion.
+    #[inline]
     pub fn find_value(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        let key_hash = FxBuildHasher.hash_one(key);
-        let id = self.index.find(key_hash, |id| self.queue.has_key(id, key_hash, key))?;
-        Some(self.queue.get_write(id).1)
+        if self.queue.batches.is_empty() {
+            return None;
+        }
+        let has_key = |id: &WriteId| self.queue.get_write(id).0 == key;
+        Some(self.queue.get_write(self.index.find_newest(FxBuildHasher.hash_one(key), has_key)?).1)
     }
 
     /// Yields in key order the writes in `start..end` that are in the table of `start`.
@@ -106,7 +95,7 @@ impl UnsavedWrites {
         let BatchQueue { ref batches, first_batch_number } = self.queue;
         let sorted = self.sorted_tables.entry(table).or_default();
         // Saved keys are not removed one by one. They are dropped once they are the majority.
-        if sorted.keys.len() > 2 * self.index.len() {
+        if sorted.keys.len() > 2 * self.index.key_count() {
             *sorted = SortedKeys::default();
         }
         for batch in batches.range(sorted.end_batch_number.saturating_sub(first_batch_number)..) {

@@ -1,0 +1,22 @@
+//! Hints that load memory into the CPU cache, so that the misses of several searches overlap.
+
+pub const LINE_BYTES: usize = 64;
+
+/// Unlike a load, this does not stall the instructions that follow it.
+#[inline(always)]
+pub fn prefetch_line(byte: &u8) {
+    #[cfg(target_arch = "x86_64")]
+    #[expect(unsafe_code)]
+    // SAFETY: every x86-64 CPU has SSE, and a prefetch has no observable effect.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    std::hint::black_box(*byte);
+}
+
+#[inline]
+pub fn prefetch_bytes(bytes: &[u8]) {
+    bytes.iter().step_by(LINE_BYTES).chain(bytes.last()).for_each(prefetch_line);
+}
