@@ -14,6 +14,7 @@ use crate::encoding::{read_varints, write_value_tag, write_varint};
 use crate::key::{compare_keys, count_shared_bytes};
 
 const RESTART_INTERVAL: usize = 16;
+const MAX_PREFIX_BYTES: usize = 64;
 const TYPICAL_FOOTER_BYTES: usize = 3 * LINE_BYTES;
 const MALFORMED: MalformedData = MalformedData("block");
 
@@ -66,7 +67,7 @@ impl BlockBuilder {
         };
         let [first_key, last_key] =
             [self.restarts.first(), self.restarts.last()].map(|it| it.map_or(&[][..], get_key));
-        let prefix = &first_key[..count_shared_bytes(first_key, last_key).min(u8::MAX.into())];
+        let prefix = &first_key[..count_shared_bytes(first_key, last_key).min(MAX_PREFIX_BYTES)];
         let heads = self.restarts.iter().map(|offset| to_head(&get_key(offset)[prefix.len()..]));
         output.extend_from_slice(&self.records);
         output.extend(self.restarts.iter().copied().chain(heads).flat_map(u32::to_le_bytes));

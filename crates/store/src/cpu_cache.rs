@@ -4,16 +4,16 @@ pub const LINE_BYTES: usize = 64;
 
 /// Unlike a load, this does not stall the instructions that follow it.
 #[inline(always)]
-pub fn prefetch_line(byte: &u8) {
+pub fn prefetch_line<T: Copy>(value: &T) {
     #[cfg(target_arch = "x86_64")]
     #[expect(unsafe_code)]
     // SAFETY: every x86-64 CPU has SSE, and a prefetch has no observable effect.
     unsafe {
         use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast());
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast());
     }
     #[cfg(not(target_arch = "x86_64"))]
-    std::hint::black_box(*byte);
+    std::hint::black_box(*value);
 }
 
 #[inline]

@@ -5,7 +5,7 @@
 //! format or an earlier cycle of the ring never verify. Each frame also names the checksum of its
 //! predecessor, which rejects the frames that an earlier incarnation wrote after a lost one.
 
-use flushline_protocol::{LogPosition, Lsn, Term};
+use flushline_protocol::{LogPosition, Lsn, Term, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -97,7 +97,7 @@ pub fn append_frame(
 ) -> u64 {
     let start = output.len();
     output.resize(start + HEADER_BYTES, 0);
-    postcard::to_io(changes, &mut *output).expect("writing to a vector cannot fail");
+    codec::encode_into(changes, output);
     output.resize(output.len().next_multiple_of(FRAME_ALIGNMENT_BYTES), 0);
     let body_length = output.len() + TRAILER_BYTES - start - HEADER_BYTES;
     output[start..][..HEADER_BYTES].copy_from_slice(&header.encode(body_length));

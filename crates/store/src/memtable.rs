@@ -3,6 +3,8 @@
 //! A hash map serves lookups and overwrites, and only a new key enters the sorted index.
 //! `journal/store.md` compares it with a `BTreeMap`.
 
+use std::cmp::Ordering;
+
 use flushline_protocol::LogPosition;
 
 use crate::WriteBatch;
@@ -12,6 +14,8 @@ use crate::record_map::{RecordId, RecordMap};
 
 const MAX_LEAF_LENGTH: usize = 32;
 const MAX_UNSORTED_KEYS: usize = 8192;
+/// Rebuilding the sorted index is cheaper than inserting more than this fraction of its keys.
+const REBUILD_DIVISOR: usize = 8;
 
 type SortKey = (KeyPrefix, RecordId);
 
@@ -24,6 +28,8 @@ pub struct Memtable {
     separators: Vec<SortKey>,
     /// New keys. Inserting many in key order visits each leaf once.
     unsorted_keys: Vec<SortKey>,
+    /// A reused buffer.
+    hashes: Vec<KeyHash>,
     /// The last entry applied to this memtable or an older one.
     pub position: LogPosition,
     /// The total size of the applied batches.
@@ -43,14 +49,18 @@ impl Memtable {
     pub fn apply_batch(&mut self, position: LogPosition, batch: &WriteBatch) -> usize {
         self.position = position;
         self.size_bytes += batch.as_bytes().len() as u64;
-        let mut write_count = 0;
-        for (key, value) in batch.iter() {
+        self.hashes.clear();
+        for (key, _) in batch.iter() {
             let hash = KeyHash::new(key);
+            self.records.prefetch_slot(hash);
+            self.hashes.push(hash);
+        }
+        for (index, (key, value)) in batch.iter().enumerate() {
+            let hash = self.hashes[index];
             let id = self.records.find_id(key, hash).unwrap_or_else(|| self.insert_key(key, hash));
             self.records.set_value(id, value);
-            write_count += 1;
         }
-        write_count
+        self.hashes.len()
     }
 
     /// Returns a cursor on the first key at or above `key`. Call `sort_keys` first.
@@ -90,8 +100,18 @@ impl Memtable {
 
     pub fn sort_keys(&mut self) {
         let mut keys = std::mem::take(&mut self.unsorted_keys);
-        keys.sort_by_key(|(prefix, _)| *prefix);
-        keys.into_iter().for_each(|key| self.insert_sorted(key));
+        if keys.len() <= self.records.record_count() / REBUILD_DIVISOR {
+            keys.sort_by_key(|(prefix, _)| *prefix);
+            return keys.into_iter().for_each(|key| self.insert_sorted(key));
+        }
+        // The sort detects that the old keys are in order, and merges the new ones into them.
+        keys.splice(..0, self.leaves.concat());
+        keys.sort_by(|&(prefix, id), &(other, other_id)| {
+            let break_tie = || self.records.get_key(id) < self.records.get_key(other_id);
+            if prefix.is_below(other, break_tie) { Ordering::Less } else { Ordering::Greater }
+        });
+        self.leaves = keys.chunks(MAX_LEAF_LENGTH * 3 / 4).map(Vec::from).collect();
+        self.separators = self.leaves[1..].iter().map(|leaf| leaf[0]).collect();
     }
 
     fn insert_sorted(&mut self, (prefix, id): SortKey) {
@@ -126,6 +146,7 @@ impl MemtableCursor<'_> {
             && let Some(leaf) = self.later_leaves.split_off_first()
         {
             self.leaf = leaf;
+            leaf.iter().for_each(|(_, id)| self.records.prefetch_record(*id));
         }
         let Some(&(_, id)) = self.leaf.split_off_first() else { return false };
         (self.key, self.value) = (self.records.get_key(id), self.records.get_value(id));

@@ -35,6 +35,7 @@ impl Tree {
         mut visit: impl FnMut(&[u8], &[u8]),
     ) {
         let mut lookups = Vec::from_iter(keys.map(|key| Lookup { key, hash: KeyHash::new(key) }));
+        lookups.iter().for_each(|lookup| self.prefetch_slots(lookup.hash));
         lookups.retain(|lookup| {
             let record = self.find_in_memory(lookup.key, lookup.hash);
             record.flatten().inspect(|value| visit(lookup.key, value));

@@ -1,10 +1,11 @@
 //! An insert-only hash map of records. Its cost is CPU cache misses, so it is compact: the records
-//! live in one arena, and the index holds only offsets.
+//! live in one arena, and the index holds only offsets. The index uses linear probing, so the one
+//! cache line that a lookup usually needs follows from the hash and can be prefetched.
 
-use hashbrown::HashTable;
-
+use crate::cpu_cache::{LINE_BYTES, prefetch_line};
 use crate::filter::KeyHash;
 
+const MIN_SLOT_COUNT: usize = 16;
 /// The key's length, the value's offset and the value's tag, as `u32`s.
 const HEADER_BYTES: usize = 12;
 
@@ -12,15 +13,34 @@ const HEADER_BYTES: usize = 12;
 #[derive(Clone, Copy)]
 pub struct RecordId(u32);
 
-#[derive(Default)]
-pub struct RecordMap {
-    arena: Vec<u8>,
-    index: HashTable<(u32, RecordId)>,
+#[derive(Clone, Copy)]
+struct Slot {
+    /// Zero if the slot is empty.
+    tag: u32,
+    id: RecordId,
 }
 
-/// The hash table uses both the lowest and the highest bits of a hash.
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+const EMPTY_SLOT: Slot = Slot { tag: 0, id: RecordId(0) };
+
+pub struct RecordMap {
+    arena: Vec<u8>,
+    /// The length is a power of two, and at most half of the slots are used.
+    slots: Vec<Slot>,
+    record_count: usize,
+}
+
+impl Default for RecordMap {
+    fn default() -> Self {
+        Self { arena: Vec::new(), slots: allocate_slots(0), record_count: 0 }
+    }
+}
+
+fn allocate_slots(record_count: usize) -> Vec<Slot> {
+    vec![EMPTY_SLOT; (2 * record_count).next_power_of_two().max(MIN_SLOT_COUNT)]
+}
+
+fn to_tag(hash: KeyHash) -> u32 {
+    hash.to_u32().max(1)
 }
 
 impl RecordMap {
@@ -28,7 +48,8 @@ impl RecordMap {
     pub fn with_capacity_of(other: &Self) -> Self {
         Self {
             arena: Vec::with_capacity(other.size_bytes() + other.size_bytes() / 8),
-            index: HashTable::with_capacity(other.index.len()),
+            slots: allocate_slots(other.record_count),
+            record_count: 0,
         }
     }
 
@@ -36,22 +57,50 @@ impl RecordMap {
         self.arena.len()
     }
 
-    pub fn clear(&mut self) {
-        self.arena.clear();
-        self.index.clear();
+    pub fn record_count(&self) -> usize {
+        self.record_count
     }
 
-    /// `Some(None)` is a tombstone.
+    pub fn clear(&mut self) {
+        self.arena.clear();
+        self.slots.fill(EMPTY_SLOT);
+        self.record_count = 0;
+    }
+
     #[inline]
-    pub fn find_record(&self, key: &[u8], hash: KeyHash) -> Option<Option<&[u8]>> {
-        self.find_id(key, hash).map(|id| self.get_value(id))
+    pub fn prefetch_slot(&self, hash: KeyHash) {
+        prefetch_line(&self.slots[to_tag(hash) as usize & (self.slots.len() - 1)]);
+    }
+
+    #[inline]
+    pub fn prefetch_record(&self, id: RecordId) {
+        self.arena[id.0 as usize..].iter().step_by(LINE_BYTES).take(2).for_each(prefetch_line);
     }
 
     #[inline]
     pub fn find_id(&self, key: &[u8], hash: KeyHash) -> Option<RecordId> {
-        let hash = hash.to_u32();
-        let is_match = |slot: &(u32, RecordId)| slot.0 == hash && self.get_key(slot.1) == key;
-        self.index.find(widen_hash(hash), is_match).map(|(_, id)| *id)
+        let tag = to_tag(hash);
+        let slot = self.slots[self.probe_slots(tag, |id| self.get_key(id) == key)];
+        (slot.tag == tag).then_some(slot.id)
+    }
+
+    /// Returns the index of the first slot for `tag` that is empty or matches.
+    #[inline(always)]
+    fn probe_slots(&self, tag: u32, is_match: impl Fn(RecordId) -> bool) -> usize {
+        let mut index = tag as usize;
+        loop {
+            index &= self.slots.len() - 1;
+            let slot = self.slots[index];
+            if slot.tag == 0 || slot.tag == tag && is_match(slot.id) {
+                return index;
+            }
+            index += 1;
+        }
+    }
+
+    fn insert_slot(&mut self, slot: Slot) {
+        let index = self.probe_slots(slot.tag, |_| false);
+        self.slots[index] = slot;
     }
 
     pub fn set_record(&mut self, key: &[u8], hash: KeyHash, value: Option<&[u8]>) -> RecordId {
@@ -63,9 +112,14 @@ impl RecordMap {
     /// Adds a tombstone for `key`, which must be absent.
     pub fn add_key(&mut self, key: &[u8], hash: KeyHash) -> RecordId {
         let header = [key.len() as u32, 0, 0].map(u32::to_ne_bytes);
-        let (hash, id) = (hash.to_u32(), RecordId(self.append_bytes(header.as_flattened())));
+        let id = RecordId(self.append_bytes(header.as_flattened()));
         self.append_bytes(key);
-        self.index.insert_unique(widen_hash(hash), (hash, id), |slot| widen_hash(slot.0));
+        self.record_count += 1;
+        if 2 * self.record_count > self.slots.len() {
+            let slots = std::mem::replace(&mut self.slots, allocate_slots(self.record_count));
+            slots.into_iter().filter(|slot| slot.tag != 0).for_each(|slot| self.insert_slot(slot));
+        }
+        self.insert_slot(Slot { tag: to_tag(hash), id });
         id
     }
 

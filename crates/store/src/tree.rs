@@ -11,7 +11,7 @@ use crate::filter::KeyHash;
 use crate::key::{KeyPrefix, compare_keys};
 use crate::memtable::Memtable;
 use crate::merge::Merge;
-use crate::record_map::RecordMap;
+use crate::record_map::{RecordId, RecordMap};
 use crate::table::{Run, Table};
 use crate::volume::Volume;
 
@@ -75,23 +75,40 @@ impl Tree {
         std::iter::once(&self.memtable).chain(self.immutable_memtables.iter().map(Arc::as_ref))
     }
 
-    /// Newest first.
-    fn iter_record_maps(&self) -> impl Iterator<Item = &RecordMap> {
-        self.iter_memtables().map(|memtable| &memtable.records).chain([&self.row_cache])
+    /// Numbers the memtables, newest first, and then the row cache.
+    #[inline(always)]
+    fn get_record_map(&self, index: usize) -> &RecordMap {
+        let Some(index) = index.checked_sub(1) else { return &self.memtable.records };
+        self.immutable_memtables.get(index).map_or(&self.row_cache, |memtable| &memtable.records)
+    }
+
+    fn list_record_map_indexes(&self) -> Range<usize> {
+        0..self.immutable_memtables.len() + 2
+    }
+
+    #[inline]
+    pub fn prefetch_slots(&self, hash: KeyHash) {
+        for index in self.list_record_map_indexes() {
+            self.get_record_map(index).prefetch_slot(hash);
+        }
+    }
+
+    #[inline(always)]
+    fn locate_in_memory(&self, key: &[u8], hash: KeyHash) -> Option<(usize, RecordId)> {
+        self.list_record_map_indexes()
+            .find_map(|index| Some((index, self.get_record_map(index).find_id(key, hash)?)))
     }
 
     /// Returns `None` if the result requires a search of the runs.
     pub fn find_in_memory(&self, key: &[u8], hash: KeyHash) -> Option<Option<&[u8]>> {
-        self.iter_record_maps().find_map(|map| map.find_record(key, hash))
+        self.locate_in_memory(key, hash).map(|(index, id)| self.get_record_map(index).get_value(id))
     }
 
     pub fn get(&mut self, volume: &mut Volume, key: &[u8]) -> Result<Option<&[u8]>, CacheMiss> {
         let hash = KeyHash::new(key);
         // The borrow checker rejects an early return of the value, so this keeps only its location.
-        let location = (self.iter_record_maps().enumerate())
-            .find_map(|(index, map)| Some((index, map.find_id(key, hash)?)));
-        if let Some((index, id)) = location {
-            return Ok(self.iter_record_maps().nth(index).and_then(|map| map.get_value(id)));
+        if let Some((index, id)) = self.locate_in_memory(key, hash) {
+            return Ok(self.get_record_map(index).get_value(id));
         }
         let record = iter_candidate_tables(&self.runs, key)
             .find_map(|table| volume.find_record(table, key, hash).transpose());
