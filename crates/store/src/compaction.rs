@@ -31,6 +31,8 @@ const TABLES_PER_COMMIT: usize = 16;
 /// Records merged per applied write. It exceeds the write amplification, so no backlog grows.
 const RECORDS_PER_WRITE: usize = 16;
 const MAX_STEP_RECORDS: usize = 32_768;
+/// Probing one run's filter takes about as long as compacting this many bytes.
+const BYTES_PER_PROBE: u64 = 16;
 
 #[derive(Clone, Copy)]
 enum JobKind {
@@ -107,8 +109,7 @@ impl Compactor {
         self.job = Some(Job {
             kind,
             builder: TableBuilder::new(*config, &mut volume.allocator, is_oldest_run),
-            // Recent records are likely to be read; a large output would only displace them.
-            should_cache: input_bytes <= config.cache_bytes as u64 / 4,
+            should_cache: input_bytes <= config.max_cached_output_bytes(),
             next_key: inputs.first().map(|run| run.start_key.clone()).unwrap_or_default(),
             is_table_full: false,
             tables: Vec::new(),
@@ -124,6 +125,8 @@ impl Compactor {
     ) -> Option<usize> {
         // Inputs that a snapshot pins are not freed, so compacting them could fill the disk.
         let is_low_on_space = || self.needs_space || volume.allocator.spare_bytes() == 0;
+        let searched_runs = find_searched_runs(config, tree);
+        self.is_compacted &= searched_runs.is_none();
         if self.is_compacted || tree.is_pinned() && is_low_on_space() {
             return None;
         }
@@ -135,7 +138,7 @@ impl Compactor {
         let inputs = if unfinished_index.is_none() && needs_space {
             Some(0..sizes.len())
         } else {
-            find_similar_runs(&sizes)
+            find_similar_runs(&sizes).or(searched_runs)
         };
         let Some(inputs) = inputs else {
             self.is_compacted = unfinished_index.is_none();
@@ -157,6 +160,7 @@ impl Compactor {
         let write_count = std::mem::take(&mut self.write_count);
         let can_run = self.can_run_step(volume);
         let Some(mut job) = self.job.take_if(|_| can_run) else { return Ok(None) };
+        tree.search_count = 0;
         let record_limit = config.block_bytes / 8 + RECORDS_PER_WRITE * write_count;
         let result = job.merge_records(tree, volume, record_limit.min(MAX_STEP_RECORDS));
         self.awaited_read = result.err().map(|CacheMiss(token)| token);
@@ -277,4 +281,22 @@ fn find_similar_runs(sizes: &[u64]) -> Option<Range<usize>> {
         let total_bytes: u64 = sizes.iter().sum();
         sizes.iter().all(|size| size * MIN_GROWTH_FACTOR <= total_bytes)
     })
+}
+
+/// Returns the newest runs once lookups have spent as much time in their filters as compacting them
+/// takes. The output must stay cached, or the lookups would have to read it back.
+fn find_searched_runs(config: &StoreConfig, tree: &Tree) -> Option<Range<usize>> {
+    let probed_bytes = tree.search_count * BYTES_PER_PROBE;
+    if probed_bytes < config.checkpoint_bytes || tree.runs.iter().any(|run| run.input_count > 0) {
+        return None;
+    }
+    let totals = tree.runs.iter().scan(0, |total_bytes, run| {
+        *total_bytes = (run.tables.iter()).try_fold(*total_bytes, |total_bytes, table| {
+            Some(total_bytes + u64::from(table.extent.length))
+                .filter(|total_bytes| *total_bytes <= config.max_cached_output_bytes())
+        })?;
+        Some(*total_bytes)
+    });
+    let (last_index, total_bytes) = totals.enumerate().last()?;
+    (probed_bytes * last_index as u64 > total_bytes).then_some(0..last_index + 1)
 }

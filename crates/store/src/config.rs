@@ -57,6 +57,11 @@ impl StoreConfig {
         self.checkpoint_bytes as usize / 16
     }
 
+    /// Recent records are likely to be read; a larger compaction output would only displace them.
+    pub(crate) fn max_cached_output_bytes(&self) -> u64 {
+        self.cache_bytes as u64 / 4
+    }
+
     /// Adopts the ring size of a formatted disk, and leaves the ring space to make progress.
     pub(crate) fn limit_to_log(&mut self, log_bytes: u64) {
         self.log_bytes = log_bytes;

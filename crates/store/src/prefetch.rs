@@ -41,6 +41,7 @@ impl Tree {
             record.flatten().inspect(|value| visit(lookup.key, value));
             record.is_none()
         });
+        self.search_count += lookups.len() as u64;
 
         let mut candidates = Vec::with_capacity(lookups.len() * self.runs.len());
         for (index, lookup) in lookups.iter().enumerate() {

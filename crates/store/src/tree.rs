@@ -27,6 +27,8 @@ pub struct Tree {
     pub runs: Vec<Arc<Run>>,
     /// The results of recent lookups in `runs`. A checkpoint clears it; a compaction changes no result.
     pub row_cache: RecordMap,
+    /// The lookups that have searched `runs` since the last checkpoint or compaction step.
+    pub search_count: u64,
     /// `runs` hold exactly the entries up to this position.
     pub checkpoint: LogPosition,
     /// Each snapshot holds a reference.
@@ -110,6 +112,7 @@ impl Tree {
         if let Some((index, id)) = self.locate_in_memory(key, hash) {
             return Ok(self.get_record_map(index).get_value(id));
         }
+        self.search_count += 1;
         let record = iter_candidate_tables(&self.runs, key)
             .find_map(|table| volume.find_record(table, key, hash).transpose());
         let id = self.row_cache.set_record(key, hash, record.transpose()?.flatten().as_deref());

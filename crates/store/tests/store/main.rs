@@ -3,5 +3,6 @@
 mod corruption;
 mod fixture;
 mod limits;
+mod lookups;
 mod model;
 mod simulation;

@@ -1,0 +1,24 @@
+//! The effect of lookups on the tree.
+
+use flushline_store::{BlockingStore, StoreConfig};
+
+use crate::fixture::{VALUE, build_config, list_keys, load_image, put_record};
+
+#[test]
+fn many_lookups_compact_the_runs_that_fit_in_the_cache() {
+    let cases = [(1 << 20, 300, false), (1 << 20, 5000, true), (8 << 10, 5000, false)];
+    for (cache_bytes, lookup_count, expects_compaction) in cases {
+        let config = StoreConfig { cache_bytes, ..build_config() };
+        let mut store = BlockingStore::open(load_image(200), config).unwrap();
+        (0..80).for_each(|key| put_record(&mut store.store, key));
+        store.run_until_idle().unwrap();
+        let used_bytes = store.store.used_bytes();
+        for key in 0..lookup_count {
+            let value = store.retry_read(|store| store.get(&u64::to_be_bytes(key))).unwrap();
+            assert_eq!(value.as_deref(), (key < 200).then_some(&VALUE[..]));
+        }
+        store.run_until_idle().unwrap();
+        assert_eq!(store.store.used_bytes() < used_bytes, expects_compaction);
+        assert_eq!(list_keys(&mut store).unwrap(), Vec::from_iter(0..200));
+    }
+}
