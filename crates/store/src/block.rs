@@ -14,7 +14,11 @@ use crate::encoding::{read_varints, write_value_tag, write_varint};
 use crate::key::{compare_keys, count_shared_bytes};
 
 const RESTART_INTERVAL: usize = 16;
-const MAX_PREFIX_BYTES: usize = 64;
+const MAX_PREFIX_BYTES: usize = u8::MAX as usize;
+/// A restart's offset and head.
+pub const RESTART_BYTES: usize = 8;
+/// The length of the prefix and the restart count.
+const TRAILER_BYTES: usize = 5;
 const TYPICAL_FOOTER_BYTES: usize = 3 * LINE_BYTES;
 const MALFORMED: MalformedData = MalformedData("block");
 
@@ -22,6 +26,8 @@ const MALFORMED: MalformedData = MalformedData("block");
 pub struct BlockBuilder {
     records: Vec<u8>,
     restarts: Vec<u32>,
+    /// See [`Footer::prefix`].
+    prefix: Vec<u8>,
     record_count: usize,
     last_key: Vec<u8>,
 }
@@ -31,6 +37,10 @@ impl BlockBuilder {
     pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>) {
         let mut shared_length = 0;
         if self.record_count.is_multiple_of(RESTART_INTERVAL) {
+            if self.restarts.is_empty() {
+                key.clone_into(&mut self.prefix);
+            }
+            self.prefix.truncate(count_shared_bytes(&self.prefix, key).min(MAX_PREFIX_BYTES));
             self.restarts.push(self.records.len() as u32);
         } else {
             shared_length = count_shared_bytes(&self.last_key, key);
@@ -50,9 +60,13 @@ impl BlockBuilder {
         self.records.len()
     }
 
-    /// The bytes that `finish_into` would append.
-    pub fn encoded_bytes(&self) -> usize {
-        self.records.len() + 4 * (self.restarts.len() + 1)
+    /// An upper bound of what `finish_into` would append if `key` were added, without that record.
+    pub fn compute_encoded_bytes(&self, key: &[u8]) -> usize {
+        let prefix_length = if self.restarts.is_empty() { key.len() } else { self.prefix.len() };
+        self.records.len()
+            + RESTART_BYTES * self.restarts.len()
+            + prefix_length.min(MAX_PREFIX_BYTES)
+            + TRAILER_BYTES
     }
 
     /// Still valid after `finish_into`.
@@ -65,9 +79,7 @@ impl BlockBuilder {
         let get_key = |offset: &u32| {
             decode_restart_key(&self.records, *offset as usize).expect("add_record wrote it")
         };
-        let [first_key, last_key] =
-            [self.restarts.first(), self.restarts.last()].map(|it| it.map_or(&[][..], get_key));
-        let prefix = &first_key[..count_shared_bytes(first_key, last_key).min(MAX_PREFIX_BYTES)];
+        let prefix = &self.prefix;
         let heads = self.restarts.iter().map(|offset| to_head(&get_key(offset)[prefix.len()..]));
         output.extend_from_slice(&self.records);
         output.extend(self.restarts.iter().copied().chain(heads).flat_map(u32::to_le_bytes));
@@ -129,7 +141,7 @@ struct Footer<'a> {
 /// Splits a block into its records and its footer.
 #[inline]
 fn split_block(block: &[u8]) -> Option<(&[u8], Footer<'_>)> {
-    let (mut records, &[prefix_length, count @ ..]) = block.split_last_chunk::<5>()?;
+    let (mut records, &[prefix_length, count @ ..]) = block.split_last_chunk::<TRAILER_BYTES>()?;
     let mut take_last = |length: usize| records.split_off(records.len().checked_sub(length)?..);
     let prefix = take_last(prefix_length.into())?;
     let heads = take_last(4 * u32::from_le_bytes(count) as usize)?.as_chunks().0;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::block::BlockBuilder;
+use crate::block::{BlockBuilder, RESTART_BYTES};
 use crate::cache::{BlockHandle, BlockId};
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, write_varint};
 use crate::filter::{KeyHash, append_filter, compute_filter_bytes};
@@ -17,8 +17,8 @@ use crate::space::{ALIGNMENT_BYTES, Allocator, Extent};
 use crate::{StoreConfig, StoreError};
 
 /// The most that one record adds to a table besides its value and two copies of its key: varints and
-/// a restart offset in the data block and in the index, the block's handle, and three checksums.
-const MAX_RECORD_OVERHEAD_BYTES: usize = 2 * (9 + 4) + 10 + 3 * CHECKSUM_BYTES;
+/// a restart in the data block and in the index, the block's handle, and three checksums.
+const MAX_RECORD_OVERHEAD_BYTES: usize = 2 * (9 + RESTART_BYTES) + 10 + 3 * CHECKSUM_BYTES;
 /// A table continues until its padding is at most this fraction of it. So the space that a run
 /// occupies hardly depends on where its tables end, and rewriting it cannot use up the reserve.
 const MAX_PADDING_DIVISOR: u64 = 16;
@@ -125,7 +125,9 @@ impl TableBuilder {
     fn compute_bytes_with(&self, key: &[u8], value: Option<&[u8]>) -> u64 {
         let filter_bytes =
             if self.is_oldest_run { 0 } else { compute_filter_bytes(self.hashes.len() + 1) };
-        let block_bytes = self.data.len() + self.block.encoded_bytes() + self.index.encoded_bytes();
+        let block_bytes = self.data.len()
+            + self.block.compute_encoded_bytes(key)
+            + self.index.compute_encoded_bytes(key);
         let record_bytes = MAX_RECORD_OVERHEAD_BYTES + 2 * key.len() + value.map_or(0, <[u8]>::len);
         (block_bytes + filter_bytes + record_bytes) as u64
     }
