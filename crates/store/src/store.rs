@@ -140,7 +140,9 @@ impl Store {
             committer.request_commit(Some(crash_point));
             committer.awaits_space = !volume.allocator.can_allocate_freely();
         }
-        if !committer.is_reclaiming_space() && self.install.is_none() {
+        // An install has priority for the free space, but a stalled one must not block the log.
+        let is_yielding = self.install.is_some() && self.log_writer.has_space();
+        if !committer.is_reclaiming_space() && !is_yielding {
             compactor.schedule_job(config, tree, volume, is_low_on_space);
         }
         volume.cache.evict_blocks(config.cache_bytes);
