@@ -13,7 +13,7 @@ fn build_results() -> RunResults {
         scheduled_operation_count: 1000,
         offered_operation_count: 990,
         max_server_thread_count: 4,
-        pattern_counts: [0, 7, 0, 0, 0],
+        pattern_counts: [0, 0, 7, 0, 0],
         resource_growth: Some(ResourceGrowth { thread_count: 1, descriptor_count: 2 }),
         ..RunResults::default()
     };
