@@ -10,7 +10,7 @@ use flushline_protocol::{
 };
 
 use super::Leader;
-use super::locks::LockDuration;
+use super::locks::{LockDuration, LockSet};
 use super::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use crate::gate::Message;
 use crate::host::Host;
@@ -98,7 +98,8 @@ impl Leader {
             operation: Operation::Close { inode, handle },
         };
         let evaluation = self.evaluate_call(host, opener, &call, &[])?;
-        self.acquire_locks(host, task_id, opener, &evaluation.locks, LockDuration::Instant)?;
+        let locks = LockSet::new(&evaluation.locks);
+        self.acquire_locks(host, task_id, opener, locks, LockDuration::Instant)?;
         let execution = evaluation.execution.ok().filter(|execution| execution.result.is_ok());
         let draft = self.draft_entry(host, &execution.ok_or(Stop::Malformed)?.effects)?;
         self.append_entry(host, &EntryLabel::HandleReclaimed { inode, client, handle }, draft);

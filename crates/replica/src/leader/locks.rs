@@ -4,12 +4,15 @@
 //! find no conflicting holder, and it cannot delay a waiter by going first. A task that is going to
 //! hold its locks also yields to conflicting waiters with a lower [`TaskId`].
 //!
+//! A `readdir` narrows its lock on a directory's contents to a [`NameRange`], so it neither waits for
+//! nor delays a transaction on other names.
+//!
 //! There is no deadlock: a waiter holds nothing on this shard and waits for a holder or an earlier
 //! waiter, and a holder waits only on later shards.
 
 use std::collections::BTreeSet;
 
-use flushline_protocol::{Lock, LockMode, LockWait, Object, RequestId};
+use flushline_protocol::{InodeId, Lock, LockMode, LockWait, Name, Object, RequestId};
 use rustc_hash::FxHashMap;
 
 use super::tasks::TaskId;
@@ -19,6 +22,46 @@ use super::tasks::TaskId;
 pub enum LockDuration {
     Instant,
     UntilResolved,
+}
+
+/// The names of a directory that a scan covered. A bound of `None` is the directory's end.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NameRange {
+    pub directory: InodeId,
+    /// Exclusive.
+    pub after: Option<Name>,
+    /// Inclusive.
+    pub last: Option<Name>,
+}
+
+impl NameRange {
+    fn contains_entry(&self, lock: &Lock) -> bool {
+        matches!(&lock.object, Object::Entry(directory, name) if *directory == self.directory
+            && self.after.as_ref().is_none_or(|after| name > after)
+            && self.last.as_ref().is_none_or(|last| name <= last))
+    }
+}
+
+/// The locks that a task needs on this shard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct LockSet<'a> {
+    pub locks: &'a [Lock],
+    /// Narrows the lock on the contents of its directory.
+    pub range: Option<&'a NameRange>,
+}
+
+impl<'a> LockSet<'a> {
+    pub fn new(locks: &'a [Lock]) -> Self {
+        Self { locks, range: None }
+    }
+
+    /// Whether this set's range exempts it from a conflict with `other` on `object`.
+    fn is_disjoint(self, other: LockSet, object: &Object) -> bool {
+        self.range.is_some_and(|range| {
+            *object == Object::Contents(range.directory)
+                && !other.locks.iter().any(|lock| range.contains_entry(lock))
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,11 +82,18 @@ struct Owner {
     request: RequestId,
     state: OwnerState,
     locks: Vec<Lock>,
+    range: Option<Box<NameRange>>,
     /// Whom a waiter waits for.
     blocker: Option<Blocker>,
     lateness: Lateness,
     /// A waiter that has given up its queue positions at least once.
     has_yielded: bool,
+}
+
+impl Owner {
+    fn lock_set(&self) -> LockSet<'_> {
+        LockSet { locks: &self.locks, range: self.range.as_deref() }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,7 +139,7 @@ impl LockTable {
     pub fn find_blocker(
         &self,
         task: TaskId,
-        locks: &[Lock],
+        set: LockSet,
         duration: LockDuration,
     ) -> Option<Blocker> {
         if let Some(Owner { locks: positions, blocker: Some(blocker), .. }) = self.owners.get(&task)
@@ -99,13 +149,18 @@ impl LockTable {
             return Some(blocker.clone());
         }
         let find_last_before = |state, end: TaskId| {
-            locks.iter().find_map(|lock| {
+            set.locks.iter().find_map(|lock| {
                 let queue = self.queues.get(&lock.object)?;
                 let modes = list_conflicting_modes(lock.mode).iter().map(|mode| *mode as u8);
+                let has_conflict = |other: &TaskId| {
+                    let other = self.owners[other].lock_set();
+                    !set.is_disjoint(other, &lock.object) && !other.is_disjoint(set, &lock.object)
+                };
                 let candidates = modes.filter_map(|mode| {
-                    queue.range((state, mode, TaskId::MIN)..(state, mode, end)).next_back()
+                    let positions = queue.range((state, mode, TaskId::MIN)..(state, mode, end));
+                    positions.map(|(_, _, task)| *task).rfind(has_conflict)
                 });
-                let task = candidates.map(|(_, _, task)| *task).max()?;
+                let task = candidates.max()?;
                 Some(Blocker {
                     task,
                     request: self.owners[&task].request,
@@ -125,7 +180,7 @@ impl LockTable {
         &mut self,
         task: TaskId,
         request: RequestId,
-        locks: &[Lock],
+        mut set: LockSet,
         blocker: Blocker,
     ) -> bool {
         // A wait for an overdue holder can last as long as another shard's outage. Keeping queue
@@ -133,19 +188,26 @@ impl LockTable {
         // A waiter that yields every time starves behind a series of slow holders, though.
         let has_yielded = self.owners.get(&task).is_some_and(|owner| owner.has_yielded);
         let threshold = if has_yielded { Lateness::LongOverdue } else { Lateness::Overdue };
-        let locks = if self.owners[&blocker.task].lateness >= threshold { &[] } else { locks };
-        let previous = self.insert_owner(task, request, locks, Some(blocker));
-        previous.is_some_and(|previous| previous.locks != locks)
+        if self.owners[&blocker.task].lateness >= threshold {
+            set.locks = &[];
+        }
+        let previous = self.insert_owner(task, request, set, Some(blocker));
+        previous.is_some_and(|previous| previous.lock_set() != set)
     }
 
     /// Makes `task` a holder. Returns whether it was waiting.
     pub fn hold(&mut self, task: TaskId, request: RequestId, locks: &[Lock]) -> bool {
-        self.insert_owner(task, request, locks, None).is_some()
+        self.insert_owner(task, request, LockSet::new(locks), None).is_some()
     }
 
     /// Removes a waiter or a holder, and returns its request.
     pub fn release(&mut self, task: TaskId) -> Option<RequestId> {
         self.remove_owner(task).map(|owner| owner.request)
+    }
+
+    /// Returns the range with which `task` waits.
+    pub fn get_range(&self, task: TaskId) -> Option<&NameRange> {
+        self.owners.get(&task)?.range.as_deref()
     }
 
     pub fn is_holding(&self, task: TaskId) -> bool {
@@ -178,7 +240,7 @@ impl LockTable {
         &mut self,
         task: TaskId,
         request: RequestId,
-        locks: &[Lock],
+        LockSet { locks, range }: LockSet,
         blocker: Option<Blocker>,
     ) -> Option<Owner> {
         let previous = self.remove_owner(task);
@@ -197,6 +259,7 @@ impl LockTable {
                 request,
                 state,
                 locks: locks.to_vec(),
+                range: range.cloned().map(Box::new),
                 blocker,
                 lateness: Lateness::OnTime,
                 has_yielded,
@@ -221,7 +284,6 @@ impl LockTable {
 
 #[cfg(test)]
 mod tests {
-    use flushline_protocol::InodeId;
     use flushline_protocol::LockMode::{Exclusive, Shared, Update};
 
     use super::LockDuration::{Instant, UntilResolved};
@@ -236,9 +298,9 @@ mod tests {
     ) -> Option<u64> {
         let task = TaskId(0, task);
         let locks = [Lock { object: Object::Contents(InodeId::ROOT), mode }];
-        let blocker = table.find_blocker(task, &locks, duration);
+        let blocker = table.find_blocker(task, LockSet::new(&locks), duration);
         if let Some(blocker) = blocker.clone() {
-            table.enqueue(task, RequestId::default(), &locks, blocker);
+            table.enqueue(task, RequestId::default(), LockSet::new(&locks), blocker);
         } else if duration == UntilResolved {
             table.hold(task, RequestId::default(), &locks);
         }

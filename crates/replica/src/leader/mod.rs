@@ -26,13 +26,13 @@ use flushline_faults::Mutant;
 use flushline_history::ServerEvent;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
-    ConnectionId, InDoubtTransaction, Lock, Lsn, Refusal, ReplicaStatus, RequestId, Timestamp,
+    ConnectionId, InDoubtTransaction, Lsn, Refusal, ReplicaStatus, RequestId, Timestamp,
 };
 use flushline_store::ReadToken;
 use rustc_hash::FxHashMap;
 
 pub use self::entry::DraftBuffers;
-use self::locks::{LockDuration, LockTable};
+use self::locks::{LockDuration, LockSet, LockTable};
 pub use self::overlay::IndependenceProof;
 use self::overlay::Overlay;
 use self::router::{Exchange, Router};
@@ -239,7 +239,7 @@ impl Leader {
         host: &mut Host,
         task_id: TaskId,
         request: RequestId,
-        locks: &[Lock],
+        locks: LockSet,
         duration: LockDuration,
     ) -> TaskResult {
         let Some(blocker) = self.locks.find_blocker(task_id, locks, duration) else {

@@ -53,7 +53,7 @@ impl Leader {
         evaluation: Evaluation,
         predecessor: Lsn,
     ) -> TaskResult {
-        let Evaluation { mut locks, execution } = evaluation;
+        let Evaluation { mut locks, execution, .. } = evaluation;
         let dependency = self.overlay.find_dependency(&locks).max(predecessor);
         let request = &task.request;
         let exchange = Exchange::Request(request.id);

@@ -20,7 +20,7 @@ use flushline_protocol::{
 };
 
 use super::Leader;
-use super::locks::{LockDuration, is_covered, merge_lock};
+use super::locks::{LockDuration, LockSet, is_covered, merge_lock};
 use super::requests::{build_reply_lock, is_for_other_term};
 use super::router::Exchange;
 use super::tasks::{Task, TaskId, TaskResult, Wait};
@@ -92,7 +92,13 @@ impl Leader {
     ) -> TaskResult {
         let (shard, request) = (host.config.shard, proposal.request.id);
         let locks = list_local_locks(host, &proposal.locks);
-        self.acquire_locks(host, task_id, request, &locks, LockDuration::UntilResolved)?;
+        self.acquire_locks(
+            host,
+            task_id,
+            request,
+            LockSet::new(&locks),
+            LockDuration::UntilResolved,
+        )?;
         let facts = self.read_facts(host, &locks)?;
         let mut draft = self.draft_entry(host, &[])?;
 
@@ -163,7 +169,8 @@ impl Leader {
         evaluation.locks.push(build_reply_lock(request));
         let (local_locks, remote_locks): (Vec<_>, Vec<_>) =
             evaluation.locks.into_iter().partition(|lock| lock.object.shard() == host.config.shard);
-        self.acquire_locks(host, task_id, request.id, &local_locks, LockDuration::Instant)?;
+        let local_locks = LockSet::new(&local_locks);
+        self.acquire_locks(host, task_id, request.id, local_locks, LockDuration::Instant)?;
 
         let may_execute = !is_settled
             && !facts.iter().any(|fact| matches!(fact.object, Object::Reply(..)))

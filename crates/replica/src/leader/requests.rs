@@ -11,7 +11,7 @@ use flushline_protocol::{
 };
 
 use super::Leader;
-use super::locks::LockDuration;
+use super::locks::{LockDuration, LockSet};
 use super::origin::Prediction;
 use super::overlay::Overlay;
 use super::tasks::{Stop, Task, TaskId, TaskResult, Wait};
@@ -182,14 +182,18 @@ impl Leader {
         dependency: Lsn,
     ) -> TaskResult {
         let Request { id, ref call, .. } = task.request;
-        if let Operation::Readdir { directory, .. } = call.operation {
-            // A waiter runs again at each release, and must not scan a page each time.
+        if let Operation::Readdir { directory, .. } = call.operation
+            && let Some(range) = self.locks.get_range(task_id).cloned()
+        {
+            // A waiter runs again at each release, and must not scan its page each time.
             let locks = [Object::Inode(directory), Object::Contents(directory)]
                 .map(|object| Lock { object, mode: LockMode::Shared });
-            self.acquire_locks(host, task_id, id, &locks, LockDuration::Instant)?;
+            let set = LockSet { locks: &locks, range: Some(&range) };
+            self.acquire_locks(host, task_id, id, set, LockDuration::Instant)?;
         }
-        let Evaluation { locks, execution } = self.evaluate_call(host, id, call, &[])?;
-        self.acquire_locks(host, task_id, id, &locks, LockDuration::Instant)?;
+        let Evaluation { locks, range, execution } = self.evaluate_call(host, id, call, &[])?;
+        let set = LockSet { locks: &locks, range: range.as_ref() };
+        self.acquire_locks(host, task_id, id, set, LockDuration::Instant)?;
         let mut result = execution.expect("a read stays on its origin shard").result;
         let mut position = host.node.frontier();
         position.lsn = position.lsn.max(dependency).max(self.overlay.find_dependency(&locks));
@@ -262,7 +266,7 @@ impl Leader {
     ) -> TaskResult {
         let id = task.request.id;
         locks.push(build_reply_lock(&task.request));
-        self.acquire_locks(host, task_id, id, &locks, LockDuration::Instant)?;
+        self.acquire_locks(host, task_id, id, LockSet::new(&locks), LockDuration::Instant)?;
         // An earlier leader admitted a replayed mutation, and an error would now lose it.
         let is_out_of_space = host.lacks_space(&task.request.call.operation)
             && !matches!(task.request.mode, ReplyMode::Replay { .. })

@@ -54,6 +54,10 @@ pub struct PreparedTransaction {
 }
 
 impl PreparedTransaction {
+    fn new(proposal: Proposal, task: TaskId, prepared_at: Timestamp, slot: u64) -> Box<Self> {
+        Box::new(Self { proposal, task, prepared_at, is_resolving: false, slot })
+    }
+
     pub fn own_prepare(&self) -> Prepare {
         *self.proposal.prepares.last().expect("a prepared proposal names its prepare")
     }
@@ -113,16 +117,7 @@ impl Transactions {
             let proposal = codec::decode(value)?;
             let id = get_transaction_id(&proposal).ok_or(Stop::Malformed)?;
             let slot = self.prepare_slots.reserve(number);
-            self.prepared.insert(
-                id,
-                Box::new(PreparedTransaction {
-                    proposal,
-                    task,
-                    prepared_at: now,
-                    is_resolving: false,
-                    slot,
-                }),
-            );
+            self.prepared.insert(id, PreparedTransaction::new(proposal, task, now, slot));
         } else if key[0] == Table::Decision as u8 {
             let decision: Decision = codec::decode(value)?;
             let slot = self.decision_slots.reserve(number);
@@ -148,16 +143,7 @@ impl Transactions {
     ) {
         let slot = self.prepare_slots.allocate();
         draft.put(&Key::new(Table::Prepare).with_integer(slot), &proposal);
-        self.prepared.insert(
-            id,
-            Box::new(PreparedTransaction {
-                proposal,
-                task,
-                prepared_at: now,
-                is_resolving: false,
-                slot,
-            }),
-        );
+        self.prepared.insert(id, PreparedTransaction::new(proposal, task, now, slot));
     }
 
     pub fn record_resolution(

@@ -12,7 +12,7 @@ use flushline_protocol::{
 use flushline_store::Store;
 
 use super::Leader;
-use super::locks::merge_lock;
+use super::locks::{NameRange, merge_lock};
 use super::overlay::Overlay;
 use super::tasks::{Stop, TaskResult};
 use crate::host::Host;
@@ -21,6 +21,8 @@ use crate::host::Host;
 pub struct Evaluation {
     /// Everything that the call observed or would change, on any shard.
     pub locks: Vec<Lock>,
+    /// The part of a directory's contents that the call listed.
+    pub range: Option<NameRange>,
     /// An error names an object of another shard for which there was no fact.
     pub execution: Result<Execution, Object>,
 }
@@ -40,13 +42,14 @@ impl Leader {
             store,
             facts,
             locks: Vec::with_capacity(8),
+            range: None,
         };
         let execution = match execute_call(&mut view, id, call) {
             Ok(execution) => Ok(execution),
             Err(Interrupt::MissingFact(object)) => Err(object),
             Err(Interrupt::Stop(stop)) => return Err(stop),
         };
-        Ok(Evaluation { locks: view.locks, execution })
+        Ok(Evaluation { locks: view.locks, range: view.range, execution })
     }
 
     /// Returns the values of those objects of `locks` that are stored under a key.
@@ -79,6 +82,7 @@ struct ShardView<'a> {
     store: &'a mut Store,
     facts: &'a [Fact],
     locks: Vec<Lock>,
+    range: Option<NameRange>,
 }
 
 impl View for ShardView<'_> {
@@ -119,6 +123,8 @@ impl View for ShardView<'_> {
                 ControlFlow::Break(())
             })
         });
+        let last = entries.get(limit - 1).map(|entry| entry.name.clone());
+        self.range = Some(NameRange { directory, after: after.cloned(), last });
         result.map(|()| entries).map_err(Interrupt::Stop)
     }
 }

@@ -102,6 +102,33 @@ fn an_in_doubt_entry_blocks_only_what_observes_it() {
 }
 
 #[test]
+fn readdir_waits_only_for_in_doubt_entries_that_affect_its_page() {
+    let (mut cluster, rename) = prepare_three_shard_rename();
+    cluster.is_dropped = |message| matches!(message, TransactionMessage::Decision(_));
+    assert_eq!(cluster.call(rename), []);
+    let build_readdir = |client, after: Option<&str>, limit| {
+        let after = after.map(build_name);
+        build_request(client, 1, Operation::Readdir { directory: ROOT, after, limit })
+    };
+    // The root holds "last", "middle" and "source", whose removal is in doubt.
+    assert_succeeded(&cluster.call(build_readdir(3, None, 1)));
+    assert_succeeded(&cluster.call(build_readdir(4, Some("source"), 10)));
+    // Only `is_last` of this page depends on the removal.
+    assert_eq!(cluster.call(build_readdir(5, None, 2)), []);
+
+    let link = Operation::Link { parent: ROOT, name: build_name("inserted"), inode: REPLACED };
+    assert_eq!(cluster.call(build_request(6, 1, link)), []);
+    assert_eq!(cluster.call(build_readdir(7, None, 1)), []);
+    assert_succeeded(&cluster.call(build_readdir(8, Some("source"), 10)));
+
+    cluster.is_dropped = |_| false;
+    let answers = cluster.run_for(Duration::from_secs(3));
+    assert_eq!(answers.len(), 4);
+    answers.chunks(1).for_each(assert_succeeded);
+    assert_eq!(cluster.get_status(0).lock_count, 0);
+}
+
+#[test]
 fn older_call_takes_a_contended_lock_first_although_it_arrives_last() {
     let (mut cluster, _) = prepare_three_shard_rename();
     cluster.stall_flushes(2);
