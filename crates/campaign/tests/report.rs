@@ -134,3 +134,15 @@ fn overload_is_measured_against_the_best_phase_and_the_first_latency() {
     assert_eq!(measure_overload(&[20, 21, 20, 20, 20, 20]), (3.0, 60.0, Some(0.5)));
     assert_eq!(measure_overload(&[20, 20, 20, 21, 20, 20]), (3.0, 60.0, None));
 }
+
+#[test]
+fn results_after_the_load_do_not_count_as_throughput() {
+    let mut results = RunResults { load_time: Duration::from_secs(2), ..build_results() };
+    let latency = Latency { operation_count: 100, ..Latency::default() };
+    let start_time = results.schedule.load_start_time;
+    let measurements = &mut results.check.measurements;
+    measurements.timeline =
+        (0..3).map(|second| (start_time + Duration::from_secs(second), latency)).collect();
+    measurements.operations.completed = 300;
+    assert_eq!(build_report("", results).operations.per_s, 100.0);
+}

@@ -247,7 +247,7 @@ impl Report {
                 completed: operations.completed,
                 checked: operations.checked,
                 provisional_lost: operations.provisional_lost,
-                per_s: divide_count(operations.completed, results.load_time.as_secs_f64()),
+                per_s: 0.0,
             },
             stall_ms: stalls.map(|stall| stall.duration).collect(),
             latency_ms: (*latency).into(),
@@ -273,6 +273,7 @@ impl Report {
             crashes: results.crashes,
             measurements,
         };
+        report.operations.per_s = report.compute_rate(report.operations.completed);
         report.requirements = campaign.require.evaluate(&report);
         report.verdict = report.decide_verdict();
         report
@@ -286,6 +287,15 @@ impl Report {
 
     pub fn write_file(&self, directory: &RunDirectory) -> io::Result<()> {
         std::fs::write(directory.report_path(), serde_json::to_string_pretty(self)? + "\n")
+    }
+
+    /// Returns `result_count` per second of load. All results after the load are deducted, so that a
+    /// backlog does not count as throughput.
+    fn compute_rate(&self, result_count: u64) -> f64 {
+        let load_end = self.load_start_time + Duration::from_secs_f64(self.load_s);
+        let late = self.measurements.timeline.iter().filter(|(start, _)| *start >= load_end);
+        let late_count = late.map(|(_, latency)| latency.operation_count).sum();
+        divide_count(result_count.saturating_sub(late_count), self.load_s)
     }
 
     fn decide_verdict(&self) -> Verdict {

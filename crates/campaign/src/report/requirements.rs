@@ -147,7 +147,7 @@ impl Requirements {
             ("crashes_losing_writes_percent", self.crashes_losing_writes_percent, losing),
             ("replayed_crashes_percent", self.replayed_crashes_percent, replayed),
             ("ops_per_s", self.ops_per_s, Some(operations.per_s)),
-            ("renames_per_s", self.renames_per_s, Some(divide_count(rename_count, report.load_s))),
+            ("renames_per_s", self.renames_per_s, Some(report.compute_rate(rename_count))),
             ("cross_shard_rename_percent", self.cross_shard_rename_percent, cross_shard),
             ("overload_factor", self.overload_factor, overload.map(|it| it.factor)),
             (
