@@ -63,3 +63,15 @@ overload campaign was 3.1 s instead of 0.5 to 0.8 s.
 
 On two cores, the overload test once queued 77,000 `readdir` calls on one shared connection before shedding began, and
 1,678 timed out. A client that sheds now also limits each shard to 32,768 pending operations, refusals or not.
+
+## A subscriber that never reads
+
+The steps of `tests/slow_clients.rs`, with 2,000 timed creates in the watched directory before and after 20 MB of unread
+replies fill the subscriber's socket. Three runs of a dev build on a shared 32-core machine, in ms:
+
+| | p50 | p99 | Maximum |
+|---|---|---|---|
+| Before | 1.61, 1.50, 1.44 | 9.2, 9.8, 9.9 | 22, 22, 22 |
+| After | 1.62, 1.37, 1.49 | 9.5, 10.2, 9.9 | 26, 86, 101 |
+
+The maxima are probably the first create, which waits while the server executes the subscriber's 400 listings.

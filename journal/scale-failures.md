@@ -114,3 +114,19 @@ together with the last shard's power loss, which probably left one real attempt.
 requires 12 failovers instead of 6; its other requirements are unchanged. One of four runs still missed. A link forms
 only if the next rename prepares during the previous one's flush, and a chain from shard 0 needs 14 of them, so the test
 now uses 15 ms flushes. Neither change has had a second reader.
+
+## Chains that do not depend on a race
+
+A chain through the first shard needs all 14 links, and in a `chain` each link is a race between two renames. So the
+campaign met its minimum for that shard by luck. An `ordered_chain` issues the renames from the last to the first. In the
+simulator, at a fifth of the rate and with links of 1.5 ms (p99 10 ms), these many of the 5 power losses of the first shard
+met a chain of depth 8, for seeds 1, 2 and 3:
+
+| Renames in chains | Start of the last shard's stall before the first one's | Power losses |
+|---|---|---|
+| 30% `chain` | 0.2 s | 1, 1, 0 |
+| 20% `chain`, 10% `ordered_chain` 8 ms apart | 0.2 s | 2, 3, 2 |
+| **The same, 20 ms apart** | 0.45 s | 5, 5, 5 |
+
+8 ms was too short, probably because a rename whose target inode is on an earlier shard locks its source two hops later.
+The campaign's requirements are unchanged, and its stalls are longer.

@@ -58,6 +58,12 @@ Only prepared transactions hold locks; everything else executes in one step. Str
 ignore waiters (they cannot delay them), and a waiter behind a prepare that is 100 ms overdue gives up its other queue
 positions.
 
+A `readdir` first share-locked the whole contents of its directory, so one in-doubt name blocked every page for the
+length of another shard's outage. Its lock now covers only the names of its page and the one that decides `is_last`. The
+guess that these readers also slowed the rename storm much was wrong: in the simulator, with 1.5 ms links, removing every
+`readdir` and `getattr` only took the slowest operation from 2.1 to 1.7 s, and the share of operations that met a fault
+from 9% to 5%.
+
 A directory move locks the parent pointers from the destination up to the source's parent or the root. The starting
 design locked both chains up to their common ancestor. The source's chain is not needed: the locked path alone proves
 that the destination is not below the moved directory, and it saves one round trip per level.

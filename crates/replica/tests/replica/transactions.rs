@@ -117,7 +117,9 @@ fn readdir_waits_only_for_in_doubt_entries_that_affect_its_page() {
     assert_eq!(cluster.call(build_readdir(5, None, 2)), []);
 
     let link = Operation::Link { parent: ROOT, name: build_name("inserted"), inode: REPLACED };
-    assert_eq!(cluster.call(build_request(6, 1, link)), []);
+    // The link prepares once that waiter has yielded to the overdue rename.
+    cluster.send_request(build_request(6, 1, link));
+    assert_eq!(cluster.run_for(Duration::from_secs(1)), []);
     assert_eq!(cluster.call(build_readdir(7, None, 1)), []);
     assert_succeeded(&cluster.call(build_readdir(8, Some("source"), 10)));
 
