@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use flushline_consensus::NodeConfig;
-use flushline_disk::{IoCompletion, IoRequest};
+use flushline_disk::{IoCommand, IoCompletion, IoId, IoRequest};
 use flushline_drive::DiskLink;
 use flushline_history::{RunDirectory, ServerEvent, Source, StreamWriter};
 use flushline_protocol::{
@@ -26,6 +26,9 @@ use crate::{DiskLocation, ServerConfig, ServerError, get_store_config_path};
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// Enough to overlap CPU cache misses, and few enough that the loaded lines stay in the cache.
 const PREFETCH_INPUT_COUNT: usize = 32;
+/// While a flush takes longer than this, requests are not coalesced. Coalescing allows only a few
+/// hundred log writes per second, too few for a flush stall to expose a large window of them.
+const FLUSH_OVERDUE_TIME: Duration = Duration::from_millis(30);
 /// The transport numbers connections from 1, so replies to this one are dropped.
 const NO_CONNECTION: ConnectionId = ConnectionId(0);
 
@@ -36,6 +39,8 @@ pub struct Server {
     disk: DiskLink,
     disk_requests: Vec<IoRequest>,
     disk_completions: Vec<IoCompletion>,
+    /// The latest flush and its submission time, until it completes.
+    pending_flush: Option<(IoId, Timestamp)>,
     is_test: bool,
     /// The sum of the injected clock jumps.
     clock_offset: Duration,
@@ -74,6 +79,7 @@ impl Server {
             disk,
             disk_requests: Vec::new(),
             disk_completions: Vec::new(),
+            pending_flush: None,
             is_test,
             clock_offset: Duration::ZERO,
             logged_role: Default::default(),
@@ -110,6 +116,9 @@ impl Server {
             counters.loop_iteration_count += 1;
             counters.max_loop_iteration = counters.max_loop_iteration.max(now - start_time);
             self.log_role_change(now);
+            if self.pending_flush.is_some_and(|(_, time)| now - time > FLUSH_OVERDUE_TIME) {
+                self.network.endpoint.suspend_coalescing();
+            }
             self.network.endpoint.wait(Some(self.get_timeout(now)))?;
         }
     }
@@ -130,6 +139,7 @@ impl Server {
     fn deliver_disk_completions(&mut self) {
         let now = self.read_replica_clock();
         for completion in self.disk_completions.drain(..) {
+            self.pending_flush.take_if(|(id, _)| *id == completion.id);
             self.replica.handle_input(now, Input::Disk(completion));
         }
     }
@@ -220,7 +230,12 @@ impl Server {
                 Output::Admin { connection, reply } => {
                     self.network.endpoint.send(connection, &reply)
                 }
-                Output::Disk(request) => self.disk_requests.push(request),
+                Output::Disk(request) => {
+                    if request.command == IoCommand::Flush {
+                        self.pending_flush = Some((request.id, read_clock()));
+                    }
+                    self.disk_requests.push(request);
+                }
                 Output::Event(event) => {
                     if let ServerEvent::Frozen { crash_point } = event {
                         // Batching must not move an earlier output behind the barrier.

@@ -26,7 +26,6 @@ pub(super) struct Coalescer {
     /// The sessions with input in this sample. Its duration bounds their number.
     sessions: FxHashSet<(ConnectionId, ClientId)>,
     input_count: u32,
-    output_count: u32,
 }
 
 impl Coalescer {
@@ -34,14 +33,11 @@ impl Coalescer {
         self.iteration_start = now;
         let elapsed = now - self.sample_start;
         if elapsed >= SAMPLE_INTERVAL {
-            // Below one message per interval, a delay would form no batch. A server that answers few
-            // requests is waiting for a flush. Coalescing would limit it to 1,000 log writes per
-            // second, too few for a flush stall to expose a large window of pending writes.
+            // Below one message per interval, a delay would form no batch.
             let session_count = self.sessions.len() as u32;
-            self.is_active = POLL_INTERVAL * session_count >= elapsed
-                && 2 * session_count > self.input_count
-                && 2 * self.output_count >= session_count;
-            (self.sample_start, self.input_count, self.output_count) = (now, 0, 0);
+            self.is_active =
+                POLL_INTERVAL * session_count >= elapsed && 2 * session_count > self.input_count;
+            (self.sample_start, self.input_count) = (now, 0);
             self.sessions.clear();
         }
     }
@@ -63,8 +59,9 @@ impl Coalescer {
         self.sessions.insert((connection, client));
     }
 
-    pub fn record_output(&mut self) {
-        self.output_count += 1;
+    /// Applies until the current sample ends.
+    pub fn suspend(&mut self) {
+        self.is_active = false;
     }
 
     /// Returns how long to sleep before the next poll.
@@ -85,7 +82,6 @@ mod tests {
             now = now + Duration::from_secs(1) / read_count;
             coalescer.start_iteration(now);
             coalescer.record_input(ConnectionId(1), ClientId(index % session_count));
-            coalescer.record_output();
         }
         coalescer.compute_delay(now)
     }
@@ -117,13 +113,11 @@ mod tests {
     }
 
     #[test]
-    fn unanswered_reads_are_not_delayed() {
+    fn a_suspension_ends_the_delay() {
         let mut coalescer = Coalescer::default();
         assert_eq!(simulate_reads(&mut coalescer, 4000, 5000), POLL_INTERVAL);
-        (0..250).for_each(|number| coalescer.record_input(ConnectionId(2), ClientId(number)));
-        let now = coalescer.iteration_start + SAMPLE_INTERVAL;
-        coalescer.start_iteration(now);
-        assert_eq!(coalescer.compute_delay(now), Duration::ZERO);
+        coalescer.suspend();
+        assert_eq!(coalescer.compute_delay(coalescer.iteration_start), Duration::ZERO);
     }
 
     #[test]

@@ -148,10 +148,6 @@ impl Endpoint {
         if is_overflow {
             return self.fail_connection(id, CloseReason::OutputOverflow);
         }
-        // Without a listener, this endpoint is the client's end of every connection.
-        if connection.origin.is_client() || self.listener.is_none() {
-            self.coalescer.record_output();
-        }
         connection.output.reserve(INITIAL_OUTPUT_BYTES);
         frame::append_message(message, &mut connection.output);
         queue_write(&mut self.write_queue, id, connection);
@@ -161,6 +157,11 @@ impl Endpoint {
     /// decide whether [`Self::wait`] treats the traffic as sparse.
     pub fn record_session_input(&mut self, connection: ConnectionId, client: ClientId) {
         self.coalescer.record_input(connection, client);
+    }
+
+    /// Makes the next [`Self::wait`] return at the first event, even under sparse traffic.
+    pub fn suspend_coalescing(&mut self) {
+        self.coalescer.suspend();
     }
 
     /// Discards the connection's unsent output and unread input. It produces no further event.
