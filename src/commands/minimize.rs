@@ -80,7 +80,7 @@ impl Arguments {
         let reproducer = minimizer
             .find_reproducer(&campaign, self.max_seeds.get(), report_event)
             .map_err(reject_input)?;
-        let Some(Reproducer { script, seed, original_step_count, has_timed_out }) = reproducer
+        let Some(Reproducer { script, seed, original_step_count, has_timed_out, .. }) = reproducer
         else {
             eprintln!(
                 "no reproducer found: {failed_count} of {} simulated seeds break {rule}; \

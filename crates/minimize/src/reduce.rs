@@ -3,7 +3,7 @@
 //! Any edit shifts all later random latencies, so a candidate can lose a violation that it is still
 //! able to produce. When no edit succeeds, the same edits are therefore tried with more seeds.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::path::Path;
 
 use flushline_checker::Rule;
@@ -27,17 +27,23 @@ impl Minimizer {
         Some(self.find_failing(REPRODUCTION_SEED_COUNT as usize, 1, build_candidate)?.1)
     }
 
-    /// `script` must break the rule, and so does the result.
+    /// `script` must break the rule, and so does the result. Returns `Break` instead of starting a
+    /// pass of more than `max_pass_runs` runs.
     pub(crate) fn reduce_script(
         &self,
         mut script: Script,
+        max_pass_runs: usize,
         mut report_progress: impl FnMut(&Script),
-    ) -> Script {
+    ) -> ControlFlow<Script, Script> {
         for seed_count in ROUND_SEED_COUNTS {
             loop {
                 let previous_step_count = script.count_steps();
                 let mut chunk_size = script.steps.len().next_power_of_two();
                 while chunk_size > 0 {
+                    let chunk_count = script.steps.len().div_ceil(chunk_size);
+                    if chunk_count * seed_count as usize > max_pass_runs {
+                        return ControlFlow::Break(script);
+                    }
                     for edit in [remove_steps, remove_commands, remove_delays] {
                         self.edit_chunks(&mut script, edit, chunk_size, seed_count);
                     }
@@ -52,7 +58,7 @@ impl Minimizer {
         let seed_count = ROUND_SEED_COUNTS[ROUND_SEED_COUNTS.len() - 1];
         self.edit_chunks(&mut script, round_delays, 1, seed_count);
         self.reduce_settings(&mut script, seed_count);
-        script
+        ControlFlow::Continue(script)
     }
 
     /// Applies `edit` to each chunk for which the violation remains. It starts at the end, because

@@ -1,5 +1,6 @@
 //! Reduces successive failing seeds, because delta debugging can end in a local minimum.
 
+use std::ops::ControlFlow;
 use std::time::Instant;
 
 use flushline_campaign::{Campaign, CampaignError};
@@ -12,6 +13,9 @@ const TARGET_STEP_COUNT: usize = 20;
 /// The time until the deadline is divided into this many slices. Each seed is reduced for at most
 /// one. The last is reserved for the shortest script, in case its reduction was interrupted.
 const TIME_SLICE_COUNT: u32 = 3;
+/// A script that needs more runs for one pass is probably in a local minimum, so the search turns
+/// to the next seed.
+const MAX_SEARCH_PASS_RUNS: usize = 128;
 
 pub struct Reproducer {
     pub script: Script,
@@ -20,6 +24,7 @@ pub struct Reproducer {
     pub original_step_count: usize,
     /// Whether a deadline ended the reduction of `script` or the search for a shorter one.
     pub has_timed_out: bool,
+    is_reduced: bool,
 }
 
 /// The progress of one seed.
@@ -65,12 +70,20 @@ impl Minimizer {
                     continue;
                 };
                 let original_step_count = script.count_steps();
-                let reproducer =
-                    Reproducer { script, seed, original_step_count, has_timed_out: false };
+                let reproducer = Reproducer {
+                    script,
+                    seed,
+                    original_step_count,
+                    has_timed_out: false,
+                    is_reduced: false,
+                };
                 searcher.deadline = self.deadline - time_slice;
                 let deadline = searcher.deadline.min(Instant::now() + time_slice);
-                let reproducer =
-                    Self { deadline, ..*self }.reduce_reproducer(reproducer, &mut report_event);
+                let reproducer = Self { deadline, ..*self }.reduce_reproducer(
+                    reproducer,
+                    MAX_SEARCH_PASS_RUNS,
+                    &mut report_event,
+                );
                 let step_count = reproducer.script.count_steps();
                 reproducers.push(reproducer);
                 if step_count <= TARGET_STEP_COUNT {
@@ -79,8 +92,8 @@ impl Minimizer {
             }
         };
         Ok(reproducers.into_iter().min_by_key(|it| it.script.count_steps()).map(|mut shortest| {
-            if shortest.has_timed_out {
-                shortest = self.reduce_reproducer(shortest, &mut report_event);
+            if !shortest.is_reduced {
+                shortest = self.reduce_reproducer(shortest, usize::MAX, &mut report_event);
             }
             shortest.has_timed_out |= has_search_timed_out;
             shortest
@@ -90,6 +103,7 @@ impl Minimizer {
     fn reduce_reproducer(
         &self,
         reproducer: Reproducer,
+        max_pass_runs: usize,
         report_event: &mut impl FnMut(u64, SeedEvent),
     ) -> Reproducer {
         let mut report_progress = |script: &Script| {
@@ -97,7 +111,10 @@ impl Minimizer {
             report_event(reproducer.seed, SeedEvent::Reproduced { step_count });
         };
         report_progress(&reproducer.script);
-        let script = self.reduce_script(reproducer.script, report_progress);
-        Reproducer { script, has_timed_out: self.has_timed_out(), ..reproducer }
+        let result = self.reduce_script(reproducer.script, max_pass_runs, report_progress);
+        let has_timed_out = self.has_timed_out();
+        let is_reduced = result.is_continue() && !has_timed_out;
+        let (ControlFlow::Break(script) | ControlFlow::Continue(script)) = result;
+        Reproducer { script, has_timed_out, is_reduced, ..reproducer }
     }
 }
