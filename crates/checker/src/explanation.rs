@@ -4,6 +4,9 @@ use std::fmt;
 
 use crate::{CrashSummary, Step, Violation};
 
+/// With the other lines of `flushline explain`, this many fill a screen of 24.
+const MAX_PRINTED_STEPS: usize = 14;
+
 impl fmt::Display for Violation {
     /// Times are relative to the violation.
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -17,9 +20,14 @@ impl fmt::Display for Violation {
             Some(peer) => format!("{} -> {peer}", step.actor),
             None => step.actor.to_string(),
         };
-        let widths = self.evidence.iter().map(|step| format_actors(step).len());
+        let omitted_count = self.evidence.len().saturating_sub(MAX_PRINTED_STEPS);
+        if omitted_count > 0 {
+            writeln!(formatter, "  (report.json has {omitted_count} more before these)")?;
+        }
+        let steps = &self.evidence[omitted_count..];
+        let widths = steps.iter().map(|step| format_actors(step).len());
         let width = widths.max().unwrap_or_default();
-        for step in &self.evidence {
+        for step in steps {
             let offset_ms = (i128::from(step.time.0) - i128::from(time.0)) as f64 / 1e6;
             let actors = format_actors(step);
             writeln!(formatter, "  {offset_ms:>10.3} ms  {actors:<width$}  {}", step.text)?;
