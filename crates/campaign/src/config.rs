@@ -312,7 +312,15 @@ impl Campaign {
         let half_bytes = store.capacity_bytes / 2;
         let min_full_bytes = if max_initial_bytes < half_bytes { half_bytes } else { 0 };
         let min_full_sector = min_full_bytes / u64::from(store.sector_bytes);
-        flushline_checker::Config { shard_count, replica_count, clock_uncertainty, min_full_sector }
+        let hop_ms = self.disk.flush_latency_ms.p99 + self.network.latency_ms.p99;
+        let hop_time = Duration::from_secs_f64(hop_ms / 1000.0);
+        flushline_checker::Config {
+            shard_count,
+            replica_count,
+            clock_uncertainty,
+            min_full_sector,
+            hop_time,
+        }
     }
 
     pub fn validate(&self) -> Result<(), ConfigError> {

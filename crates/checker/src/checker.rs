@@ -34,6 +34,8 @@ pub struct Config {
     pub clock_uncertainty: Duration,
     /// A shard cannot be low on space before one of its disks is written at or above this sector.
     pub min_full_sector: u64,
+    /// How long one flush and one message may take together: the sum of their configured p99s.
+    pub hop_time: Duration,
 }
 
 /// Checks one history, which starts with empty logs on the initial namespace.

@@ -72,7 +72,7 @@ impl Router {
             now: Timestamp(0),
             stream_ends: FxHashMap::default(),
             inboxes: shards.clone().map(|_| Inbox::new()).collect(),
-            clients: Clients::default(),
+            clients: Clients::new(config.hop_time),
             faults: FaultTimeline::new(config.shard_count),
             final_statuses: FinalStatuses::new(config.replica_count),
             failovers: shards.map(|_| FailoverTracker::new(config.replica_count)).collect(),
@@ -148,8 +148,8 @@ impl Router {
                 Sent::Vote { to, request, .. } | Sent::Decision { to, request, .. },
             ) => {
                 self.clients.add_participants(request, [replica.shard, to], &self.faults);
-                if let ServerEvent::Sent(Sent::Decision { .. }) = event {
-                    self.clients.add_decision(time, request);
+                if let ServerEvent::Sent(Sent::Decision { position, .. }) = *event {
+                    self.clients.add_decision(time, request, position);
                 }
             }
             ServerEvent::LockWaitStarted { waiter, blocker } => {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use flushline_history::Completion;
 use flushline_protocol::{
-    ClientId, Durability, OperationKind, RequestId, Sequence, ShardId, Term, Timestamp,
+    ClientId, Durability, LogPosition, OperationKind, RequestId, Sequence, ShardId, Term, Timestamp,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -29,6 +29,8 @@ use crate::{FaultCoverage, OperationCounts, Rule};
 
 /// An operation must finish within a period of this length that no fault disturbs.
 const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
+/// The flushes of a call that is aborted a few times, and of the lock holders in between.
+const MAX_SERVICE_HOPS: u32 = 30;
 /// A load process that invokes operations this late is starved, and may cause timeouts itself.
 const MAX_SCHEDULE_DELAY: Duration = Duration::from_secs(1);
 /// A transaction holds locks on other shards after its client has the reply, so the faulted ones
@@ -63,6 +65,7 @@ pub(crate) struct Clients {
     event_count: u64,
     last_starved: Option<Timestamp>,
     backlog: Backlog,
+    hop_time: Duration,
     faulted_mutations: [FxHashSet<RequestId>; 2],
     pub counts: OperationCounts,
     pub latency: LatencyRecorder,
@@ -71,6 +74,10 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
+    pub fn new(hop_time: Duration) -> Self {
+        Self { hop_time, ..Self::default() }
+    }
+
     /// Returns the shard and the term of the mutation, if `event` acknowledges one as saved.
     pub fn handle_event(
         &mut self,
@@ -228,7 +235,7 @@ impl Clients {
             }
             Completion::TimedOut => {
                 self.counts.timed_out += 1;
-                if operation.is_mutation && !operation.is_decided {
+                if operation.is_mutation {
                     self.backlog.add_timeout(id, operation.invoked.time);
                 }
                 self.check_liveness(Rule::UnexplainedTimeout, &operation, now.time, faults);
@@ -287,9 +294,7 @@ impl Clients {
             ));
         } else if available >= required
             && !is_isolated
-            && let Some(decision_time) =
-                self.backlog.find_last_older_decision(operation.invoked.time)
-            && faults.find_longest_availability(None, decision_time..time) < required
+            && self.is_overloaded(operation, time, required, faults)
         {
             self.findings.report_gap(
                 "operations timed out while older transactions were still being decided: the load \
@@ -309,6 +314,23 @@ impl Clients {
                 )
             });
         }
+    }
+
+    /// Whether `operation` had less than `required` of its own after the calls ahead of it, or less
+    /// than slow disks and networks need.
+    fn is_overloaded(
+        &self,
+        operation: &PendingOperation,
+        time: Timestamp,
+        required: Duration,
+        faults: &FaultTimeline,
+    ) -> bool {
+        let decision_time = self.backlog.find_last_older_decision(operation.invoked.time);
+        let start = decision_time.or(operation.has_waited_for_lock.then_some(operation.scheduled));
+        let slow_time = Some(MAX_SERVICE_HOPS * self.hop_time).filter(|it| *it > MAX_SERVICE_TIME);
+        start.is_some_and(|start| {
+            faults.find_longest_availability(None, start..time) < slow_time.unwrap_or(required)
+        })
     }
 
     fn find_operation(&mut self, id: RequestId) -> Option<&mut PendingOperation> {
@@ -334,10 +356,10 @@ impl Clients {
         }
     }
 
-    /// Counts only the first decision for `id`, so that endless repetitions are no progress.
-    pub fn add_decision(&mut self, time: Timestamp, id: RequestId) {
+    /// Ignores the repetitions of a decision, which are no progress.
+    pub fn add_decision(&mut self, time: Timestamp, id: RequestId, position: LogPosition) {
         let invoked = match self.find_operation(id) {
-            Some(operation) => (!std::mem::replace(&mut operation.is_decided, true))
+            Some(operation) => (operation.decision.replace(position) != Some(position))
                 .then_some(operation.invoked.time),
             None => self.backlog.take_timeout(id),
         };

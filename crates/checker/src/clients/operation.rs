@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use flushline_protocol::{Operation, OperationKind, RequestId, ShardId, Timestamp};
+use flushline_protocol::{LogPosition, Operation, OperationKind, RequestId, ShardId, Timestamp};
 
 use crate::faults::FaultTimeline;
 use crate::{Actor, Step};
@@ -31,8 +31,8 @@ pub(super) struct PendingOperation {
     /// Where the order audit keeps the invocation and the provisional reply, if it does.
     pub order_indexes: [Option<usize>; 2],
     pub has_waited_for_lock: bool,
-    /// A transaction for it has been decided.
-    pub is_decided: bool,
+    /// Where its latest transaction was decided.
+    pub decision: Option<LogPosition>,
     /// It needed a faulted shard: directly, through a lock wait or through client order.
     pub is_faulted: bool,
 }
@@ -63,7 +63,7 @@ impl PendingOperation {
             provisional: None,
             order_indexes: [None; 2],
             has_waited_for_lock: false,
-            is_decided: false,
+            decision: None,
             is_faulted: false,
         }
     }

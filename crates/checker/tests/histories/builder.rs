@@ -320,6 +320,7 @@ impl History {
             shard_count: 2,
             replica_count: 3,
             clock_uncertainty: self.clock_uncertainty,
+            hop_time: Duration::ZERO,
             min_full_sector: MIN_FULL_SECTOR,
         }
     }
