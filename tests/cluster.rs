@@ -95,10 +95,8 @@ fn zeroed_superblock_never_yields_an_empty_shard() {
             cluster.run("cluster up");
             assert_eq!(cluster.list_names("/"), json!(["a"]));
         } else {
-            cluster.assert_fails("cluster --timeout 2 up", 4, "");
-            let output = cluster.build_command("cluster status --json").output().unwrap();
-            let status = String::from_utf8(output.stdout).unwrap();
-            assert!(!status.replace(' ', "").contains(r#""is_serving":true"#), "{status}");
+            cluster.assert_fails("cluster --timeout 2 up", 4, "shard 0: timed out");
+            cluster.assert_fails("fs ls / --timeout 1", 1, "EAGAIN: not executed");
         }
     }
 }

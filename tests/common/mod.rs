@@ -19,7 +19,6 @@ use tempfile::TempDir;
 
 /// Only a hang reaches it.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
-const CORES_PER_TEST: usize = 4;
 const MAX_PRINTED_LINES: usize = 30;
 
 /// `arguments` is split at whitespace.
