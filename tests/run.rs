@@ -14,7 +14,7 @@ use common::{
 };
 use flushline_campaign::{Campaign, PercentileLimits, Report, Requirements, Verdict};
 use flushline_history::{RunDirectory, Source};
-use flushline_protocol::OperationKind;
+use flushline_protocol::{OperationKind, ShardId};
 use flushline_workload::{FsyncBurst, MixOperation};
 use rustix::process::Signal;
 use tempfile::TempDir;
@@ -191,6 +191,16 @@ fn interrupted_run_reports_an_error_and_no_violation() {
         (vec!["the run was interrupted".to_owned()], vec![])
     );
     run_command(&mut run.build_command("check"), 3);
+}
+
+#[test]
+fn interruption_ends_the_bulk_load() {
+    let mut run = TestRun::start(Some(ENDLESS_CAMPAIGN), "--set namespace.files=30000000");
+    let image_path = RunDirectory::new(run.output_path()).base_image_path(ShardId(0));
+    wait_until("the load has begun", || image_path.with_extension("new").exists());
+    send_signal(run.controller.child.id().into(), Signal::INT);
+    assert_eq!(run.wait_for_report(4).errors, ["the run was interrupted"]);
+    assert!(!image_path.exists());
 }
 
 #[test]

@@ -5,12 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use flushline_agent::{ActionOutcome, AgentError, Deployment};
 use flushline_campaign::{
     Action, ActionId, ActionResult, Campaign, IDLE_TIMEOUT, Observation, RunResults, Scheduler,
@@ -272,7 +271,7 @@ impl Controller<'_, '_> {
     }
 
     fn run_step(&mut self) -> anyhow::Result<()> {
-        ensure!(!self.options.is_interrupted.load(Ordering::Relaxed), "the run was interrupted");
+        self.options.check_interruption()?;
         self.progress.watchdog.check_failure()?;
         self.task.record_progress();
         match self.observations.recv_timeout(MAX_STEP_INTERVAL) {

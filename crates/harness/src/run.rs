@@ -1,12 +1,12 @@
 //! The lifetime of a run: deployment, the threads beside the controller, teardown and the report.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
 use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use flushline_agent::{Deployment, DeploymentConfig, Inventory, ProcessStatistics};
 use flushline_campaign::{Campaign, Report, RunResults};
 use flushline_disk::{CrashSummary, list_crash_chains};
@@ -23,6 +23,7 @@ use crate::recorder::Recorder;
 use crate::watchdog::{RunLimits, Task};
 
 const DOWNLOAD_INTERVAL: Duration = Duration::from_millis(100);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone)]
 pub struct RunOptions {
@@ -39,6 +40,13 @@ pub struct RunOptions {
     pub limits: RunLimits,
     /// Setting it ends the run early, with the verdict `error`.
     pub is_interrupted: Arc<AtomicBool>,
+}
+
+impl RunOptions {
+    pub(crate) fn check_interruption(&self) -> anyhow::Result<()> {
+        ensure!(!self.is_interrupted.load(Ordering::Relaxed), "the run was interrupted");
+        Ok(())
+    }
 }
 
 /// Runs the resolved `campaign`, and writes its report. Every failure is in the report.
@@ -103,7 +111,7 @@ fn collect_results(
         DeploymentConfig { mutant: options.mutant, ..DeploymentConfig::from_campaign(campaign) };
     let deployment = &Arc::new(Deployment::create(directory, config, inventory)?);
     progress.watchdog.set_deployment(deployment);
-    deployment.start_servers(true)?;
+    start_servers(deployment, options)?;
     drop(start_task);
     let agent_count = inventory.map_or(1, Inventory::count_load_agents);
     let process_count = count_load_processes(campaign, agent_count, raise_descriptor_limit());
@@ -144,6 +152,18 @@ fn collect_results(
             Some(count_replayed_crashes(directory, &results.crashes, &task)?);
     }
     Ok(())
+}
+
+/// A large bulk load takes minutes, and an interrupted run must not wait for it.
+fn start_servers(deployment: &Deployment, options: &RunOptions) -> anyhow::Result<()> {
+    std::thread::scope(|scope| {
+        let start = scope.spawn(|| deployment.start_servers(true));
+        while !start.is_finished() {
+            options.check_interruption().inspect_err(|_| deployment.abandon_cluster())?;
+            std::thread::sleep(START_POLL_INTERVAL);
+        }
+        join_thread(start)
+    })
 }
 
 /// Counts those of `crashes` whose image can be rebuilt from the records in `directory`.

@@ -67,7 +67,7 @@ impl Machine {
     }
 }
 
-/// Counts each command of a bulk load as progress.
+/// Counts each command of a bulk load as progress, and ends the load with its deployment.
 struct ProgressDevice<'a> {
     file: &'a mut FileDevice,
     context: &'a MachineContext,
@@ -79,6 +79,9 @@ impl BlockDevice for ProgressDevice<'_> {
     }
 
     fn execute_command(&mut self, command: IoCommand) -> Result<Bytes, IoError> {
+        if self.context.is_ending.load(Ordering::Relaxed) {
+            return Err(IoError::Failed("the deployment has ended".into()));
+        }
         self.context.record_progress();
         self.file.execute_command(command)
     }
