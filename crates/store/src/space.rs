@@ -4,8 +4,8 @@
 //! snapshot or a command in flight. There is no stored free list and no explicit release.
 //!
 //! Free space fragments as a disk fills. So tables shrink to fit the free ranges, and the end of
-//! the region is kept for manifests, which cannot. One table is built at a time, so the range that its
-//! builder was sized for is still free when it is complete.
+//! the region is kept for manifests, which cannot. Such a disk builds one table at a time, so the
+//! range that its builder was sized for is still free when it is complete.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -79,9 +79,8 @@ impl Allocator {
 
     pub fn allocate_manifest(&mut self, id: u64, length: usize) -> Result<Arc<Extent>, StoreError> {
         // A mostly empty disk stays sparse. Elsewhere a table may be about to take the free range.
-        let is_sparse =
-            self.iter_used().all(|extent| extent.end_offset() <= self.region.end / 4 * 3);
-        let start_offset = if is_sparse { self.region.start } else { self.table_end_offset() };
+        let start_offset =
+            if self.has_free_tail() { self.region.start } else { self.table_end_offset() };
         self.allocate_extent(id, length, start_offset..self.region.end)
             .or_else(|_| self.allocate_extent(id, length, self.region.clone()))
     }
@@ -109,6 +108,11 @@ impl Allocator {
 
     fn iter_used(&self) -> impl Iterator<Item = &Arc<Extent>> {
         self.extents.iter().filter(|extent| Arc::strong_count(extent) > 1)
+    }
+
+    /// Whether the last quarter of the disk is free.
+    pub fn has_free_tail(&self) -> bool {
+        self.iter_used().all(|extent| extent.end_offset() <= self.region.end / 4 * 3)
     }
 
     pub fn collect_used_ids(&self) -> FxHashSet<u64> {

@@ -133,6 +133,8 @@ impl Store {
         if is_due || has_entries && is_urgent {
             self.rotate_memtable();
         }
+        self.abort_competing_install();
+        let is_yielding = self.install.is_some() && !self.is_log_awaiting_checkpoint();
         let Self { config, tree, volume, compactor, committer, .. } = self;
         if !committer.is_reclaiming_space()
             && let Some(crash_point) = compactor.run_step(config, tree, volume)?
@@ -140,8 +142,6 @@ impl Store {
             committer.request_commit(Some(crash_point));
             committer.awaits_space = !volume.allocator.can_allocate_freely();
         }
-        // An install has priority for the free space, but a stalled one must not block the log.
-        let is_yielding = self.install.is_some() && self.log_writer.has_space();
         if !committer.is_reclaiming_space() && !is_yielding {
             compactor.schedule_job(config, tree, volume, is_low_on_space);
         }

@@ -119,6 +119,7 @@ impl Store {
     /// Starts writing a second tree beside the current one, replacing an unfinished install. Fails
     /// with `NoSpace` (store still usable) if both do not fit: then `format` and begin again.
     /// Checkpoints and compactions wait until the install ends, so that they cannot take its space.
+    /// A full log ends that wait, and on a full disk the install too: `install_chunk` then fails.
     pub fn begin_install(&mut self, size_bytes: u64) -> Result<(), StoreError> {
         self.assert_open();
         self.abort_install();
@@ -126,10 +127,24 @@ impl Store {
         if !self.tree.runs.is_empty() && size_bytes > self.volume.allocator.spare_bytes() {
             return Err(StoreError::NoSpace { required_bytes: size_bytes });
         }
-        self.compactor = Compactor::default();
+        if !self.is_log_awaiting_checkpoint() {
+            self.compactor = Compactor::default();
+        }
         let builder = TableBuilder::new(self.config, &mut self.volume.allocator, true);
         self.install = Some(Install { builder, run: Run::default(), chunk_count: 0 });
+        self.abort_competing_install();
         Ok(())
+    }
+
+    pub(super) fn is_log_awaiting_checkpoint(&self) -> bool {
+        !self.log_writer.has_space() && !self.tree.immutable_memtables.is_empty()
+    }
+
+    /// Two builders of tables could choose the same free range, unless the disk is mostly empty.
+    pub(super) fn abort_competing_install(&mut self) {
+        if self.is_log_awaiting_checkpoint() && !self.volume.allocator.has_free_tail() {
+            self.abort_install();
+        }
     }
 
     /// False while too many table writes are in flight; check again after a completion.

@@ -157,6 +157,29 @@ fn full_disk_is_an_error_and_keeps_the_flushed_log() {
 }
 
 #[test]
+fn stalled_install_on_a_full_disk_yields_to_the_log() {
+    const RECORD_COUNT: u64 = 40_000;
+    let chunks = export_chunks(&mut load_store(100));
+    let mut store = load_store(RECORD_COUNT);
+    store.store.begin_install(0).unwrap();
+    for index in 0..20_000 {
+        put_record(&mut store.store, index * 7919 % RECORD_COUNT);
+        store.run_step().unwrap();
+    }
+    store.run_until_idle().unwrap();
+    assert_eq!(store.store.flushed_state().last, store.store.log().last_position());
+    assert!(store.store.install_chunk(chunks[0].clone()).is_err());
+    assert_eq!(list_keys(&mut store), Ok((0..RECORD_COUNT).collect()));
+}
+
+#[test]
+fn tables_have_little_padding() {
+    let mut store = load_store(10_000).store;
+    let (data_bytes, used_bytes) = (store.create_snapshot().size_bytes(), store.used_bytes());
+    assert!(used_bytes < data_bytes + data_bytes / 10, "{used_bytes} for {data_bytes}");
+}
+
+#[test]
 fn missing_repeated_or_damaged_snapshot_chunk_is_rejected() {
     let chunks = export_chunks(&mut load_store(100));
     let mut store = load_store(3);
