@@ -3,17 +3,20 @@
 //! Any edit shifts all later random latencies, so a candidate can lose a violation that it is still
 //! able to produce. When no edit succeeds, the same edits are therefore tried with more seeds.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::path::Path;
 
 use flushline_checker::Rule;
 use flushline_scenario::{parse_cases, simulate_case};
 use rayon::prelude::*;
 
+use crate::script::{Command, Step};
 use crate::{Minimizer, Script};
 
-/// How many seeds an unreduced script gets to break the rule.
-const REPRODUCTION_SEED_COUNT: u64 = 64;
+/// How many seeds an unreduced script gets to break the rule, and how many steps they run in total.
+const REPRODUCTION_SEED_COUNTS: RangeInclusive<usize> = 8..=64;
+const REPRODUCTION_STEP_COUNT: usize = 16_384;
+const MIN_SUFFIX_LENGTH: usize = 32;
 /// The seeds per candidate in successive rounds.
 const ROUND_SEED_COUNTS: [u64; 3] = [1, 4, 16];
 
@@ -21,10 +24,22 @@ const ROUND_SEED_COUNTS: [u64; 3] = [1, 4, 16];
 type StepEdit = fn(&mut Script, Range<usize>) -> bool;
 
 impl Minimizer {
-    /// Returns `script` with a seed under which it breaks the rule.
+    /// Returns a suffix of `script`, with its setup and a seed under which it breaks the rule.
+    ///
+    /// Most violations need only the last fault. A short suffix can try many seeds in the time of one
+    /// run of the whole script.
     pub(crate) fn reproduce_violation(&self, script: &Script) -> Option<Script> {
-        let build_candidate = |seed| Some(Script { seed: seed as u64, ..script.clone() });
-        Some(self.find_failing(REPRODUCTION_SEED_COUNT as usize, 1, build_candidate)?.1)
+        let is_setup = |step: &&Step| matches!(*step.command, Command::Setup(_));
+        let setup_count = script.steps.iter().take_while(is_setup).count();
+        let max_length = script.steps.len() - setup_count;
+        let lengths = std::iter::successors(Some(MIN_SUFFIX_LENGTH), |length| Some(length * 2));
+        lengths.take_while(|&length| length < max_length).chain([max_length]).find_map(|length| {
+            let mut suffix = script.clone();
+            suffix.steps.drain(setup_count..script.steps.len() - length);
+            let seed_count = (REPRODUCTION_STEP_COUNT / suffix.steps.len())
+                .clamp(*REPRODUCTION_SEED_COUNTS.start(), *REPRODUCTION_SEED_COUNTS.end());
+            Some(self.find_failing(1, seed_count as u64, |_| Some(suffix.clone()))?.1)
+        })
     }
 
     /// `script` must break the rule, and so does the result. Returns `Break` instead of starting a

@@ -65,11 +65,11 @@ impl Minimizer {
                     report_event(seed, SeedEvent::Passed);
                     continue;
                 };
+                let original_step_count = script.count_steps();
                 let Some(script) = searcher.reproduce_violation(&script) else {
                     report_event(seed, SeedEvent::NotReproduced);
                     continue;
                 };
-                let original_step_count = script.count_steps();
                 let reproducer = Reproducer {
                     script,
                     seed,
