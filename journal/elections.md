@@ -52,3 +52,15 @@ Setting `max_election` to `election` gives the fixed timeout.
 A leader that hands over whenever a follower has flushed more than itself would also do so when all disks stall, to a
 successor that cannot flush its term. So the leader appends a probe entry one second into the stall, and hands over only
 after the probe has been committed for another second.
+
+## Spurious elections in the simulator
+
+Seeds 300000 to 302499 had four elections outside every fault's interval. None came from a timeout.
+
+- In 300812, the leader first read a corrupted block 51 ms after that fault had ended.
+- In 300317, 301140 and 302034, a lossy network had delayed restart queries of the leader's earlier process by up to 2 s.
+  A follower takes a query with a new nonce as a hint that its leader has died, until the next heartbeat. Both followers
+  got one within about 40 ms, so the pre-vote succeeded. The shard had no leader for 1 to 2 ms.
+
+A term in the query would identify such copies. It was not added: TCP would have to deliver a dead process's data after
+its successor had won an election, to two peers at once.

@@ -16,7 +16,7 @@ flushline sim --set disk.capacity_bytes=4194304 --set disk.atomic_write_bytes=40
 In the last three seeds (10002, 10012, 10017) one run alone outgrew the region. A `tiny` table of 4.4 KB occupies
 8 KiB and a shrunken one of 2.7 KB only 4 KiB, so rewriting can expand the tree by a fifth. But with
 `store.table_bytes=2560` and 36,000 files two seeds still exit, and one has a timeout, so padding is not the whole cause.
-Handles, reply records and `setattr` may also grow past the 256 KB reserve of this disk. This is open.
+Handles, reply records and `setattr` may also grow past the 256 KB reserve of this disk.
 
 Counting only large free ranges made `ENOSPC` come and go with each compaction, which failed the fill test. All
 ranges count now, and the state has 32 KiB of hysteresis. The sweeps above precede that change. With the production
@@ -37,6 +37,30 @@ data and none asks meanwhile. The 24 seeds then have no recovery timeout. Three 
 A reply alone cannot tell the checker about `ENOSPC`, because the client may die before it arrives. So the leader
 records which entry failed, and the checker accepts that only for a record-adding call on a shard whose disk trace
 has passed half the capacity. Replays are exempt from `ENOSPC`: refusing one would lose an admitted mutation.
+
+## Making the reserve sufficient
+
+The reserve works only if nothing can outgrow it. These could:
+
+| Cause | Change |
+|---|---|
+| Padding: 1.2 MB of records occupied 1.8 MB, and a rewrite moved that by a fifth | A table ends just before an alignment boundary, with at most about 1/16 of padding. |
+| A compaction keeps one partly merged table per run: up to 64 MB, against the smallest production reserve of 8 MB | A table is at most 1/1024 of the region. |
+| A manifest or a snapshot install took the range that a table was sized for | Manifests use their own area on a full disk, and background work waits for an install. |
+| Handles, `setattr`, longer names and reply records | A second threshold refuses them, at a quarter of the reserve. |
+
+Only the first was observed; reading the code found the others. Two further changes keep a full shard fast enough: a
+checkpoint merges up to 16 waiting memtables, and compaction waits for a commit only when free ranges are scarce. All
+were made together, so no gain is known alone. Seeds 10000 to 10299 then pass. Packing frees space, so 60 more seeds ran
+with 52,000 files instead of 30,000; they pass too. Seed 10012 answers `ENOSPC` 3,765 and 17,306 times in the two.
+
+Making all background work wait for an install was wrong: behind a stalled install the log filled for good (seed 280 of
+the store's model test). A full log now ends the wait, and on a full disk aborts the install.
+
+The thresholds now apply to the tables of the durable manifest instead of the allocator's free space, which includes
+compaction outputs and pinned tables. The fill test no longer needs its 0.5% beyond the threshold.
+
+Each new client still adds one reply record, because it must be able to remove files. Enough of them use up any reserve.
 
 ## Can a follower's full log stop a shard?
 

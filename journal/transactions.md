@@ -30,15 +30,19 @@ arrives. Three ids were tried on paper.
 The first version answered "retired" at once, from that number in memory, because the first participant had saved it.
 That was wrong: the answer also rests on the absence of a decision, and a deposed leader lacks its successor's. It told a
 middle participant to abort a committed rename, which then allowed a directory cycle. Reading the code found it, and
-`scenarios/cross-shard/vote-to-deposed-leader.scenario` reproduces it on both drivers. The model has one leader per shard
+`scenarios/cross-shard/vote-to-deposed-leader.scenario` reproduces it on both drivers. The model had one leader per shard
 at a time, and no simulated seed had reported it. Only a bound in the decider's own log rejects a vote now, once it is saved.
 
 A million simulated failovers missed it. The bug needs a deposed leader that other shards still reach, and every campaign
 partition cut a leader off from all servers. `within_shard` now cuts it off from its own shard only, and the embedded
 campaign uses it: seeds 0 to 1,499 pass, with 25,349 failovers. The guess that this fault alone would find the bug was
 wrong: with the fix reverted, the same seeds pass too. A middle participant must also miss the decision and repeat its vote
-to that leader before it steps down, which the scenario arranges with pauses. So the scenario remains the only regression
-test.
+to that leader before it steps down, which the scenario arranges with pauses.
+
+The bug is now the mutant `unsaved-retirement`. Random delays and losses by message type were rejected on paper, at an
+estimated 0.2% per fault. The `deposed-leader` fault orders the steps instead, on two random shards and with whatever
+transactions the load has: 5 of seeds 0 to 99 detect the mutant. In the model, the deciding shard's previous leader now
+keeps running. The protocol holds in 520,259 states per origin, and the search refutes the old rule.
 
 ## Correcting the lock set
 
