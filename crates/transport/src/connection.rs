@@ -72,8 +72,10 @@ pub(crate) struct Connection {
     /// `unparsed_input` may hold whole frames, and nothing is read until they are parsed.
     pub is_parse_suspended: bool,
     pub is_read_queued: bool,
-    /// Since when the connection has had unread input without a pause.
+    /// Since when the socket has had unread input without a pause.
     pub unread_since: Timestamp,
+    /// The value of `unread_since` before the last read.
+    pub unparsed_since: Timestamp,
     pub is_write_queued: bool,
     /// The kernel's buffer was full, and no write is attempted until it reports space.
     pub is_write_blocked: bool,
@@ -95,6 +97,7 @@ impl Connection {
             is_parse_suspended: false,
             is_read_queued: false,
             unread_since: Timestamp(0),
+            unparsed_since: Timestamp(0),
             is_write_queued: false,
             is_write_blocked: false,
             is_closing: false,

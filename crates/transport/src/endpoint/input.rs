@@ -56,7 +56,7 @@ pub(super) struct InputState {
     is_deferring_clients: bool,
     /// When the last wait for readiness ended.
     pub poll_time: Timestamp,
-    /// For how long the current connection has waited to be read to its end.
+    /// An upper bound on how long the current bytes have waited.
     delay: Duration,
     /// The frames parsed since the current connection was read.
     frame_count: usize,
@@ -93,7 +93,7 @@ impl InputState {
 
     pub fn queue_read(&mut self, id: ConnectionId, connection: &mut Connection) {
         if !connection.is_read_queued {
-            connection.unread_since = self.poll_time;
+            (connection.unread_since, connection.unparsed_since) = (self.poll_time, self.poll_time);
         }
         self.continue_read(id, connection);
     }
@@ -196,12 +196,17 @@ impl Endpoint {
         let input = &mut self.input;
         connection.is_read_queued = false;
         input.read_buffer.clear();
-        if std::mem::take(&mut connection.is_parse_suspended)
-            || connection.read_input(&mut input.read_buffer)?
-        {
+        if std::mem::take(&mut connection.is_parse_suspended) {
             input.continue_read(id, connection);
+        } else {
+            connection.unparsed_since = connection.unread_since;
+            if connection.read_input(&mut input.read_buffer)? {
+                input.continue_read(id, connection);
+            } else {
+                connection.unread_since = input.poll_time;
+            }
         }
-        input.delay = input.poll_time - connection.unread_since;
+        input.delay = input.poll_time - connection.unparsed_since;
         if connection.origin.is_client() {
             let cost_bytes = READ_COST_BYTES + input.read_buffer.len();
             input.client_budget_bytes = input.client_budget_bytes.saturating_sub(cost_bytes);
@@ -260,5 +265,46 @@ impl Endpoint {
         self.input.parse_offset = end;
         self.input.frame_count += 1;
         Ok(parsed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    /// Serves 10 batches that each exceed the frame budget, with `interval` between their reads.
+    fn count_overdue_frames(interval: Duration) -> usize {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        client.set_nodelay(true).unwrap();
+        // This stream blocks, so a read waits for its batch.
+        let stream = mio::net::TcpStream::from_std(listener.accept().unwrap().0);
+        let mut connection = Connection::new(stream, None, Origin::Accepted(Identity::Client));
+        let mut endpoint = Endpoint::new().unwrap();
+        endpoint.input.queue_read(ConnectionId(1), &mut connection);
+        endpoint.insert_connection(ConnectionId(1), connection).unwrap();
+        let mut overdue_count = 0;
+        for _ in 0..10 {
+            let mut frame_count = CLIENT_BUDGET_FRAMES + 1;
+            client.write_all(&[0; HEADER_BYTES].repeat(frame_count)).unwrap();
+            while frame_count > 0 {
+                endpoint.input.start_iteration(true, false);
+                while endpoint.next_event().is_some() {
+                    frame_count -= 1;
+                    overdue_count += usize::from(endpoint.is_frame_overdue());
+                }
+            }
+            endpoint.input.poll_time = endpoint.input.poll_time + interval;
+        }
+        overdue_count
+    }
+
+    #[test]
+    fn a_busy_connection_is_overdue_only_if_its_socket_was_not_drained_in_time() {
+        assert_eq!(count_overdue_frames(MAX_INPUT_DELAY / 2), 0);
+        assert_ne!(count_overdue_frames(MAX_INPUT_DELAY * 2), 0);
     }
 }
