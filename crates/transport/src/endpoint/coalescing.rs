@@ -54,6 +54,10 @@ impl Coalescer {
         is_due
     }
 
+    pub fn is_active(&self) -> bool {
+        self.is_active
+    }
+
     pub fn record_input(&mut self, connection: ConnectionId, client: ClientId) {
         self.input_count += 1;
         self.sessions.insert((connection, client));

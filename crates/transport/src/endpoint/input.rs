@@ -24,6 +24,8 @@ const CLIENT_BUDGET_TIME: Duration = Duration::from_millis(4);
 /// Without this limit, all requests of a closed loop travel as one batch, and the leader, the
 /// followers and the client take turns. Smaller batches overlap; each costs a few system calls.
 const CLIENT_BUDGET_FRAMES: usize = 128;
+/// Sparse traffic is not a closed loop, so only the system calls count.
+const SPARSE_BUDGET_FRAMES: usize = 512;
 /// Below the clients' retransmission timeout, so that an overloaded server executes few copies.
 const MAX_INPUT_DELAY: Duration = Duration::from_millis(250);
 /// The first frames of a read are never overdue. A refusal needs the same system calls as a reply,
@@ -61,7 +63,7 @@ pub(super) struct InputState {
     /// The frames parsed since the current connection was read.
     frame_count: usize,
     client_budget_bytes: usize,
-    client_frame_count: usize,
+    client_budget_frames: usize,
     /// Set by the first client input of an iteration.
     client_deadline: Option<Timestamp>,
     /// The connection whose bytes are being parsed.
@@ -109,21 +111,22 @@ impl InputState {
         }
     }
 
-    pub fn start_iteration(&mut self, reads_clients: bool) {
+    pub fn start_iteration(&mut self, reads_clients: bool, is_sparse: bool) {
         self.is_deferring_clients = !reads_clients;
         self.priority_queue.due_count = self.priority_queue.ids.len();
         self.handshake_queue.due_count =
             self.handshake_queue.ids.len().min(MAX_HANDSHAKE_READS_PER_ITERATION);
         self.client_queue.due_count = self.client_queue.ids.len();
         self.client_budget_bytes = CLIENT_BUDGET_BYTES;
-        self.client_frame_count = 0;
+        self.client_budget_frames =
+            if is_sparse { SPARSE_BUDGET_FRAMES } else { CLIENT_BUDGET_FRAMES };
         self.client_deadline = None;
     }
 
     fn is_client_budget_exhausted(&mut self) -> bool {
         let now = read_clock();
         now >= *self.client_deadline.get_or_insert(now + CLIENT_BUDGET_TIME)
-            || self.client_frame_count == CLIENT_BUDGET_FRAMES
+            || self.client_budget_frames == 0
     }
 
     fn pop_due(&mut self) -> Option<ConnectionId> {
@@ -259,7 +262,7 @@ impl Endpoint {
             connection.origin = Origin::Accepted(identity);
             Parsed::Hello(identity)
         } else {
-            self.input.client_frame_count += usize::from(connection.origin.is_client());
+            self.input.client_budget_frames -= usize::from(connection.origin.is_client());
             Parsed::Frame(connection.origin.to_identity(), start..end)
         };
         self.input.parse_offset = end;

@@ -227,7 +227,8 @@ impl Endpoint {
         }
         self.coalescer.start_iteration(read_clock());
         self.serve_listener(is_listener_ready);
-        self.input.start_iteration(self.coalescer.admit_clients(has_client_backlog));
+        let reads_clients = self.coalescer.admit_clients(has_client_backlog);
+        self.input.start_iteration(reads_clients, self.coalescer.is_active());
         Ok(())
     }
 
