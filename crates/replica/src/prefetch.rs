@@ -9,17 +9,18 @@ use crate::{Input, Replica};
 impl Replica {
     /// Speeds up the handling of `inputs`. It is optional, and changes no result.
     pub fn prefetch_records(&mut self, inputs: &[Input]) {
-        if !self.host.node.is_serving() {
+        let Some(leader) = self.leader.as_ref().filter(|_| self.host.node.is_serving()) else {
             return;
-        }
+        };
+        let requests = inputs.iter().filter_map(|input| match input {
+            Input::Client { message: ClientMessage::Request(request), .. } => Some(request),
+            _ => None,
+        });
+        requests.clone().for_each(|request| leader.prefetch_session(request));
         let (shard, store) = (self.host.config.shard, self.host.node.store_mut());
         let keys = &mut self.prefetch_keys;
         keys.clear();
-        for input in inputs {
-            if let Input::Client { message: ClientMessage::Request(request), .. } = input {
-                append_named_keys(keys, &request.call.operation);
-            }
-        }
+        requests.for_each(|request| append_named_keys(keys, &request.call.operation));
         let mut children = Vec::new();
         while !keys.is_empty() {
             store.prefetch_records(keys.iter().map(|key| &**key), |key, value| {

@@ -84,6 +84,10 @@ impl Leader {
         }
     }
 
+    pub fn prefetch_session(&self, request: &Request) {
+        self.sessions.prefetch_session(request.id.client);
+    }
+
     pub(super) fn find_parked_request(
         &mut self,
         id: RequestId,

@@ -47,7 +47,9 @@ pub struct Session {
 impl Session {
     pub fn acknowledge_below(&mut self, sequence: Sequence) {
         self.acknowledged_below = self.acknowledged_below.max(sequence);
-        while let Some(oldest) = self.replies.first_entry()
+        // An empty map keeps its root node, and reading that is a CPU cache miss.
+        while !self.replies.is_empty()
+            && let Some(oldest) = self.replies.first_entry()
             && *oldest.key() < self.acknowledged_below
         {
             self.free_slots.push(oldest.remove().0);
@@ -111,6 +113,11 @@ impl Sessions {
             Ok(ControlFlow::Continue(()))
         })?;
         Ok(vacant_entry.insert(session))
+    }
+
+    /// The CPU cache misses of consecutive calls overlap.
+    pub fn prefetch_session(&self, client: ClientId) {
+        std::hint::black_box(self.0.get(&client).map(|session| session.is_evicted));
     }
 
     fn get_loaded(&mut self, client: ClientId) -> &mut Session {
