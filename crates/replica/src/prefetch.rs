@@ -20,7 +20,14 @@ impl Replica {
         let (shard, store) = (self.host.config.shard, self.host.node.store_mut());
         let keys = &mut self.prefetch_keys;
         keys.clear();
-        requests.for_each(|request| append_named_keys(keys, &request.call.operation));
+        let mut last_directory = None;
+        for request in requests {
+            if let Some(directory) = append_named_keys(keys, &request.call.operation)
+                && last_directory.replace(directory) != Some(directory)
+            {
+                keys.push(Key::for_inode(directory));
+            }
+        }
         let mut children = Vec::new();
         while !keys.is_empty() {
             store.prefetch_records(keys.iter().map(|key| &**key), |key, value| {
@@ -32,19 +39,25 @@ impl Replica {
     }
 }
 
-/// Covers the frequent operations only.
-fn append_named_keys(keys: &mut Vec<Key>, operation: &Operation) {
+/// Returns the directory that `operation` searches. Covers the frequent operations only.
+fn append_named_keys(keys: &mut Vec<Key>, operation: &Operation) -> Option<InodeId> {
     match operation {
         Operation::Lookup { parent, name }
         | Operation::Unlink { parent, name }
-        | Operation::Rename { parent, name, .. } => keys.push(Key::for_entry(*parent, name)),
+        | Operation::Rename { parent, name, .. } => {
+            keys.push(Key::for_entry(*parent, name));
+            Some(*parent)
+        }
         Operation::Create { parent, name, id, .. } => {
-            keys.extend([Key::for_entry(*parent, name), Key::for_inode(*id)])
+            keys.extend([Key::for_entry(*parent, name), Key::for_inode(*id)]);
+            Some(*parent)
         }
         Operation::Getattr { inode } | Operation::Setattr { inode, .. } => {
-            keys.push(Key::for_inode(*inode))
+            keys.push(Key::for_inode(*inode));
+            None
         }
-        _ => {}
+        Operation::Readdir { directory, .. } => Some(*directory),
+        _ => None,
     }
 }
 
