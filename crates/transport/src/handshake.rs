@@ -47,6 +47,7 @@ impl Connector {
 }
 
 /// What is needed to accept connections. See [`Secrets::create_acceptor`].
+#[derive(Clone)]
 pub struct Acceptor {
     pub(crate) secrets: Secrets,
     pub(crate) tls: Option<Arc<rustls::ServerConfig>>,

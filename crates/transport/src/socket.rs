@@ -6,7 +6,7 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
-use rustix::io::Errno;
+use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -16,12 +16,17 @@ const LISTEN_BACKLOG: i32 = 65_535;
 /// partition does not wait for TCP's exponential backoff. Retransmissions are then at most 2 s apart.
 const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const DESCRIPTOR_TABLE_SIZE: u64 = 16_384;
 
 /// Raises the soft limit on open descriptors to the hard limit, and returns the result.
 pub fn raise_descriptor_limit() -> u64 {
     let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let result = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    result.map_or(current, |()| maximum).unwrap_or(u64::MAX)
+    let limit = result.map_or(current, |()| maximum).unwrap_or(u64::MAX);
+    // In a process with threads, each doubling of the kernel's descriptor table waits for an RCU
+    // grace period. Growing it now keeps those waits out of a failover; a failure only forgoes that.
+    let _ = fcntl_dupfd_cloexec(io::stderr(), limit.min(DESCRIPTOR_TABLE_SIZE) as i32 - 1);
+    limit
 }
 
 /// A socket that is bound but does not listen. The kernel assigns its port to nobody else, the

@@ -1,8 +1,8 @@
 //! TLS 1.3 with one pinned certificate per cluster. It authenticates the listener; the role token
 //! authenticates the opener.
 //!
-//! Handshakes run on the event loop, thousands at once after a failover, so they use Ed25519 and
-//! X25519 and not the libraries' much slower default, P-384. See `journal/transport.md`.
+//! A failover causes thousands of handshakes at once, so they use Ed25519 and X25519 and
+//! not the libraries' much slower default, P-384. See `journal/transport.md`.
 
 use std::io::{BufRead, Write};
 use std::sync::Arc;

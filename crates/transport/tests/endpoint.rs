@@ -133,6 +133,15 @@ fn each_role_requires_its_own_token() {
 }
 
 #[test]
+fn tls_handshake_does_not_need_the_event_loop() {
+    let secrets = Secrets::generate(Some(TlsIdentity::generate().unwrap()));
+    let (_idle_endpoint, address) = open_listener(&secrets);
+    let connector = Secrets::generate(secrets.tls).create_connector(Identity::Client).unwrap();
+    let result = BlockingConnection::new(address, &connector).unwrap().call::<()>(&(), TIMEOUT);
+    assert!(result.unwrap_err().to_string().contains("the token is not valid for role"));
+}
+
+#[test]
 fn another_certificate_and_plaintext_are_refused() {
     let server = RepeatServer::start(Some(TlsIdentity::generate().unwrap()));
     let call_with =
@@ -255,10 +264,10 @@ fn slow_requests_end_the_iteration_and_keep_their_order() {
 
 #[test]
 fn reserved_port_refuses_connections_between_its_listeners() {
-    let secrets = Secrets::generate(None);
     let reservation = PortReservation::new(get_any_port()).unwrap();
     let address = reservation.address();
-    for _ in 0..2 {
+    for tls in [None, Some(TlsIdentity::generate().unwrap()), None] {
+        let secrets = Secrets::generate(tls);
         assert!(PortReservation::new(address).is_err());
         assert!(TcpStream::connect(address).is_err());
         let mut endpoint = Endpoint::new().unwrap();

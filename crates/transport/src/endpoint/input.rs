@@ -194,6 +194,20 @@ impl Endpoint {
         }
     }
 
+    /// Removes the connection of the last event, with its unparsed input, for another endpoint.
+    pub(super) fn detach_connection(&mut self, id: ConnectionId) -> Connection {
+        assert_eq!(self.input.current.take(), Some(id));
+        let Connection { mut stream, tls, origin, .. } =
+            self.remove_connection(id).expect("the current connection is open");
+        self.poll.registry().deregister(&mut stream).expect("an open connection is registered");
+        let unparsed_input = self.input.take_unparsed_bytes();
+        Connection {
+            unparsed_input,
+            is_parse_suspended: true,
+            ..Connection::new(stream, tls, origin)
+        }
+    }
+
     fn read_connection(&mut self, id: ConnectionId) -> Result<(), CloseReason> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(()) };
         let input = &mut self.input;

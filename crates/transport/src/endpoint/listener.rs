@@ -9,14 +9,15 @@ use flushline_protocol::{ConnectionId, Timestamp};
 use mio::Interest;
 use mio::net::{TcpListener, TcpStream};
 
-use super::{Endpoint, LISTENER_TOKEN};
+use super::handshake_pool::HandshakePool;
+use super::{Endpoint, Event, LISTENER_TOKEN};
 use crate::connection::{Connection, Origin};
 use crate::tls::TlsSession;
 use crate::{Acceptor, CloseReason, HANDSHAKE_TIMEOUT, read_clock, socket};
 
 const MAX_ACCEPTS_PER_ITERATION: usize = 64;
 /// An unauthenticated connection is closed once this many later ones have been accepted.
-const MAX_PENDING_HANDSHAKES: usize = 8192;
+pub(super) const MAX_PENDING_HANDSHAKES: usize = 8192;
 /// The delay after `accept` fails, for example because the process has no free descriptor.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -26,9 +27,23 @@ pub(super) struct Listener {
     /// Set while the kernel's queue may hold connections, which it does not report again.
     next_accept_time: Option<Timestamp>,
     handshake_deadlines: VecDeque<(Timestamp, ConnectionId)>,
+    max_pending_count: usize,
+    /// If present, it accepts the connections instead of this endpoint.
+    handshake_pool: Option<HandshakePool>,
 }
 
 impl Listener {
+    pub fn new(socket: TcpListener, acceptor: Acceptor, max_pending_count: usize) -> Self {
+        Self {
+            socket,
+            acceptor,
+            next_accept_time: None,
+            handshake_deadlines: VecDeque::new(),
+            max_pending_count,
+            handshake_pool: None,
+        }
+    }
+
     pub fn get_timeout(&self) -> Option<Duration> {
         let handshake_deadline = self.handshake_deadlines.front().map(|&(deadline, _)| deadline);
         let deadline = [self.next_accept_time, handshake_deadline].into_iter().flatten().min()?;
@@ -40,14 +55,41 @@ impl Endpoint {
     /// Accepts connections on `address`, and returns it with port 0 resolved.
     pub fn listen(&mut self, address: SocketAddr, acceptor: Acceptor) -> io::Result<SocketAddr> {
         assert!(self.listener.is_none(), "an endpoint has at most one listener");
-        let mut socket = socket::open_listener(address, acceptor.tls.is_some())?;
-        self.poll.registry().register(&mut socket, LISTENER_TOKEN, Interest::READABLE)?;
-        let handshake_deadlines = VecDeque::new();
-        let listener = Listener { socket, acceptor, next_accept_time: None, handshake_deadlines };
-        self.listener.insert(listener).socket.local_addr()
+        let socket = socket::open_listener(address, acceptor.tls.is_some())?;
+        let address = socket.local_addr()?;
+        let mut listener = Listener::new(socket, acceptor, MAX_PENDING_HANDSHAKES);
+        if listener.acceptor.tls.is_some() {
+            let pool = HandshakePool::start(&listener.socket, &listener.acceptor, &self.waker)?;
+            listener.handshake_pool = Some(pool);
+            self.listener = Some(listener);
+        } else {
+            self.start_accepting(listener)?;
+        }
+        Ok(address)
+    }
+
+    pub(super) fn start_accepting(&mut self, mut listener: Listener) -> io::Result<()> {
+        self.poll.registry().register(&mut listener.socket, LISTENER_TOKEN, Interest::READABLE)?;
+        self.listener = Some(listener);
+        Ok(())
+    }
+
+    fn attach_authenticated_connections(&mut self) {
+        while let Some(Listener { handshake_pool: Some(pool), .. }) = &self.listener
+            && let Some(mut connection) = pool.take_connection()
+        {
+            let id = self.allocate_id();
+            let identity = connection.origin.to_identity().expect("it has authenticated");
+            self.input.queue_read(id, &mut connection);
+            match self.insert_connection(id, connection) {
+                Ok(()) => self.close_events.push_back(Event::Accepted { connection: id, identity }),
+                Err(error) => tracing::warn!(%error, "cannot register a connection"),
+            }
+        }
     }
 
     pub(super) fn serve_listener(&mut self, is_ready: bool) {
+        self.attach_authenticated_connections();
         let has_work = |listener: &mut Listener| {
             is_ready
                 || listener.next_accept_time.is_some()
@@ -58,7 +100,7 @@ impl Endpoint {
         if is_ready || listener.next_accept_time.is_some_and(|time| time <= now) {
             listener.next_accept_time = self.accept_connections(&mut listener, now);
         }
-        self.expire_handshakes(&mut listener.handshake_deadlines, now);
+        self.expire_handshakes(&mut listener, now);
         self.listener = Some(listener);
     }
 
@@ -93,15 +135,12 @@ impl Endpoint {
         Ok(id)
     }
 
-    fn expire_handshakes(
-        &mut self,
-        deadlines: &mut VecDeque<(Timestamp, ConnectionId)>,
-        now: Timestamp,
-    ) {
+    fn expire_handshakes(&mut self, listener: &mut Listener, now: Timestamp) {
+        let deadlines = &mut listener.handshake_deadlines;
         while let Some(&(deadline, id)) = deadlines.front() {
             let origin = self.connections.get(&id).map(|connection| connection.origin);
             if origin == Some(Origin::Unauthenticated) {
-                if now < deadline && deadlines.len() <= MAX_PENDING_HANDSHAKES {
+                if now < deadline && deadlines.len() <= listener.max_pending_count {
                     break;
                 }
                 self.remove_connection(id);

@@ -4,6 +4,7 @@
 //! `None`. It reads each connection at most once, and the next `wait` writes each at most once.
 
 mod coalescing;
+mod handshake_pool;
 mod input;
 mod listener;
 
