@@ -148,10 +148,14 @@ impl<T> ClientCore<T> {
     pub fn handle_disconnect(&mut self, now: Timestamp, route: Route) {
         self.shared.now = now;
         let Route { group, replica: ReplicaId { shard, index } } = route;
+        if group == ConnectionGroup::default() {
+            self.shared.leader_mut(shard).end_subscription(index);
+            self.shared.schedule_probe(shard);
+        }
         if !self.shared.leader_mut(shard).is_latest_leader(index) {
             return;
         }
-        self.shared.leader_mut(shard).suspect_leader();
+        self.shared.leader_mut(shard).suspect_leader(index);
         let members = (group, ClientId(0))..=(group, ClientId(u64::MAX));
         for (_, client) in self.group_members.range(members) {
             let session = self.sessions.get_mut(client).expect("group members are open");
@@ -202,7 +206,7 @@ impl<T> ClientCore<T> {
         let leader = self.shared.leader_mut(sender.shard);
         // Whatever went to an earlier leader was sent again when the latest one was adopted.
         if leader.is_latest_leader(sender.index) {
-            leader.suspect_leader();
+            leader.suspect_leader(sender.index);
             leader.backlog.defer_session(client);
         }
         // Within a term only a probe confirms the leader, which limits the rate of retries.

@@ -1,7 +1,8 @@
 //! What a core knows of one shard's leader, and when it asks the replicas.
 //!
 //! Only a replica's claim about itself is adopted. A follower keeps naming a dead leader until its
-//! election timeout, and a probe reaches every replica in the same round trip anyway.
+//! election timeout, and a probe reaches every replica in the same round trip anyway. A probe also
+//! subscribes its connection to the replica's elections, so an outage needs no polling.
 
 use std::time::Duration;
 
@@ -12,8 +13,10 @@ use crate::backlog::{Backlog, MAX_RESUME_TIME};
 /// Probing starts once a shard with pending operations has sent no saved result for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(4);
+/// The interval for a subscribed connection, on which a probe only repairs a lost message.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(250);
-/// The probe interval is this fraction of the silence so far, so it prolongs a stall by at most 3%.
+/// After a refusal or a broken connection, the probe interval is this fraction of the silence so
+/// far, so it prolongs a stall by at most 3%.
 const PROBE_INTERVAL_DIVISOR: u32 = 32;
 /// The most pending operations on a shard with a leader. A shared connection can queue more than
 /// that serves within the operation timeout before the first refusal comes back.
@@ -26,6 +29,12 @@ const MAX_OVERLOADED_OPERATIONS: usize = 512;
 /// The most pending operations on a shard that count as the backlog of an ordinary outage.
 const MAX_BACKLOG_OPERATIONS: usize = 8192;
 
+#[derive(Clone, Copy, Default)]
+struct ProbeState {
+    last_probe: Option<Timestamp>,
+    is_subscribed: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct LeaderTracker {
     /// The latest replica that claimed to lead.
@@ -36,7 +45,8 @@ pub(crate) struct LeaderTracker {
     last_overload: Option<Timestamp>,
     last_leader_change: Option<Timestamp>,
     silent_since: Timestamp,
-    last_probe: Option<Timestamp>,
+    /// Indexed by replica.
+    probes: Vec<ProbeState>,
     /// The time of this shard's entry in the timer queue.
     pub(crate) timer: Option<Timestamp>,
     /// Sessions that must send their requests again even if the same leader is confirmed.
@@ -49,6 +59,10 @@ pub(crate) enum Confirmation {
 }
 
 impl LeaderTracker {
+    pub(crate) fn new(replica_count: u8) -> Self {
+        Self { probes: vec![ProbeState::default(); replica_count.into()], ..Self::default() }
+    }
+
     pub(crate) fn term(&self) -> Term {
         self.claim.term
     }
@@ -106,8 +120,14 @@ impl LeaderTracker {
         self.silent_since = now;
     }
 
-    pub(crate) fn suspect_leader(&mut self) {
+    /// A leader announces its term only once, so a probe has to confirm it.
+    pub(crate) fn suspect_leader(&mut self, leader: ReplicaIndex) {
         self.is_confirmed = false;
+        self.end_subscription(leader);
+    }
+
+    pub(crate) fn end_subscription(&mut self, replica: ReplicaIndex) {
+        self.probes[usize::from(replica.0)].is_subscribed = false;
     }
 
     pub(crate) fn handle_hint(
@@ -136,20 +156,27 @@ impl LeaderTracker {
         if self.pending_count == 0 {
             return None;
         }
-        let timeout = if self.is_confirmed { SILENCE_TIMEOUT } else { Duration::ZERO };
-        let repeat_time = self.last_probe.map(|last_probe| {
-            let interval = (last_probe - self.silent_since) / PROBE_INTERVAL_DIVISOR;
-            last_probe + interval.clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL)
-        });
-        repeat_time.max(Some(self.silent_since + timeout))
+        self.probes.iter().map(|&probe| self.compute_due_time(probe)).min()
     }
 
-    /// Returns whether a probe is due, and then counts it as sent.
-    pub(crate) fn start_probe(&mut self, now: Timestamp) -> bool {
-        let is_due = self.compute_probe_time().is_some_and(|time| time <= now);
+    /// Returns whether a probe of `replica` is due, and then counts it as sent.
+    pub(crate) fn start_probe(&mut self, now: Timestamp, replica: ReplicaIndex) -> bool {
+        let index = usize::from(replica.0);
+        let is_due = self.pending_count > 0 && self.compute_due_time(self.probes[index]) <= now;
         if is_due {
-            self.last_probe = Some(now);
+            self.probes[index] = ProbeState { last_probe: Some(now), is_subscribed: true };
         }
         is_due
+    }
+
+    fn compute_due_time(&self, probe: ProbeState) -> Timestamp {
+        let timeout = if self.is_confirmed { SILENCE_TIMEOUT } else { Duration::ZERO };
+        let Some(last_probe) = probe.last_probe else { return self.silent_since + timeout };
+        if probe.is_subscribed {
+            return last_probe.max(self.silent_since) + MAX_PROBE_INTERVAL;
+        }
+        let interval = (last_probe - self.silent_since) / PROBE_INTERVAL_DIVISOR;
+        let repeat_time = last_probe + interval.clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+        repeat_time.max(self.silent_since + timeout)
     }
 }

@@ -54,7 +54,9 @@ impl<T> Shared<T> {
             outputs: VecDeque::new(),
             grant_events: VecDeque::new(),
             random: Random::new(config.grant_client.0),
-            leaders: (0..config.shard_count).map(|_| LeaderTracker::default()).collect(),
+            leaders: (0..config.shard_count)
+                .map(|_| LeaderTracker::new(config.replica_count))
+                .collect(),
             id_pools: (0..config.shard_count).map(|_| IdPool::default()).collect(),
             config,
         }
@@ -124,10 +126,9 @@ impl<T> Shared<T> {
 
     pub(crate) fn handle_probe_timer(&mut self, shard: ShardId) {
         let now = self.now;
-        let leader = self.leader_mut(shard);
-        leader.timer = None;
-        if leader.start_probe(now) {
-            for index in (0..self.config.replica_count).map(ReplicaIndex) {
+        self.leader_mut(shard).timer = None;
+        for index in (0..self.config.replica_count).map(ReplicaIndex) {
+            if self.leader_mut(shard).start_probe(now, index) {
                 let replica = ReplicaId { shard, index };
                 let route = Route { group: ConnectionGroup::default(), replica };
                 self.outputs.push_back(Output::Send { route, message: ClientMessage::FindLeader });

@@ -18,7 +18,7 @@ pub const SESSION_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientMessage {
     Request(Request),
-    /// Answered with [`ServerMessage::Leader`].
+    /// Answered with [`ServerMessage::Leader`] at once, and again whenever the replica is elected.
     FindLeader,
 }
 

@@ -16,6 +16,7 @@ pub enum PeerMessage {
     Transaction(Box<TransactionMessage>),
     FindLeader,
     /// Answers `FindLeader`, or a transaction message that reached a replica that is not serving.
+    /// The replica sends it again when it is next elected.
     Leader(LeaderHint),
 }
 

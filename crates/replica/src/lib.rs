@@ -7,6 +7,7 @@
 //! frontier covers the log entry that the result depends on.
 
 mod admin;
+mod announcer;
 mod deferred;
 mod gate;
 mod host;

@@ -11,6 +11,7 @@ use flushline_protocol::{
 use rustc_hash::FxHashSet;
 
 use crate::admin::Scans;
+use crate::announcer::Announcer;
 use crate::deferred::{DeferredInputs, get_fsync_requester};
 use crate::gate::{CrashScope, Gate, Requester};
 use crate::host::Host;
@@ -33,6 +34,7 @@ pub struct Replica {
     pub(crate) scans: Scans,
     /// A reused buffer.
     pub(crate) prefetch_keys: Vec<Key>,
+    announcer: Announcer,
     deferred: DeferredInputs,
     /// The state in which the inputs in `deferred` were deferred.
     deferral_state: ServingState,
@@ -62,6 +64,7 @@ impl Replica {
             leader: None,
             scans: Scans::default(),
             prefetch_keys: Vec::new(),
+            announcer: Announcer::default(),
             deferred: DeferredInputs::default(),
             deferral_state: ServingState::NotLeading,
             closed_connections: FxHashSet::default(),
@@ -104,6 +107,7 @@ impl Replica {
         self.resume_deferred_inputs();
         self.host.node.advance(now);
         self.drain_node();
+        self.announcer.announce_election(&mut self.host);
         self.resume_deferred_inputs();
     }
 
@@ -184,6 +188,7 @@ impl Replica {
                 self.deferred.push(host.now, input, &mut host.gate);
             }
             Input::Client { connection, message: ClientMessage::FindLeader } => {
+                self.announcer.clients.insert(connection);
                 host.gate.send_hint_to_client(connection, host.leader_hint())
             }
             Input::Client { connection, message: ClientMessage::Request(request) } => {
@@ -200,6 +205,8 @@ impl Replica {
                 if peer.shard == host.config.shard {
                     host.node.handle_peer_reset(host.now, peer.index);
                     self.drain_node();
+                } else if let Some(leader) = &mut self.leader {
+                    leader.handle_peer_reset(peer);
                 }
             }
             Input::Disk(completion) => {
@@ -230,6 +237,7 @@ impl Replica {
             }
             (PeerMessage::Leader(_), None) => {}
             (PeerMessage::FindLeader | PeerMessage::Transaction(_), _) => {
+                self.announcer.peers.insert(from);
                 host.gate.send_hint_to_peer(from, host.leader_hint())
             }
         }
@@ -296,6 +304,7 @@ impl Replica {
         let is_closed = |connection| closed_connections.contains(&connection);
         host.gate.unwind_abandoned(host.now, is_closed);
         self.deferred.unwind_abandoned(host.now, is_closed, &mut host.gate);
+        self.announcer.clients.retain(|&connection| !is_closed(connection));
         self.scans.retry_all(host);
         if let Some(leader) = &mut self.leader {
             leader.unwind_abandoned(host, is_closed);

@@ -151,10 +151,16 @@ impl Fixture {
         );
     }
 
-    /// Makes replica 1 the leader of `shard` in term 2, and gives the core 40 ms to find it.
+    /// Makes replica 1 the leader of `shard` in term 2, which announces itself after 40 ms.
     pub fn fail_over(&mut self, shard: usize) {
-        self.hints[shard] = build_hint(2, 1);
+        self.hints[shard] = None;
         self.advance_ms(40);
+        self.announce_leader(shard, build_hint(2, 1));
+    }
+
+    pub fn announce_leader(&mut self, shard: usize, hint: Option<LeaderHint>) {
+        self.hints[shard] = hint;
+        self.send_message(ShardId(shard as u16), ServerMessage::Leader(hint.unwrap()));
     }
 
     pub fn advance_ms(&mut self, milliseconds: u64) {

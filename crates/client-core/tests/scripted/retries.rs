@@ -27,10 +27,9 @@ fn silent_failover_costs_the_same_probes_for_any_session_count() {
         fixture.hints[0] = None;
         fixture.advance_ms(300);
         let [] = fixture.take_requests();
-        fixture.hints[0] = build_hint(2, 1);
-        fixture.advance_ms(10);
+        fixture.announce_leader(0, build_hint(2, 1));
         let resumed = fixture.take_all_requests();
-        assert!(resumed.iter().all(|request| (300..=310).contains(&request.age_ms)));
+        assert!(resumed.iter().all(|request| request.age_ms == 300));
         let mut second_attempts: Vec<_> = resumed.into_iter().map(clear_age).collect();
         assert_eq!(second_attempts.len(), first_attempts.len().min(4));
         for request in &first_attempts {
@@ -41,7 +40,31 @@ fn silent_failover_costs_the_same_probes_for_any_session_count() {
         assert_eq!(second_attempts, first_attempts);
         fixture.probe_count
     });
-    assert_eq!(single, many);
+    // Each of the three replicas is probed at the start, and after 250 ms of silence.
+    assert_eq!([single, many], [6, 6]);
+}
+
+#[test]
+fn probe_repairs_a_lost_announcement() {
+    let mut fixture = Fixture::new();
+    fixture.submit_sync(build_mutation(0));
+    let [_] = fixture.take_requests();
+    fixture.hints[0] = build_hint(2, 1);
+    fixture.advance_ms(250);
+    let [_] = fixture.take_requests();
+}
+
+#[test]
+fn broken_connection_to_a_follower_is_subscribed_again() {
+    let mut fixture = Fixture::new();
+    fixture.submit_sync(build_mutation(0));
+    fixture.advance_ms(100);
+    let [_] = fixture.take_requests();
+    fixture.hints[0] = build_hint(2, 1);
+    fixture.core.handle_disconnect(fixture.now, fixture.get_leader_route(ShardId(0)));
+    fixture.advance_ms(0);
+    let [_] = fixture.take_requests();
+    assert_eq!(fixture.probe_count, 4);
 }
 
 #[test]

@@ -13,7 +13,6 @@ use flushline_protocol::{
 use super::Leader;
 use super::locks::Lateness;
 use super::requests::build_reply_lock;
-use super::router::Router;
 use super::tasks::{Task, TaskResult, Wait};
 use super::transactions::list_participants;
 use crate::gate::Message;
@@ -99,6 +98,10 @@ impl Leader {
         }
     }
 
+    pub fn handle_peer_reset(&mut self, peer: ReplicaId) {
+        self.router.handle_peer_reset(peer);
+    }
+
     pub(super) fn run_fetch(
         &self,
         host: &mut Host,
@@ -162,7 +165,7 @@ impl Leader {
         for (shard, is_overdue) in is_overdue_by_shard {
             self.router.send_once(host, shard, Lsn(0), TransactionMessage::QueryResolved);
             if is_overdue {
-                Router::probe_shard(host, shard);
+                self.router.probe_shard(host, shard);
             }
         }
     }

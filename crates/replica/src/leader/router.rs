@@ -13,6 +13,8 @@ use crate::host::Host;
 
 /// After this long without an answer, ask every replica of the shard who leads.
 const PROBE_DELAY: Duration = Duration::from_millis(40);
+/// A replica that was asked announces its election, so asking again only repairs a lost message.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_RETRANSMIT_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRANSMIT_DELAY: Duration = Duration::from_secs(1);
 
@@ -35,6 +37,7 @@ struct Unanswered {
 pub struct Router {
     /// Indexed by shard.
     hints: Vec<LeaderHint>,
+    next_probe_times: BTreeMap<ReplicaId, Timestamp>,
     /// At most one for each parked request and each prepared transaction.
     unanswered: BTreeMap<Exchange, Unanswered>,
 }
@@ -66,7 +69,11 @@ fn send_to_leader(
 
 impl Router {
     pub fn new(shard_count: u16) -> Self {
-        Self { hints: vec![LeaderHint::default(); shard_count.into()], unanswered: BTreeMap::new() }
+        Self {
+            hints: vec![LeaderHint::default(); shard_count.into()],
+            next_probe_times: BTreeMap::new(),
+            unanswered: BTreeMap::new(),
+        }
     }
 
     /// Sends `message` to the leader of `shard` when `dependency` is saved.
@@ -128,13 +135,24 @@ impl Router {
             .values()
             .filter(|unanswered| now - unanswered.started_at >= PROBE_DELAY);
         for shard in overdue.map(|unanswered| unanswered.shard).collect::<BTreeSet<_>>() {
-            Self::probe_shard(host, shard);
+            self.probe_shard(host, shard);
         }
         self.retransmit_if(host, |unanswered| now >= unanswered.retransmit_at);
     }
 
-    pub fn probe_shard(host: &mut Host, shard: ShardId) {
-        iter_replicas(host, shard).for_each(|replica| host.gate.send_leader_query(replica));
+    pub fn probe_shard(&mut self, host: &mut Host, shard: ShardId) {
+        for replica in iter_replicas(host, shard) {
+            let probe_time = self.next_probe_times.entry(replica).or_default();
+            if host.now >= *probe_time {
+                *probe_time = host.now + PROBE_INTERVAL;
+                host.gate.send_leader_query(replica);
+            }
+        }
+    }
+
+    /// The next process of `peer` does not know that it was asked.
+    pub fn handle_peer_reset(&mut self, peer: ReplicaId) {
+        self.next_probe_times.remove(&peer);
     }
 
     fn retransmit_if(&mut self, host: &mut Host, predicate: impl Fn(&Unanswered) -> bool) {

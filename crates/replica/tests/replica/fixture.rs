@@ -54,6 +54,16 @@ impl Cluster {
     }
 
     pub fn start_with_store(shard_count: u16, store: StoreConfig) -> Self {
+        let mut cluster = Self::create_unelected(shard_count, store);
+        cluster.run_for(Duration::from_secs(1));
+        for shard in (0..shard_count).map(ShardId) {
+            let grant = build_request(0, 1, Operation::GrantIds { shard, count: MAX_GRANT_IDS });
+            assert!(matches!(cluster.call(grant)[..], [Ok(Outcome::Succeeded(_))]));
+        }
+        cluster
+    }
+
+    pub fn create_unelected(shard_count: u16, store: StoreConfig) -> Self {
         let dataset = Dataset::new(&NamespaceConfig::with_files(0), shard_count, 1);
         let start_shard = |shard| {
             let mut disk = DiskModel::new(Image::new(store.capacity_bytes), AtomicUnit::Bytes512);
@@ -62,19 +72,13 @@ impl Cluster {
             let config = ReplicaConfig { shard, shard_count, is_test: true, node };
             Shard { replica: Replica::new(config, Timestamp(0)), disk, stalled_flushes: None }
         };
-        let mut cluster = Self {
+        Self {
             now: Timestamp(0),
             shards: (0..shard_count).map(ShardId).map(start_shard).collect(),
             client_messages: Vec::new(),
             transaction_messages: Vec::new(),
             is_dropped: |_| false,
-        };
-        cluster.run_for(Duration::from_secs(1));
-        for shard in (0..shard_count).map(ShardId) {
-            let grant = build_request(0, 1, Operation::GrantIds { shard, count: MAX_GRANT_IDS });
-            assert!(matches!(cluster.call(grant)[..], [Ok(Outcome::Succeeded(_))]));
         }
-        cluster
     }
 
     pub fn send_input(&mut self, shard: u16, input: Input) {

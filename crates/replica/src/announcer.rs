@@ -1,0 +1,36 @@
+//! Tells everyone who has asked this replica for the leader when it is elected itself.
+//!
+//! Without this, each client process and each other shard would have to poll during an outage, at a
+//! total rate that grows with the cluster. See `journal/real-machines.md`.
+
+use std::collections::BTreeSet;
+
+use flushline_protocol::{ConnectionId, LeaderHint, ReplicaId};
+
+use crate::host::Host;
+
+#[derive(Default)]
+pub struct Announcer {
+    /// At most the open connections. They get every announcement.
+    pub clients: BTreeSet<ConnectionId>,
+    /// At most the replicas of the cluster. They get only the next one, as they may stop leading.
+    pub peers: BTreeSet<ReplicaId>,
+    announced_hint: LeaderHint,
+}
+
+impl Announcer {
+    /// Sends at most one announcement per term.
+    pub fn announce_election(&mut self, host: &mut Host) {
+        let hint = host.leader_hint();
+        if hint.leader != Some(host.config.node.index) || hint == self.announced_hint {
+            return;
+        }
+        self.announced_hint = hint;
+        for peer in std::mem::take(&mut self.peers) {
+            host.gate.send_hint_to_peer(peer, hint);
+        }
+        for &connection in &self.clients {
+            host.gate.send_hint_to_client(connection, hint);
+        }
+    }
+}
