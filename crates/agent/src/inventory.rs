@@ -5,7 +5,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use flushline_campaign::ClusterConfig;
-use flushline_transport::{ClusterDirectory, FileError, Secrets, read_toml};
+use flushline_transport::{ClusterDirectory, FileError, Linger, Secrets, read_toml};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::AgentError;
@@ -55,6 +55,8 @@ fn resolve_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SocketA
 #[serde(deny_unknown_fields)]
 struct InventoryFile {
     secrets: PathBuf,
+    #[serde(default)]
+    linger: Linger,
     agents: Vec<AgentEntry>,
 }
 
@@ -62,19 +64,20 @@ struct InventoryFile {
 #[derive(Clone)]
 pub struct Inventory {
     pub(crate) secrets: Secrets,
+    pub(crate) linger: Linger,
     pub(crate) agents: Vec<AgentEntry>,
 }
 
 impl Inventory {
     pub fn read_file(path: &Path) -> Result<Self, FileError> {
-        let InventoryFile { secrets, agents } = read_toml(path)?;
+        let InventoryFile { secrets, linger, agents } = read_toml(path)?;
         let mut addresses = BTreeSet::new();
         if let Some(agent) = agents.iter().find(|agent| !addresses.insert(agent.address)) {
             return Err(FileError::new(path, format!("`agents` lists {} twice", agent.address)));
         }
         let secrets =
             ClusterDirectory::new(path.with_file_name("").join(secrets)).load_secrets()?;
-        Ok(Self { secrets, agents })
+        Ok(Self { secrets, linger, agents })
     }
 
     pub fn count_load_agents(&self) -> usize {

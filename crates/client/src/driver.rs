@@ -76,10 +76,12 @@ impl<T> Driver<T> {
             (topology.shard_count(), topology.replica_count()),
             "config must match the topology"
         );
+        let mut endpoint = Endpoint::new()?;
+        endpoint.set_linger(topology.linger);
         Ok(Self {
             core: ClientCore::new(config),
             cluster,
-            endpoint: Endpoint::new()?,
+            endpoint,
             connections: FxHashMap::default(),
             routes: FxHashMap::default(),
         })

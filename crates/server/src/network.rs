@@ -65,6 +65,7 @@ impl Network {
     ) -> Result<Self, ServerError> {
         let address = topology.get_address(replica).ok_or(ServerError::UnknownReplica(replica))?;
         let mut endpoint = Endpoint::new()?;
+        endpoint.set_linger(topology.linger);
         endpoint
             .listen(address, secrets.create_acceptor()?)
             .map_err(|error| ServerError::Listen { address, error })?;

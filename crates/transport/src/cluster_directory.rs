@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use crate::{Connector, Identity, Secrets, TlsIdentity, Token};
+use crate::{Connector, Identity, Linger, Secrets, TlsIdentity, Token};
 
 const TOPOLOGY_FILE: &str = "topology.toml";
 const CLIENT_TOKEN_FILE: &str = "client.token";
@@ -36,11 +36,13 @@ impl FileError {
 }
 
 /// The address of every replica. All shards have the same number of replicas.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Topology {
     /// Indexed by shard, then by replica.
     pub shards: Vec<Vec<SocketAddr>>,
+    #[serde(default)]
+    pub linger: Linger,
 }
 
 impl Topology {

@@ -263,6 +263,25 @@ fn slow_requests_end_the_iteration_and_keep_their_order() {
 }
 
 #[test]
+fn linger_delays_a_message_and_ends_the_wait_when_it_is_due() {
+    let server = RepeatServer::start(None);
+    let mut client = Endpoint::new().unwrap();
+    client.set_linger(Linger { request_ms: 50, ..Linger::default() });
+    let connector = server.secrets.create_connector(Identity::Client).unwrap();
+    let connection = client.connect(server.address, &connector);
+    // The first request leaves with the handshake.
+    for min_latency in [Duration::ZERO, Duration::from_millis(50)] {
+        let start_time = read_clock();
+        client.send(connection, &("text", 1u16));
+        while !matches!(client.next_event(), Some(Event::Frame { .. })) {
+            client.wait(Some(TIMEOUT)).unwrap();
+            assert!(read_clock() - start_time < TIMEOUT);
+        }
+        assert!(read_clock() - start_time >= min_latency);
+    }
+}
+
+#[test]
 fn reserved_port_refuses_connections_between_its_listeners() {
     let reservation = PortReservation::new(get_any_port()).unwrap();
     let address = reservation.address();

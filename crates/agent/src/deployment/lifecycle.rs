@@ -58,7 +58,9 @@ impl Deployment {
         inventory: Option<&Inventory>,
     ) -> Result<Self, AgentError> {
         let mut manifest = load_manifest(directory)?;
-        if inventory.is_some_and(|inventory| inventory.agents != manifest.agents) {
+        if inventory.is_some_and(|inventory| {
+            (&inventory.agents, inventory.linger) != (&manifest.agents, manifest.linger)
+        }) {
             let message = "the inventory differs from the one with which the cluster was created";
             return Err(AgentError::InvalidRequest(message.into()));
         }
@@ -193,7 +195,7 @@ impl Deployment {
         let agents = agents.map(|(index, agent)| (agent.address, manifest.may_restart(index)));
         Ok(Self {
             directory: directory.clone(),
-            topology: Topology { shards: Vec::new() },
+            topology: Topology::default(),
             links: AgentLinks::connect(manifest.id, agents, &connector)?,
             connector,
             private_agent,
@@ -224,7 +226,8 @@ impl Deployment {
             self.call_many(requested.into_iter().map(build_request).enumerate())?;
         let addresses: BTreeMap<_, _> = replies.into_iter().flatten().collect();
         let addresses: Vec<_> = addresses.into_values().collect();
-        Ok(Topology { shards: addresses.chunks(cluster.replicas.into()).map(Vec::from).collect() })
+        let shards = addresses.chunks(cluster.replicas.into()).map(Vec::from).collect();
+        Ok(Topology { shards, linger: self.manifest.linger })
     }
 }
 

@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 
 use flushline_history::RunDirectory;
-use flushline_transport::{FileError, read_toml, write_toml};
+use flushline_transport::{FileError, Linger, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
 use crate::inventory::{AgentEntry, AgentRole, assign_replicas};
@@ -23,6 +23,8 @@ pub struct Manifest {
     /// The index in `agents` of each replica, in the cluster's flat order.
     pub assignment: Vec<usize>,
     pub agents: Vec<AgentEntry>,
+    #[serde(default)]
+    pub linger: Linger,
     pub config: DeploymentConfig,
 }
 
@@ -47,6 +49,7 @@ impl Manifest {
             has_private_agent: inventory.is_none(),
             assignment,
             agents,
+            linger: inventory.map(|inventory| inventory.linger).unwrap_or_default(),
             config,
         })
     }

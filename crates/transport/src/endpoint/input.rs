@@ -168,7 +168,7 @@ impl Endpoint {
     /// Returns the next event of this iteration. The caller may send and close between events.
     pub fn next_event(&mut self) -> Option<Event<'_>> {
         loop {
-            if let Some(event) = self.close_events.pop_front() {
+            if let Some(event) = self.queued_events.pop_front() {
                 return Some(event);
             }
             let Some(connection) = self.input.current else {

@@ -82,7 +82,9 @@ impl Endpoint {
             let identity = connection.origin.to_identity().expect("it has authenticated");
             self.input.queue_read(id, &mut connection);
             match self.insert_connection(id, connection) {
-                Ok(()) => self.close_events.push_back(Event::Accepted { connection: id, identity }),
+                Ok(()) => {
+                    self.queued_events.push_back(Event::Accepted { connection: id, identity })
+                }
                 Err(error) => tracing::warn!(%error, "cannot register a connection"),
             }
         }

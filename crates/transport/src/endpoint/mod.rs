@@ -6,6 +6,7 @@
 mod coalescing;
 mod handshake_pool;
 mod input;
+mod linger;
 mod listener;
 
 use std::collections::VecDeque;
@@ -23,6 +24,8 @@ use serde::Serialize;
 
 use self::coalescing::Coalescer;
 use self::input::InputState;
+pub use self::linger::Linger;
+use self::linger::{LingerQueue, MAX_LINGERING_BYTES};
 use self::listener::Listener;
 use crate::connection::{Connection, Origin};
 use crate::tls::TlsSession;
@@ -72,8 +75,9 @@ pub struct Endpoint {
     last_id: ConnectionId,
     input: InputState,
     coalescer: Coalescer,
+    linger_queue: LingerQueue,
     write_queue: Vec<ConnectionId>,
-    close_events: VecDeque<Event<'static>>,
+    queued_events: VecDeque<Event<'static>>,
     client_backlog_bytes: usize,
 }
 
@@ -89,10 +93,15 @@ impl Endpoint {
             last_id: ConnectionId(0),
             input: InputState::new(),
             coalescer: Coalescer::default(),
+            linger_queue: LingerQueue::default(),
             write_queue: Vec::new(),
-            close_events: VecDeque::new(),
+            queued_events: VecDeque::new(),
             client_backlog_bytes: 0,
         })
+    }
+
+    pub fn set_linger(&mut self, linger: Linger) {
+        self.linger_queue.config = linger;
     }
 
     pub fn waker(&self) -> Waker {
@@ -131,12 +140,13 @@ impl Endpoint {
     pub fn connect(&mut self, address: SocketAddr, connector: &Connector) -> ConnectionId {
         let id = self.allocate_id();
         if let Err(reason) = self.open_connection(id, address, connector) {
-            self.close_events.push_back(Event::Closed { connection: id, identity: None, reason });
+            self.queued_events.push_back(Event::Closed { connection: id, identity: None, reason });
         }
         id
     }
 
-    /// Queues `message` for the next flush. Does nothing if the connection has closed.
+    /// Queues `message` for the first flush after its [`Linger`]. Does nothing if the connection has
+    /// closed.
     pub fn send<T: Serialize + ?Sized>(&mut self, id: ConnectionId, message: &T) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let is_overflow = if connection.origin.is_client() {
@@ -149,9 +159,15 @@ impl Endpoint {
         if is_overflow {
             return self.fail_connection(id, CloseReason::OutputOverflow);
         }
+        let starts_batch = connection.output.is_empty();
         connection.output.reserve(INITIAL_OUTPUT_BYTES);
         frame::append_message(message, &mut connection.output);
-        queue_write(&mut self.write_queue, id, connection);
+        let delay = self.linger_queue.get_delay(connection.origin, self.listener.is_some());
+        if delay.is_zero() || connection.output.len() >= MAX_LINGERING_BYTES {
+            queue_write(&mut self.write_queue, id, connection);
+        } else if starts_batch {
+            self.linger_queue.schedule_write(id, delay);
+        }
     }
 
     /// Reports that a frame of `connection` was a request of `client`, or a reply to it. These calls
@@ -168,7 +184,7 @@ impl Endpoint {
     /// Discards the connection's unsent output and unread input. It produces no further event.
     pub fn close(&mut self, id: ConnectionId) {
         if self.remove_connection(id).is_none() {
-            self.close_events.retain(
+            self.queued_events.retain(
                 |event| !matches!(event, Event::Closed { connection, .. } if *connection == id),
             );
         }
@@ -182,6 +198,11 @@ impl Endpoint {
 
     /// Writes queued messages, those for clients last. [`Self::wait`] does this too.
     pub fn flush(&mut self) {
+        while let Some(id) = self.linger_queue.pop_due() {
+            if let Some(connection) = self.connections.get_mut(&id) {
+                queue_write(&mut self.write_queue, id, connection);
+            }
+        }
         let mut queue = std::mem::take(&mut self.write_queue);
         for includes_clients in [false, true] {
             queue.retain(|&id| !self.write_connection(id, includes_clients));
@@ -194,10 +215,12 @@ impl Endpoint {
     /// event or a wakeup may wait for up to a millisecond, and a client's input for a few.
     pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         self.flush();
-        let has_work = self.input.has_work() || !self.close_events.is_empty();
+        let has_work = self.input.has_work() || !self.queued_events.is_empty();
         let has_client_backlog = self.input.has_client_backlog();
         let listener_timeout = self.listener.as_ref().and_then(Listener::get_timeout);
-        let timeouts = [timeout, listener_timeout, has_work.then_some(Duration::ZERO)];
+        let linger_timeout = self.linger_queue.get_timeout();
+        let timeouts =
+            [timeout, listener_timeout, linger_timeout, has_work.then_some(Duration::ZERO)];
         let mut timeout = timeouts.into_iter().flatten().min();
         if timeout != Some(Duration::ZERO) {
             // Input does not wake a thread that sleeps outside `poll`.
@@ -297,7 +320,7 @@ impl Endpoint {
             tracing::debug!(%reason, "handshake failed");
         } else {
             let identity = connection.origin.to_identity();
-            self.close_events.push_back(Event::Closed { connection: id, identity, reason });
+            self.queued_events.push_back(Event::Closed { connection: id, identity, reason });
         }
     }
 }

@@ -1,0 +1,72 @@
+//! Delays a connection's first unsent message, so that later ones share its packet.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use flushline_protocol::{ConnectionId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::connection::Origin;
+use crate::{Identity, read_clock};
+
+/// This much output is written at once.
+pub(super) const MAX_LINGERING_BYTES: usize = 16 << 10;
+
+/// For how long each kind of message waits for others.
+///
+/// The default is no delay, because it adds directly to latency. Set it when the machines' packet
+/// rate is the limit: with many shards, each connection is too idle to form batches by itself.
+/// `journal/real-machines.md` has the gains.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Linger {
+    /// From a client.
+    pub request_ms: u8,
+    /// To a client.
+    pub reply_ms: u8,
+    /// Between servers. Heartbeats and votes wait too.
+    #[serde(deserialize_with = "deserialize_peer_ms")]
+    pub peer_ms: u8,
+}
+
+/// A round trip then fits in one heartbeat interval.
+const MAX_PEER_MS: u8 = 20;
+
+fn deserialize_peer_ms<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u8, D::Error> {
+    Some(u8::deserialize(deserializer)?)
+        .filter(|&peer_ms| peer_ms <= MAX_PEER_MS)
+        .ok_or_else(|| serde::de::Error::custom(format!("`peer_ms` must be 0 to {MAX_PEER_MS}")))
+}
+
+#[derive(Default)]
+pub(super) struct LingerQueue {
+    pub config: Linger,
+    /// One entry for each batch that started within the longest delay.
+    deadlines: BinaryHeap<Reverse<(Timestamp, ConnectionId)>>,
+}
+
+impl LingerQueue {
+    pub fn get_delay(&self, origin: Origin, is_server: bool) -> Duration {
+        let delay_ms = match origin {
+            Origin::Outgoing if !is_server => self.config.request_ms,
+            Origin::Outgoing | Origin::Accepted(Identity::Peer(_)) => self.config.peer_ms,
+            Origin::Accepted(Identity::Client) => self.config.reply_ms,
+            Origin::Accepted(Identity::Admin) | Origin::Unauthenticated => 0,
+        };
+        Duration::from_millis(delay_ms.into())
+    }
+
+    pub fn schedule_write(&mut self, id: ConnectionId, delay: Duration) {
+        self.deadlines.push(Reverse((read_clock() + delay, id)));
+    }
+
+    pub fn get_timeout(&self) -> Option<Duration> {
+        self.deadlines.peek().map(|&Reverse((deadline, _))| deadline - read_clock())
+    }
+
+    pub fn pop_due(&mut self) -> Option<ConnectionId> {
+        self.get_timeout().filter(Duration::is_zero)?;
+        self.deadlines.pop().map(|Reverse((_, id))| id)
+    }
+}
