@@ -41,8 +41,11 @@ fn each_customer_promise_has_a_short_reproducer_and_explanation() {
         Mutant::SuccessWhileFrozen,
     ] {
         let (directory, promise) = (record_failed_seed(mutant), mutant.violated_promise());
-        let scenario =
-            run_in_directory(&directory, &format!("minimize failed --violation {promise}"), 0);
+        let scenario = run_in_directory(
+            &directory,
+            &format!("minimize failed --violation {promise} --timeout 900"),
+            0,
+        );
         let (_, steps) = scenario.split_once("\n\n").unwrap();
         assert!(steps.lines().count() <= MAX_STEP_COUNT, "{mutant}:\n{scenario}");
 
