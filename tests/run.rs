@@ -313,6 +313,7 @@ fn campaign_passes_on_an_inventory_and_a_lost_agent_is_an_error() {
     });
     agents.processes[1].child.kill().unwrap();
     assert_eq!(run.wait_for_report(4).violations, []);
+    run_command(&mut run.build_command("check"), 3);
     wait_until("only the other agents are left", || list_processes(agents.path()).len() == 2);
 }
 

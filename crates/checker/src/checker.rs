@@ -24,6 +24,9 @@ use crate::{CheckReport, Progress};
 
 /// Windows end at the multiples of this. They depend on nothing else, so neither does the report.
 const WINDOW_NS: u64 = 32_000_000;
+/// Re-execution comes in bursts, since it waits for the slowest operation. The earlier stages can
+/// run this far ahead meanwhile.
+const MAX_QUEUED_WINDOWS: usize = 32;
 
 /// What the checker must know besides the history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,12 +59,21 @@ pub struct Checker {
     /// The part of the router's window that goes from partitions directly to shards. Absent if the
     /// router has no window.
     shard_batches: Option<ShardBatches>,
+    /// Routed while the shards were busy.
+    queued_windows: Vec<Window>,
     cluster: Stage<Cluster>,
     progress: Progress,
     expected_record_count: u64,
 }
 
 type ShardBatches = Vec<(ShardId, Batch<ShardInput>)>;
+
+/// The input of all shards.
+struct Window {
+    batches: ShardBatches,
+    /// The time of the latest record, or `None` after the last one.
+    now: Option<Timestamp>,
+}
 
 struct Cluster {
     shards: Vec<ShardChecker>,
@@ -79,6 +91,7 @@ impl Checker {
             partitions: Vec::new(),
             window_end: Timestamp(0),
             shard_batches: None,
+            queued_windows: Vec::new(),
             router: Stage::new(Router::new(&config)),
             cluster: Stage::new(Cluster { shards, transactions: TransactionAudit::default() }),
             progress: Progress::default(),
@@ -165,7 +178,7 @@ impl Checker {
         let end = self.window_end;
         let read_partition = |partition: &mut Partition| partition.read_before(end);
         let mut next_time = END_OF_TIME;
-        for time in self.workers.map_items(&mut self.partitions, read_partition) {
+        for time in self.input_workers.map_items(&mut self.partitions, read_partition) {
             next_time = next_time.min(time?);
         }
         if next_time >= end {
@@ -188,7 +201,7 @@ impl Checker {
         self.expected_record_count = record_count;
     }
 
-    /// Returns the counts so far, which lag by two windows while records keep arriving.
+    /// Returns the counts so far, which lag by some windows while records keep arriving.
     pub fn get_progress(&self) -> Progress {
         self.progress
     }
@@ -201,7 +214,7 @@ impl Checker {
         if self.partitions.iter().all(|partition| partition.decoder.outputs.is_empty()) {
             return self.drain_pipeline();
         }
-        self.pass_window_to_shards();
+        self.pass_window_to_shards(MAX_QUEUED_WINDOWS);
         let (router, shard_batches) =
             (self.router.wait_until_idle(), self.shard_batches.insert(Vec::new()));
         for Partition { decoder, .. } in &mut self.partitions {
@@ -213,22 +226,29 @@ impl Checker {
         self.router.start_task(&self.input_workers, Router::route_window);
     }
 
-    fn pass_window_to_shards(&mut self) {
-        let (router, cluster) = (self.router.wait_until_idle(), self.cluster.wait_until_idle());
-        self.progress = cluster.measure_progress(router);
-        if let Some(batches) = self.shard_batches.take() {
-            cluster.take_inputs(batches, router);
-            let (now, workers) = (Some(router.now), self.workers.clone());
-            self.cluster
-                .start_task(&self.workers, move |cluster| cluster.process_inputs(now, &workers));
+    fn pass_window_to_shards(&mut self, max_queued_count: usize) {
+        let router = self.router.wait_until_idle();
+        if let Some(mut batches) = self.shard_batches.take() {
+            batches.extend(router.take_inboxes());
+            self.queued_windows.push(Window { batches, now: Some(router.now) });
+        }
+        if self.queued_windows.len() > max_queued_count || self.cluster.is_idle() {
+            self.progress = self.cluster.wait_until_idle().measure_progress(router);
+            let (windows, workers) =
+                (std::mem::take(&mut self.queued_windows), self.workers.clone());
+            self.cluster.start_task(&self.workers, move |cluster| {
+                windows.into_iter().for_each(|window| cluster.process_window(window, &workers));
+            });
         }
     }
 
     /// Makes the progress cover every complete window, since a violation may be the last activity.
     fn drain_pipeline(&mut self) {
-        self.pass_window_to_shards();
-        self.progress =
-            self.cluster.wait_until_idle().measure_progress(self.router.wait_until_idle());
+        if self.shard_batches.is_some() {
+            self.pass_window_to_shards(0);
+            self.progress =
+                self.cluster.wait_until_idle().measure_progress(self.router.wait_until_idle());
+        }
     }
 
     pub fn finish(mut self) -> CheckReport {
@@ -237,8 +257,10 @@ impl Checker {
         let Self { config, workers, expected_record_count, .. } = self;
         let (mut router, mut cluster) = (self.router.into_value(), self.cluster.into_value());
         router.abandon_operations();
-        cluster.take_inputs(Vec::new(), &mut router);
-        cluster.process_inputs(None, &workers);
+        cluster.process_window(
+            Window { batches: router.take_inboxes().collect(), now: None },
+            &workers,
+        );
         let Cluster { shards, transactions } = cluster;
         let mut findings = std::mem::take(&mut router.findings);
         if router.record_count < expected_record_count {
@@ -258,17 +280,10 @@ fn get_window_end(time: Timestamp) -> Timestamp {
 }
 
 impl Cluster {
-    fn take_inputs(&mut self, batches: ShardBatches, router: &mut Router) {
+    fn process_window(&mut self, Window { batches, now }: Window, workers: &Workers) {
         for (shard, batch) in batches {
             self.shards[usize::from(shard.0)].inbox.push(batch);
         }
-        for (shard, inbox) in self.shards.iter_mut().zip(&mut router.inboxes) {
-            shard.inbox.push(take_batch(inbox));
-        }
-    }
-
-    /// `now` is the time of the latest input, or `None` after the last one.
-    fn process_inputs(&mut self, now: Option<Timestamp>, workers: &Workers) {
         workers.map_items(&mut self.shards, |shard| shard.process_inbox(now));
         for entry in self.shards.iter_mut().flat_map(|shard| shard.transaction_entries.drain(..)) {
             self.transactions.add_entry(entry);

@@ -12,7 +12,7 @@ use crate::clients::{ClientInput, Clients};
 use crate::faults::FaultTimeline;
 use crate::final_status::FinalStatuses;
 use crate::measure::{FailoverTracker, WaitGraph};
-use crate::merge::{Batch, merge_batches};
+use crate::merge::{Batch, merge_batches, take_batch};
 use crate::rule::Findings;
 use crate::shard::ShardInput;
 use crate::{Config, CrashSummary, FaultCoverage, Measurements};
@@ -44,7 +44,7 @@ pub(crate) struct Router {
     /// The same for each stream.
     pub stream_ends: FxHashMap<Source, Timestamp>,
     /// Indexed by shard.
-    pub inboxes: Vec<Inbox>,
+    inboxes: Vec<Inbox>,
     pub clients: Clients,
     pub faults: FaultTimeline,
     pub final_statuses: FinalStatuses,
@@ -83,6 +83,10 @@ impl Router {
     pub fn route_window(&mut self) {
         let mut batches = std::mem::take(&mut self.batches);
         merge_batches(&mut batches, |time, input| self.handle_input(time, input));
+    }
+
+    pub fn take_inboxes(&mut self) -> impl Iterator<Item = (ShardId, Inbox)> {
+        self.inboxes.iter_mut().zip(0..).map(|(inbox, shard)| (ShardId(shard), take_batch(inbox)))
     }
 
     fn handle_input(&mut self, time: Timestamp, input: RouterInput) {

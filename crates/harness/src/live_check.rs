@@ -9,11 +9,14 @@ use flushline_checker::{CheckReport, Checker};
 use flushline_dataset::Dataset;
 use flushline_history::{RunDirectory, Source, StreamError};
 
+use crate::load_group::find_peak_rate;
 use crate::progress::Progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Applies if the checker shares the machine with the servers, whose timing it must not disturb.
 const CORES_PER_CHECKER_THREAD: usize = 4;
+/// The rate that one thread in each of the checker's two pools follows. Idle threads cost CPU time.
+const OPS_PER_THREAD_PAIR: f64 = 60_000.0;
 
 pub struct LiveCheck<'a> {
     pub campaign: &'a Campaign,
@@ -36,7 +39,10 @@ impl LiveCheck<'_> {
         let config = self.campaign.build_checker_config(clock_uncertainty);
         let dataset = Arc::new(Dataset::new(namespace, cluster.shards, seed));
         let cores_per_thread = if self.has_agent_audits { 1 } else { CORES_PER_CHECKER_THREAD };
-        let thread_count = rayon::current_num_threads().div_ceil(cores_per_thread);
+        let core_count = rayon::current_num_threads();
+        let needed_count =
+            2 * (find_peak_rate(self.campaign) / OPS_PER_THREAD_PAIR).ceil() as usize;
+        let thread_count = needed_count.min(core_count.div_ceil(cores_per_thread));
         let mut checker = Checker::new(config, dataset).with_threads(thread_count);
         let read_windows = |checker: &mut Checker| {
             task.record_progress();
@@ -50,6 +56,7 @@ impl LiveCheck<'_> {
         while end.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
             read_windows(&mut checker)?;
         }
+        checker = checker.with_threads(core_count);
         checker.stop_following();
         read_windows(&mut checker)?;
         checker.add_finished_streams(self.directory)?;

@@ -64,10 +64,17 @@ pub fn count_load_processes(campaign: &Campaign, agent_count: usize, descriptor_
         ConnectionMode::PerClient => (MAX_PER_CLIENT_OPS_PER_S, group_limit.max(2) - 1),
         ConnectionMode::Shared => (MAX_SHARED_OPS_PER_S, u64::MAX),
     };
-    let phase_rates = campaign.phases.iter().filter_map(|phase| phase.ops_per_s);
-    let rate_minimum = (phase_rates.fold(load.ops_per_s, f64::max) / max_rate).ceil() as u64;
+    let rate_minimum = (find_peak_rate(campaign) / max_rate).ceil() as u64;
     let minimum = u64::from(load.clients).div_ceil(max_client_count).max(rate_minimum);
     load.clients.min(minimum.next_multiple_of(agent_count.max(1) as u64) as u32)
+}
+
+pub fn find_peak_rate(campaign: &Campaign) -> f64 {
+    campaign
+        .phases
+        .iter()
+        .filter_map(|phase| phase.ops_per_s)
+        .fold(campaign.load.ops_per_s, f64::max)
 }
 
 #[cfg(test)]

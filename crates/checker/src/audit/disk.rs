@@ -2,21 +2,19 @@
 
 use flushline_history::{DiskEvent, Event, Record, SectorState};
 use flushline_protocol::{LogPosition, ReplicaId, Timestamp};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::flushed_log::FlushedLog;
-use crate::crash::{BrokenRule, Trace, TraceError, Unreachable};
+use crate::crash::{BrokenRule, SectorMap, Trace, TraceError, Unreachable};
 use crate::rule::Findings;
 use crate::{Actor, CrashSummary, Rule, Step};
-
-const PAGE_SECTORS: u64 = 32;
 
 pub(crate) struct DiskAudit {
     replica: ReplicaId,
     trace: Trace,
     pub(super) log: FlushedLog,
-    /// The checksums that earlier crashes left, by page. 0 stands for an unknown one.
-    image_checksums: FxHashMap<u64, [u32; PAGE_SECTORS as usize]>,
+    /// The checksums that earlier crashes left. 0 stands for an unknown one.
+    image_checksums: SectorMap<u32>,
     /// Damaged by a labelled fault since the last power-on.
     corrupted_sectors: FxHashSet<u64>,
     pub crashes: Vec<CrashSummary>,
@@ -28,7 +26,7 @@ impl DiskAudit {
             replica,
             trace: Trace::default(),
             log: FlushedLog::new(replica),
-            image_checksums: FxHashMap::default(),
+            image_checksums: SectorMap::default(),
             corrupted_sectors: FxHashSet::default(),
             crashes: Vec::new(),
         }
@@ -70,14 +68,14 @@ impl DiskAudit {
             }
             DiskEvent::Replaced => {
                 self.trace = Trace::default();
-                self.image_checksums.clear();
+                self.image_checksums = SectorMap::default();
                 self.corrupted_sectors.clear();
                 self.log.is_damaged = true;
                 self.discard_log();
             }
             DiskEvent::Corrupted { sector } => {
                 self.corrupted_sectors.insert(sector);
-                *self.find_image_checksum(sector) = 0;
+                *self.image_checksums.get_mut(sector) = 0;
                 self.log.is_damaged = true;
             }
         }
@@ -132,18 +130,13 @@ impl DiskAudit {
     fn replace_image(&mut self, image: &[SectorState]) -> Result<(), Unreachable> {
         let mut result = Ok(());
         for &SectorState { sector, write_id, checksum: actual, .. } in image {
-            let expected = std::mem::replace(self.find_image_checksum(sector), actual);
+            let expected = std::mem::replace(self.image_checksums.get_mut(sector), actual);
             if write_id == 0 && expected != 0 && expected != actual {
                 let rule = BrokenRule::WrongContent { write_id, expected, actual };
                 result = result.and(Err(Unreachable { sector, rule }));
             }
         }
         result
-    }
-
-    fn find_image_checksum(&mut self, sector: u64) -> &mut u32 {
-        let page = self.image_checksums.entry(sector / PAGE_SECTORS).or_default();
-        &mut page[(sector % PAGE_SECTORS) as usize]
     }
 }
 

@@ -1,16 +1,80 @@
 use std::time::Duration;
 
 use flushline_history::{ClientEvent, Completion};
-use flushline_protocol::{ClientId, Durability, Notice, RequestId, Sequence, Timestamp};
+use flushline_protocol::{
+    ClientId, Durability, Errno, LogPosition, Notice, Operation, OperationKind, RequestId,
+    Sequence, ShardId, Timestamp,
+};
 
 use crate::request::{ProvisionalResult, Request};
 
-/// A [`ClientEvent`] whose large part is already in the allocation that its shard receives.
+/// What the client checks need of a call.
+pub(crate) struct Invocation {
+    pub id: RequestId,
+    pub kind: OperationKind,
+    pub is_mutation: bool,
+    pub is_async: bool,
+    pub shard: ShardId,
+    pub other_shard: ShardId,
+    pub scheduled: Timestamp,
+}
+
+impl Invocation {
+    fn new(
+        id: RequestId,
+        operation: &Operation,
+        time: Timestamp,
+        schedule_delay: Duration,
+    ) -> Self {
+        let shard = operation.origin_shard();
+        let other_shard = match operation {
+            Operation::Mkdir { id: inode, .. }
+            | Operation::Link { inode, .. }
+            | Operation::Rename { new_parent: inode, .. } => inode.shard(),
+            _ => shard,
+        };
+        let scheduled = Timestamp(time.0.saturating_sub(schedule_delay.as_nanos() as u64));
+        let (kind, is_mutation) = (operation.kind(), operation.is_mutation());
+        Self { id, kind, is_mutation, is_async: false, shard, other_shard, scheduled }
+    }
+}
+
+/// What the client checks need of a [`Completion`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CompletionSummary {
+    Replied(LogPosition, Option<Errno>),
+    Lost,
+    NotSent,
+    TimedOut,
+    Evicted,
+}
+
+impl CompletionSummary {
+    fn new(completion: &Completion) -> Self {
+        match *completion {
+            Completion::Finished { position, ref result } => {
+                Self::Replied(position, result.as_ref().err().copied())
+            }
+            Completion::Listed { position, .. } => Self::Replied(position, None),
+            Completion::Lost => Self::Lost,
+            Completion::NotSent => Self::NotSent,
+            Completion::TimedOut => Self::TimedOut,
+            Completion::Evicted => Self::Evicted,
+        }
+    }
+
+    pub fn get_position(self) -> Option<LogPosition> {
+        if let Self::Replied(position, _) = self { Some(position) } else { None }
+    }
+}
+
+/// A [`ClientEvent`] whose large part is already in the allocation that its shard receives. The
+/// router never reads that allocation, which is in the cache of another core.
 pub(crate) enum ClientInput {
-    Invoked { request: Box<Request>, durability: Durability, schedule_delay: Duration },
+    Invoked { invocation: Invocation, request: Box<Request> },
     Provisional { id: RequestId, result: Box<ProvisionalResult> },
-    Completed { id: RequestId, completion: Box<Completion> },
-    FsyncInvoked { id: RequestId, schedule_delay: Duration },
+    Completed { id: RequestId, summary: CompletionSummary, completion: Box<Completion> },
+    FsyncInvoked(Invocation),
     FsyncCompleted { id: RequestId, unsaved: Vec<Sequence> },
     NoticeReceived(Box<Notice>),
     Died(ClientId),
@@ -21,19 +85,24 @@ impl ClientInput {
     pub fn new(time: Timestamp, event: ClientEvent) -> Self {
         match event {
             ClientEvent::Invoked { id, call, durability, schedule_delay } => {
+                let mut invocation = Invocation::new(id, &call.operation, time, schedule_delay);
+                invocation.is_async = durability == Durability::Async;
                 let request =
                     Request { id, call, invoked: time, provisional: None, completion: None };
-                Self::Invoked { request: request.into(), durability, schedule_delay }
+                Self::Invoked { invocation, request: request.into() }
             }
             ClientEvent::Provisional { id, position, success } => {
                 let result = ProvisionalResult { time, position, result: Ok(success) };
                 Self::Provisional { id, result: result.into() }
             }
-            ClientEvent::Completed { id, completion } => {
-                Self::Completed { id, completion: completion.into() }
-            }
+            ClientEvent::Completed { id, completion } => Self::Completed {
+                id,
+                summary: CompletionSummary::new(&completion),
+                completion: completion.into(),
+            },
             ClientEvent::FsyncInvoked { id, schedule_delay } => {
-                Self::FsyncInvoked { id, schedule_delay }
+                let fsync = Operation::Fsync { shard: ShardId(0) };
+                Self::FsyncInvoked(Invocation::new(id, &fsync, time, schedule_delay))
             }
             ClientEvent::FsyncCompleted { id, unsaved } => Self::FsyncCompleted { id, unsaved },
             ClientEvent::NoticeReceived(notice) => Self::NoticeReceived(notice.into()),

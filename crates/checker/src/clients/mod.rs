@@ -6,23 +6,23 @@ mod operation;
 mod order;
 mod overload;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flushline_history::Completion;
 use flushline_protocol::{
-    ClientId, Durability, LogPosition, OperationKind, RequestId, Sequence, ShardId, Term, Timestamp,
+    ClientId, LogPosition, OperationKind, RequestId, Sequence, ShardId, Term, Timestamp,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::fsync::FsyncAudit;
 pub(crate) use self::input::ClientInput;
+use self::input::CompletionSummary;
 use self::operation::{Moment, PendingOperation};
 use self::order::OrderAudit;
 use self::overload::Backlog;
 use crate::faults::FaultTimeline;
 use crate::measure::LatencyRecorder;
-use crate::request::{Request, get_reply_position};
 use crate::rule::Findings;
 use crate::shard::ShardInput;
 use crate::{FaultCoverage, OperationCounts, Rule};
@@ -39,7 +39,7 @@ const FAULTED_GENERATION_SIZE: usize = 1 << 16;
 
 #[derive(Default)]
 struct Session {
-    pending: FxHashMap<Sequence, PendingOperation>,
+    pending_fsyncs: BTreeSet<Sequence>,
     order: OrderAudit,
     fsyncs: FsyncAudit,
     /// When the last faulted mutation ended for which later ones may have had to wait.
@@ -49,18 +49,43 @@ struct Session {
 }
 
 impl Session {
-    /// Returns a fault on the shard of a mutation that a pending fsync covers.
-    fn find_fault_blocking_fsync(&self, time: Timestamp, faults: &FaultTimeline) -> Option<u32> {
-        let operations = self.pending.values();
-        let fsyncs = operations.clone().filter(|operation| operation.kind == OperationKind::Fsync);
-        let invoked = fsyncs.map(|fsync| fsync.invoked).max()?;
-        let covered = operations.filter(|it| it.provisional.is_some_and(|reply| reply < invoked));
-        covered.filter_map(|mutation| faults.find_cause(mutation.shard, time)).max()
+    fn add_completion(
+        &mut self,
+        operation: &PendingOperation,
+        now: Moment,
+        completion: CompletionSummary,
+        findings: &mut Findings,
+    ) {
+        self.pending_fsyncs.remove(&operation.id.sequence);
+        self.order.add_completion(operation, now, completion, findings);
+        if operation.provisional.is_some() {
+            self.fsyncs.add_outcome(operation.id, now.time, completion.get_position().is_some());
+            self.last_settled_shard = operation.shard;
+        }
+        let blocks_successors = operation.is_async || operation.kind == OperationKind::GrantIds;
+        if operation.is_faulted && operation.is_mutation && blocks_successors {
+            self.blocked_until = Some(now.time);
+        }
     }
+}
+
+/// Returns a fault on the shard of a mutation that an fsync covers, among one client's `pending`.
+fn find_fault_blocking_fsync(
+    pending: &[PendingOperation],
+    time: Timestamp,
+    faults: &FaultTimeline,
+) -> Option<u32> {
+    let operations = pending.iter();
+    let fsyncs = operations.clone().filter(|operation| operation.kind == OperationKind::Fsync);
+    let invoked = fsyncs.map(|fsync| fsync.invoked).max()?;
+    let covered = operations.filter(|it| it.provisional.is_some_and(|reply| reply < invoked));
+    covered.filter_map(|mutation| faults.find_cause(mutation.shard, time)).max()
 }
 
 #[derive(Default)]
 pub(crate) struct Clients {
+    /// Not part of `sessions`, so that a read touches one small table.
+    pending: FxHashMap<RequestId, PendingOperation>,
     sessions: FxHashMap<ClientId, Session>,
     event_count: u64,
     last_starved: Option<Timestamp>,
@@ -89,12 +114,9 @@ impl Clients {
         self.event_count += 1;
         let now = Moment { number: self.event_count, time };
         match event {
-            ClientInput::Invoked { request, durability, schedule_delay } => {
-                let Request { id, ref call, .. } = *request;
-                let mut operation = PendingOperation::new(id, &call.operation, now, schedule_delay);
-                operation.is_async = durability == Durability::Async;
-                route(operation.shard, ShardInput::Invoked(request));
-                self.start_operation(operation);
+            ClientInput::Invoked { invocation, request } => {
+                route(invocation.shard, ShardInput::Invoked(request));
+                self.start_operation(PendingOperation::new(invocation, now));
             }
             ClientInput::Provisional { id, result } => {
                 if let Some(shard) = self.accept_provisional(now, id, faults) {
@@ -103,17 +125,16 @@ impl Clients {
                     self.report_unmatched(id);
                 }
             }
-            ClientInput::Completed { id, completion } => {
-                if let Some(operation) = self.complete_operation(now, id, &completion, faults) {
-                    let position =
-                        get_reply_position(&completion).filter(|_| operation.is_mutation);
+            ClientInput::Completed { id, summary, completion } => {
+                if let Some(operation) = self.complete_operation(now, id, summary, faults) {
+                    let position = summary.get_position().filter(|_| operation.is_mutation);
                     route(operation.shard, ShardInput::Completed(id, completion));
                     return Some((operation.shard, position?.term));
                 }
                 self.report_unmatched(id);
             }
-            ClientInput::FsyncInvoked { id, schedule_delay } => {
-                self.start_operation(PendingOperation::new_fsync(id, now, schedule_delay));
+            ClientInput::FsyncInvoked(invocation) => {
+                self.start_operation(PendingOperation::new(invocation, now));
             }
             ClientInput::FsyncCompleted { id, unsaved } => {
                 if self.complete_fsync(time, id, &unsaved, faults).is_none() {
@@ -125,11 +146,13 @@ impl Clients {
             }
             ClientInput::Died(client) => {
                 self.counts.dead_clients += 1;
-                let session = self.sessions.remove(&client).unwrap_or_default();
-                if let Some(fault_id) = session.find_fault_blocking_fsync(time, faults) {
+                self.sessions.remove(&client);
+                let pending = self.pending.extract_if(|id, _| id.client == client);
+                let pending: Vec<_> = pending.map(|(_, operation)| operation).collect();
+                if let Some(fault_id) = find_fault_blocking_fsync(&pending, time, faults) {
                     self.fault_coverage.entry(fault_id).or_default().killed_waiters += 1;
                 }
-                for PendingOperation { id, shard, .. } in session.pending.into_values() {
+                for PendingOperation { id, shard, .. } in pending {
                     route(shard, ShardInput::Completed(id, Completion::TimedOut.into()));
                 }
             }
@@ -149,9 +172,14 @@ impl Clients {
             // A mutation can also be late because it waited for an id grant.
             self.last_starved = Some(operation.invoked.time);
         }
-        let session = self.sessions.entry(operation.id.client).or_default();
-        session.order.add_invocation(&mut operation);
-        if let Some(repeated) = session.pending.insert(operation.id.sequence, operation) {
+        if operation.uses_session() {
+            let session = self.sessions.entry(operation.id.client).or_default();
+            session.order.add_invocation(&mut operation);
+            if operation.kind == OperationKind::Fsync {
+                session.pending_fsyncs.insert(operation.id.sequence);
+            }
+        }
+        if let Some(repeated) = self.pending.insert(operation.id, operation) {
             self.report_unmatched(repeated.id);
         }
     }
@@ -162,11 +190,9 @@ impl Clients {
         id: RequestId,
         faults: &FaultTimeline,
     ) -> Option<ShardId> {
-        let session = self.sessions.get_mut(&id.client)?;
-        let operation = session
-            .pending
-            .get_mut(&id.sequence)
-            .filter(|operation| operation.provisional.is_none())?;
+        let operation =
+            self.pending.get_mut(&id).filter(|operation| operation.provisional.is_none())?;
+        let session = self.sessions.entry(id.client).or_default();
         operation.provisional = Some(now);
         operation.update_exposure(session.blocked_until, faults);
         self.latency.record_result(operation.scheduled, now.time, !operation.is_faulted, faults);
@@ -189,17 +215,18 @@ impl Clients {
         &mut self,
         now: Moment,
         id: RequestId,
-        completion: &Completion,
+        completion: CompletionSummary,
         faults: &FaultTimeline,
     ) -> Option<PendingOperation> {
-        let session = self.sessions.get_mut(&id.client)?;
-        let mut operation = session.pending.remove(&id.sequence)?;
-        operation.update_exposure(session.blocked_until, faults);
-        session.order.add_completion(&operation, now, completion, &mut self.findings);
-        if operation.provisional.is_some() {
-            session.fsyncs.add_outcome(id, now.time, get_reply_position(completion).is_some());
-            session.last_settled_shard = operation.shard;
-        } else if *completion != Completion::NotSent {
+        let mut operation = self.pending.remove(&id)?;
+        if operation.uses_session() {
+            let session = self.sessions.entry(id.client).or_default();
+            operation.update_exposure(session.blocked_until, faults);
+            session.add_completion(&operation, now, completion, &mut self.findings);
+        } else {
+            operation.update_exposure(None, faults);
+        }
+        if operation.provisional.is_none() && completion != CompletionSummary::NotSent {
             self.latency.record_result(
                 operation.scheduled,
                 now.time,
@@ -208,32 +235,29 @@ impl Clients {
             );
         }
         if operation.is_faulted && operation.is_mutation {
-            if operation.is_async || operation.kind == OperationKind::GrantIds {
-                session.blocked_until = Some(now.time);
-            }
             if self.faulted_mutations[0].len() == FAULTED_GENERATION_SIZE {
                 self.faulted_mutations.swap(0, 1);
                 self.faulted_mutations[0].clear();
             }
             self.faulted_mutations[0].insert(id);
         }
-        self.counts.completed += u64::from(*completion != Completion::NotSent);
-        self.counts.failed += u64::from(get_reply_position(completion).is_none());
+        self.counts.completed += u64::from(completion != CompletionSummary::NotSent);
+        self.counts.failed += u64::from(completion.get_position().is_none());
         match completion {
-            Completion::NotSent => self.counts.refused += 1,
-            Completion::Finished { result, .. } => {
+            CompletionSummary::NotSent => self.counts.refused += 1,
+            CompletionSummary::Replied(_, errno) => {
                 let PendingOperation { kind, shard, other_shard, .. } = operation;
                 self.counts.cross_shard_renames +=
                     u64::from(kind == OperationKind::Rename && shard != other_shard);
-                if let Err(errno) = *result {
+                if let Some(errno) = errno {
                     *self.counts.errnos.entry(kind).or_default().entry(errno).or_default() += 1;
                 }
             }
-            Completion::Lost => {
+            CompletionSummary::Lost => {
                 self.counts.lost += 1;
                 self.counts.provisional_lost += u64::from(operation.provisional.is_some());
             }
-            Completion::TimedOut => {
+            CompletionSummary::TimedOut => {
                 self.counts.timed_out += 1;
                 if operation.is_mutation {
                     self.backlog.add_timeout(id, operation.invoked.time);
@@ -253,9 +277,9 @@ impl Clients {
         faults: &FaultTimeline,
     ) -> Option<()> {
         let session = self.sessions.get_mut(&id.client)?;
-        let mut fsync = session.pending.remove(&id.sequence)?;
-        let others = session.pending.values().filter(|other| other.kind == fsync.kind);
-        let latest_fsync = others.map(|other| other.id.sequence).fold(id.sequence, Ord::max);
+        let mut fsync = self.pending.remove(&id)?;
+        let latest_fsync = *session.pending_fsyncs.last()?;
+        session.pending_fsyncs.remove(&id.sequence);
         session.fsyncs.check_fsync(&fsync, time, unsaved, latest_fsync, &mut self.findings);
         fsync.update_exposure(session.blocked_until, faults);
         self.latency.record_result(fsync.scheduled, time, !fsync.is_faulted, faults);
@@ -333,13 +357,9 @@ impl Clients {
         })
     }
 
-    fn find_operation(&mut self, id: RequestId) -> Option<&mut PendingOperation> {
-        self.sessions.get_mut(&id.client)?.pending.get_mut(&id.sequence)
-    }
-
     /// Whether `id` is pending, and its arguments name `shard`.
     pub fn is_pending_on(&self, id: RequestId, shard: ShardId) -> bool {
-        let operation = self.sessions.get(&id.client).and_then(|it| it.pending.get(&id.sequence));
+        let operation = self.pending.get(&id);
         operation.is_some_and(|operation| [operation.shard, operation.other_shard].contains(&shard))
     }
 
@@ -350,7 +370,7 @@ impl Clients {
         shards: [ShardId; 2],
         faults: &FaultTimeline,
     ) {
-        if let Some(operation) = self.find_operation(id) {
+        if let Some(operation) = self.pending.get_mut(&id) {
             let since = operation.scheduled;
             operation.is_faulted |= shards.iter().any(|&shard| faults.was_faulted(shard, since));
         }
@@ -358,7 +378,7 @@ impl Clients {
 
     /// Ignores the repetitions of a decision, which are no progress.
     pub fn add_decision(&mut self, time: Timestamp, id: RequestId, position: LogPosition) {
-        let invoked = match self.find_operation(id) {
+        let invoked = match self.pending.get_mut(&id) {
             Some(operation) => (operation.decision.replace(position) != Some(position))
                 .then_some(operation.invoked.time),
             None => self.backlog.take_timeout(id),
@@ -370,14 +390,14 @@ impl Clients {
 
     /// Call it when the wait starts and when it ends, since a fault may hit `blocker` in between.
     pub fn add_lock_wait(&mut self, waiter: RequestId, blocker: RequestId, faults: &FaultTimeline) {
-        let is_faulted = match self.find_operation(blocker) {
+        let is_faulted = match self.pending.get_mut(&blocker) {
             Some(blocker) => {
                 blocker.update_exposure(None, faults);
                 blocker.is_faulted
             }
             None => self.faulted_mutations.iter().any(|generation| generation.contains(&blocker)),
         };
-        if let Some(waiter) = self.find_operation(waiter) {
+        if let Some(waiter) = self.pending.get_mut(&waiter) {
             waiter.has_waited_for_lock = true;
             waiter.is_faulted |= is_faulted;
         }
@@ -391,9 +411,7 @@ impl Clients {
         faults: &FaultTimeline,
         mut route: impl FnMut(ShardId, ShardInput),
     ) {
-        let sessions = self.sessions.drain().map(|(_, session)| session);
-        let mut operations: Vec<_> =
-            sessions.flat_map(|session| session.pending.into_values()).collect();
+        let mut operations: Vec<_> = std::mem::take(&mut self.pending).into_values().collect();
         operations.sort_by_key(|operation| operation.invoked.number);
         if let Some(operation) = operations.iter().find(|operation| operation.is_mutation) {
             self.findings.report_gap(format!("the history ends while {operation} is pending"));

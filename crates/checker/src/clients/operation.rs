@@ -1,10 +1,10 @@
 //! The little that the client checks keep of an operation. Its call goes to its shard.
 
 use std::fmt;
-use std::time::Duration;
 
-use flushline_protocol::{LogPosition, Operation, OperationKind, RequestId, ShardId, Timestamp};
+use flushline_protocol::{LogPosition, OperationKind, RequestId, ShardId, Timestamp};
 
+use super::input::Invocation;
 use crate::faults::FaultTimeline;
 use crate::{Actor, Step};
 
@@ -38,27 +38,17 @@ pub(super) struct PendingOperation {
 }
 
 impl PendingOperation {
-    pub fn new(
-        id: RequestId,
-        operation: &Operation,
-        invoked: Moment,
-        schedule_delay: Duration,
-    ) -> Self {
-        let shard = operation.origin_shard();
-        let other_shard = match operation {
-            Operation::Mkdir { id: inode, .. }
-            | Operation::Link { inode, .. }
-            | Operation::Rename { new_parent: inode, .. } => inode.shard(),
-            _ => shard,
-        };
+    pub fn new(invocation: Invocation, invoked: Moment) -> Self {
+        let Invocation { id, kind, is_mutation, is_async, shard, other_shard, scheduled } =
+            invocation;
         Self {
             id,
-            kind: operation.kind(),
-            is_mutation: operation.is_mutation(),
-            is_async: false,
+            kind,
+            is_mutation,
+            is_async,
             shard,
             other_shard,
-            scheduled: Timestamp(invoked.time.0.saturating_sub(schedule_delay.as_nanos() as u64)),
+            scheduled,
             invoked,
             provisional: None,
             order_indexes: [None; 2],
@@ -68,8 +58,9 @@ impl PendingOperation {
         }
     }
 
-    pub fn new_fsync(id: RequestId, invoked: Moment, schedule_delay: Duration) -> Self {
-        Self::new(id, &Operation::Fsync { shard: ShardId(0) }, invoked, schedule_delay)
+    /// Whether it is ordered with other operations of its client.
+    pub fn uses_session(&self) -> bool {
+        self.is_mutation || self.kind == OperationKind::Fsync || self.provisional.is_some()
     }
 
     /// `blocked_until` is when the client's last faulted predecessor ended.

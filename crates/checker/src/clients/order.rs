@@ -5,11 +5,10 @@
 
 use std::collections::VecDeque;
 
-use flushline_history::Completion;
 use flushline_protocol::{LogPosition, OperationKind};
 
+use super::input::CompletionSummary;
 use super::operation::{Moment, PendingOperation};
-use crate::request::get_reply_position;
 use crate::rule::Findings;
 use crate::{Rule, Step};
 
@@ -54,10 +53,11 @@ impl OrderAudit {
         &mut self,
         operation: &PendingOperation,
         completed: Moment,
-        completion: &Completion,
+        completion: CompletionSummary,
         findings: &mut Findings,
     ) {
-        let (position, is_lost) = (get_reply_position(completion), *completion == Completion::Lost);
+        let (position, is_lost) =
+            (completion.get_position(), completion == CompletionSummary::Lost);
         for index in operation.order_indexes.into_iter().flatten() {
             self.events[index - self.replayed_count].1 =
                 Some(Outcome { operation: *operation, completed, position, is_lost });

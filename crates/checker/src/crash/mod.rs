@@ -18,9 +18,11 @@
 //! # Ok::<(), flushline_checker::crash::TraceError>(())
 //! ```
 
+mod sector_map;
 mod trace;
 mod verifier;
 
+pub(crate) use sector_map::SectorMap;
 pub(crate) use trace::WriteIndex;
 pub use trace::{Trace, TraceError};
 pub use verifier::{BrokenRule, Unreachable, Verifier};

@@ -5,13 +5,13 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use super::{Verifier, Version};
+use super::{SectorMap, Verifier, Version};
 
 /// The writes and flushes of one disk since it was powered on. The crash is at the end.
 #[derive(Clone, Debug, Default)]
 pub struct Trace {
     /// The medium after the writes that precede `window`, all of which are durable.
-    pub(super) medium: FxHashMap<u64, Version>,
+    pub(super) medium: SectorMap<Version>,
     /// The writes from the oldest volatile one on, in submission order.
     pub(super) window: VecDeque<Write>,
     window_start: WriteIndex,
@@ -139,7 +139,9 @@ impl Trace {
         self.completion_count += 1;
         let durable_count = self.window.iter().take_while(|write| write.is_durable).count();
         for write in self.window.drain(..durable_count) {
-            self.medium.extend(write.list_versions());
+            for (sector, version) in write.list_versions() {
+                *self.medium.get_mut(sector) = version;
+            }
         }
         self.window_start += durable_count;
         Ok(())

@@ -75,10 +75,11 @@ impl Verifier {
         let mut verifier = Self::default();
         let written = trace.window.iter().flat_map(|write| write.list_versions());
         let mut sectors: Vec<u64> = written.map(|(sector, _)| sector).collect();
-        sectors.extend(trace.medium.keys());
+        let stored = trace.medium.iter().filter(|(_, version)| version.write_id != 0);
+        sectors.extend(stored.map(|(sector, _)| sector));
         sectors.sort_unstable();
         for sector in sectors {
-            verifier.assign_slot(sector, trace.medium.get(&sector).copied().unwrap_or_default());
+            verifier.assign_slot(sector, trace.medium.get(sector));
         }
         for write in &trace.window {
             for (sector, version) in write.list_versions() {

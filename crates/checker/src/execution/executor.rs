@@ -69,6 +69,7 @@ pub(crate) struct Executor {
     pub(super) latest_entry_invocation: LatestInvocation,
     latest_read_invocation: LatestInvocation,
     recent_executions: VecDeque<Execution>,
+    scratch_footprint: Footprint,
 }
 
 impl Executor {
@@ -97,6 +98,7 @@ impl Executor {
             latest_entry_invocation: LatestInvocation::default(),
             latest_read_invocation: LatestInvocation::default(),
             recent_executions: VecDeque::new(),
+            scratch_footprint: Footprint::default(),
         }
     }
 
@@ -191,14 +193,14 @@ impl Executor {
         self.limit = now.map_or(Lsn(u64::MAX), |now| self.reads.find_lowest_position(now));
     }
 
-    /// Executes until an entry has to wait for later records or for another shard.
-    pub(super) fn execute_entries(&mut self) {
-        let mut footprint = Footprint::default();
+    /// Executes until an entry is beyond `end`, or has to wait for records or another shard.
+    pub(super) fn execute_entries(&mut self, end: Lsn) {
+        let mut footprint = std::mem::take(&mut self.scratch_footprint);
         while !self.is_stopped {
             for request in self.reads.take_completed(self.executed.lsn).unwrap_or_default() {
                 self.check_read(request, &mut footprint);
             }
-            let Some(entry) = self.take_ready_entry() else { break };
+            let Some(entry) = self.take_ready_entry(end) else { break };
             match entry.label {
                 EntryLabel::Executed(id) => self.execute_mutation(entry, id, &mut footprint),
                 EntryLabel::Prepared { transaction, .. } => self.open_prepare(entry, transaction),
@@ -217,13 +219,14 @@ impl Executor {
                 EntryLabel::Internal | EntryLabel::Lost(_) | EntryLabel::Decided { .. } => {}
             }
         }
+        self.scratch_footprint = footprint;
         if !self.is_stopped {
             self.notices.check_observations(self.executed.lsn, &mut self.findings);
         }
     }
 
-    fn take_ready_entry(&mut self) -> Option<Entry> {
-        let is_ready = match self.peek_entry()?.label {
+    fn take_ready_entry(&mut self, end: Lsn) -> Option<Entry> {
+        let is_ready = match self.peek_entry().filter(|entry| entry.position.lsn <= end)?.label {
             EntryLabel::Executed(id) => !self.awaits_outcome(id),
             EntryLabel::Decided { is_executed, .. } => !is_executed,
             EntryLabel::Resolved { transaction, is_executed: true } => {

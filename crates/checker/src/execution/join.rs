@@ -12,15 +12,12 @@ use super::Executor;
 use super::accesses::Conflict;
 use super::executor::LatestInvocation;
 use super::results::{Mismatch, check_mutation, check_position};
+use super::schedule::schedule_decisions;
 use crate::audit::Entry;
 use crate::model::Footprint;
 use crate::request::Request;
 use crate::workers::Workers;
 use crate::{Actor, Rule, Step};
-
-/// A round executes a few entries of each shard. With 16 shards, waking other threads cost as much
-/// as it gained (`journal/checker.md`).
-const MIN_PARALLEL_SHARD_COUNT: usize = 64;
 
 pub(super) struct OpenPrepare {
     entry: Entry,
@@ -39,26 +36,31 @@ impl OpenPrepare {
     }
 }
 
-/// Executes everything that is ready. Shards advance independently until each waits for another,
-/// and then the ready decisions are evaluated in shard order, so the result is deterministic.
+/// Executes everything that is ready.
 pub(crate) fn advance_executors(executors: &mut [&mut Executor], workers: &Workers) {
-    let sequential = Workers::default();
-    let workers = if executors.len() < MIN_PARALLEL_SHARD_COUNT { &sequential } else { workers };
-    workers.run_in_pool(|| {
-        loop {
-            workers.map_items(executors, |executor| executor.execute_entries());
-            let indexes = 0..executors.len();
-            if indexes.filter_map(|index| evaluate_decision(executors, index)).count() == 0 {
-                break;
-            }
+    loop {
+        workers.run_barriers(
+            executors,
+            &schedule_decisions(executors),
+            Executor::execute_entries,
+            |participants| _ = evaluate_decisions(participants),
+        );
+        // The schedule is bounded, and does not foresee which entries lack an outcome.
+        if evaluate_decisions(executors) == 0 {
+            break;
         }
-    });
+    }
     if executors.iter().any(|executor| executor.is_stopped) {
         executors.iter_mut().for_each(|executor| executor.stop_execution());
     }
 }
 
-/// Returns `None` unless the next entry of shard `index` is a decision that is ready.
+/// Evaluates the next entry of each of `executors`, which are in shard order, if it is a decision
+/// that is ready and needs no shard but these. Returns the number of such decisions.
+fn evaluate_decisions(executors: &mut [&mut Executor]) -> usize {
+    (0..executors.len()).filter_map(|index| evaluate_decision(executors, index)).count()
+}
+
 fn evaluate_decision(executors: &mut [&mut Executor], index: usize) -> Option<()> {
     let EntryLabel::Decided { transaction, request: id, ref prepares, is_executed: true } =
         executors[index].peek_entry()?.label
@@ -68,13 +70,15 @@ fn evaluate_decision(executors: &mut [&mut Executor], index: usize) -> Option<()
     let mut indexes: SmallVec<[usize; 4]> = SmallVec::from_elem(index, 1);
     let mut is_prepared = true;
     for &Prepare { shard, position } in prepares {
-        let participant = executors.get(usize::from(shard.0))?;
+        let participant_index =
+            executors.binary_search_by_key(&shard, |executor| executor.state.shard).ok()?;
+        let participant = &executors[participant_index];
         if participant.executed.lsn < position.lsn || participant.is_stopped {
             return None;
         }
         let prepare = participant.prepares.get(&transaction);
         is_prepared &= prepare.is_some_and(|prepare| prepare.entry.position == position);
-        indexes.push(usize::from(shard.0));
+        indexes.push(participant_index);
     }
     if indexes.iter().any(|&index| executors[index].awaits_outcome(id)) {
         return None;

@@ -15,6 +15,7 @@ mod notices;
 mod own_writes;
 mod reads;
 mod results;
+mod schedule;
 
 pub(crate) use self::executor::Executor;
 pub(crate) use self::join::advance_executors;

@@ -10,7 +10,7 @@ use flushline_protocol::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::Effect;
+use super::{Effect, Object};
 
 /// In the overlay maps, `None` marks a deleted record of the initial namespace.
 pub(crate) struct ShardState {
@@ -18,6 +18,8 @@ pub(crate) struct ShardState {
     pub initial: Arc<dyn InitialNamespace>,
     pub inodes: FxHashMap<InodeId, Option<Inode>>,
     pub entries: FxHashMap<InodeId, BTreeMap<Name, Option<Child>>>,
+    /// The same as `entries`. A search by name would miss the cache at every comparison.
+    entries_by_hash: FxHashMap<Object, Option<Child>>,
     pub parents: FxHashMap<InodeId, Option<InodeId>>,
     /// A handle is named by the request that opened it.
     pub handles: FxHashSet<(InodeId, RequestId)>,
@@ -31,6 +33,7 @@ impl ShardState {
             shard,
             inodes: FxHashMap::default(),
             entries: FxHashMap::default(),
+            entries_by_hash: FxHashMap::default(),
             parents: FxHashMap::default(),
             handles: FxHashSet::default(),
             inode_count: initial.count_inodes(shard),
@@ -44,7 +47,7 @@ impl ShardState {
     }
 
     pub fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
-        let changed = self.entries.get(&parent).and_then(|entries| entries.get(name));
+        let changed = self.entries_by_hash.get(&Object::from_entry(parent, name));
         changed.map_or_else(|| self.initial.get_entry(parent, name), Clone::clone)
     }
 
@@ -124,9 +127,15 @@ impl ShardState {
         match effect {
             Effect::SetEntry { parent, name, child } => {
                 let entries = self.entries.entry(parent).or_default();
+                let object = Object::from_entry(parent, &name);
                 if child.is_some() || self.initial.get_entry(parent, &name).is_some() {
                     entries.insert(name, child);
-                } else if entries.remove(&name).is_some() && entries.is_empty() {
+                    self.entries_by_hash.insert(object, child);
+                } else {
+                    entries.remove(&name);
+                    self.entries_by_hash.remove(&object);
+                }
+                if entries.is_empty() {
                     self.entries.remove(&parent);
                 }
             }

@@ -1,3 +1,4 @@
+use std::cell::RefCell;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
@@ -6,10 +7,16 @@ use std::path::{Path, PathBuf};
 use flushline_protocol::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use zstd::bulk::Decompressor;
 
 use super::mapping::{FIRST_BLOCK_OFFSET, Mapping};
 use super::{BLOCK_HEADER_BYTES, MAX_BLOCK_BYTES, StreamError, StreamErrorKind};
 use crate::{Record, Source};
+
+thread_local! {
+    /// Creating one executes `cpuid`, which is slow in a virtual machine.
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 type DecodedEvent<'a, T> = (Timestamp, T, &'a [u8]);
 
@@ -173,7 +180,13 @@ impl StreamReader {
         let body_offset = offset + BLOCK_HEADER_BYTES as u64;
         self.block = Some(self.read_bytes(body_offset, compressed_bytes as usize)?)
             .filter(|compressed| crc32c::crc32c(compressed) == checksum)
-            .and_then(|compressed| zstd::bulk::decompress(&compressed, block_bytes as usize).ok())
+            .and_then(|compressed| {
+                DECOMPRESSOR
+                    .with_borrow_mut(|decompressor| {
+                        decompressor.decompress(&compressed, block_bytes as usize)
+                    })
+                    .ok()
+            })
             .filter(|block| block.len() == block_bytes as usize)
             .ok_or(StreamErrorKind::DamagedBlock { offset })?;
         self.next_block_offset = Some(body_offset + u64::from(compressed_bytes));
