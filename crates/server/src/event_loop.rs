@@ -240,7 +240,7 @@ impl Server {
                     if let ServerEvent::Frozen { crash_point } = event {
                         // Batching must not move an earlier output behind the barrier.
                         self.submit_disk_requests()?;
-                        self.network.endpoint.flush();
+                        self.network.endpoint.flush_without_linger();
                         tracing::info!(?crash_point, "frozen");
                     }
                     self.recorder.record_event(event)?;

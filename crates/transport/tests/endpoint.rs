@@ -282,6 +282,28 @@ fn linger_delays_a_message_and_ends_the_wait_when_it_is_due() {
 }
 
 #[test]
+fn flush_without_linger_writes_a_lingering_reply() {
+    let secrets = Secrets::generate(None);
+    let (mut server, address) = open_listener(&secrets);
+    server.set_linger(Linger { reply_ms: u8::MAX, ..Linger::default() });
+    let connector = secrets.create_connector(Identity::Client).unwrap();
+    let client = std::thread::spawn(move || {
+        BlockingConnection::new(address, &connector).unwrap().call::<u8>(&(), TIMEOUT)
+    });
+    let connection = loop {
+        match server.next_event() {
+            Some(Event::Frame { connection, .. }) => break connection,
+            Some(_) => {}
+            None => server.wait(Some(TIMEOUT)).unwrap(),
+        }
+    };
+    server.flush();
+    server.send(connection, &7u8);
+    server.flush_without_linger();
+    assert_eq!(client.join().unwrap().unwrap(), 7);
+}
+
+#[test]
 fn reserved_port_refuses_connections_between_its_listeners() {
     let reservation = PortReservation::new(get_any_port()).unwrap();
     let address = reservation.address();

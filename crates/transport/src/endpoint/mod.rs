@@ -196,6 +196,16 @@ impl Endpoint {
         self.fail_connection(id, CloseReason::Rejected(reason));
     }
 
+    /// Like [`Self::flush`], including the messages whose [`Linger`] has not passed.
+    pub fn flush_without_linger(&mut self) {
+        for (&id, connection) in &mut self.connections {
+            if !connection.output.is_empty() {
+                queue_write(&mut self.write_queue, id, connection);
+            }
+        }
+        self.flush();
+    }
+
     /// Writes queued messages, those for clients last. [`Self::wait`] does this too.
     pub fn flush(&mut self) {
         while let Some(id) = self.linger_queue.pop_due() {
