@@ -28,6 +28,9 @@ const OVERLOAD_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_OVERLOADED_OPERATIONS: usize = 512;
 /// The most pending operations on a shard that count as the backlog of an ordinary outage.
 const MAX_BACKLOG_OPERATIONS: usize = 8192;
+/// While a shard refuses requests, retries may exceed its results by this many. Unlimited, those of
+/// many clients occupy the leader with refusals, and an overload outlasts its cause.
+const MAX_EXCESS_RETRIES: u32 = 16;
 
 #[derive(Clone, Copy, Default)]
 struct ProbeState {
@@ -43,6 +46,9 @@ pub(crate) struct LeaderTracker {
     is_confirmed: bool,
     pending_count: usize,
     last_overload: Option<Timestamp>,
+    /// Unlike `last_overload`, this includes the refusals that follow a failover.
+    last_refusal: Option<Timestamp>,
+    excess_retry_count: u32,
     last_leader_change: Option<Timestamp>,
     silent_since: Timestamp,
     /// Indexed by replica.
@@ -97,6 +103,7 @@ impl LeaderTracker {
     /// All sessions connect to a new leader and send their backlog, so it may refuse some requests
     /// at a sustainable arrival rate. Such a refusal does not start an overload.
     pub(crate) fn handle_overload(&mut self, now: Timestamp) {
+        self.last_refusal = Some(now);
         let is_recent = |time: Timestamp| now - time < MAX_RESUME_TIME;
         let is_resuming = self.last_leader_change.is_some_and(is_recent)
             && self.pending_count <= MAX_BACKLOG_OPERATIONS;
@@ -115,9 +122,20 @@ impl LeaderTracker {
         self.pending_count >> interval_count.min(31) < MAX_OVERLOADED_OPERATIONS
     }
 
+    /// Returns whether a request may be sent to the same leader again, and then counts that retry.
+    pub(crate) fn admit_retry(&mut self, now: Timestamp) -> bool {
+        if self.last_refusal.is_none_or(|time| now - time >= OVERLOAD_INTERVAL) {
+            return true;
+        }
+        let is_admitted = self.excess_retry_count < MAX_EXCESS_RETRIES;
+        self.excess_retry_count += u32::from(is_admitted);
+        is_admitted
+    }
+
     /// A provisional reply does not count: a leader without a quorum still sends those.
     pub(crate) fn handle_saved_result(&mut self, now: Timestamp) {
         self.silent_since = now;
+        self.excess_retry_count = self.excess_retry_count.saturating_sub(1);
     }
 
     /// A leader announces its term only once, so a probe has to confirm it.

@@ -142,13 +142,15 @@ impl<T> Session<T> {
     }
 
     pub(crate) fn retry_if_due(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+        let now = shared.now;
         match self.operations.get(&sequence) {
-            Some(operation) if operation.retry_time > shared.now => {}
+            Some(operation) if operation.retry_time > now => {}
             Some(operation) if operation.provisional.is_some() => {
                 self.replay_mutations(shared, operation.shard);
             }
             Some(operation)
                 if shared.leader_mut(operation.shard).backlog.is_deferred(self.client) => {}
+            Some(operation) if !shared.leader_mut(operation.shard).admit_retry(now) => {}
             _ => self.send_request(shared, sequence),
         }
     }

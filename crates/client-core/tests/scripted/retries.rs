@@ -124,6 +124,22 @@ fn timeout_distinguishes_unknown_outcome_from_not_sent() {
 }
 
 #[test]
+fn retries_to_an_overloaded_shard_follow_its_results() {
+    let mut fixture = Fixture::new();
+    (0..100).for_each(|_| _ = fixture.submit_sync(build_read(0)));
+    for request in fixture.take_requests::<100>() {
+        fixture.send_refusal(&request, Refusal::Overloaded);
+    }
+    fixture.advance_ms(300);
+    fixture.take_requests::<16>()[..5].iter().for_each(|request| fixture.send_success(request));
+    fixture.advance_ms(300);
+    fixture.take_requests::<5>();
+    // The limit ends 1 s after the last refusal.
+    fixture.advance_ms(500);
+    assert!(fixture.take_all_requests().len() >= 100 - 16 - 5);
+}
+
+#[test]
 fn persistent_refusals_are_retried_at_a_limited_rate() {
     let not_serving = Refusal::NotLeader(build_hint(1, 0).unwrap());
     for (reason, expected_counts) in
