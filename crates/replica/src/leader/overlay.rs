@@ -44,6 +44,10 @@ pub struct Overlay {
 }
 
 impl Overlay {
+    pub fn is_empty(&self) -> bool {
+        self.lsns.is_empty()
+    }
+
     /// Adds the entry at `lsn`, which writes `batch` and changes `objects`.
     pub fn push_entry(
         &mut self,

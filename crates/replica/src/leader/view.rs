@@ -19,7 +19,8 @@ use crate::host::Host;
 
 /// An execution that has changed nothing yet.
 pub struct Evaluation {
-    /// Everything that the call observed or would change, on any shard.
+    /// Everything that the call observed or would change, on any shard. A read leaves it empty if
+    /// nothing is locked or unsaved, because it can then neither conflict nor depend on anything.
     pub locks: Vec<Lock>,
     /// The part of a directory's contents that the call listed.
     pub range: Option<NameRange>,
@@ -36,12 +37,15 @@ impl Leader {
         facts: &[Fact],
     ) -> TaskResult<Evaluation> {
         let (shard, store) = (host.config.shard, host.node.store_mut());
+        let needs_locks = call.operation.is_mutation()
+            || !self.overlay.is_empty()
+            || self.locks.object_count() > 0;
         let mut view = ShardView {
             shard,
             overlay: &mut self.overlay,
             store,
             facts,
-            locks: Vec::with_capacity(8),
+            locks: needs_locks.then(|| Vec::with_capacity(8)),
             range: None,
         };
         let execution = match execute_call(&mut view, id, call) {
@@ -49,7 +53,7 @@ impl Leader {
             Err(Interrupt::MissingFact(object)) => Err(object),
             Err(Interrupt::Stop(stop)) => return Err(stop),
         };
-        Ok(Evaluation { locks: view.locks, range: view.range, execution })
+        Ok(Evaluation { locks: view.locks.unwrap_or_default(), range: view.range, execution })
     }
 
     /// Returns the values of those objects of `locks` that are stored under a key.
@@ -81,7 +85,7 @@ struct ShardView<'a> {
     overlay: &'a mut Overlay,
     store: &'a mut Store,
     facts: &'a [Fact],
-    locks: Vec<Lock>,
+    locks: Option<Vec<Lock>>,
     range: Option<NameRange>,
 }
 
@@ -89,7 +93,9 @@ impl View for ShardView<'_> {
     type Interrupt = Interrupt;
 
     fn lock_object(&mut self, object: Object, mode: LockMode) {
-        merge_lock(&mut self.locks, Lock { object, mode });
+        if let Some(locks) = &mut self.locks {
+            merge_lock(locks, Lock { object, mode });
+        }
     }
 
     fn read_object(&mut self, object: Object, mode: LockMode) -> Result<Option<&[u8]>, Interrupt> {
@@ -101,7 +107,9 @@ impl View for ShardView<'_> {
             fact.map(|fact| fact.value.as_deref())
                 .ok_or_else(|| Interrupt::MissingFact(object.clone()))
         };
-        merge_lock(&mut self.locks, Lock { object, mode });
+        if let Some(locks) = &mut self.locks {
+            merge_lock(locks, Lock { object, mode });
+        }
         value
     }
 
