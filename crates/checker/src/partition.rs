@@ -8,7 +8,7 @@ use flushline_history::{
 use flushline_protocol::{ReplicaId, Timestamp, codec};
 
 use crate::Config;
-use crate::audit::{AuditEvent, ReplicaAudit};
+use crate::audit::{AuditEvent, ClusterEvent, ReplicaAudit};
 use crate::clients::ClientInput;
 use crate::merge::Batch;
 use crate::router::RouterInput;
@@ -223,7 +223,7 @@ impl AuditWriter {
             match event {
                 Event::Server(event) => audit.handle_server_event(time, event, emit),
                 Event::Disk(event) => audit.handle_disk_event(time, event, emit),
-                _ => unreachable!("this agent's servers and drives record only their own events"),
+                _ => write_event(time, AuditEvent::Cluster(ClusterEvent::MisplacedRecord)),
             }
         })?;
         if let Some((time, summary)) = audit.take_summary() {

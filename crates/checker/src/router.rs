@@ -110,6 +110,9 @@ impl Router {
                 ClusterEvent::DiskDamaged => {
                     self.update_coverage(time, replica, |coverage| coverage.damaged_disks += 1);
                 }
+                ClusterEvent::MisplacedRecord => {
+                    self.handle_input(time, RouterInput::Misplaced(Source::Server(replica)))
+                }
                 ClusterEvent::Audited(summary) => self.add_summary(time, replica, *summary),
             },
             RouterInput::Harness(event) => self.handle_harness_event(time, *event),

@@ -55,7 +55,6 @@ pub struct RunResults {
     pub schedule: ScheduleReport,
     pub check: CheckReport,
     pub crashes: Vec<CrashSummary>,
-    /// How often each crash point froze a replica.
     pub max_server_thread_count: u64,
     pub resource_growth: Option<ResourceGrowth>,
     pub replayed_crash_count: Option<u64>,

@@ -47,6 +47,8 @@ pub(crate) enum ClusterEvent {
     Server(ServerEvent),
     DiskDamaged,
     Audited(Box<AuditSummary>),
+    /// A record that is neither a server's nor a disk's.
+    MisplacedRecord,
 }
 
 /// The results for the records since the previous summary.
