@@ -27,6 +27,8 @@ const WINDOW_NS: u64 = 32_000_000;
 /// Re-execution comes in bursts, since it waits for the slowest operation. The earlier stages can
 /// run this far ahead meanwhile.
 const MAX_QUEUED_WINDOWS: usize = 32;
+/// Per window. A simulated scan takes no time, so a window would otherwise hold all scans at once.
+const MAX_PUSHED_SCAN_RECORDS: u64 = 4096;
 
 /// What the checker must know besides the history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,7 +118,11 @@ impl Checker {
         if time >= self.window_end {
             self.start_window(time);
         }
-        self.find_partition(source).decoder.add_event(time, event);
+        let decoder = &mut self.find_partition(source).decoder;
+        decoder.add_event(time, event);
+        if matches!(source, Source::Scan(_)) && decoder.record_count == MAX_PUSHED_SCAN_RECORDS {
+            self.start_window(time);
+        }
     }
 
     /// Reads the streams of `sources` while they are written. They need not exist yet. A replica has

@@ -80,7 +80,7 @@ pub(crate) struct Decoder {
     pub replica: Option<ReplicaId>,
     audit: Option<Box<ReplicaAudit>>,
     /// Of the current window, without those that `audit` counts.
-    record_count: u64,
+    pub record_count: u64,
     last_time: Timestamp,
     pub outputs: Outputs,
 }
