@@ -68,6 +68,8 @@ pub(crate) struct Connection {
     pub origin: Origin,
     pub unparsed_input: Vec<u8>,
     pub output: Vec<u8>,
+    /// The size of the last output, which predicts that of the next.
+    pub last_output_bytes: usize,
     pub handshake_bytes: usize,
     /// `unparsed_input` may hold whole frames, and nothing is read until they are parsed.
     pub is_parse_suspended: bool,
@@ -93,6 +95,7 @@ impl Connection {
             origin,
             unparsed_input: Vec::new(),
             output: Vec::new(),
+            last_output_bytes: 0,
             handshake_bytes: 0,
             is_parse_suspended: false,
             is_read_queued: false,
@@ -136,6 +139,7 @@ impl Connection {
 
     /// Writes once.
     pub fn write_output(&mut self) -> Result<(), CloseReason> {
+        self.last_output_bytes = self.output.len();
         let bytes = match &mut self.tls {
             Some(tls) => {
                 tls.encrypt_output(&mut self.output)?;

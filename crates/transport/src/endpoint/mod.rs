@@ -39,7 +39,9 @@ use crate::{
 const MAX_CLIENT_BACKLOG_BYTES: usize = 128 << 20;
 /// Large enough that a peer's readiness is never queued in the kernel behind that of clients.
 const MAX_READINESS_EVENTS: usize = 32_768;
-const INITIAL_OUTPUT_BYTES: usize = 256;
+/// The bounds on the initial capacity of an output buffer.
+const MIN_RESERVED_BYTES: usize = 256;
+const MAX_RESERVED_BYTES: usize = 64 << 10;
 const WAKE_TOKEN: mio::Token = mio::Token(usize::MAX);
 const LISTENER_TOKEN: mio::Token = mio::Token(usize::MAX - 1);
 const DESCRIPTOR_TOKEN: mio::Token = mio::Token(usize::MAX - 2);
@@ -160,7 +162,10 @@ impl Endpoint {
             return self.fail_connection(id, CloseReason::OutputOverflow);
         }
         let starts_batch = connection.output.is_empty();
-        connection.output.reserve(INITIAL_OUTPUT_BYTES);
+        if connection.output.is_empty() {
+            let expected_bytes = connection.last_output_bytes.next_power_of_two();
+            connection.output.reserve(expected_bytes.clamp(MIN_RESERVED_BYTES, MAX_RESERVED_BYTES));
+        }
         frame::append_message(message, &mut connection.output);
         let delay = self.linger_queue.get_delay(connection.origin, self.listener.is_some());
         if delay.is_zero() || connection.output.len() >= MAX_LINGERING_BYTES {
