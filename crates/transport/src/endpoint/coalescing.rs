@@ -5,10 +5,11 @@
 //! as it has its reply would lose throughput to any delay, so only sparse traffic is coalesced.
 //! `journal/nightly-cost.md` has the measurements.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use flushline_protocol::{ClientId, ConnectionId, Timestamp};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxBuildHasher;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Clients are read less often than peers and the disk: each batch of requests costs a read round, an
@@ -17,14 +18,35 @@ const CLIENT_INTERVAL: Duration = Duration::from_millis(3);
 /// Traffic is sparse if the average active session has fewer than two messages in this time.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
+/// One bit per hash value. A thread reads few enough messages in a sample that collisions are rare.
+struct SessionSet(Vec<u64>);
+
+impl Default for SessionSet {
+    fn default() -> Self {
+        Self(vec![0; (usize::from(u16::MAX) + 1) / 64])
+    }
+}
+
+impl SessionSet {
+    fn insert_session(&mut self, connection: ConnectionId, client: ClientId) {
+        let hash = FxBuildHasher.hash_one((connection, client)) as u16;
+        self.0[usize::from(hash / 64)] |= 1 << (hash % 64);
+    }
+
+    /// Empties the set.
+    fn take_count(&mut self) -> u32 {
+        self.0.iter_mut().map(|word| std::mem::take(word).count_ones()).sum()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Coalescer {
     is_active: bool,
     iteration_start: Timestamp,
     last_client_time: Timestamp,
     sample_start: Timestamp,
-    /// The sessions with input in this sample. Its duration bounds their number.
-    sessions: FxHashSet<(ConnectionId, ClientId)>,
+    /// The sessions with input in this sample.
+    sessions: SessionSet,
     input_count: u32,
 }
 
@@ -34,11 +56,10 @@ impl Coalescer {
         let elapsed = now - self.sample_start;
         if elapsed >= SAMPLE_INTERVAL {
             // Below one message per interval, a delay would form no batch.
-            let session_count = self.sessions.len() as u32;
+            let session_count = self.sessions.take_count();
             self.is_active =
                 POLL_INTERVAL * session_count >= elapsed && 2 * session_count > self.input_count;
             (self.sample_start, self.input_count) = (now, 0);
-            self.sessions.clear();
         }
     }
 
@@ -60,7 +81,7 @@ impl Coalescer {
 
     pub fn record_input(&mut self, connection: ConnectionId, client: ClientId) {
         self.input_count += 1;
-        self.sessions.insert((connection, client));
+        self.sessions.insert_session(connection, client);
     }
 
     /// Applies until the current sample ends.
@@ -97,6 +118,18 @@ mod tests {
             assert_eq!(simulate_reads(&mut coalescer, 4000, 5000), POLL_INTERVAL);
             let delay = simulate_reads(&mut coalescer, session_count, read_count);
             assert_eq!(delay, Duration::ZERO, "session_count {session_count}");
+        }
+    }
+
+    #[test]
+    fn the_session_count_is_within_a_tenth_on_shared_and_own_connections() {
+        let mut sessions = SessionSet::default();
+        for connection_count in [1, 10, 4000] {
+            for number in 0..4000 {
+                sessions.insert_session(ConnectionId(number % connection_count), ClientId(number));
+            }
+            let count = sessions.take_count();
+            assert!((3600..=4000).contains(&count), "{count} on {connection_count} connections");
         }
     }
 
