@@ -6,6 +6,11 @@ use flushline_namespace::{can_grow_shard, needs_space};
 use flushline_protocol::{LeaderHint, LogPosition, Lsn, Operation, ShardId, Timestamp};
 
 use crate::gate::Gate;
+
+/// How much of the store's reserve the calls that add only a few bytes may use.
+const MAX_GROWTH_RESERVE_PERCENT: u64 = 10;
+/// The same for reply records, which failed calls have too.
+const MAX_REPLY_RESERVE_PERCENT: u64 = 45;
 use crate::leader::DraftBuffers;
 
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +42,14 @@ impl Host {
     pub fn lacks_space(&self, operation: &Operation) -> bool {
         let (store, shard) = (self.node.store(), self.config.shard);
         store.is_low_on_space() && needs_space(operation, shard)
-            || store.is_out_of_space() && can_grow_shard(operation, shard)
+            || store.used_reserve_percent() >= MAX_GROWTH_RESERVE_PERCENT
+                && can_grow_shard(operation, shard)
+    }
+
+    /// Whether a session must not take another reply slot for `operation`. A removal frees more.
+    pub fn lacks_reply_space(&self, operation: &Operation) -> bool {
+        self.node.store().used_reserve_percent() >= MAX_REPLY_RESERVE_PERCENT
+            && !matches!(operation, Operation::Unlink { .. } | Operation::Rmdir { .. })
     }
 
     pub fn leader_hint(&self) -> LeaderHint {

@@ -1,4 +1,4 @@
-//! Allocates the disk space of tables and manifests, lowest offset first.
+//! Allocates the disk space of tables and manifests: first fit, and best fit on a full disk.
 //!
 //! A range is in use while anything holds its `Arc<Extent>`: the tree, the durable manifest, a
 //! snapshot or a command in flight. There is no stored free list and no explicit release.
@@ -93,26 +93,30 @@ impl Allocator {
     ) -> Result<Arc<Extent>, StoreError> {
         self.extents.retain(|extent| Arc::strong_count(extent) > 1);
         let length = u32::try_from(length).expect("extent length exceeds 4 GiB");
-        let mut extent = Extent { id, offset: bounds.start, length };
-        let mut index = 0;
-        while self.extents.get(index).is_some_and(|next| next.offset < extent.end_offset()) {
-            extent.offset = extent.offset.max(self.extents[index].end_offset());
-            index += 1;
-        }
-        if extent.end_offset() > bounds.end {
-            return Err(StoreError::NoSpace { required_bytes: length.into() });
-        }
+        let mut extent = Extent { id, offset: 0, length };
+        extent.offset = (self.find_free_offset(extent.padded_bytes(), bounds))
+            .ok_or(StoreError::NoSpace { required_bytes: length.into() })?;
+        let index = self.extents.partition_point(|other| other.offset < extent.offset);
         self.extents.insert(index, Arc::new(extent));
         Ok(self.extents[index].clone())
     }
 
-    fn iter_used(&self) -> impl Iterator<Item = &Arc<Extent>> {
+    fn find_free_offset(&self, size_bytes: u64, bounds: Range<u64>) -> Option<u64> {
+        let mut ranges = self.iter_free_ranges(bounds).filter(|(length, _)| *length >= size_bytes);
+        // A full disk keeps its large ranges for the tables that a large record keeps from shrinking.
+        let range = if self.has_free_tail() { ranges.next() } else { ranges.min() };
+        range.map(|(_, offset)| offset)
+    }
+
+    fn iter_used(&self) -> impl DoubleEndedIterator<Item = &Arc<Extent>> {
         self.extents.iter().filter(|extent| Arc::strong_count(extent) > 1)
     }
 
     /// Whether the last quarter of the disk is free.
     pub fn has_free_tail(&self) -> bool {
-        self.iter_used().all(|extent| extent.end_offset() <= self.region.end / 4 * 3)
+        self.iter_used()
+            .next_back()
+            .is_none_or(|extent| extent.end_offset() <= self.region.end / 4 * 3)
     }
 
     pub fn collect_used_ids(&self) -> FxHashSet<u64> {
@@ -161,11 +165,15 @@ impl Allocator {
 
     /// The lengths of the free ranges that a table may use.
     fn iter_free_lengths(&self) -> impl Iterator<Item = u64> {
-        let end_offset = self.table_end_offset();
-        let starts = self.iter_used().map(|extent| extent.end_offset());
-        let ends = self.iter_used().map(|extent| extent.offset).chain([end_offset]);
-        let ranges = std::iter::once(self.region.start).chain(starts).zip(ends);
-        ranges.map(move |(start, end)| end.min(end_offset).saturating_sub(start))
+        self.iter_free_ranges(self.region.start..self.table_end_offset()).map(|(length, _)| length)
+    }
+
+    /// Yields the length and the offset of each free range within `bounds`. Some are empty.
+    fn iter_free_ranges(&self, bounds: Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+        let starts = self.iter_used().map(move |extent| extent.end_offset().max(bounds.start));
+        let ends = self.iter_used().map(|extent| extent.offset).chain([bounds.end]);
+        let ranges = std::iter::once(bounds.start).chain(starts).zip(ends);
+        ranges.map(move |(start, end)| (end.min(bounds.end).saturating_sub(start), start))
     }
 
     fn table_end_offset(&self) -> u64 {

@@ -196,7 +196,7 @@ impl Leader {
             effects,
         };
         if let Some(outcome) = decision.outcome.as_ref().filter(|_| is_origin(host, proposal)) {
-            self.sessions.record_reply(&mut draft, request.id, outcome.clone());
+            self.sessions.record_reply(host, &mut draft, request.id, outcome.clone());
         }
         self.transactions.record_decision(&mut draft, decision.clone(), host.now);
         let is_executed = decision.outcome.is_some();
@@ -286,7 +286,7 @@ impl Leader {
             self.draft_entry(host, decision.map_or(&[], |decision| &decision.effects))?;
         if let Some(outcome) = outcome.filter(|_| is_origin) {
             self.sessions.load(host, &mut self.overlay, request.client)?;
-            self.sessions.record_reply(&mut draft, request, outcome.clone());
+            self.sessions.record_reply(host, &mut draft, request, outcome.clone());
         }
         let prepared = self.transactions.record_resolution(&mut draft, transaction);
         let label = EntryLabel::Resolved { transaction, is_executed: outcome.is_some() };

@@ -128,7 +128,8 @@ impl Leader {
             } else if session.is_acknowledged(id.sequence) && !Mutant::LateCopyExecutes.is_active()
             {
                 return task.refuse(host, Refusal::Acknowledged);
-            } else if !session.has_capacity_for(host, id.sequence) && !task.prediction.is_proposed()
+            } else if !session.has_capacity_for(host, &task.request)
+                && !task.prediction.is_proposed()
             {
                 return task.refuse(host, Refusal::Overloaded);
             }
@@ -285,7 +286,7 @@ impl Leader {
         if is_out_of_space {
             host.record_event(ServerEvent::OutOfSpace { position: draft.position });
         }
-        self.sessions.record_reply(&mut draft, id, outcome.clone());
+        self.sessions.record_reply(host, &mut draft, id, outcome.clone());
 
         let is_grant = matches!(outcome, Outcome::Succeeded(Success::Granted { .. }));
         if let (ReplyMode::Provisional { .. }, Outcome::Succeeded(success)) =

@@ -2,8 +2,9 @@
 //!
 //! Invariant: every mutation of a client that is in the log either has a stored reply record, or is
 //! below the `acknowledged_below` of one. A record overwrites the slot of an acknowledged one, so a
-//! mutation costs one write and leaves no tombstone.
+//! mutation costs one write and leaves no tombstone. Only a shard that is low on space deletes slots.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 use std::ops::ControlFlow;
@@ -11,8 +12,8 @@ use std::ops::ControlFlow;
 use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_protocol::{
-    ClientId, LogPosition, MAX_UNACKNOWLEDGED_MUTATIONS, Outcome, RequestId, SESSION_TIMEOUT,
-    Sequence, Timestamp, codec,
+    ClientId, LogPosition, MAX_UNACKNOWLEDGED_MUTATIONS, Outcome, Request, RequestId,
+    SESSION_TIMEOUT, Sequence, Timestamp, codec,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,10 @@ use crate::host::Host;
 
 /// Above this many cached sessions, the next cleanup empties the cache.
 const MAX_CACHED_SESSIONS: usize = 1 << 17;
+const MAX_DELETED_SLOTS_PER_ENTRY: usize = 64;
+/// A mutation may itself keep its client from acknowledging a predecessor, so it cannot wait for
+/// a free slot forever.
+const MAX_SLOT_DELAY_MS: u64 = 5000;
 
 #[derive(Serialize, Deserialize)]
 pub struct ReplyRecord {
@@ -69,13 +74,28 @@ impl Session {
         self.is_evicted || self.is_acknowledged(sequence) || self.replies.contains_key(&sequence)
     }
 
-    /// Whether `sequence` may take a reply record. The oldest mutation always may, because the
+    /// Whether `request` may take a reply record. The oldest mutation always may, because the
     /// client can acknowledge nothing until it has that result. A shard that is out of space gives
-    /// the others no new slot.
-    pub fn has_capacity_for(&self, host: &Host, sequence: Sequence) -> bool {
-        let has_slot = !self.free_slots.is_empty() || !host.node.store().is_out_of_space();
+    /// the others a new slot only after a delay, in which most find an acknowledged one.
+    pub fn has_capacity_for(&self, host: &Host, request: &Request) -> bool {
+        let has_slot = !self.free_slots.is_empty()
+            || !host.lacks_reply_space(&request.call.operation)
+            || request.age_ms >= MAX_SLOT_DELAY_MS;
         has_slot && self.replies.len() < MAX_UNACKNOWLEDGED_MUTATIONS
-            || sequence == self.acknowledged_below
+            || request.id.sequence == self.acknowledged_below
+    }
+
+    /// Deletes the free slots at the end, so that the others stay consecutive, and makes the lowest
+    /// the next to be used. `draft` must then get a reply record, which saves `acknowledged_below`.
+    fn delete_last_slots(&mut self, draft: &mut DraftEntry, client: ClientId) {
+        self.free_slots.sort_by_key(|&slot| Reverse(slot));
+        let slots = (0..(self.replies.len() + self.free_slots.len()) as u64).rev();
+        let surplus_slots = self.free_slots.split_last().map_or(&[][..], |(_, others)| others);
+        let last_slots = surplus_slots.iter().zip(slots).take_while(|(free, last)| *free == last);
+        let deleted_count = last_slots.take(MAX_DELETED_SLOTS_PER_ENTRY).count();
+        for slot in self.free_slots.drain(..deleted_count) {
+            draft.delete(&build_session_key(client).with_integer(slot));
+        }
     }
 }
 
@@ -125,8 +145,17 @@ impl Sessions {
     }
 
     /// Adds the reply record of `id` to `draft`.
-    pub fn record_reply(&mut self, draft: &mut DraftEntry, id: RequestId, outcome: Outcome) {
+    pub fn record_reply(
+        &mut self,
+        host: &Host,
+        draft: &mut DraftEntry,
+        id: RequestId,
+        outcome: Outcome,
+    ) {
         let session = self.get_loaded(id.client);
+        if host.node.store().is_low_on_space() {
+            session.delete_last_slots(draft, id.client);
+        }
         let slot = session.free_slots.pop().unwrap_or(session.replies.len() as u64);
         let record = ReplyRecord {
             sequence: id.sequence,

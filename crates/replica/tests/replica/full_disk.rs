@@ -1,7 +1,10 @@
 //! A shard whose disk fills answers `ENOSPC`, and removals make it usable again.
 
+use std::time::Duration;
+
 use flushline_protocol::{
-    Attributes, Errno, InodeId, Name, Operation, Outcome, ReplyMode, Request, ShardId, Success,
+    Attributes, Errno, InodeId, Name, Operation, Outcome, Refusal, ReplyMode, Request, ShardId,
+    Success,
 };
 use flushline_store::StoreConfig;
 
@@ -141,6 +144,39 @@ fn shard_that_grows_into_its_reserve_accepts_only_removals() {
         client.run_operation(Operation::Unlink { parent, name }).unwrap();
     }
     assert_eq!(client.run_operation(rename), Ok(()));
+}
+
+#[test]
+fn reply_records_on_a_full_shard_are_throttled_and_deleted_once_acknowledged() {
+    let store = StoreConfig::tiny(4 << 20, 512);
+    let mut client = Client { cluster: Cluster::start_with_store(1, store), sequence: 0 };
+    let parent = InodeId::new(ShardId(0), 10);
+    client.run_operation(build_mkdir(InodeId::ROOT, "full", parent)).unwrap();
+    let names = client.fill_directory(parent);
+    let create = build_create(parent, "f", 11);
+    let is_refused = |first_index: &u64| {
+        for index in *first_index..first_index + 64 {
+            client.cluster.send_request(build_request(
+                2 + index % 4,
+                1 + index / 4,
+                create.clone(),
+            ));
+        }
+        client.cluster.run_for(Duration::from_millis(10)).contains(&Err(Refusal::Overloaded))
+    };
+    let record_count = (0..16_000).step_by(64).find(is_refused).expect("no request was refused");
+    assert!(record_count > 2000, "{record_count}");
+    let rename = build_move(parent, &names[1], InodeId::ROOT);
+    assert_eq!(client.run_operation(rename.clone()), Err(Errno::ENOSPC));
+    let unlink = Operation::Unlink { parent, name: names[0].clone() };
+    assert_eq!(client.send_request(build_request(2, 5000, unlink)), Ok(()));
+
+    for index in 0..record_count / 32 {
+        let request = build_request(2 + index % 4, 5001 + index, create.clone());
+        client.cluster.call(Request { acknowledged_below: request.id.sequence, ..request });
+    }
+    assert_eq!(client.run_operation(rename), Ok(()));
+    assert_eq!(client.cluster.call(build_request(2, 500, create)), [Err(Refusal::Acknowledged)]);
 }
 
 #[test]

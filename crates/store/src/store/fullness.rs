@@ -1,8 +1,8 @@
-//! The two thresholds at which a leader must refuse mutations, so that the tree never takes the
+//! The measures by which a leader refuses mutations, so that the tree never takes the
 //! space that checkpoints and compactions need. The store fails with `NoSpace` if it does.
 //!
 //! They apply to the tables of the durable manifest. Space that a compaction or a snapshot occupies
-//! for a while does not count, because it would toggle them.
+//! for a while does not count, because it would toggle the refusals.
 
 use super::Store;
 use crate::table::Run;
@@ -14,13 +14,13 @@ const MIN_REGAINED_BYTES: u64 = 32 << 10;
 pub struct Fullness {
     /// The log offset at which the entries after the durable checkpoint fill the spare space.
     low_space_offset: u64,
-    is_out_of_space: bool,
+    used_reserve_percent: u64,
 }
 
 impl Default for Fullness {
-    /// Both thresholds count as reached, unless the first measurement refutes that.
+    /// The disk counts as full, unless the first measurement refutes that.
     fn default() -> Self {
-        Self { low_space_offset: 0, is_out_of_space: true }
+        Self { low_space_offset: 0, used_reserve_percent: 100 }
     }
 }
 
@@ -35,10 +35,10 @@ impl Store {
         self.log_writer.queued_end_offset() >= self.fullness.low_space_offset
     }
 
-    /// Whether the compacted tree occupies a quarter of the reserve. A leader must then refuse
-    /// everything that can enlarge it.
-    pub fn is_out_of_space(&self) -> bool {
-        self.fullness.is_out_of_space
+    /// The share of the reserve that the compacted tree occupies. Callers must keep it below half,
+    /// which belongs to compaction.
+    pub fn used_reserve_percent(&self) -> u64 {
+        self.fullness.used_reserve_percent
     }
 
     pub(super) fn measure_space(&mut self) {
@@ -57,10 +57,11 @@ impl Store {
         self.fullness.low_space_offset = if stays_low { 0 } else { replay_offset + spare_bytes };
 
         // The oldest run has no overwritten records. Its size is unknown while it is compacted.
-        let limit_bytes = max_bytes + allocator.reserved_bytes() / 4;
-        self.fullness.is_out_of_space = match manifest.runs.last() {
-            Some(oldest) if oldest.start_key.is_empty() => sum_padded_bytes(oldest) > limit_bytes,
-            _ => self.fullness.is_out_of_space && tree_bytes > limit_bytes,
+        let to_percent =
+            |bytes: u64| 100 * bytes.saturating_sub(max_bytes) / allocator.reserved_bytes().max(1);
+        self.fullness.used_reserve_percent = match manifest.runs.last() {
+            Some(oldest) if oldest.start_key.is_empty() => to_percent(sum_padded_bytes(oldest)),
+            _ => self.fullness.used_reserve_percent.min(to_percent(tree_bytes)),
         };
         self.committer.awaits_space = !allocator.can_allocate_freely();
     }
