@@ -179,7 +179,10 @@ impl Leader {
             Task::Evict(connection, client) => self.run_eviction(host, *connection, *client),
             Task::ReclaimHandles { cursor } => self.reclaim_handles(host, task_id, cursor),
         };
-        if !matches!(result, Err(Stop::Wait(Wait::LockRelease(_) | Wait::Block(_)))) {
+        if !matches!(
+            result,
+            Err(Stop::Wait(Wait::LockRelease(_) | Wait::Block(_) | Wait::LogSpace))
+        ) {
             self.leave_lock_queues(host, task_id);
         }
         match result {

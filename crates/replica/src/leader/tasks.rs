@@ -138,7 +138,11 @@ impl Tasks {
     }
 
     pub fn wake_waiters(&mut self, wait: Wait) {
-        if let Some(ids) = self.waiting.remove(&wait) {
+        if let Some(mut ids) = self.waiting.remove(&wait) {
+            if wait == Wait::LogSpace {
+                // The space may not suffice for all, so the oldest calls go first.
+                ids.sort_unstable();
+            }
             self.woken.extend(ids);
         }
     }
