@@ -31,6 +31,9 @@ and 156 µs with the ring. The part outside the servers fell from 85, 75 and 86 
 We kept the ring for both; 1876a17 replaced the socket-only link. The socket still carries commands during
 a fault, FUA writes, batches that do not fit and reads of changed data.
 
+One fault keeps a lease, for writes only: the wait for a large window of pending writes, until 512 are missing.
+[scale-failures.md](scale-failures.md) has the reason.
+
 ## Why the cut is still exact
 
 A power loss must need no cooperation from the server, and no flush may complete after it. The server publishes

@@ -140,3 +140,21 @@ met a chain of depth 8, for seeds 1, 2 and 3:
 
 8 ms was too short, probably because a rename whose target inode is on an earlier shard locks its source two hops later.
 The campaign's requirements are unchanged, and its stalls are longer.
+
+## A window that does not depend on the machine's speed
+
+A stalled leader received 2,900 mutations/s but made about 1,550 log writes/s, one per loop iteration, and every gain in
+batching lowered that. Below 1,000/s the 10 s wait expires, and transactions that cross three such stalls time out. One
+run each of `flush-window`, at load averages of 85 to 175:
+
+| While a flush is overdue | Disks with 10,000 writes | Verdict |
+|---|---|---|
+| No read coalescing | 6 of 9 | `inconclusive` |
+| A server under test advances after each request | 0; at most 6,389 writes | `inconclusive` |
+| The same, and writes complete through the ring | 6 | `inconclusive` |
+| The same again | 9 | `pass` |
+
+The second row missed that a fault revokes the ring's lease, so that each write took a round trip to the agent, and only
+one is in flight. In the third, the last six windows took 5 s each with their failovers. Before them the leaders lagged by
+over 250 ms, starting before the first fault, and two lost their elections; we suspect the machine. The clients shed load
+then, so the first three windows did not fill.

@@ -17,9 +17,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::Latency;
 use crate::report::{describe_crash, describe_submission};
+use crate::ring::Delegation;
 
 /// Further commands fail with [`IoError::InvalidCommand`].
 const MAX_COMMANDS_IN_FLIGHT: usize = 1 << 16;
+
+/// The host completes about this many writes before a trigger itself, so as to stop at the exact one.
+const TRIGGER_MARGIN_WRITES: u64 = 512;
 
 /// The due time of a command whose completion the server's end of the link decides.
 const DELEGATED: Timestamp = Timestamp(u64::MAX);
@@ -239,12 +243,23 @@ impl Drive {
         self.model.spill_deltas(file, max_resident_bytes)
     }
 
-    /// Returns whether every valid command would succeed with no delay but the flush latency.
-    pub(crate) fn can_delegate(&self) -> bool {
-        self.faults == ActiveFaults::default()
-            && self.config.transfer_latency == Latency::ZERO
+    /// Returns the valid commands that would succeed with no delay but the flush latency. Under a
+    /// fault, only the writes that fill a large window are delegated.
+    pub(crate) fn select_delegation(&self) -> Delegation {
+        let can_delegate = self.config.transfer_latency == Latency::ZERO
             && self.model.pending_bytes() < flushline_disk::MAX_PENDING_BYTES / 2
-            && self.transfers.len() + self.flushes.len() < MAX_COMMANDS_IN_FLIGHT / 2
+            && self.transfers.len() + self.flushes.len() < MAX_COMMANDS_IN_FLIGHT / 2;
+        let distant_threshold = self.model.pending_write_count() as u64 + TRIGGER_MARGIN_WRITES;
+        match self.faults {
+            _ if !can_delegate => Delegation::Nothing,
+            _ if self.faults == ActiveFaults::default() => Delegation::WritesAndFlushes,
+            ActiveFaults { withholding_threshold: Some(threshold), is_full: false, .. }
+                if threshold > distant_threshold =>
+            {
+                Delegation::Writes
+            }
+            _ => Delegation::Nothing,
+        }
     }
 
     /// Applies submissions and completions that the server has already seen.

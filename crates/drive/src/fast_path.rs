@@ -4,7 +4,8 @@
 //! Under the host's lease, a write completes once it is in the ring, and a flush once its latency
 //! has passed and its completion is in the ring. Nothing completes before it is published, so the
 //! host's model sees exactly the trace that the server saw. The host revokes the lease before any
-//! fault, and takes over the flushes in flight.
+//! fault, and takes over the flushes in flight. While it waits for a large window of pending writes,
+//! it grants a lease for writes only.
 
 use std::collections::HashSet;
 use std::fs::File;
@@ -28,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::DriveConfig;
 use crate::channel::append_message;
-use crate::ring::{Lease, Ring};
+use crate::ring::{Delegation, Lease, Ring};
 
 /// With more commands in a batch or flushes in flight, a batch goes through the socket.
 const MAX_COMMAND_COUNT: usize = 4096;
@@ -154,6 +155,9 @@ impl FastPath {
         let writes = submitted.iter().filter(|request| is_write(request));
         let completed: Vec<IoId> = writes.map(|request| request.id).collect();
         let (time, new_flush_count) = (read_monotonic_clock(), submitted.len() - completed.len());
+        if new_flush_count > 0 && !lease.has_delegation(Delegation::WritesAndFlushes) {
+            return Ok(());
+        }
         let reserved_bytes = (self.flushes.len() + new_flush_count) * MAX_FLUSH_COMPLETION_BYTES;
         if !self.publish_entry(lease, &RingEntry { time, submitted, completed }, reserved_bytes) {
             return Ok(());

@@ -12,6 +12,7 @@ use flushline_protocol::Timestamp;
 use flushline_random::derive_seed;
 
 use crate::fast_path::read_monotonic_clock;
+use crate::ring::Delegation;
 use crate::session::Session;
 use crate::{Drive, DriveConfig, HostConfig};
 
@@ -68,7 +69,7 @@ impl HostState {
         self.drive.advance(now);
         self.record_events(now)?;
         if let Some(session) = &mut self.session {
-            session.ring.set_leased(self.drive.can_delegate());
+            session.ring.set_delegation(self.drive.select_delegation());
             if session
                 .send_completions(std::iter::from_fn(|| self.drive.poll_completion()))
                 .is_err()
@@ -82,7 +83,7 @@ impl HostState {
     /// Makes the host the only party that completes commands, until the next `serve_process`.
     pub fn revoke_lease(&mut self) -> io::Result<Timestamp> {
         if let Some(session) = &self.session {
-            session.ring.set_leased(false);
+            session.ring.set_delegation(Delegation::Nothing);
         }
         let now = self.apply_ring()?;
         self.drive.reclaim_delegated(now);

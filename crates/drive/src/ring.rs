@@ -19,9 +19,25 @@ const HEAD_OFFSET: usize = 0;
 const TAIL_OFFSET: usize = 64;
 const DATA_OFFSET: usize = 128;
 
-/// Numbers the grants and revocations of one ring. Odd numbers are grants.
+/// The commands that the server may complete by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delegation {
+    Nothing,
+    Writes,
+    WritesAndFlushes,
+}
+
+const DELEGATION_MASK: u32 = 3;
+
+/// Counts the changes of one ring's delegation, which its low bits hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Lease(u32);
+
+impl Lease {
+    pub fn has_delegation(self, delegation: Delegation) -> bool {
+        self.0 & DELEGATION_MASK == delegation as u32
+    }
+}
 
 pub struct Ring(MmapRaw);
 
@@ -45,14 +61,15 @@ impl Ring {
     }
 
     pub fn get_lease(&self) -> Option<Lease> {
-        let (number, _) = self.load_head();
-        (number % 2 == 1).then_some(Lease(number))
+        Some(Lease(self.load_head().0)).filter(|lease| !lease.has_delegation(Delegation::Nothing))
     }
 
     /// Called by the host only.
-    pub fn set_leased(&self, is_leased: bool) {
-        if self.get_lease().is_some() != is_leased {
-            self.get_word(HEAD_OFFSET).fetch_add(1 << 32, Ordering::SeqCst);
+    pub fn set_delegation(&self, delegation: Delegation) {
+        let lease = Lease(self.load_head().0);
+        if !lease.has_delegation(delegation) {
+            let increment = DELEGATION_MASK + 1 - (lease.0 & DELEGATION_MASK) + delegation as u32;
+            self.get_word(HEAD_OFFSET).fetch_add(u64::from(increment) << 32, Ordering::SeqCst);
         }
     }
 
@@ -129,7 +146,7 @@ mod tests {
     fn bytes_wrap_around_and_never_overwrite_unread_ones() {
         let (mut host, file) = Ring::create().unwrap();
         let mut server = Ring::map_file(&file).unwrap();
-        host.set_leased(true);
+        host.set_delegation(Delegation::WritesAndFlushes);
         let lease = server.get_lease().unwrap();
         let bytes = (0..=250).collect::<Vec<u8>>().repeat(CAPACITY_BYTES / 400);
         for _ in 0..=u32::MAX as usize / bytes.len() + 1 {
@@ -142,10 +159,10 @@ mod tests {
     #[test]
     fn revoked_lease_stays_invalid_after_a_new_grant() {
         let (mut ring, _) = Ring::create().unwrap();
-        ring.set_leased(true);
+        ring.set_delegation(Delegation::WritesAndFlushes);
         let lease = ring.get_lease().unwrap();
-        for is_leased in [false, true] {
-            ring.set_leased(is_leased);
+        for delegation in [Delegation::Writes, Delegation::Nothing, Delegation::WritesAndFlushes] {
+            ring.set_delegation(delegation);
             assert!(!ring.publish_bytes(lease, b"late"));
         }
         assert!(ring.take_bytes().unwrap().is_empty());

@@ -8,7 +8,7 @@ use rustix::net::SendFlags;
 
 use crate::channel::{Channel, decode_messages, send_file};
 use crate::fast_path::{Greeting, RingEntry};
-use crate::ring::Ring;
+use crate::ring::{Delegation, Ring};
 use crate::{Drive, DriveConfig};
 
 pub struct Session {
@@ -58,6 +58,6 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.ring.set_leased(false);
+        self.ring.set_delegation(Delegation::Nothing);
     }
 }

@@ -129,6 +129,22 @@ fn faults_and_invalid_commands_reach_the_server() {
 }
 
 #[test]
+fn no_stalled_flush_completes_while_a_large_window_fills() {
+    let directory = TempDir::new().unwrap();
+    let (host, mut link) = start_host(directory.path());
+    host.apply_fault(DriveFault::StallFlushes).unwrap();
+    host.apply_fault(DriveFault::WithholdCompletions { min_pending_write_count: 10_000 }).unwrap();
+    // The host grants the lease before it sends this completion.
+    execute_command(&mut link, build_write(0, 1)).unwrap();
+    assert_eq!(submit_batch(&mut link, &[build_write(0, 2)]).len(), 1);
+
+    let mut completions = submit_batch(&mut link, &[IoCommand::Flush]);
+    assert!(!wait_for_completions(&mut link, &mut completions, Duration::from_millis(100)));
+    assert_eq!(completions, []);
+    assert_eq!(host.power_off(1, 1, Some(Strategy::LoseAll)).unwrap().lost_write_count, 2);
+}
+
+#[test]
 fn both_backends_transfer_more_than_their_buffers_hold() {
     let directory = TempDir::new().unwrap();
     let (_host, hosted_link) = start_host(directory.path());

@@ -26,8 +26,8 @@ use crate::{DiskLocation, ServerConfig, ServerError, get_store_config_path};
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 /// Enough to overlap CPU cache misses, and few enough that the loaded lines stay in the cache.
 const PREFETCH_INPUT_COUNT: usize = 32;
-/// While a flush takes longer than this, requests are not coalesced. Coalescing allows only a few
-/// hundred log writes per second, too few for a flush stall to expose a large window of them.
+/// While a flush takes longer than this, a server under test writes each request by itself. A flush
+/// stall then exposes one pending write per mutation, whatever the speed of the machine.
 const FLUSH_OVERDUE_TIME: Duration = Duration::from_millis(30);
 /// The transport numbers connections from 1, so replies to this one are dropped.
 const NO_CONNECTION: ConnectionId = ConnectionId(0);
@@ -103,11 +103,6 @@ impl Server {
             let start_time = read_clock();
             self.handle_ready_inputs()?;
             self.advance_replica()?;
-            if !self.disk_completions.is_empty() {
-                // A write that completed at once gets its flush without another poll.
-                self.deliver_disk_completions();
-                self.advance_replica()?;
-            }
             self.network.endpoint.flush();
 
             let now = read_clock();
@@ -116,9 +111,6 @@ impl Server {
             counters.loop_iteration_count += 1;
             counters.max_loop_iteration = counters.max_loop_iteration.max(now - start_time);
             self.log_role_change(now);
-            if self.pending_flush.is_some_and(|(_, time)| now - time > FLUSH_OVERDUE_TIME) {
-                self.network.endpoint.suspend_coalescing();
-            }
             self.network.endpoint.wait(Some(self.get_timeout(now)))?;
         }
     }
@@ -149,6 +141,7 @@ impl Server {
             self.disk.drain_completions(&mut self.disk_completions)?;
         }
         self.deliver_disk_completions();
+        let splits_requests = self.is_test && self.is_flush_overdue();
         let (mut inputs, mut overdue_flags) = (Vec::new(), [false; PREFETCH_INPUT_COUNT]);
         loop {
             while inputs.len() < PREFETCH_INPUT_COUNT
@@ -159,9 +152,14 @@ impl Server {
             }
             let is_last_batch = inputs.len() < PREFETCH_INPUT_COUNT;
             self.replica.prefetch_records(&inputs);
-            let now = self.read_replica_clock();
+            let mut now = self.read_replica_clock();
             for (input, is_overdue) in inputs.drain(..).zip(overdue_flags) {
+                let ends_batch = splits_requests && matches!(input, Input::Client { .. });
                 self.handle_input(now, input, is_overdue)?;
+                if ends_batch {
+                    self.advance_replica()?;
+                    now = self.read_replica_clock();
+                }
             }
             if is_last_batch {
                 return Ok(());
@@ -217,6 +215,20 @@ impl Server {
     }
 
     fn advance_replica(&mut self) -> Result<(), ServerError> {
+        self.advance_once()?;
+        if !self.disk_completions.is_empty() {
+            // A write that completed at once gets its flush without another poll.
+            self.deliver_disk_completions();
+            self.advance_once()?;
+        }
+        Ok(())
+    }
+
+    fn is_flush_overdue(&self) -> bool {
+        self.pending_flush.is_some_and(|(_, time)| read_clock() - time > FLUSH_OVERDUE_TIME)
+    }
+
+    fn advance_once(&mut self) -> Result<(), ServerError> {
         self.replica.advance(self.read_replica_clock());
         while let Some(output) = self.replica.poll_output() {
             self.recorder.record_output(&output)?;

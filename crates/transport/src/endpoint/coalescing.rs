@@ -84,11 +84,6 @@ impl Coalescer {
         self.sessions.insert_session(connection, client);
     }
 
-    /// Applies until the current sample ends.
-    pub fn suspend(&mut self) {
-        self.is_active = false;
-    }
-
     /// Returns how long to sleep before the next poll.
     pub fn compute_delay(&self, now: Timestamp) -> Duration {
         if self.is_active { self.iteration_start + POLL_INTERVAL - now } else { Duration::ZERO }
@@ -147,14 +142,6 @@ mod tests {
         simulate_reads(&mut coalescer, 4000, 5000);
         assert_eq!(count_admissions(&mut coalescer, false), 5);
         assert_eq!(count_admissions(&mut coalescer, true), 10);
-    }
-
-    #[test]
-    fn a_suspension_ends_the_delay() {
-        let mut coalescer = Coalescer::default();
-        assert_eq!(simulate_reads(&mut coalescer, 4000, 5000), POLL_INTERVAL);
-        coalescer.suspend();
-        assert_eq!(coalescer.compute_delay(coalescer.iteration_start), Duration::ZERO);
     }
 
     #[test]

@@ -181,11 +181,6 @@ impl Endpoint {
         self.coalescer.record_input(connection, client);
     }
 
-    /// Makes the next [`Self::wait`] return at the first event, even under sparse traffic.
-    pub fn suspend_coalescing(&mut self) {
-        self.coalescer.suspend();
-    }
-
     /// Discards the connection's unsent output and unread input. It produces no further event.
     pub fn close(&mut self, id: ConnectionId) {
         if self.remove_connection(id).is_none() {
