@@ -47,7 +47,7 @@ The reserve works only if nothing can outgrow it. These could:
 | Padding: 1.2 MB of records occupied 1.8 MB, and a rewrite moved that by a fifth | A table ends just before an alignment boundary, with at most about 1/16 of padding. |
 | A compaction keeps one partly merged table per run: up to 64 MB, against the smallest production reserve of 8 MB | A table is at most 1/1024 of the region. |
 | A manifest or a snapshot install took the range that a table was sized for | Manifests use their own area on a full disk, and background work waits for an install. |
-| Handles, `setattr`, longer names and reply records | A second threshold refuses them, at a quarter of the reserve. |
+| Handles, `setattr` and longer names | A second threshold refuses them. |
 
 Only the first was observed; reading the code found the others. Two further changes keep a full shard fast enough: a
 checkpoint merges up to 16 waiting memtables, and compaction waits for a commit only when free ranges are scarce. All
@@ -59,6 +59,24 @@ the store's model test). A full log now ends the wait, and on a full disk aborts
 
 The thresholds now apply to the tables of the durable manifest instead of the allocator's free space, which includes
 compaction outputs and pinned tables. The fill test no longer needs its 0.5% beyond the threshold.
+
+### Reply records
+
+Failed calls have reply records too. These sweeps use 52,000 files: seeds 11000 to 11023 with mostly `setattr` and
+`open`, and 11100 to 11123 with 300 clients. No replica exited in any.
+
+| Step (cumulative) | Seeds with timeouts | What it showed |
+|---|---|---|
+| No new reply slot beyond the second threshold, at 25% of the reserve | 6, 2 | A client fell to one mutation per refusal backoff. |
+| Delete acknowledged slots; second threshold at 10%; refuse slots from 45%, except to removals | 0, 2 | By reading, a mutation that pins its predecessor never counts as the oldest, so it was refused until its timeout. |
+| Refuse for at most 5 s; best fit on a full disk | 0, 1 | In 11105 a call left its lock queue whenever the log was full, and was overtaken for 20 s. |
+| Keep the queue positions, and wake the oldest call first | Not run, 1 | See below. |
+
+Best fit answers a failure of the new test for these records: first fit left only 4 KiB ranges, and a table with one
+4,000-byte symlink needs two. Nothing guarantees such a range if records are as large as tables, as only `tiny` allows.
+
+Seed 11105 still ends in `unexplained-timeout`, and is not in the corpus. Its only replica has 5 ms flushes and a full
+log, which each compaction of all runs drains by at most 128 KB, so the shard stalls for seconds under 3,000 operations/s.
 
 Each new client still adds one reply record, because it must be able to remove files. Enough of them use up any reserve.
 

@@ -25,7 +25,8 @@ call aborted more than 6 times in any variant. Aborts still have no bound.
 Seed 10052 is therefore no bug in the service. Its queue is served in order, at about 170 transactions/s, and in each
 second it advances by 0.28 s of arrivals: the load is 3.5 times the capacity. A refusal would change nothing, because the
 client retries it until the same deadline. The checker now calls such a timeout inconclusive, if a transaction of an older
-call was decided within the last 3 s. A starved call has only younger ones ahead, and a leaked lock has none.
+lock waiter was decided in the last 3 s. A starved call has only younger ones ahead, and a leaked lock has none.
+Counting every older call was too lenient: it excused clients that a full shard had starved of reply slots.
 
 With flushes of 20 ms (p99 400 ms) and messages of 5 ms (p99 150 ms), that rule left 12 violations and 33 inconclusive
 runs in seeds 10000 to 10199. In the one examined, 10060, an older call was aborted repeatedly and a lock was held for

@@ -259,7 +259,7 @@ impl Clients {
             }
             CompletionSummary::TimedOut => {
                 self.counts.timed_out += 1;
-                if operation.is_mutation {
+                if operation.is_mutation && operation.has_waited_for_lock {
                     self.backlog.add_timeout(id, operation.invoked.time);
                 }
                 self.check_liveness(Rule::UnexplainedTimeout, &operation, now.time, faults);
@@ -376,10 +376,11 @@ impl Clients {
         }
     }
 
-    /// Ignores the repetitions of a decision, which are no progress.
+    /// Counts only calls that waited for a lock, and no repetition of a decision.
     pub fn add_decision(&mut self, time: Timestamp, id: RequestId, position: LogPosition) {
         let invoked = match self.pending.get_mut(&id) {
-            Some(operation) => (operation.decision.replace(position) != Some(position))
+            Some(operation) => (operation.decision.replace(position) != Some(position)
+                && operation.has_waited_for_lock)
                 .then_some(operation.invoked.time),
             None => self.backlog.take_timeout(id),
         };

@@ -1,7 +1,7 @@
 //! Tells an overloaded lock from starvation and from a leaked lock.
 //!
 //! Only transactions hold locks, and lock queues serve the oldest call first. So while transactions
-//! of older calls are decided, the service is working through a backlog. A starved call is
+//! of older waiters are decided, the service is working through a backlog. A starved call is
 //! overtaken by younger ones, and nothing is decided ahead of a call behind a leaked lock.
 
 use std::collections::VecDeque;

@@ -118,16 +118,22 @@ fn timeout_in_a_starved_load_process_is_a_gap() {
 
 #[test]
 fn timeout_is_a_gap_only_while_older_transactions_are_decided() {
-    // Overload, starvation, a leaked lock, and a decision that is repeated in vain.
-    for (is_other_older, decision_times_s, is_gap) in [
-        (true, &[19][..], true),
-        (false, &[19], false),
-        (true, &[10], false),
-        (true, &[10, 19], false),
+    // Overload, a delay without locks, starvation, a leaked lock, and a repeated decision.
+    for (is_other_older, decision_times_s, has_other_waited, is_gap) in [
+        (true, &[19][..], true, true),
+        (true, &[19], false, false),
+        (false, &[19], true, false),
+        (true, &[10], true, false),
+        (true, &[10, 19], true, false),
     ] {
         let mut history = History::new();
         let ids = ["f", "g"].map(|name| history.invoke_sync(build_unlink(A, name)));
         let (id, request) = (ids[usize::from(is_other_older)], ids[usize::from(!is_other_older)]);
+        if has_other_waited {
+            let wait =
+                ServerEvent::LockWaitStarted { waiter: request, blocker: Default::default() };
+            history.record_server(LEADER, wait);
+        }
         for time_s in 0..20 {
             if decision_times_s.contains(&time_s) {
                 let position = history.get_last_position(LEADER.shard);

@@ -12,7 +12,7 @@ use std::ops::ControlFlow;
 use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_protocol::{
-    ClientId, LogPosition, MAX_UNACKNOWLEDGED_MUTATIONS, Outcome, Request, RequestId,
+    ClientId, LogPosition, MAX_UNACKNOWLEDGED_MUTATIONS, Outcome, ReplyMode, Request, RequestId,
     SESSION_TIMEOUT, Sequence, Timestamp, codec,
 };
 use rustc_hash::FxHashMap;
@@ -80,6 +80,7 @@ impl Session {
     pub fn has_capacity_for(&self, host: &Host, request: &Request) -> bool {
         let has_slot = !self.free_slots.is_empty()
             || !host.lacks_reply_space(&request.call.operation)
+            || matches!(request.mode, ReplyMode::Replay { .. })
             || request.age_ms >= MAX_SLOT_DELAY_MS;
         has_slot && self.replies.len() < MAX_UNACKNOWLEDGED_MUTATIONS
             || request.id.sequence == self.acknowledged_below
