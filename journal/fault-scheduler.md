@@ -38,3 +38,10 @@ faulted. Instead both shards are reserved first, and the point fires only for a 
   power-on, so it always took the superblock. Every run passed; only the servers' logs showed the same offset each time.
 - `flush-failure` ended after a fixed time, sometimes before the replica had flushed at all. The later election then
   counted as spurious, in 3 of 600 seeds. The fault now waits for the exit.
+
+## Network rules that overtook each other
+
+One reduced mixed-fault run in about 60 was `inconclusive`, because a leader served throughout its 2 s partition. Another
+partition had begun 3 ms earlier. Each action carries the rules of all faults and runs on its own thread, so the older set
+arrived last. The opposite order of two endings would have left a partition in force, and given a false violation. The
+controller now applies these actions in order, and an agent reads the rules under the lock with which it sends them.

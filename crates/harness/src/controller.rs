@@ -22,6 +22,7 @@ use flushline_transport::read_clock;
 use rayon::prelude::*;
 
 use crate::RunOptions;
+use crate::action_order::ActionOrder;
 use crate::load_group::LoadGroup;
 use crate::observer::Observer;
 use crate::progress::Progress;
@@ -58,6 +59,7 @@ struct Controller<'scope, 'run> {
     scheduler: Option<Scheduler>,
     abort_time: Option<Timestamp>,
     actions: Vec<RunningAction<'scope>>,
+    action_order: ActionOrder,
     statuses: BTreeMap<ReplicaId, ReplicaStatus>,
     poll_intervals: BTreeMap<ShardId, Duration>,
 }
@@ -97,6 +99,7 @@ pub fn control_run(
             scheduler: None,
             abort_time: None,
             actions: Vec::new(),
+            action_order: ActionOrder::default(),
             statuses: BTreeMap::new(),
             poll_intervals: BTreeMap::new(),
         };
@@ -336,9 +339,10 @@ impl Controller<'_, '_> {
                 SchedulerOutput::Apply { id, fault_id, action } => {
                     let (events, loads) = (action.to_events(fault_id).collect(), self.loads);
                     let watchdog = &self.progress.watchdog;
+                    let ticket = self.action_order.issue_ticket(&action);
                     let thread = self.scope.spawn(move || {
                         let _task = watchdog.watch_task(format!("the action {action:?}"));
-                        apply_action(loads, &action)
+                        ticket.run_in_order(|| apply_action(loads, &action))
                     });
                     self.actions.push(RunningAction { id, start_time: now, events, thread });
                 }

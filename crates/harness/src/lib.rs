@@ -4,6 +4,7 @@
 //! checks the history while it is written, and returns the report. Agents end their processes when
 //! the controller's connection closes, so no way of ending the controller leaves one behind.
 
+mod action_order;
 mod controller;
 mod live_check;
 mod load_group;

@@ -17,7 +17,7 @@ use rustix::process::Signal;
 
 use super::machine::Machine;
 use super::monitor::fetch_status;
-use super::server::{ManagedServer, StartOptions};
+use super::server::{ManagedServer, ProcessSlot, StartOptions};
 use super::{reject_request, run_in_parallel};
 use crate::ServerState;
 use crate::message::CrashTarget;
@@ -164,8 +164,13 @@ impl ManagedServer {
     }
 
     fn send_network_rules(&self) -> anyhow::Result<ActionResult> {
+        // The rules are read under the slot's lock, so that a concurrent call cannot send older ones last.
+        let slot = &mut self.slot.lock();
         let rules = self.context.network_rules.lock().clone();
-        self.inject_fault(ServerFault::SetNetworkRules(rules))
+        self.call_locked_server(
+            slot,
+            &AdminRequest::InjectFault(ServerFault::SetNetworkRules(rules)),
+        )
     }
 
     fn inject_fault(&self, fault: ServerFault) -> anyhow::Result<ActionResult> {
@@ -173,8 +178,15 @@ impl ManagedServer {
     }
 
     fn call_server(&self, request: &AdminRequest) -> anyhow::Result<ActionResult> {
-        // The lock keeps a concurrent action from stopping the process before it has answered.
-        let mut slot = self.slot.lock();
+        self.call_locked_server(&mut self.slot.lock(), request)
+    }
+
+    /// The lock keeps a concurrent action from stopping the process before it has answered.
+    fn call_locked_server(
+        &self,
+        slot: &mut ProcessSlot,
+        request: &AdminRequest,
+    ) -> anyhow::Result<ActionResult> {
         if slot.status.state != ServerState::Running {
             return Ok(ActionResult::Skipped);
         }
