@@ -159,3 +159,19 @@ The second row missed that a fault revokes the ring's lease, so that each write 
 one is in flight. In the third, the last six windows took 5 s each with their failovers. Before them the leaders lagged by
 over 250 ms, starting before the first fault, and two lost their elections; we suspect the machine. The clients shed load
 then, so the first three windows did not fill.
+
+## The rename storm's slowest operations
+
+On a busy machine the slowest operation took 4.6 and 7.3 s in two runs. In the first, 789 of the 845 operations above 2 s
+named a contended name. In the second, the history of the most popular one shows overload, not unfairness:
+
+| Of 33 s | |
+|---|---|
+| Held across an outage | 13.4 s |
+| Held by other transactions: about 800, with a median of 14 ms; 47 aborted | 14.3 s |
+| Free, while its oldest waiter queued for another name or behind a reader | 3.4 s |
+
+So the name is offered about as many durable transactions as fit between the outages, and its queue grows once a busy
+machine slows each hop. Not locking the target of a rename whose source is missing was tried and dropped. In the
+simulator the slowest operation took 1.0, 1.7 and 1.1 s instead of 1.1, 1.0 and 1.8 s, and one run on a still busier
+machine gave 15.9 s.
