@@ -110,8 +110,10 @@ impl<T> Driver<T> {
         timeout: Option<Duration>,
         mut handler: impl FnMut(&mut ClientCore<T>, Timestamp, Output<T>),
     ) -> Result<(), DriverError> {
+        // A timer that falls due after this time waits for the next batch of input.
+        let start_time = read_clock();
         let has_results = self.dispatch_outputs(&mut handler);
-        let core_timeout = self.core.next_deadline().map(|deadline| deadline - read_clock());
+        let core_timeout = self.core.next_deadline().map(|deadline| deadline - start_time);
         let timeouts = [timeout, core_timeout, has_results.then_some(Duration::ZERO)];
         self.endpoint.wait(timeouts.into_iter().flatten().min())?;
         self.receive_messages()?;

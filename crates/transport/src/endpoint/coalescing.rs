@@ -11,10 +11,12 @@ use std::time::Duration;
 use flushline_protocol::{ClientId, ConnectionId, Timestamp};
 use rustc_hash::FxBuildHasher;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// For an endpoint without a listener, which is on no hop between servers.
+pub(super) const CLIENT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Clients are read less often than peers and the disk: each batch of requests costs a read round, an
 /// append and three flushes, and an operation waits for this interval once but for a poll at each hop.
-const CLIENT_INTERVAL: Duration = Duration::from_millis(3);
+const CLIENT_READ_INTERVAL: Duration = Duration::from_millis(3);
 /// Traffic is sparse if the average active session has fewer than two messages in this time.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -68,7 +70,7 @@ impl Coalescer {
     pub fn admit_clients(&mut self, has_backlog: bool) -> bool {
         let is_due = !self.is_active
             || has_backlog
-            || self.iteration_start - self.last_client_time >= CLIENT_INTERVAL;
+            || self.iteration_start - self.last_client_time >= CLIENT_READ_INTERVAL;
         if is_due {
             self.last_client_time = self.iteration_start;
         }
@@ -85,8 +87,8 @@ impl Coalescer {
     }
 
     /// Returns how long to sleep before the next poll.
-    pub fn compute_delay(&self, now: Timestamp) -> Duration {
-        if self.is_active { self.iteration_start + POLL_INTERVAL - now } else { Duration::ZERO }
+    pub fn compute_delay(&self, now: Timestamp, interval: Duration) -> Duration {
+        if self.is_active { self.iteration_start + interval - now } else { Duration::ZERO }
     }
 }
 
@@ -103,7 +105,7 @@ mod tests {
             coalescer.start_iteration(now);
             coalescer.record_input(ConnectionId(1), ClientId(index % session_count));
         }
-        coalescer.compute_delay(now)
+        coalescer.compute_delay(now, POLL_INTERVAL)
     }
 
     #[test]
@@ -132,7 +134,7 @@ mod tests {
     fn clients_wait_for_their_interval_only_under_sparse_traffic_without_a_backlog() {
         let count_admissions = |coalescer: &mut Coalescer, has_backlog| {
             let is_admitted = |_: &u32| {
-                coalescer.iteration_start = coalescer.iteration_start + CLIENT_INTERVAL / 2;
+                coalescer.iteration_start = coalescer.iteration_start + CLIENT_READ_INTERVAL / 2;
                 coalescer.admit_clients(has_backlog)
             };
             (0..10).filter(is_admitted).count()
@@ -149,6 +151,6 @@ mod tests {
         let mut coalescer = Coalescer::default();
         simulate_reads(&mut coalescer, 4000, 5000);
         let now = coalescer.iteration_start + 2 * POLL_INTERVAL;
-        assert_eq!(coalescer.compute_delay(now), Duration::ZERO);
+        assert_eq!(coalescer.compute_delay(now, POLL_INTERVAL), Duration::ZERO);
     }
 }

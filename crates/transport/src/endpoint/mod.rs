@@ -22,7 +22,7 @@ use mio::{Events, Interest, Poll};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use self::coalescing::Coalescer;
+use self::coalescing::{CLIENT_POLL_INTERVAL, Coalescer, POLL_INTERVAL};
 use self::input::InputState;
 pub use self::linger::Linger;
 use self::linger::{LingerQueue, MAX_LINGERING_BYTES};
@@ -222,7 +222,7 @@ impl Endpoint {
 
     /// Flushes, then blocks until there may be an event, a wakeup, or `timeout` has passed. The
     /// kernel rounds `timeout` up to milliseconds. Under sparse traffic from many sessions, an
-    /// event or a wakeup may wait for up to a millisecond, and a client's input for a few.
+    /// event or a wakeup may wait for a few milliseconds.
     pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         self.flush();
         let has_work = self.input.has_work() || !self.queued_events.is_empty();
@@ -234,7 +234,9 @@ impl Endpoint {
         let mut timeout = timeouts.into_iter().flatten().min();
         if timeout != Some(Duration::ZERO) {
             // Input does not wake a thread that sleeps outside `poll`.
-            let delay = self.coalescer.compute_delay(read_clock());
+            let interval =
+                if self.listener.is_some() { POLL_INTERVAL } else { CLIENT_POLL_INTERVAL };
+            let delay = self.coalescer.compute_delay(read_clock(), interval);
             std::thread::sleep(delay);
             timeout = timeout.map(|timeout| timeout.saturating_sub(delay));
         }
