@@ -6,12 +6,12 @@ use flushline_namespace::{can_grow_shard, needs_space};
 use flushline_protocol::{LeaderHint, LogPosition, Lsn, Operation, ShardId, Timestamp};
 
 use crate::gate::Gate;
+use crate::leader::DraftBuffers;
 
 /// How much of the store's reserve the calls that add only a few bytes may use.
 const MAX_GROWTH_RESERVE_PERCENT: u64 = 10;
 /// The same for reply records, which failed calls have too.
 const MAX_REPLY_RESERVE_PERCENT: u64 = 45;
-use crate::leader::DraftBuffers;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ReplicaConfig {

@@ -37,6 +37,7 @@ pub struct History {
     pub records: Vec<(Source, Record)>,
     pub now: Timestamp,
     pub clock_uncertainty: Duration,
+    pub hop_time: Duration,
     pub schedule_delay: Duration,
     logs: [Vec<EntryLabel>; 2],
     committed_counts: [usize; 2],
@@ -320,7 +321,7 @@ impl History {
             shard_count: 2,
             replica_count: 3,
             clock_uncertainty: self.clock_uncertainty,
-            hop_time: Duration::ZERO,
+            hop_time: self.hop_time,
             min_full_sector: MIN_FULL_SECTOR,
         }
     }

@@ -150,6 +150,31 @@ fn timeout_is_a_gap_only_while_older_transactions_are_decided() {
 }
 
 #[test]
+fn slow_hardware_excuses_only_a_lock_waiter_and_only_for_30_hops() {
+    for (hop_time_ms, has_waited, is_violation) in
+        [(700, true, false), (700, false, true), (600, true, true)]
+    {
+        let mut history = History::new();
+        history.hop_time = Duration::from_millis(hop_time_ms);
+        let waiter = history.invoke_sync(build_unlink(A, "f"));
+        if has_waited {
+            let wait = ServerEvent::LockWaitStarted { waiter, blocker: Default::default() };
+            history.record_server(LEADER, wait);
+        }
+        history.advance_time(Duration::from_secs(20));
+        history.complete_operation(waiter, Completion::TimedOut);
+        let report = history.check_history();
+        let mut rules = report.violations.iter().map(|violation| violation.rule);
+        let has_gap = report.gaps.iter().any(|gap| gap.ends_with("liveness cannot be judged"));
+        assert_eq!(
+            (rules.any(|rule| rule == Rule::UnexplainedTimeout), has_gap),
+            (is_violation, !is_violation),
+            "hop_time_ms {hop_time_ms}, has_waited {has_waited}"
+        );
+    }
+}
+
+#[test]
 fn acknowledgements_are_audited_without_disk_streams() {
     let mut history = build_complete_history();
     history.records.retain(|(source, _)| !matches!(source, Source::Disk(_)));

@@ -162,7 +162,7 @@ impl Endpoint {
             return self.fail_connection(id, CloseReason::OutputOverflow);
         }
         let starts_batch = connection.output.is_empty();
-        if connection.output.is_empty() {
+        if starts_batch {
             let expected_bytes = connection.last_output_bytes.next_power_of_two();
             connection.output.reserve(expected_bytes.clamp(MIN_RESERVED_BYTES, MAX_RESERVED_BYTES));
         }
