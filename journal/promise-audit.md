@@ -81,3 +81,10 @@ On a shared 32-core machine under heavy load, in the dev profile:
 - **The partition script above: as strict.** The old expectation was false, because the group kept its quorum. That fault
   still runs under all other checks, and the unchanged quorum check now follows a real loss of the quorum. It starts 0.3 to
   1 s after the leader's isolation; the script that cuts the power of both followers covers the time before that.
+
+## A notice before its gap
+
+One audit in 39, on busy CPUs, found a saved create that neither a notice nor a gap reported before a later change. It was
+replayed after a power loss of its whole shard. The client reported a gap only with the new leader's reply to the watch, and
+that reply waits for a read round, which a notice does not. A scripted test reproduces that order; the audit keeps no
+messages, so it is inferred for the failed run. The first notice after an interruption now reports the gap too.

@@ -1,6 +1,6 @@
 //! Gap detection for one watched directory.
 
-use flushline_protocol::{Credentials, LogPosition};
+use flushline_protocol::{Credentials, LogPosition, Notice};
 
 pub(crate) struct Subscription {
     pub(crate) caller: Credentials,
@@ -57,9 +57,16 @@ impl Subscription {
         std::mem::take(&mut self.has_unreported_gap)
     }
 
-    pub(crate) fn handle_notice(&mut self, number: u64) -> NoticeOrder {
+    /// The first notices of a new subscription can overtake its reply, which reports the gap again.
+    pub(crate) fn handle_notice(
+        &mut self,
+        &Notice { number, position, .. }: &Notice,
+    ) -> NoticeOrder {
+        let is_interrupted =
+            self.has_unreported_gap || self.since.is_some_and(|since| since.term < position.term);
         let order = match number.saturating_sub(self.last_notice_number) {
             0 => return NoticeOrder::Duplicate,
+            1 if number == 1 && is_interrupted => NoticeOrder::AfterGap,
             1 => NoticeOrder::Next,
             _ => NoticeOrder::AfterGap,
         };

@@ -46,7 +46,7 @@ impl<T> Session<T> {
     pub(crate) fn handle_notice(&mut self, shared: &mut Shared<T>, notice: Notice) {
         let directory = notice.directory;
         let Some(subscription) = self.leases.subscriptions.get_mut(&directory) else { return };
-        match subscription.handle_notice(notice.number) {
+        match subscription.handle_notice(&notice) {
             NoticeOrder::Duplicate => return,
             NoticeOrder::AfterGap => self.emit_watch_event(shared, directory, WatchEvent::Gap),
             NoticeOrder::Next => {}

@@ -52,6 +52,15 @@ fn gap_is_reported_only_once_the_subscription_is_active_again() {
 }
 
 #[test]
+fn gap_precedes_a_notice_that_overtakes_the_reply_of_the_new_leader() {
+    let mut fixture = start_watch();
+    fixture.fail_over(0);
+    let [first, second] = [1, 2].map(|number| send_notice(&mut fixture, number));
+    confirm_watch(&mut fixture, 9, 0);
+    assert_eq!(fixture.take_observed(), [Gap, first, second, Gap].map(Watch));
+}
+
+#[test]
 fn renewal_detects_lost_last_notices_a_dropped_subscription_and_a_removed_directory() {
     let mut fixture = start_watch();
     for (since_lsn, notice_count, has_gap) in
