@@ -4,12 +4,14 @@
 //! detect is a change that got no number, so the numbers are what is verified here.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::hash::BuildHasher;
 
 use flushline_history::Completion;
 use flushline_protocol::{
     Child, ClientId, InodeId, LogPosition, Lsn, Name, Notice, Operation, Success, Timestamp,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::describe::{describe_child, describe_entry};
 use crate::request::Request;
@@ -21,8 +23,12 @@ const MAX_CHANGE_COUNT: usize = 1 << 16;
 
 struct Change {
     position: LogPosition,
-    name: Name,
-    child: Option<Child>,
+    /// Keeping the name itself would retain the names of deleted files.
+    digest: u64,
+}
+
+fn hash_change(name: &Name, child: Option<Child>) -> u64 {
+    xxh3_64_with_seed(name.as_bytes(), FxBuildHasher.hash_one(child))
 }
 
 /// The subscription of one client for the changes after `start`.
@@ -107,7 +113,7 @@ impl NoticeAudit {
         {
             watched.discarded = oldest.position.lsn;
         }
-        watched.changes.push_back(Change { position, name: name.clone(), child });
+        watched.changes.push_back(Change { position, digest: hash_change(name, child) });
     }
 
     pub fn check_observations(&mut self, executed: Lsn, findings: &mut Findings) {
@@ -168,7 +174,8 @@ impl WatchedDirectory {
         let earlier = self.changes.range(..self.count_changes_through(lsn)).rev();
         let mut changes = earlier.take_while(|change| change.position == notice.position);
         let entry_change_count = changes.clone().count() as u64;
-        if !changes.any(|change| change.name == notice.name && change.child == notice.child) {
+        let digest = hash_change(&notice.name, notice.child);
+        if !changes.any(|change| change.digest == digest) {
             return Err((Rule::WrongNotice, "the committed log has no such change".into()));
         }
         let period = self.periods[&notice.client].iter().rfind(|period| period.start < lsn);
