@@ -46,11 +46,26 @@ A wrong guess about the slow cases was that large removals only needed more seed
 | `prepare-lost-at-truncation`, seed 7, 60 s | 148 | 95 |
 | `abort-on-timeout`, the nightly campaign scaled down, 50 s | 255 | 375 |
 
-It was dropped. Not tried: reducing several failing seeds briefly and continuing with the shortest, and one random
-stream per link, so that an edit changes fewer latencies.
+It was dropped. Not tried: one random stream per link, so that an edit changes fewer latencies.
 
 A reduction can remove the recovery between two damaged disks, after which a correct build loses data too. Rejecting
 such candidates would also reject transcriptions that damage several disks in turn. The command warns instead.
+
+## Independence of the first seed
+
+Any change to the service shifts which seed the test reduces, so the first failing seeds of each promise mutant were all
+tried: dev build, two threads, a busy machine. Three mutants took at most 5 s from each of ten seeds. The others:
+
+| Step (cumulative) | `abort-on-timeout`: runs, slowest | `success-while-frozen` |
+|---|---|---|
+| Before | 10, 36 s | 6, 109 s |
+| Turn to the next seed when a pass needs over 128 runs | 10, 30 s | 7, 38 s |
+| Start from the shortest suffix that fails under any of up to 64 seeds | 3, 82 s | 16, 23 s |
+
+Each series other than the two of ten runs was ended by its time limit, during a run of unknown length, and the seeds drifted before the last
+row. Every completed run gave at most 19 steps. The 82 s seed has slow disks, and stayed near 34 steps for most of the time.
+
+One explanation had exactly 24 lines, with five replicas and four fault actions. At most 14 steps are printed now.
 
 ## Bundles
 

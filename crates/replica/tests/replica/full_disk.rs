@@ -170,6 +170,8 @@ fn reply_records_on_a_full_shard_are_throttled_and_deleted_once_acknowledged() {
     assert_eq!(client.run_operation(rename.clone()), Err(Errno::ENOSPC));
     let unlink = Operation::Unlink { parent, name: names[0].clone() };
     assert_eq!(client.send_request(build_request(2, 5000, unlink)), Ok(()));
+    let delayed = Request { age_ms: 5000, ..build_request(3, 5000, create.clone()) };
+    assert_eq!(client.send_request(delayed), Err(Errno::ENOSPC));
 
     for index in 0..record_count / 32 {
         let request = build_request(2 + index % 4, 5001 + index, create.clone());
