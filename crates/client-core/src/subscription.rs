@@ -8,7 +8,7 @@ pub(crate) struct Subscription {
     pub(crate) is_renewing: bool,
     /// Whether any watch request has succeeded.
     pub(crate) is_established: bool,
-    /// Names the subscription on the server; `None` until a reply confirms it.
+    /// The latest subscription on the server that a reply or a notice has named.
     since: Option<LogPosition>,
     last_notice_number: u64,
     /// The server's notice count in the previous reply. The count in the latest one proves no
@@ -46,6 +46,10 @@ impl Subscription {
 
     /// Handles the reply to a watch request, and returns whether to report a gap.
     pub(crate) fn handle_renewal(&mut self, since: LogPosition, notice_count: u64) -> bool {
+        if Some(since) < self.since {
+            // Nothing reported the changes between the two subscriptions.
+            return true;
+        }
         if self.since.replace(since).is_some_and(|previous| previous != since) {
             self.has_unreported_gap = true;
             self.last_notice_number = notice_count;
@@ -58,12 +62,15 @@ impl Subscription {
     }
 
     /// The first notices of a new subscription can overtake its reply, which reports the gap again.
-    pub(crate) fn handle_notice(
-        &mut self,
-        &Notice { number, position, .. }: &Notice,
-    ) -> NoticeOrder {
-        let is_interrupted =
-            self.has_unreported_gap || self.since.is_some_and(|since| since.term < position.term);
+    pub(crate) fn handle_notice(&mut self, &Notice { since, number, .. }: &Notice) -> NoticeOrder {
+        if Some(since) < self.since {
+            return NoticeOrder::Duplicate;
+        }
+        let is_replaced = self.since.replace(since).is_some_and(|previous| previous != since);
+        if is_replaced {
+            (self.last_notice_number, self.announced_count) = (0, 0);
+        }
+        let is_interrupted = self.has_unreported_gap || is_replaced;
         let order = match number.saturating_sub(self.last_notice_number) {
             0 => return NoticeOrder::Duplicate,
             1 if number == 1 && is_interrupted => NoticeOrder::AfterGap,

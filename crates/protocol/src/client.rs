@@ -123,6 +123,8 @@ pub struct LeaderHint {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notice {
     pub client: ClientId,
+    /// Names the subscription, as in `Success::Watching`. A delayed request can replace one at any time.
+    pub since: LogPosition,
     /// Counts the notices of this subscription from 1, so that the client can detect a gap.
     pub number: u64,
     /// The entry that applied the change on the shard of `directory`.

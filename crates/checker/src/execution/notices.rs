@@ -3,7 +3,7 @@
 //! A notice may be lost in transit, which its client detects by the numbers. What a client cannot
 //! detect is a change that got no number, so the numbers are what is verified here.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 
 use flushline_history::Completion;
@@ -31,20 +31,13 @@ fn hash_change(name: &Name, child: Option<Child>) -> u64 {
     xxh3_64_with_seed(name.as_bytes(), FxBuildHasher.hash_one(child))
 }
 
-/// The subscription of one client for the changes after `start`.
-struct Period {
-    start: Lsn,
-    /// Absent while an attempt whose reply was lost may have begun a subscription.
-    since: Option<LogPosition>,
-}
-
 /// A directory from the first watch on.
 #[derive(Default)]
 struct WatchedDirectory {
     changes: VecDeque<Change>,
     /// `changes` is complete after this LSN.
     discarded: Lsn,
-    periods: FxHashMap<ClientId, Vec<Period>>,
+    clients: BTreeSet<ClientId>,
 }
 
 enum Observation {
@@ -63,33 +56,20 @@ impl NoticeAudit {
     pub fn add_invocation(&mut self, request: &Request) {
         if let Operation::Watch { directory } = request.call.operation {
             let watched = self.directories.entry(directory).or_default();
-            watched.periods.entry(request.id.client).or_default();
+            watched.clients.insert(request.id.client);
         }
     }
 
     /// `bound` was saved before `request` was invoked.
     pub fn add_completion(&mut self, request: &Request, bound: Lsn) {
-        let (Operation::Watch { directory } | Operation::Unwatch { directory }) =
-            request.call.operation
-        else {
-            return;
-        };
-        let watched = self.directories.get_mut(&directory);
-        let Some(periods) = watched.and_then(|watched| watched.periods.get_mut(&request.id.client))
-        else {
-            return;
-        };
+        let Operation::Watch { directory } = request.call.operation else { return };
         let Some((
             _,
             Completion::Finished { result: Ok(Success::Watching { since, notice_count }), .. },
         )) = request.completion
         else {
-            return periods.push(Period { start: bound, since: None });
+            return;
         };
-        if periods.last().is_none_or(|period| period.since != Some(since)) {
-            periods.push(Period { start: bound, since: None });
-            periods.push(Period { start: since.lsn, since: Some(since) });
-        }
         let (request, since) = (Box::new(request.clone()), since.lsn);
         let observation = Observation::Count { request, directory, since, notice_count };
         self.observations.entry(bound).or_default().push(observation);
@@ -138,12 +118,12 @@ impl NoticeAudit {
 
     fn check_notice(&self, time: Timestamp, notice: &Notice, findings: &mut Findings) {
         let watched = self.directories.get(&notice.directory);
-        let result = match watched.filter(|watched| watched.periods.contains_key(&notice.client)) {
+        let result = match watched.filter(|watched| watched.clients.contains(&notice.client)) {
             Some(watched) => watched.check_notice(notice),
             None => Err((Rule::WrongNotice, "it never watched that directory".into())),
         };
         let Err((rule, reason)) = result else { return };
-        let Notice { client, number, position, directory, ref name, child } = *notice;
+        let Notice { client, number, position, directory, ref name, child, .. } = *notice;
         findings.report_violation(rule, time, directory.shard(), || {
             let (entry, child) = (describe_entry(directory, name), describe_child(child));
             let text = format!("notice {number}: {position} set {entry} to {child}");
@@ -178,11 +158,11 @@ impl WatchedDirectory {
         if !changes.any(|change| change.digest == digest) {
             return Err((Rule::WrongNotice, "the committed log has no such change".into()));
         }
-        let period = self.periods[&notice.client].iter().rfind(|period| period.start < lsn);
-        let since = period.and_then(|period| period.since);
-        let since = since.filter(|since| since.term == notice.position.term);
+        if notice.since.term != notice.position.term || notice.since.lsn >= lsn {
+            return Err((Rule::WrongNotice, format!("its subscription began at {}", notice.since)));
+        }
         // The notices of one entry may be in any order.
-        match since.and_then(|since| self.count_changes(since.lsn, lsn)) {
+        match self.count_changes(notice.since.lsn, lsn) {
             Some(count) if !(count + 1 - entry_change_count..=count).contains(&notice.number) => {
                 Err((Rule::SkippedNotice, format!("its subscription had {count} changes by then")))
             }

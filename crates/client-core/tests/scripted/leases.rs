@@ -25,10 +25,18 @@ fn confirm_watch(fixture: &mut Fixture, since_lsn: u64, notice_count: u64) {
     fixture.send_reply(&request, Outcome::Succeeded(Success::Watching { since, notice_count }));
 }
 
-fn send_notice(fixture: &mut Fixture, number: u64) -> WatchEvent {
+fn send_notice(fixture: &mut Fixture, since_lsn: u64, number: u64) -> WatchEvent {
+    let since = LogPosition { term: Term(1), lsn: Lsn(since_lsn) };
     let (position, directory) = (LogPosition::default(), build_directory(0));
-    let notice =
-        Notice { client: CLIENT, number, position, directory, name: build_name(), child: None };
+    let notice = Notice {
+        client: CLIENT,
+        since,
+        number,
+        position,
+        directory,
+        name: build_name(),
+        child: None,
+    };
     fixture.send_message(ShardId(0), ServerMessage::Notice(notice.clone()));
     Changed(notice)
 }
@@ -36,8 +44,16 @@ fn send_notice(fixture: &mut Fixture, number: u64) -> WatchEvent {
 #[test]
 fn duplicate_notice_is_dropped_and_a_skipped_number_is_a_gap() {
     let mut fixture = start_watch();
-    let [first, _, third] = [1, 1, 3].map(|number| send_notice(&mut fixture, number));
+    let [first, _, third] = [1, 1, 3].map(|number| send_notice(&mut fixture, 1, number));
     assert_eq!(fixture.take_observed(), [first, Gap, third].map(Watch));
+}
+
+#[test]
+fn notice_of_a_later_subscription_is_a_gap_even_with_the_next_number() {
+    let mut fixture = start_watch();
+    let [first, second, _, third] = [(1, 1), (9, 2), (1, 3), (9, 3)]
+        .map(|(since_lsn, number)| send_notice(&mut fixture, since_lsn, number));
+    assert_eq!(fixture.take_observed(), [first, Gap, second, third].map(Watch));
 }
 
 #[test]
@@ -47,7 +63,7 @@ fn gap_is_reported_only_once_the_subscription_is_active_again() {
     fixture.fail_over(0);
     assert_eq!(fixture.take_observed(), []);
     confirm_watch(&mut fixture, 9, 0);
-    let notice = send_notice(&mut fixture, 1);
+    let notice = send_notice(&mut fixture, 9, 1);
     assert_eq!(fixture.take_observed(), [Gap, notice].map(Watch));
 }
 
@@ -55,7 +71,7 @@ fn gap_is_reported_only_once_the_subscription_is_active_again() {
 fn gap_precedes_a_notice_that_overtakes_the_reply_of_the_new_leader() {
     let mut fixture = start_watch();
     fixture.fail_over(0);
-    let [first, second] = [1, 2].map(|number| send_notice(&mut fixture, number));
+    let [first, second] = [1, 2].map(|number| send_notice(&mut fixture, 9, number));
     confirm_watch(&mut fixture, 9, 0);
     assert_eq!(fixture.take_observed(), [Gap, first, second, Gap].map(Watch));
 }

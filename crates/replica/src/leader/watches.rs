@@ -66,8 +66,12 @@ impl Watches {
     ) -> impl Iterator<Item = (ConnectionId, Notice)> {
         self.0.range_mut(get_key_range(directory)).map(move |(&(_, client), subscription)| {
             subscription.notice_count += 1;
-            let (number, name) = (subscription.notice_count, name.clone());
-            (subscription.connection, Notice { client, number, position, directory, name, child })
+            let (since, number, name) =
+                (subscription.since, subscription.notice_count, name.clone());
+            (
+                subscription.connection,
+                Notice { client, since, number, position, directory, name, child },
+            )
         })
     }
 }

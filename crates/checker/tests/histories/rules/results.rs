@@ -179,7 +179,15 @@ fn watch_directory(history: &mut History, notice_count: u64) {
 
 fn receive_removal(history: &mut History, number: u64, position: LogPosition, name: &str) {
     let (client, name) = (ClientId(1), to_name(name));
-    let notice = Notice { client, number, position, directory: A, name, child: None };
+    let notice = Notice {
+        client,
+        since: to_position(1, 1),
+        number,
+        position,
+        directory: A,
+        name,
+        child: None,
+    };
     history.record_client(ClientEvent::NoticeReceived(notice));
 }
 
