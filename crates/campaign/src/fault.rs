@@ -147,11 +147,10 @@ impl FaultKind {
             Self::Freeze => &["duration_s", "flush_stall_s", "stall_peers", "killed_clients"],
             Self::FlushStall => &["duration_s", "background", "killed_clients"],
             Self::Pause => &["duration_s", "background"],
-            Self::FlushFailure
-            | Self::DiskFull
-            | Self::DeposedLeader
-            | Self::RollingRestart
-            | Self::ReplaceReplica => &["duration_s"],
+            Self::FlushFailure | Self::DiskFull | Self::RollingRestart | Self::ReplaceReplica => {
+                &["duration_s"]
+            }
+            Self::DeposedLeader => &["duration_s", "affects_clients"],
             Self::CorruptBlock => &["duration_s", "leader_down"],
             Self::Partition => {
                 &["duration_s", "background", "direction", "affects_clients", "within_shard"]

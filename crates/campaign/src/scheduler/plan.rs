@@ -152,9 +152,12 @@ impl Planner<'_> {
             message_type: None,
             ..lost_decisions.clone()
         };
+        let lost_client_messages = (self.fault.affects_clients == Some(true))
+            .then(|| NetworkRule { to: EndpointSet::Clients, ..lost_successor_messages.clone() });
         let isolate_decider = |peers, other_rule| {
             let mut rules = build_rules(&[decider], &[peers], Direction::Both, &partition);
             rules.push(other_rule);
+            rules.extend(lost_client_messages.clone());
             Step::SetNetworkRules(rules)
         };
 
