@@ -60,6 +60,10 @@ the store's model test). A full log now ends the wait, and on a full disk aborts
 The thresholds now apply to the tables of the durable manifest instead of the allocator's free space, which includes
 compaction outputs and pinned tables. The fill test no longer needs its 0.5% beyond the threshold.
 
+A repeat of seeds 10000 to 10099 at 27fc3f9 had no exit either, but 10070 ends in a recovery timeout and is not in the
+corpus. One follower had formatted its disk for a snapshot when the leader read a corrupted block. The third replica kept
+all data, and the shard waits for an operator. Only an install in place would avoid that.
+
 ### Reply records
 
 Failed calls have reply records too. These sweeps use 52,000 files: seeds 11000 to 11023 with mostly `setattr` and

@@ -21,7 +21,7 @@ namespace. It is therefore transcribed into `mkdir` and `create` steps, which ar
 ## Results
 
 All 24 mutants were measured twice on two threads. Unrelated changes to the service in between altered what some seeds
-do. The first run reached 20 steps for 23 mutants. The second, which `docs/performance.md` lists, reached it for 21.
+do. The first run reached 20 steps for 23 mutants. The second, listed below, reached it for 21.
 
 - The expected problem was that transcription loses violations, because it changes every latency and runs as root. With
   64 seeds per transcription, the first failing seed was enough for 23 mutants, and then for 21.
@@ -50,6 +50,40 @@ It was dropped. Not tried: one random stream per link, so that an edit changes f
 
 A reduction can remove the recovery between two damaged disks, after which a correct build loses data too. Rejecting
 such candidates would also reject transcriptions that damage several disks in turn. The command warns instead.
+
+## All mutants, before the search over seeds
+
+`flushline minimize DIR --violation PROMISE --jobs 2 --timeout 60`, on the first seed of the embedded campaign that
+violates each mutant's promise. A second seed means that the first did not reproduce as a scenario. Steps include
+sleeps; the last column counts the lines of `flushline explain DIR --violation PROMISE`. Every scenario fails with its
+mutant and passes without it. One run of a dev build, on a shared 32-core AMD EPYC machine at a load average of 30 to 70.
+
+| Mutant | Promise | Seed | Steps before | Steps after | Seconds | Lines |
+|---|---|---|---:|---:|---:|---:|
+| `early-sync-reply` | `durability` | 0 | 64 | 1 | 0.8 | 18 |
+| `early-lock-release` | `dependency` | 0 | 742 | 2 | 2.0 | 13 |
+| `early-id-grant` | `unique_ids` | 0 | 58 | 1 | 0.6 | 17 |
+| `early-notice` | `dependency` | 0 | 64 | 2 | 1.1 | 17 |
+| `early-vote` | `dependency` | 0 | 656 | 1 | 0.7 | 18 |
+| `early-decision` | `dependency` | 0 | 658 | 1 | 0.6 | 20 |
+| `hop-checks-executed-lsn` | `dependency` | 0, then 1 | 2,980 | 3 | 13.1 | 23 |
+| `frontier-at-flush-completion` | `durability` | 0 | 52 | 1 | 0.6 | 13 |
+| `acknowledge-before-flush` | `durability` | 0 | 52 | 1 | 0.6 | 12 |
+| `unflushed-vote` | `durability` | 0 | 52 | 1 | 0.4 | 12 |
+| `no-flush-after-recovery` | `durability` | 0 | 288 | 3 | 1.7 | 16 |
+| `manifest-before-data` | `durability` | 1 | 2,314 | 18 | 19.2 | 19 |
+| `stale-log-tail` | `durability` | 0 | 690 | 7 | 6.6 | 19 |
+| `failed-flush-counts` | `durability` | 0, then 1 | 2,635 | 2 | 3.6 | 16 |
+| `prepare-lost-at-truncation` | `atomicity` | 7 | 7,582 | 148 | 60.0 (timeout) | 15 |
+| `abort-on-timeout` | `atomicity` | 0 | 1,608 | 3 | 4.7 | 10 |
+| `reply-not-persisted` | `exactly_once` | 0 | 301 | 3 | 1.3 | 13 |
+| `no-cycle-check` | `namespace` | 1 | 4,083 | 6 | 4.9 | 17 |
+| `stale-read` | `linearizability` | 10 | 426 | 8 | 8.1 | 13 |
+| `success-while-frozen` | `barrier` | 3 | 551 | 5 | 3.5 | 12 |
+| `waiter-leaks-lock` | `liveness` | 0 | | no reproducer | 60.2 (timeout) | 12 |
+| `old-disk-votes` | `durability` | 0 | 2,272 | 1,598 | 60.1 (timeout) | 16 |
+| `reordered-overwrite` | `reachability` | 0 | 691 | 1 | 2.8 | 19 |
+| `late-copy-executes` | `exactly_once` | 31 | 1,725 | 20 | 32.7 | 13 |
 
 ## Independence of the first seed
 

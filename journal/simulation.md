@@ -66,3 +66,13 @@ A shard now counts as idle only once every replica has flushed.
   takes 10.5 s, beside an unchanged p99 of 10.2 s. The age omits time in the network and at the gate.
 - Seven seeds were inconclusive, with a final scan at LSN 0. A replica answered scans between its format and its
   snapshot. It now refuses them. The simulator scans again after the rebuild, and the agent repeats the refused page.
+
+## Seeds 400000 to 402999
+
+Seed 401674 skipped notices. A retransmitted watch started a second subscription on the same connection. The client
+dropped its notice 1 as a duplicate and took its notice 2 for the next of the first, so only the following renewal could
+report the gap. A notice now names its subscription, which also lets the checker verify the number of every notice.
+
+Refreshing the mutant table showed that `stale-read` had fallen from 22% of seeds to 2 of 150, probably because new
+leaders now announce themselves to clients. A `deposed-leader` fault that also drops the successor's messages to clients
+raised it to 44%. The rarest mutants are found by 5% of seeds, so the test's 500 seeds expect 25 detections.
