@@ -52,7 +52,7 @@ samples on those loads. So the limit is memory latency, not instructions. Times 
 |---|---|---|
 | Memtable as an arena with a hash index, instead of a `BTreeMap` | p99 of a step 13 to 7 ms. Creates unchanged, against expectation: the sorted insertion dominated | yes |
 | Borrow cached blocks instead of counting references | Lookups 4.3 to 3.8 µs, one run | yes |
-| A complete key every 16 records instead of 32 | No gain; 2.2 more bytes per file | no |
+| A complete key every 16 records instead of 32 | No gain; 2.2 more bytes per file | only later, with a [block footer](throughput.md) |
 | Load all restart keys, then the whole interval, before searching a block | Lookups 4.4 to 4.7 µs became 3.1 to 3.2 | yes |
 | The same for memtable keys with equal prefixes; a 20-byte prefix instead | Both within the noise | the prefix, which is free |
 | Insert new memtable keys in sorted batches of 8,192 | Creates 17.2 and 20.2 µs became 17.2 and 16.7 | yes |

@@ -74,16 +74,75 @@ Idle, alternating, `--count 2000000` in one directory, and 1 million renames wit
 
 Renames met their target before any change, so their `Fetch` round trip and the copies of each proposal remain.
 
+Beside the other systems on the shared machine, creates were then 4.7 times ZooKeeper's. Two earlier rounds gave 3.0 and 5.3
+times, but were unfair: the other systems had a raised scheduling priority, which a detached cluster does not inherit.
+
+## Second round: fewer cache lines
+
+At `b49c20e`, searches of the runs took about half of a lookup's samples and a sixth of a create's. The interleaved search
+overlapped its misses but still loaded about 25 lines of each block. A create had no function above 7%, but annotated profiles
+showed a pattern: whatever the leader wrote at execution was cold again at the commit, a few milliseconds later.
+
+Builds were slow, so the changes were measured in three groups, not singly. The figures are the leader's µs per operation for
+`create lookup --count 2000000` in tmpfs, shared, from one run with all versions at the same time.
+
+| Change | Create | Lookup |
+|---|---|---|
+| `b49c20e` | 13.8 | 6.3 |
+| A block footer with four distinguishing bytes of each restart key; 16 records per restart; prefetch instructions; branchless key prefixes | 12.3 | 5.0 |
+| The overlay shares the log entry's memory; keys built in one step; one clock read per batch | 11.3 | 4.8 |
+| Unsaved writes in a queue with 4-byte index slots; memtable slots prefetched; new keys merged in bulk; compaction triggered by lookups; no `memcpy` call for short varints | 10.0 | 4.3 |
+
+Two more runs of the first group gave 9 and 11% for creates, and 31% and, with 1 million files, 9% for lookups. It costs about
+2 bytes per file. The remaining options were measured singly, with 1.5 million files, in two series of three runs:
+
+| Option | Create | Lookup | Kept |
+|---|---|---|---|
+| After the three groups | 9.1 to 9.5 | 3.74 to 3.95 | |
+| No lock set for a read while nothing is locked or unsaved; the base of the next five rows | 9.1 to 9.2 | 3.59 to 3.86 | yes, though the ranges overlap |
+| Non-temporal prefetch of data blocks | 9.0 to 9.3 | 3.61 to 3.79 | no |
+| A 64 KiB row cache | 9.1 to 9.3 | 3.78 to 3.95 | no |
+| 4 records per restart in index blocks | 9.2 to 9.4 | 3.70 to 3.83 | no |
+| A software pipeline with a distance of 4 keys, instead of whole steps | 9.2 to 9.5 | 4.01 to 4.35 | no |
+| The allocator never returns memory, so huge pages stay intact | 8.6 to 9.0 | 3.23 to 3.65 | no: 25 to 65% more memory |
+| Second series, base | 8.6 to 9.0 | 3.33 to 3.61 | |
+| Without compaction triggered by lookups | 8.6 to 8.9 | 3.69 to 3.83 | |
+| That compaction four times earlier, in larger steps | 8.6 to 8.9 | 3.30 to 3.47 | no: by estimate, a mixed load would rewrite a small shard at each checkpoint |
+| Batches of 16 or 64 requests instead of 32 | 8.6 to 9.0 | 3.41 to 3.65 | no |
+| A separate pass that loads the block cache's slots | 8.6 to 8.9 | 3.46 to 3.63 | no |
+| The allocator returns memory only in units of 2 MiB | 8.5 to 8.7 | 3.26 to 3.49 | no: 10 to 25% more memory |
+
+Also without gain: `codegen-units = 1`, which took the build from 71 to 126 s, and a group of instruction-level changes (a
+vectorized count of restart keys, inline key equality, bytewise copies of long varints). The wrong guess behind several of
+these was that blocks evict the indexes from the L2 cache. The samples sit on the prefetch instructions themselves, which
+suggests nested page walks; the VM has no hardware counters to confirm it.
+
+Idle, alternating, per second. The second run after the changes waited 75 s for the host's CPUs, and the first before them 40 s.
+
+| | `b49c20e` | `80b2a13` |
+|---|---|---|
+| Creates, 2 million in one directory | 89,400, 100,700, 99,600 | 127,000, 121,700, 117,600 |
+| Lookups of those | 204,200, 206,000, 221,500 | 291,900, 303,600, 328,900 |
+| Creates, 1 million in 256 directories | 97,400, 103,600, 104,300 | 127,900, 120,300, 118,800 |
+| Lookups of those | 236,200, 224,500, 246,900 | 290,900, 273,100, 315,300 |
+| Creates, 30,000 | 96,900, 97,700, 124,200 | 135,400, 116,800, 152,900 |
+| Lookups of those | 244,800, 218,100, 348,300 | 392,800, 312,700, 461,400 |
+| Cross-shard renames | 133,600, 178,900, 178,700 | 173,200, 136,300, 201,200 |
+| Directory moves | 14,300, 18,500, 18,800 | 18,500, 12,500, 19,700 |
+
+With 8 million files, which exceed the block cache, a create fell from 14.1 to 9.3 µs and a lookup from 8.3 to 4.9 (one run,
+shared). The nightly's Zipf mix on one shard, with seeds 1 to 3, passed and took 10.8 to 11.5 s of server CPU instead of 18.9 to
+19.4, but that build also had changes to the transport.
+
 ## What remains
 
-**Lookups miss 300,000/s.** The idle leader needs 4.5 to 5.1 µs for each, and table searches are still about 40% of a profile.
-Not tried: a hash index in each block or the attributes in the entry, which both change the format; smaller blocks, which
-double the index; and reads on more threads or on followers.
+**Lookups are at their target, without a margin:** one run of three missed 300,000/s in one directory, and two in 256. The
+leader needs 3.0 to 3.3 µs for each: about 45% in the store, 10% in the kernel, and the rest in many functions of about 1%.
+Not tried: the attributes in the entry, which saves one of the two searches but needs a second form for hard links, and reads
+on more threads or on followers.
 
-**Creates are at their target, without a margin:** one run of three missed it. Creates in 256 directories were measured only
-on the shared machine, where their range includes that of one directory. Beside the other systems there, creates were 4.7
-times ZooKeeper's, short of 5, and lookups 6.0 times etcd's. Two earlier rounds gave 3.0 and 5.3 times, but were unfair:
-the other systems had a raised scheduling priority, which a detached cluster does not inherit. CephFS was not run again.
+**Creates have a margin of a fifth.** Beside the other systems on the idle machine, creates were 9.7 times ZooKeeper's and
+lookups 9.5 times etcd's.
 
 **The nightly mix misses 800,000/s.** It was run only on the shared machine, where 250,000/s was steady. At 400,000/s the
 backlog grew: an early profile shows one server at 96% of a core and the machine 58% idle. The Zipf load probably gives
@@ -92,9 +151,18 @@ allow 40 at the target. So both the hot shard and the total must halve. At 800,0
 and the verdict was a `liveness` violation for timeouts; a first attempt at a load average of 110 was stopped. The rate
 that a report prints counts operations that complete after the load has ended, so it overstates an overloaded run.
 
-**The other interfaces lacked mostly concurrency.** With 8 outstanding, the client and `fs batch` both create 3,000 files/s.
-The mount reaches 790, and 3,200 with 64 threads; the rest is uncached path resolution ([mount.md](mount.md)). Its renames
-between directories stay at 200/s with any number of threads, as the kernel's rename lock for each mount implies.
+**The other interfaces pay for path resolution.** With 8 outstanding, the client creates 6,200 files/s, `fs batch` 3,900 and
+the mount 1,100 ([mount.md](mount.md)). Three changes helped `fs batch`; the figures are medians of three alternating runs.
+
+| Change | Operation | Before | After |
+|---|---|---|---|
+| The components are looked up on the I/O thread | Lookup | 6,600/s | 7,600/s, with overlapping ranges |
+| Also, both paths are resolved together | Rename | 2,800/s | 3,800/s |
+| All shards are asked together | statfs | 6,300/s | 11,600/s |
+
+Looking up all components at once from cached ids was rejected on paper: different shards would answer out of order, which allows
+results that no sequential resolution gives. The mount is unchanged. Its renames between directories stay near 250/s, and more
+threads did not help, as the kernel's rename lock for each mount implies.
 
 ## Sequential against parallel prepares
 
