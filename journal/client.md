@@ -22,6 +22,9 @@ so far, and at least 4 ms. In the scripted test, all requests are sent again wit
 and 100 sessions cause as many probes as one. Provisional replies do not reset the silence timer, because a leader without
 a quorum keeps sending them. An accepted connection does not either: the kernel of a stopped server still accepts.
 
+That polling did not scale to many processes and shards. A probe now [subscribes to the election](real-machines.md), and
+the short interval applies only after a refusal or a broken connection.
+
 Retransmission to the same leader then only has to repair dropped messages. It starts at 400 ms, from one timer per
 session. A queue of deadlines per request with lazy deletion would hold 10 million entries behind one operation that is
 stuck for 20 s at 500,000 operations/s.

@@ -14,7 +14,9 @@ used TLS, and every run used seed 1. These are all the runs that started a load.
 | 3 billion | 4; 48 | `4d70e46` | 3,407 violations; stopped in the scan |
 | 10 million | 4; 48, beside that scan | `ec8437d` | No violation in 126 failovers, 20,000 to 105,000 pending; stopped |
 | 3 billion | 4; 48 | `ec8437d` | 633 violations; stopped in the scan |
-| 3 billion, `connections = "shared"` | 4; 48 | `ec8437d` | Pass; about 20,000 pending |
+| 3 billion, `connections = "shared"` | 4; 48 | `ec8437d` | Pass in 618 s; about 20,000 pending; healthy p50 9.9 ms |
+| 100 million, 130 failovers | 4; 48 | `b49c20e` with handshake threads and announcements | Pass; 13,000 to 46,000 pending; slowest operation 9.7 s |
+| 3 billion | 4; 48 | `ca5c9d4` | Pass in 1,061 s; 15,000 to 53,000 pending before the last fault; slowest operation 16.2 s |
 
 The two stopped 3-billion-file runs left no report, so the rules of their violations are not confirmed. In both, checking
 lagged the load by the 20 s deadline, as it did in the runs whose reports show only `unexplained-timeout`.
@@ -29,11 +31,20 @@ popular directory. With six shards down at any time, some prepare there is alway
 and again. They now yield a second time only after 5 s. That was not the whole cause: in the fourth run, plain lookups
 on shard 0 had a median of 3.2 s, against 0.6 s elsewhere.
 
-**What remains is the cost of connections.** Each failover makes 4,000 clients open a TLS connection to the new leader:
+**The cost of connections.** Each failover makes 4,000 clients open a TLS connection to the new leader:
 1.2 s of its one thread at 0.3 ms each, and a shard fails over every 4 s. Shard 0 also has the largest share of the
 load, with cold reads. No listen queue overflowed. Sharing connections removes the handshakes and batches messages, and
-nothing else differs between the last two runs. Not tried: handshakes on another thread, and clients that connect to
-followers ahead of a failover.
+nothing else differs between the sixth run and the seventh.
+
+Two threads per listener now accept and authenticate TLS connections. In 3 s samples around an election they used 23 to
+44% of a core, beside 13 to 52% for the event loop. They reached the machines together with the announcements below, so
+the gain of each alone is not measured. Session resumption and connecting to followers in advance were not tried.
+
+Serial cold reads were a wrong guess. With 3 billion files a server averaged 22 device reads per second, and its drive
+thread 1% of a core, because an 11 GB image fits in the page cache. A cold page cache remains unmeasured.
+
+The last run is slower than the seventh because of one machine, which lost 1.7 of its 4 cores to its host. The verdict
+waits for the slowest replica's scan, in which the server and the agent each used about two thirds of a core.
 
 The runs also showed that the resource check demanded room for all disks on the controller, and that Ctrl-C waited for
 the final scan. Both are fixed.
@@ -49,8 +60,52 @@ the final scan. Both are fixed.
 | 192 + 58 | 64 | 125,000/s | `liveness` violation (timeouts); 100 failovers |
 | 144 + 76, the fastest of the 250 | 48 | 187,500/s | `liveness` violation (timeouts); 86% offered; so a few slow machines are not the cause |
 
-No failed run broke a safety promise, and none reached its final scan. One load machine was sampled at
-125,000/s: it had no idle time, 34% of its core was stolen by its host, the tunnel took 45% and the load process 10%. The
-likely cause is that a load process spreads the same rate over four times as many connections, so fewer requests share
-a packet. Since 250 machines were not clean, 1,000 were not tried. The next steps are to batch by machine instead of by
-shard, and to check on the agents: all history passes through the controller, whose merge is one thread.
+No failed run broke a safety promise. A machine saturates at 4,000 to 9,000 packets per second, sent and received
+together, with our process at 15 to 23% of its core. There were three causes, each hidden by the one before.
+
+**1. Polling for leaders.** After 30 ms without a result, each client process probed three replicas every 4 ms, and each
+other shard did so every 20 ms. So congestion caused more packets. A probe now subscribes to the replica's election.
+These are the messages that servers sent on one machine, with 58 agents, 64 shards, 25 failovers and 140,000 operations.
+The runs alternated; the clients' probes come on top.
+
+| | Hints and queries | Replies | Consensus | Votes, decisions and retirement |
+|---|---|---|---|---|
+| Polling | 174,000 and 239,000 | 167,000 | 390,000 | 10,900 |
+| Announcements (`e03fd57`) | 57,000 and 60,000 | 165,000 | 398,000 | 10,800 |
+
+The simulator's median stall was 260 ms before and 258 ms after. A lost announcement now costs up to 250 ms.
+
+**2. One packet per message.** A connection carries 67 requests per second at 64 shards, and 17 at 256. At a quarter of
+the full rate, a load machine handled 3.2 packets per operation, so the full rate would need over 10,000 per second. No
+faster code changes that; only a delay or a relay does. `[linger]` (`9c454d8`) is the delay, and took a load machine to
+0.6 packets per operation. It is off by default, since it multiplied the median latency by ten. Rejected on paper:
+Nagle's algorithm, which batches only once a queue has formed, and that queue also delays heartbeats; and relays, which
+add a hop and a failure mode.
+
+| Machines | Linger, ms | Rate | Healthy p50 | Result, all with announcements and 100 failovers |
+|---|---|---|---|---|
+| 192 + 58 | none | 250,000/s | 228 ms | 943,000 timeouts; 71% offered |
+| 192 + 58 | none | 125,000/s | 45 ms | 85,000 timeouts |
+| 192 + 58 | none | 62,500/s | 10 ms | Pass |
+| 192 + 58 | 80, 25, 6 | 250,000/s | | Violations, stopped without a report; one machine had lost most of its links |
+| 192 + 57 | 80, 25, 6 | 250,000/s | 115 ms | About 400 timeouts |
+| 192 + 57 | 160, 35, 10 | 250,000/s | 164 ms | 9,283 timeouts |
+| 192 + 57 | 160, 35, 10 | 203,000/s | 160 ms | About 100 timeouts |
+| 192 + 56, without the slowest | 160, 35, 10 | 250,000/s | 165 ms | About 5,300 timeouts |
+
+**3. Retry storms.** A longer linger, a lower rate and faster machines were wrong guesses. The histories showed single
+leaders that sent 25,000 refusals and 1,200 replies per second for 20 s, and then 8,000 replies per second as soon as
+arrivals stopped. Each of 57 processes kept 512 operations pending and retried them every second.
+
+This reproduces on one machine: one shard, 57 load agents, three power losses, and all servers on one core beside four
+busy loops. One run each:
+
+| Code | 6,000/s | 8,000/s | 10,000/s |
+|---|---|---|---|
+| Before | Timeouts; 515,000 refusals | Timeouts; 564,000 | |
+| Input delay measured from the last drained read (`18e185e`), with other commits | Pass; 38,000 | Load not sustained; 488,000 | Timeouts; 691,000 |
+| Also one retry per result (`ca5c9d4`) | Pass; 21,000 | Pass; 51,000 | Load not sustained; 186,000 |
+
+**The next step.** At 256 shards a leader has 232 client connections, so the same packet rate needs a `request_ms` near
+its maximum of 255, and latency then approaches the 400 ms retransmission timeout. Messages between shards are too
+sparse for any linger.
