@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use flushline_faults::{CrashPoint, Mutant};
-use flushline_protocol::{ConsensusMessage, Nonce, ReplicaIndex, Term, Timestamp};
+use flushline_protocol::{ConsensusMessage, LogPosition, Nonce, ReplicaIndex, Term, Timestamp};
 use flushline_random::{Random, derive_seed};
 
 use crate::adapter::RaftAdapter;
@@ -27,6 +27,8 @@ pub struct Context {
     /// False while the disk has neither entries nor records. Bulk-loaded records precede the log,
     /// so such a replica cannot catch up from the log alone.
     pub has_data: bool,
+    /// The end of the log that this process erased for space as a voter, until it rejoins.
+    pub erased_position: Option<LogPosition>,
     /// By replica index: the nonce that the responses of that peer must echo.
     peer_nonces: Vec<Nonce>,
     held_messages: Vec<(Term, NodeOutput)>,
@@ -45,6 +47,7 @@ impl Context {
             read_rounds: ReadRounds::new(&config),
             outputs: VecDeque::new(),
             has_data: false,
+            erased_position: None,
             held_messages: Vec::new(),
         }
     }

@@ -87,6 +87,9 @@ impl Node {
                     && self.space_query.handle_response(&self.context, from, response)
                     && member.leader.is_none()
                 {
+                    let is_voter = member.get_role(&self.context) != Role::Learner;
+                    self.context.erased_position =
+                        is_voter.then(|| self.context.raft.last_position());
                     self.leave_shard();
                     self.context.outputs.push_back(NodeOutput::FormattingForSpace);
                     return self.format_store();

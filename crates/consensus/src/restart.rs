@@ -166,6 +166,9 @@ pub struct VoteRestriction {
     /// The disk is known to be old or empty, so the replica abstains until it reaches the floor. If
     /// a majority has lost data, the shard then waits for an operator instead of continuing without.
     has_lost_data: bool,
+    /// A replica that erased its own log knows where it ended, and votes as it would after a restart
+    /// with that log. The shard then still survives the loss of one other disk.
+    erased_position: Option<LogPosition>,
 }
 
 impl VoteRestriction {
@@ -180,6 +183,7 @@ impl VoteRestriction {
         Self {
             last_excluded_term: term,
             query: Some(query),
+            erased_position: context.erased_position.take(),
             has_lost_data: (is_old || !context.has_data) && !context.config.override_restart_rule,
         }
     }
@@ -210,7 +214,9 @@ impl VoteRestriction {
 
     pub fn allows_vote(&self, request: &VoteRequest) -> bool {
         request.term > self.last_excluded_term
-            && !self.is_learner()
-            && self.query.as_ref().is_none_or(|query| !query.is_behind_floor(request.last))
+            && self.query.as_ref().is_none_or(|query| {
+                !query.is_behind_floor(request.last)
+                    && self.erased_position.map_or(!self.has_lost_data, |last| request.last >= last)
+            })
     }
 }

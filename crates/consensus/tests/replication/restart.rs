@@ -130,6 +130,26 @@ fn follower_without_space_for_two_trees_formats_its_disk() {
 }
 
 #[test]
+fn follower_that_formatted_for_space_votes_when_the_leader_loses_its_disk() {
+    let mut cluster = Cluster::new(10, 3, 130_000);
+    let leader = cluster.wait_for_leader();
+    let follower = (leader + 1) % 3;
+    cluster.power_off(follower);
+    cluster.run_for(millis(5000));
+    cluster.network.latency = Latency::from_millis(3.0, 3.0);
+    cluster.start_all();
+    cluster.wait_until("the follower rebuilds", |cluster| {
+        cluster.get_node(follower).get_status().role == Role::Learner
+    });
+    cluster.power_off(leader);
+    cluster.apply_disk_fault(leader, DriveFault::Erase);
+    cluster.run_for(millis(100));
+    assert!(!cluster.get_node(follower).has_data());
+    cluster.start_all();
+    cluster.check_convergence();
+}
+
+#[test]
 fn followers_without_space_format_their_disks_one_at_a_time() {
     for (replica_count, is_second_erased) in [(3, true), (5, false)] {
         let mut cluster = Cluster::new(11, replica_count, 130_000);
