@@ -260,7 +260,7 @@ fn count_fitting_memtables(tree: &Tree, volume: &Volume) -> usize {
     let memtables = tree.immutable_memtables.iter().rev().take(MAX_MEMTABLES_PER_CHECKPOINT);
     let fitting =
         memtables.scan(volume.allocator.max_checkpoint_bytes(), |free_bytes, memtable| {
-            *free_bytes = free_bytes.checked_sub(memtable.size_bytes)?;
+            *free_bytes = free_bytes.checked_sub(memtable.max_record_bytes())?;
             Some(())
         });
     fitting.count()

@@ -41,6 +41,11 @@ impl Memtable {
         Self { position, ..Self::default() }
     }
 
+    /// An upper bound of the size of the records, without most overwritten values.
+    pub fn max_record_bytes(&self) -> u64 {
+        self.size_bytes.min(self.records.size_bytes() as u64)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.records.size_bytes() == 0
     }

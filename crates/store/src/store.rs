@@ -130,7 +130,7 @@ impl Store {
         let needs_space =
             !self.log_writer.has_space() || is_low_on_space && self.tree.runs.len() <= 1;
         let is_urgent = needs_space && self.tree.immutable_memtables.is_empty();
-        if is_due || has_entries && is_urgent {
+        if is_due && !self.is_rotation_deferred() || has_entries && is_urgent {
             self.rotate_memtable();
         }
         self.abort_competing_install();
@@ -147,6 +147,14 @@ impl Store {
         }
         volume.cache.evict_blocks(config.cache_bytes);
         self.begin_commit()
+    }
+
+    /// Memtables that wait for space are checkpointed as far as their total size fits. A larger one
+    /// absorbs more overwrites, so that each compaction of all runs frees more of the log.
+    fn is_rotation_deferred(&self) -> bool {
+        !self.tree.immutable_memtables.is_empty()
+            && self.is_low_on_space()
+            && self.tree.memtable.max_record_bytes() < self.volume.allocator.reserved_bytes() / 8
     }
 
     /// Whether `advance` should be called again without waiting for an input.
@@ -230,7 +238,9 @@ impl Store {
         assert!(position.lsn > self.applied_position().lsn, "entry {position} is already applied");
         assert!(self.log.contains(position), "entry {position} is not in the log");
         self.compactor.count_writes(self.tree.memtable.apply_batch(position, batch));
-        if self.tree.memtable.size_bytes >= self.config.checkpoint_bytes {
+        if self.tree.memtable.size_bytes >= self.config.checkpoint_bytes
+            && !self.is_rotation_deferred()
+        {
             self.rotate_memtable();
         }
     }
