@@ -60,9 +60,12 @@ the store's model test). A full log now ends the wait, and on a full disk aborts
 The thresholds now apply to the tables of the durable manifest instead of the allocator's free space, which includes
 compaction outputs and pinned tables. The fill test no longer needs its 0.5% beyond the threshold.
 
-A repeat of seeds 10000 to 10099 at 27fc3f9 had no exit either, but 10070 ends in a recovery timeout and is not in the
-corpus. One follower had formatted its disk for a snapshot when the leader read a corrupted block. The third replica kept
-all data, and the shard waits for an operator. Only an install in place would avoid that.
+A repeat of seeds 10000 to 10099 at 27fc3f9 had no exit either, but 10070 ended in a recovery timeout.
+One follower had formatted its disk for a snapshot when the leader read a corrupted block. The third replica kept
+all data, and the shard waited for an operator. The guess that only an install in place could avoid that was wrong. A
+replica that erases its own log knows where the log ended, so it now votes exactly as it would after a restart with that
+log. A first version required the log to have reached the restart floor, and did not help: the follower had just
+restarted. If the process restarts before its snapshot is complete, the position is lost and it abstains as before.
 
 ### Reply records
 
@@ -79,8 +82,15 @@ Failed calls have reply records too. These sweeps use 52,000 files: seeds 11000 
 Best fit answers a failure of the new test for these records: first fit left only 4 KiB ranges, and a table with one
 4,000-byte symlink needs two. Nothing guarantees such a range if records are as large as tables, as only `tiny` allows.
 
-Seed 11105 still ends in `unexplained-timeout`, and is not in the corpus. Its only replica has 5 ms flushes and a full
-log, which each compaction of all runs drains by at most 128 KB, so the shard stalls for seconds under 3,000 operations/s.
+Seed 11105 still ended in `unexplained-timeout`. Its only replica has 5 ms flushes and a full log, which each
+compaction of all runs drained by at most 128 KB, so the shard stalled for seconds under 3,000 operations/s.
+
+| Step (cumulative) | Slowest operation of 11105 | Seeds 11100 to 11123 |
+|---|---|---|
+| While memtables wait for space, the next one grows to 1/8 of the reserve, and overwritten values do not count | 15.6 s | 11112 exits with `NoSpace`: its checkpoints held mostly decisions |
+| A shard that is low on space starts no transaction beyond 64 prepares | 12.0 s | All pass |
+
+Nothing bounds the decisions of a full shard whose peers have space but cannot resolve their prepares.
 
 Each new client still adds one reply record, because it must be able to remove files. Enough of them use up any reserve.
 

@@ -23,10 +23,14 @@ use super::Leader;
 use super::locks::{LockDuration, LockSet, is_covered, merge_lock};
 use super::requests::{build_reply_lock, is_for_other_term};
 use super::router::Exchange;
-use super::tasks::{Task, TaskId, TaskResult, Wait};
+use super::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use super::transactions::{ProposalKey, get_transaction_id, list_participants};
 use crate::gate::Message;
 use crate::host::Host;
+
+/// A shard that is low on space starts no transaction while it has this many prepares. They, and
+/// their decisions on other shards, take space even if the call fails.
+const MAX_PREPARES_ON_FULL_SHARD: usize = 64;
 
 pub fn list_local_locks(host: &Host, locks: &[Lock]) -> Vec<Lock> {
     locks.iter().filter(|lock| lock.object.shard() == host.config.shard).cloned().collect()
@@ -67,6 +71,11 @@ impl Leader {
             None if is_settled => {
                 self.resume_request(request.id);
                 Ok(())
+            }
+            None if self.transactions.prepared.len() >= MAX_PREPARES_ON_FULL_SHARD
+                && host.node.store().is_low_on_space() =>
+            {
+                Err(Stop::Wait(Wait::Tick))
             }
             _ => {
                 // The state may have changed since the prediction. Correcting the lock set here
