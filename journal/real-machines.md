@@ -2,7 +2,7 @@
 
 The machines were AMD EPYC VMs with a round trip of about 2 ms. Their traffic passes through user-space tunnels on their
 own cores, which cost more CPU than our processes did, and their speed varies by up to a factor of 2. All connections
-used TLS, and every run used seed 1. These are all the runs that started a load.
+used TLS, and the seed was 1 unless stated. These are all the runs that started a load.
 
 ## The nightly
 
@@ -106,6 +106,11 @@ busy loops. One run each:
 | Input delay measured from the last drained read (`18e185e`), with other commits | Pass; 38,000 | Load not sustained; 488,000 | Timeouts; 691,000 |
 | Also one retry per result (`ca5c9d4`) | Pass; 21,000 | Pass; 51,000 | Load not sustained; 186,000 |
 
+The machines then passed, with `ca5c9d4`. These were new VMs, so their speed is not controlled, and the gains of the two
+fixes are separated only above. The 64-shard passes had seeds 1, 2 and 3, no refused operation, and a slowest
+operation of 9.2 to 11.4 s. A shorter linger, or none, was not tried again.
+
 **The next step.** At 256 shards a leader has 232 client connections, so the same packet rate needs a `request_ms` near
 its maximum of 255, and latency then approaches the 400 ms retransmission timeout. Messages between shards are too
-sparse for any linger.
+sparse for any linger. Eight shards with 231 load machines and a linger of 255, 35 and 15 ms passed at the full rate per
+shard, with a healthy p50 of 221 ms. That tests a leader's client connections at that size, but not its 255 peers.
