@@ -17,6 +17,13 @@ const MAX_HELD_MESSAGES: usize = 64;
 /// Silence counts as a failure once it lasts this many times the longest recent gap.
 const GAP_TIMEOUT_FACTOR: u32 = 3;
 
+/// The bounds of all votes and acknowledgements of a disk that was formatted for space.
+#[derive(Clone, Copy)]
+pub struct ErasedState {
+    pub term: Term,
+    pub last: LogPosition,
+}
+
 pub struct Context {
     pub config: NodeConfig,
     pub clock: Clock,
@@ -27,8 +34,8 @@ pub struct Context {
     /// False while the disk has neither entries nor records. Bulk-loaded records precede the log,
     /// so such a replica cannot catch up from the log alone.
     pub has_data: bool,
-    /// The end of the log that this process erased for space as a voter, until it rejoins.
-    pub erased_position: Option<LogPosition>,
+    /// What this process erased for space as a voter, until it rejoins.
+    pub erased_state: Option<ErasedState>,
     /// By replica index: the nonce that the responses of that peer must echo.
     peer_nonces: Vec<Nonce>,
     held_messages: Vec<(Term, NodeOutput)>,
@@ -47,7 +54,7 @@ impl Context {
             read_rounds: ReadRounds::new(&config),
             outputs: VecDeque::new(),
             has_data: false,
-            erased_position: None,
+            erased_state: None,
             held_messages: Vec::new(),
         }
     }

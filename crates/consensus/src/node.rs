@@ -11,7 +11,7 @@ use flushline_protocol::{
 };
 use flushline_store::{Store, StoreError, StoreOutput, WriteBatch, WriteBatchBuilder};
 
-use crate::context::Context;
+use crate::context::{Context, ErasedState};
 use crate::leader::Leader;
 use crate::member::Member;
 use crate::payload::{decode_payload, encode_payload};
@@ -88,8 +88,9 @@ impl Node {
                     && member.leader.is_none()
                 {
                     let is_voter = member.get_role(&self.context) != Role::Learner;
-                    self.context.erased_position =
-                        is_voter.then(|| self.context.raft.last_position());
+                    let (term, last) =
+                        (self.context.raft.term(), self.context.raft.last_position());
+                    self.context.erased_state = is_voter.then_some(ErasedState { term, last });
                     self.leave_shard();
                     self.context.outputs.push_back(NodeOutput::FormattingForSpace);
                     return self.format_store();

@@ -14,7 +14,7 @@ use flushline_protocol::{
     VoteRequest,
 };
 
-use crate::context::Context;
+use crate::context::{Context, ErasedState};
 
 /// Collects the peers' answers to the query of one restart.
 pub struct RestartQuery {
@@ -172,19 +172,32 @@ pub struct VoteRestriction {
 }
 
 impl VoteRestriction {
-    /// Also enters the highest reported term.
+    /// Also enters the highest reported or erased term.
     pub fn new(context: &mut Context, query: RestartQuery) -> Self {
         let (own_term, last) = (context.raft.term(), context.raft.last_position().lsn);
         let is_old = query
             .iter_responses()
             .any(|peer| peer.term >= own_term && peer.acknowledged > Some(last));
-        let term = query.iter_responses().map(|peer| peer.term).fold(own_term, Term::max);
-        context.raft.become_follower(term, None);
+        let has_lost_data = (is_old || !context.has_data) && !context.config.override_restart_rule;
+        let restriction =
+            Self::from_answers(query, own_term, context.erased_state.take(), has_lost_data);
+        context.raft.become_follower(restriction.last_excluded_term, None);
+        restriction
+    }
+
+    fn from_answers(
+        query: RestartQuery,
+        own_term: Term,
+        erased: Option<ErasedState>,
+        has_lost_data: bool,
+    ) -> Self {
+        let terms =
+            query.iter_responses().map(|peer| peer.term).chain(erased.map(|state| state.term));
         Self {
-            last_excluded_term: term,
+            last_excluded_term: terms.fold(own_term, Term::max),
             query: Some(query),
-            erased_position: context.erased_position.take(),
-            has_lost_data: (is_old || !context.has_data) && !context.config.override_restart_rule,
+            has_lost_data,
+            erased_position: erased.map(|state| state.last),
         }
     }
 
@@ -218,5 +231,26 @@ impl VoteRestriction {
                 !query.is_behind_floor(request.last)
                     && self.erased_position.map_or(!self.has_lost_data, |last| request.last >= last)
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flushline_protocol::Lsn;
+
+    use super::*;
+
+    #[test]
+    fn erased_voter_rejects_old_terms_and_logs_behind_its_own() {
+        let build_position = |lsn| LogPosition { term: Term(4), lsn: Lsn(lsn) };
+        let (nonce, time) = (Nonce(1), Timestamp(0));
+        let query =
+            RestartQuery { nonce, start_time: time, retry_deadline: time, responses: Vec::new() };
+        let erased = ErasedState { term: Term(5), last: build_position(10) };
+        let restriction = VoteRestriction::from_answers(query, Term(0), Some(erased), true);
+        for (term, lsn, expected) in [(5, 10, false), (6, 9, false), (6, 10, true)] {
+            let request = VoteRequest { term: Term(term), last: build_position(lsn), nonce };
+            assert_eq!(restriction.allows_vote(&request), expected, "term {term}, lsn {lsn}");
+        }
     }
 }
