@@ -65,7 +65,8 @@ One follower had formatted its disk for a snapshot when the leader read a corrup
 all data, and the shard waited for an operator. The guess that only an install in place could avoid that was wrong. A
 replica that erases its own log knows where the log ended, so it now votes exactly as it would after a restart with that
 log. A first version required the log to have reached the restart floor, and did not help: the follower had just
-restarted. If the process restarts before its snapshot is complete, the position is lost and it abstains as before.
+restarted. A second forgot the erased term, and so could vote twice in it; review found that. The stateright model
+lacks this path. If the process restarts before its snapshot is complete, the position is lost and it abstains as before.
 
 ### Reply records
 
@@ -89,6 +90,9 @@ compaction of all runs drained by at most 128 KB, so the shard stalled for secon
 |---|---|---|
 | While memtables wait for space, the next one grows to 1/8 of the reserve, and overwritten values do not count | 15.6 s | 11112 exits with `NoSpace`: its checkpoints held mostly decisions |
 | A shard that is low on space starts no transaction beyond 64 prepares | 12.0 s | All pass |
+| The limit is per deciding shard, so that an outage does not spread, and lower for young calls | 11.5 s | 11110 and 11112 exit, so that pass was luck |
+| Retire decisions first when a full log regains space; dropped | Not run | No change |
+| Retire decisions every 20 ms instead of 500 while low on space | 12.3 s | All pass |
 
 Nothing bounds the decisions of a full shard whose peers have space but cannot resolve their prepares.
 

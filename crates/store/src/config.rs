@@ -14,7 +14,8 @@ pub struct StoreConfig {
     pub log_bytes: u64,
     /// How much log stays available to followers even though a checkpoint covers it.
     pub retained_log_bytes: u64,
-    /// The log distance between checkpoints. Bounds a memtable and the replay after a restart.
+    /// The log distance between checkpoints. Unless the disk is full, it bounds a memtable and the
+    /// replay after a restart.
     pub checkpoint_bytes: u64,
     pub block_bytes: usize,
     pub table_bytes: usize,

@@ -38,7 +38,7 @@ use self::overlay::Overlay;
 use self::router::{Exchange, Router};
 use self::sessions::Sessions;
 use self::tasks::{Stop, Task, TaskId, TaskResult, Tasks, Wait};
-use self::transactions::{ProposalKey, Transactions, list_participants};
+use self::transactions::{ProposalKey, Transactions, find_deciding_shard};
 use self::watches::Watches;
 use crate::MAX_WAITERS;
 use crate::gate::Gate;
@@ -126,6 +126,10 @@ impl Leader {
             self.tasks.wake_waiters(Wait::Tick);
             if self.is_loaded {
                 self.mark_overdue_prepares(host);
+                // A second's worth of decisions can exceed the reserve of a small disk.
+                if host.node.store().is_low_on_space() {
+                    self.retire_decisions(host);
+                }
             }
         }
         if host.now >= self.cleanup_deadline {
@@ -310,7 +314,7 @@ impl Leader {
                 self.transactions.prepared.iter().map(|(id, prepared)| InDoubtTransaction {
                     id: *id,
                     request: prepared.proposal.request.id,
-                    deciding_shard: list_participants(&prepared.proposal).pop().unwrap_or_default(),
+                    deciding_shard: find_deciding_shard(&prepared.proposal),
                     age_ms: (now - prepared.prepared_at).as_millis() as u64,
                 });
             status.in_doubt = in_doubt.take(MAX_STATUS_DETAILS).collect();

@@ -24,13 +24,18 @@ use super::locks::{LockDuration, LockSet, is_covered, merge_lock};
 use super::requests::{build_reply_lock, is_for_other_term};
 use super::router::Exchange;
 use super::tasks::{Stop, Task, TaskId, TaskResult, Wait};
-use super::transactions::{ProposalKey, get_transaction_id, list_participants};
+use super::transactions::{
+    ProposalKey, find_deciding_shard, get_transaction_id, list_participants,
+};
 use crate::gate::Message;
 use crate::host::Host;
 
-/// A shard that is low on space starts no transaction while it has this many prepares. They, and
-/// their decisions on other shards, take space even if the call fails.
+/// A shard that is low on space starts no transaction while it has this many prepares with the same
+/// deciding shard. They and their decisions take space even if the call fails.
 const MAX_PREPARES_ON_FULL_SHARD: usize = 64;
+
+/// A younger call may use only half of those prepares, so that it cannot starve the waiting ones.
+const MIN_PRIORITY_AGE_MS: u64 = 100;
 
 pub fn list_local_locks(host: &Host, locks: &[Lock]) -> Vec<Lock> {
     locks.iter().filter(|lock| lock.object.shard() == host.config.shard).cloned().collect()
@@ -72,9 +77,7 @@ impl Leader {
                 self.resume_request(request.id);
                 Ok(())
             }
-            None if self.transactions.prepared.len() >= MAX_PREPARES_ON_FULL_SHARD
-                && host.node.store().is_low_on_space() =>
-            {
+            None if self.lacks_prepare_space(host, task_id, proposal) => {
                 Err(Stop::Wait(Wait::Tick))
             }
             _ => {
@@ -90,6 +93,20 @@ impl Leader {
                 self.prepare_transaction(host, task_id, proposal, is_settled)
             }
         }
+    }
+
+    fn lacks_prepare_space(&self, host: &Host, task_id: TaskId, proposal: &Proposal) -> bool {
+        if !host.node.store().is_low_on_space() {
+            return false;
+        }
+        let is_young = task_id.compute_age_ms(host.now) < MIN_PRIORITY_AGE_MS;
+        let limit = MAX_PREPARES_ON_FULL_SHARD / if is_young { 2 } else { 1 };
+        let deciding_shard = find_deciding_shard(proposal);
+        let prepares = self.transactions.prepared.values();
+        prepares
+            .filter(|other| find_deciding_shard(&other.proposal) == deciding_shard)
+            .nth(limit - 1)
+            .is_some()
     }
 
     fn prepare_transaction(

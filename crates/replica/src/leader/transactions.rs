@@ -21,6 +21,10 @@ pub fn list_participants(proposal: &Proposal) -> Vec<ShardId> {
     shards
 }
 
+pub fn find_deciding_shard(proposal: &Proposal) -> ShardId {
+    proposal.locks.iter().map(|lock| lock.object.shard()).max().unwrap_or_default()
+}
+
 /// Returns `None` until the first participant has prepared.
 pub fn get_transaction_id(proposal: &Proposal) -> Option<TransactionId> {
     proposal
