@@ -37,6 +37,19 @@ The same comparison after the work in `nightly-cost.md` and `throughput.md`, wit
 | Operations that timed out | 7,755, 9,023, 3,868 | 0, 0, 0 |
 | CPU per operation, µs | 294, 306, 300 | 172, 175, 161 |
 
+And after the larger batches of `nightly-cost.md`, with seeds 201, 202 and 203:
+
+| | `baseline` | `c205684` |
+|---|---|---|
+| Verdict | `violation` (not examined), pass, pass | pass, pass, pass |
+| Command to verdict, s | 115.3, 108.3, 107.9 | 86.8, 86.5, 87.3 |
+| Stall p50, ms | 344, 328, 327 | 269, 268, 269 |
+| Stall p99, ms | 751, 532, 576 | 288, 287, 285 |
+| Healthy latency p50, ms | 1.5, 1.6, 1.3 | 5.7, 5.7, 5.8 |
+| Healthy latency p99, ms | 676, 186, 504 | 16.3, 16.3, 16.5 |
+| Operations that timed out | 3,946, 0, 896 | 0, 0, 0 |
+| CPU per operation, µs | 304, 292, 296 | 145, 139, 144 |
+
 ## Runs on a starved machine
 
 The first three complete nightlies (seed 1) shared their 32 cores with compilers and seed sweeps. None found a safety violation, and none passed.

@@ -28,6 +28,10 @@ The gain in a whole run is much smaller, and on that machine within the noise. T
 operations/s (dev profile, seeds 1 to 3) used 173, 155 and 174 µs for each operation with the socket, and 154, 180
 and 156 µs with the ring. The part outside the servers fell from 85, 75 and 86 µs to 70, 74 and 72 µs.
 
+An idle machine shows the gain clearly. A nightly shortened to 94 failovers (`6cf8b07`, release build, seed 1, alternating)
+used 231, 235 and 228 µs with every command on the socket, and 172, 189 and 195 µs with the ring. The healthy p50 was
+4.6 to 4.9 ms with both, and the stall p50 268 ms against 263 to 266.
+
 We kept the ring for both; 1876a17 replaced the socket-only link. The socket still carries commands during
 a fault, FUA writes, batches that do not fit and reads of changed data.
 

@@ -44,8 +44,41 @@ The recorded gap halves every 5 s.
 | Spurious elections of 48 real servers overloaded on 2 cores for 10 s, three alternating runs | 14, 11, 6 | 0, 0, 7 |
 | Client stall p50 and maximum in 60 power losses of real leaders, one run at a load average of 80 to 110 | 271, 302 ms | 273, 324 ms |
 
+Under the nightly's load, on an idle VM with 32 cores (`b09cb81`, seed 1, three alternating runs, all of which passed):
+
+| Test | Measure | Fixed | Adaptive |
+|---|---|---|---|
+| The nightly, shortened to 94 failovers | Stall p50, ms | 266, 266, 266 | 270, 265, 265 |
+| | Stall maximum, ms | 279, 276, 278 | 306, 283, 286 |
+| | Spurious elections | 0, 0, 0 | 0, 0, 0 |
+| 40 leader power losses beside 128 busy processes | Stall p50, ms | 268, 266, 267 | 269, 268, 267 |
+| | Stall maximum, ms | 289, 294, 287 | 286, 285, 309 |
+| | Spurious elections | 0, 0, 0 | 0, 0, 2 |
+
+The busy processes were expected to favour adaptation, and did not. The only spurious elections were in an adaptive run,
+whose timeout is never the shorter one; their cause was not examined. So adaptation adds up to 27 ms to the worst stall,
+and pays off only under repeated long pauses, as in the first table. It stays for that case.
+
 Adaptation cannot help with a first long pause, or with one above 700 ms. That cap keeps the stall under 800 ms.
 Setting `max_election` to `election` gives the fixed timeout.
+
+## A kill under load
+
+With 64 clients, a kill stalls them for 30 ms. Under the nightly's load it takes 73 to 80 ms, which **misses the target
+of 60 ms**. Followers learn of a kill from the reset of their connections. Linux releases a dead process's sockets from
+the highest descriptor down, and a leader's peer connections are older than its thousands of client connections. A
+profile has about 50 ms of exit processing for each leader.
+
+The nightly with 100 leader kills as its faults, seed 1, on idle VMs with 32 cores. Each pair ran alternately.
+
+| Version | Stall p50, ms | Stall p99, ms |
+|---|---|---|
+| `b49c20e` | 79, 77, 73 | 97, 104, 93 |
+| `7c66f95` | 76, 73, 78 | 97, 95, 98 |
+| `7c66f95`, on another VM | 80, 78, 77 | 99, 97, 95 |
+| The same, with a duplicate of each peer socket at a descriptor above 8,191 | 30, 29, 27 | 47, 39, 50 |
+
+The last row confirms the cause. That change is an experiment, and is not in the code.
 
 ## Stalled disks
 

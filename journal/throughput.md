@@ -34,7 +34,8 @@ leader's thread is the limit.
 | Overlay and its `BTreeMap` | 9% | | 5% |
 | Allocator and `Bytes` reference counts | 10% | 5% | 20% |
 
-None of these had more than about 6% in kernel functions among its leading symbols, so io_uring was not built.
+None of these had more than about 6% in kernel functions among its leading symbols, so io_uring was tried only for the
+nightly ([nightly-cost.md](nightly-cost.md)).
 
 ## Changes
 
@@ -144,12 +145,7 @@ on more threads or on followers.
 **Creates have a margin of a fifth.** Beside the other systems on the idle machine, creates were 9.7 times ZooKeeper's and
 lookups 9.5 times etcd's.
 
-**The nightly mix misses 800,000/s.** It was run only on the shared machine, where 250,000/s was steady. At 400,000/s the
-backlog grew: an early profile shows one server at 96% of a core and the machine 58% idle. The Zipf load probably gives
-that shard about twice its share. The whole run costs 83 µs of CPU per operation, 46 of them in servers, and 32 cores
-allow 40 at the target. So both the hot shard and the total must halve. At 800,000/s, 2% of the operations went unchecked
-and the verdict was a `liveness` violation for timeouts; a first attempt at a load average of 110 was stopped. The rate
-that a report prints counts operations that complete after the load has ended, so it overstates an overloaded run.
+**The nightly mix misses 800,000/s.** [saturation.md](saturation.md) has its profile and measurements.
 
 **The other interfaces pay for path resolution.** With 8 outstanding, the client creates 6,200 files/s, `fs batch` 3,900 and
 the mount 1,100 ([mount.md](mount.md)). Three changes helped `fs batch`; the figures are medians of three alternating runs.

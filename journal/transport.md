@@ -11,7 +11,7 @@ the 250 ms election timeout. All figures are from a shared 32-core AMD EPYC mach
 connections, and 0.24 to 0.30 µs when 64 share a read and a write. So framing is 2% and the rest is the kernel. The
 endpoint therefore reads and writes a connection at most once per iteration, takes a short read as proof that the socket
 is drained, and writes peers before clients. With one connection per client, only fewer system calls can gain more.
-io_uring was not tried.
+io_uring gained nothing ([nightly-cost.md](nightly-cost.md)).
 
 Connections share one read buffer and free their own when empty. 12,000 idle connections raised a server's resident
 memory from 23.5 to 31.1 MB, 630 bytes each, and its descriptor count returned to 12 after they closed.
