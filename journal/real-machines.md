@@ -114,3 +114,24 @@ operation of 9.2 to 11.4 s. A shorter linger, or none, was not tried again.
 its maximum of 255, and latency then approaches the 400 ms retransmission timeout. Messages between shards are too
 sparse for any linger. Eight shards with 231 load machines and a linger of 255, 35 and 15 ms passed at the full rate per
 shard, with a healthy p50 of 221 ms. That tests a leader's client connections at that size, but not its 255 peers.
+
+## 1,000 machines
+
+The unchanged `campaigns/scale-out.toml` at 7c66f95, seed 1, on 768 + 231 one-core machines and an eight-core controller,
+with a linger of 255, 35 and 15 ms. No attempt reached a verdict.
+
+| Controller | Result |
+|---|---|
+| Unchanged, twice | The servers started within seconds, but the load had not after 190 s and 90 s. The first ignored Ctrl-C for 20 s. |
+| Status polls every 100 and 500 ms instead of 10 and 100; history downloads every 1 s instead of 100 ms; start polls every 200 ms instead of 5 | The load started after 25 s. It ran for 41 s: 38.6 million operations offered and 399 failovers at the last progress line, with 12.7 million operations pending. The cluster did not become idle, and we stopped the check after 30 s, at 19 GB of memory. |
+
+Three things limit this size:
+
+1. **The controller polls at fixed intervals.** Before the load every replica reports every 10 ms, which made about
+   160,000 TCP segments per second in each direction and saturated the one core of its tunnel. A sampled server was 93%
+   idle. The intervals should grow with the number of agents; that is not built.
+2. **The backlog.** Its cause is not established, because the history was not kept. 1.9 million operations were pending
+   after 3 s, before most faults. Above 256 machines this network sets up each link on first use, which can take
+   seconds, and at the end five servers had lost links to many peers. So the run does not separate the service from its network.
+3. **The checker** had finished only 0.5 million operations when the load ended, with no violation. Re-execution runs on
+   the controller, and cannot pass a pending operation.
