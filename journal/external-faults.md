@@ -44,3 +44,10 @@ bugs that any run on several machines could have met:
   `wrong-notice` violations. They are now skipped, also when a final status shows that the end of the log is missing.
 - The second check after a growth of the clock uncertainty never ended. It waited on `mpsc::channel().1`, whose sender is
   a temporary that lives until the end of the statement.
+
+## Runs on machines that drop unsynced writes
+
+| Disk format | Server machines | Power losses | Failovers | Checked operations | Verdict |
+|---|---|---|---|---|---|
+| 1 | 3 | 48: 13 of all machines together, and 9 others | 65 | 1.09 million | Pass |
+| 2, at 7c66f95 | 6 | 54: 9 of all machines together | 36 | 865,000 | Pass |

@@ -175,3 +175,7 @@ So the name is offered about as many durable transactions as fit between the out
 machine slows each hop. Not locking the target of a rename whose source is missing was tried and dropped. In the
 simulator the slowest operation took 1.0, 1.7 and 1.1 s instead of 1.1, 1.0 and 1.8 s, and one run on a still busier
 machine gave 15.9 s.
+
+With the machine otherwise idle, `rename-storm` passed twice, at 2.7 and 2.6 s; the second run was at c205684. All six
+campaigns ran again at 7c66f95 while the VM lost 6 to 23% of its CPU time to its host. Five passed, and `rename-storm` was
+`inconclusive` with a slowest operation of 8.5 s and no timeout.
