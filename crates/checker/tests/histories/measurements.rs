@@ -194,7 +194,7 @@ fn long_history_gives_one_report_for_any_thread_count() {
     let transaction = history.decide_transaction(id);
     history.run_read(build_lookup(A, "f"), build_found(A));
     for index in 0..1500 {
-        history.advance_time(Duration::from_millis(if index > 750 { 20 } else { 1 }));
+        history.advance_time(Duration::from_millis(if index > 750 { 10 } else { 1 }));
         let (operation, result) = build_create(&index.to_string(), 5);
         history.run_mutation(operation, result);
         let removed = Success::Removed(InodeId(5));
