@@ -32,3 +32,16 @@ slower. A sample after the last run showed 6% of steal time, so we suspect its h
 | 7020 | 100.0 | 284 | 368 | 57 | 188 |
 
 The CPU target of 150 µs is met on the idle VM of [baseline.md](baseline.md), but not on this one.
+
+## Mutants and the promise audit
+
+All 25 mutants are detected, at the rates in docs/simulation.md. The audit passed seeds 21, 22 and 23, for 150 s each and
+with 2.3 million calls in all.
+
+## Soak
+
+`campaigns/soak.toml` ran beside a control with `namespace.files=30000`, in which the initial files are all changed early.
+Both passed. The control's servers stayed at 44 to 66 MiB in the samples from minute 20 on. Its controller still grew, from
+110 MiB at minute 20 to 141 at minute 59, against 138 to 187 with a million files. So the guess that changed initial files
+explain all of that growth was wrong. New files, the notice history and the report's records are the candidates for the
+rest, which has not been attributed.
