@@ -126,13 +126,19 @@ fn fill_and_empty_shard(full_index: usize, store: StoreConfig) {
     assert!(client.fill_directory(full).len() + 10 >= fitting_count);
 }
 
-#[test]
-fn shard_that_grows_into_its_reserve_accepts_only_removals() {
+/// Returns a client of one full shard, the directory that fills it, and the names in that directory.
+fn start_full_shard() -> (Client, InodeId, Vec<Name>) {
     let store = StoreConfig::tiny(4 << 20, 512);
     let mut client = Client { cluster: Cluster::start_with_store(1, store), sequence: 0 };
     let parent = InodeId::new(ShardId(0), 10);
     client.run_operation(build_mkdir(InodeId::ROOT, "full", parent)).unwrap();
-    let mut names = client.fill_directory(parent);
+    let names = client.fill_directory(parent);
+    (client, parent, names)
+}
+
+#[test]
+fn shard_that_grows_into_its_reserve_accepts_only_removals() {
+    let (mut client, parent, mut names) = start_full_shard();
     assert_eq!(client.run_operation(build_move(parent, &names[1], InodeId::ROOT)), Ok(()));
     // The reserve is 256 KiB.
     for _ in 0..30 {
@@ -148,11 +154,7 @@ fn shard_that_grows_into_its_reserve_accepts_only_removals() {
 
 #[test]
 fn reply_records_on_a_full_shard_are_throttled_and_deleted_once_acknowledged() {
-    let store = StoreConfig::tiny(4 << 20, 512);
-    let mut client = Client { cluster: Cluster::start_with_store(1, store), sequence: 0 };
-    let parent = InodeId::new(ShardId(0), 10);
-    client.run_operation(build_mkdir(InodeId::ROOT, "full", parent)).unwrap();
-    let names = client.fill_directory(parent);
+    let (mut client, parent, names) = start_full_shard();
     let create = build_create(parent, "f", 11);
     let is_refused = |first_index: &u64| {
         for index in *first_index..first_index + 64 {
