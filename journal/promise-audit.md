@@ -88,3 +88,9 @@ One audit in 39, on busy CPUs, found a saved create that neither a notice nor a 
 replayed after a power loss of its whole shard. The client reported a gap only with the new leader's reply to the watch, and
 that reply waits for a read round, which a notice does not. A scripted test reproduces that order; the audit keeps no
 messages, so it is inferred for the failed run. The first notice after an interruption now reports the gap too.
+
+## A partition that never took effect
+
+One audit reported a read during an outage without a quorum. The server logs showed that the leader had kept its term
+and its quorum throughout. Two `fault partition` commands had run together on different shards, and each replaced the
+rules that it had read, so one rule was lost. The command now holds a file lock in the cluster directory meanwhile.

@@ -177,3 +177,21 @@ fn invalid_faults_exit_with_2() {
     }
     assert_eq!(cluster.get_replica_status(0, 0)["is_serving"], true);
 }
+
+#[test]
+fn concurrent_network_faults_all_take_effect() {
+    const SHARD_COUNT: usize = 4;
+    let cluster = &TestCluster::start(&format!("--shards {SHARD_COUNT} --disk simulated"));
+    let leaders: [_; SHARD_COUNT] = std::array::from_fn(|shard| cluster.wait_until_healthy(shard));
+    std::thread::scope(|scope| {
+        for (shard, leader) in leaders.iter().enumerate() {
+            let arguments = format!("fault partition --shard {shard} --replica {leader}");
+            scope.spawn(move || cluster.run(&arguments));
+        }
+    });
+    for (shard, leader) in leaders.into_iter().enumerate() {
+        wait_until("the partitioned leader steps down", || {
+            cluster.get_replica_status(shard, leader)["is_serving"] == false
+        });
+    }
+}

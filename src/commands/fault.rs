@@ -71,7 +71,9 @@ impl Arguments {
         };
         replicas.iter().try_for_each(|&replica| deployment.check_replica(replica))?;
         let mut rules = Vec::new();
+        let _rules_lock;
         if self.fault.is_network_fault() {
+            _rules_lock = deployment.lock_network_rules()?;
             rules = deployment.get_status()?.swap_remove(0).network_rules;
         }
         for action in self.fault.build_actions(&replicas, rules, RandomState::new().hash_one(())) {

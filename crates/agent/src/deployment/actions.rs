@@ -25,6 +25,14 @@ pub struct ActionOutcome {
 }
 
 impl Deployment {
+    /// Until the file is dropped, excludes other processes that read and then replace the network
+    /// rules. One would otherwise discard the change of the other.
+    pub fn lock_network_rules(&self) -> std::io::Result<File> {
+        let file = File::create(self.directory.path().join("network-rules.lock"))?;
+        file.lock()?;
+        Ok(file)
+    }
+
     /// Applies any action other than those on clients, which are load requests.
     pub fn apply_action(&self, action: &Action) -> Result<ActionOutcome, AgentError> {
         let request = WorkRequest::ApplyAction(action.clone());
