@@ -1,6 +1,6 @@
 # The acceptance runs
 
-All at 7c66f95, the last change to the product's code, in a release build on a VM with 32 AMD EPYC cores.
+All at 7c66f95, in a release build on a VM with 32 AMD EPYC cores.
 
 ## Twenty consecutive nightlies
 
