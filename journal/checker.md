@@ -26,7 +26,7 @@ The last choice matters most. In 60 simulated seeds each:
 | `acknowledge-before-flush` | 48 | 27 |
 
 The model was written from `docs/semantics.md` without reading the server. The two agreed at the first attempt on
-900,000 random calls (`crates/sim/tests/semantics.rs` with seeds 0 to 299).
+900,000 random calls (`crates/testing/sim/tests/semantics.rs` with seeds 0 to 299).
 
 ## False and missed verdicts
 
@@ -40,7 +40,7 @@ The model was written from `docs/semantics.md` without reading the server. The t
 | `unreachable-state` missed in incomplete runs | Nothing after the end of the shortest stream is reliable. A disk's stream ends at its crash | Always keep rules that need no other record |
 | One overwritten log entry broke six rules | More reports help | Stop re-execution at the first mutation that it cannot reproduce |
 
-`crates/sim/tests/distorted_histories.rs` found the fourth. It skews each machine's clock by up to 5 ms, removes the
+`crates/testing/sim/tests/distorted_histories.rs` found the fourth. It skews each machine's clock by up to 5 ms, removes the
 disk streams, and cuts off one machine; seeds 0 to 199 now pass.
 
 ## Speed: a pipeline

@@ -9,7 +9,7 @@ A state is one digit for each dirty sector. Strategies output only digits, so no
 One bit for each write was rejected on paper: it cannot tear a write, and with k overwrites the durable
 version would survive with probability 2^-k.
 
-`crates/disk/tests/set_equality.rs` compares the enumerated images, as a set, with those of an operational
+`crates/testing/disk/tests/set_equality.rs` compares the enumerated images, as a set, with those of an operational
 cache at 100,000 crash points. Five wrong rules are injected by rewriting the trace that the real model
 sees, and each fails the comparison. 1,000,000 states of 10,000-write windows (seeds 1 to 5, 200,000 each)
 passed the checker's verifier, before the speed changes below. The golden record shows that those changes

@@ -7,7 +7,7 @@ follows the streams live. The nightly's history has about 2.5 GB of the run dire
 
 ## Options
 
-`crates/history/examples/measure_history.rs`, once, on a nightly's history (seed 1, 10 million files). Thread CPU time on
+`crates/testing/history/examples/measure_history.rs`, once, on a nightly's history (seed 1, 10 million files). Thread CPU time on
 a shared 32-core AMD EPYC machine at a load average of 70 to 95.
 
 | Stream | Records | Encoded events | Files | One `write` per record | Staged and compressed (chosen) |

@@ -31,6 +31,6 @@ the store gets no regularity that a real archive lacks.
 
 ## Measured
 
-`cargo run --release -p flushline-loader --example measure_load`, 5 million files, one core of a busy 32-core VM:
+`cargo run --release -p flushline-dataset --example measure_load`, 5 million files, one core of a busy 32-core VM:
 4.7 million files/s generated, 1.85 million/s loaded at 59 bytes each, and 1.06 million/s for a leaf, a name, its entry
 and its inode by random access.

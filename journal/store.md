@@ -69,7 +69,7 @@ negative lookups that visit every run. Not tried: a filter for the oldest run, a
 ## Bugs that the model test found
 
 200 seeds passed at once. Two deadlocks surfaced only because the strategy ranking "detected" mutants under `keep-all`,
-where that is impossible. Both need a ring full of uncommitted entries, and `crates/store/tests/store/limits.rs` now builds one.
+where that is impossible. Both need a ring full of uncommitted entries, and `crates/service/store/tests/store/limits.rs` now builds one.
 
 - After a wrap, the space reserved for recovery's first frame was already used (13 of 2,500 seeds).
 - A checkpoint waited for its entries to be written, and they waited for the space that it would free (1 of 12,000).

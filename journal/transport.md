@@ -7,7 +7,7 @@ the 250 ms election timeout. All figures are from a shared 32-core AMD EPYC mach
 
 ## System calls are the cost
 
-`crates/transport/examples/echo.rs`, three runs: a request and its reply cost the listener 13 to 15 µs with 4,000
+`crates/service/transport/examples/echo.rs`, three runs: a request and its reply cost the listener 13 to 15 µs with 4,000
 connections, and 0.24 to 0.30 µs when 64 share a read and a write. So framing is 2% and the rest is the kernel. The
 endpoint therefore reads and writes a connection at most once per iteration, takes a short read as proof that the socket
 is drained, and writes peers before clients. With one connection per client, only fewer system calls can gain more.

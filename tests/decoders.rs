@@ -6,11 +6,11 @@ use std::fs;
 use flushline_disk::{
     AtomicUnit, BlockDevice, CrashWriter, DiskModel, Image, IoCommand, Strategy, Trace, read_crash,
 };
-use flushline_fuzz::fuzz_decoder;
 use flushline_history::{
     ClientEvent, Completion, Event, RunDirectory, Source, StreamReader, StreamWriter,
 };
 use flushline_protocol::*;
+use flushline_random::fuzz_decoder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::TempDir;

@@ -1,4 +1,4 @@
-//! `flushline scenario` on real processes. `crates/scenario` tests the language in the simulator.
+//! `flushline scenario` on real processes. `crates/testing/scenario` tests the language in the simulator.
 
 mod common;
 

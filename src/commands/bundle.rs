@@ -3,11 +3,11 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use flushline_bundle::{BundleError, BundleWriter, unpack_bundle};
 use flushline_checker::{Actor, CrashSummary, Violation};
 use flushline_disk::get_crash_path;
 use flushline_history::RunDirectory;
 use flushline_protocol::ShardId;
+use flushline_triage::bundle::{BundleError, BundleWriter, unpack_bundle};
 use serde_json::Value;
 
 use super::campaign_arguments::create_output_directory;

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use flushline_disk::{Crash, RecordError, get_crash_path, list_crash_chains, read_crash};
-use flushline_explore::{Exploration, ExploreOptions, StateViolation, explore_crash};
 use flushline_history::RunDirectory;
+use flushline_triage::explore::{Exploration, ExploreOptions, StateViolation, explore_crash};
 use rayon::prelude::*;
 
 use crate::exit::{Exit, reject_input};

@@ -1,6 +1,6 @@
 use std::io::{Write, stdout};
 
-use flushline_fsck::{ClusterError, check_cluster};
+use flushline_operator::fsck::{ClusterError, check_cluster};
 use flushline_transport::{ClusterDirectory, Identity};
 
 use super::client_options::ClientOptions;

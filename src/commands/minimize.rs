@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use flushline_campaign::Campaign;
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
-use flushline_minimize::{Minimizer, Reproducer, SeedEvent, scale_down_campaign};
+use flushline_triage::minimize::{Minimizer, Reproducer, SeedEvent, scale_down_campaign};
 
 use super::explain::RecordedReport;
 use crate::exit::{Exit, reject_input};

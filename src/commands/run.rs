@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use flushline_agent::Inventory;
-use flushline_harness::{EMBEDDED_CAMPAIGN, Resources, RunLimits, RunOptions, run_campaign};
 use flushline_history::RunDirectory;
+use flushline_runner::{EMBEDDED_CAMPAIGN, Resources, RunLimits, RunOptions, run_campaign};
 
 use super::campaign_arguments::{CampaignArguments, create_output_directory, write_reports};
 use crate::exit::{Exit, reject_input};

@@ -1,0 +1,120 @@
+//! A real file or block device. A flush is `fdatasync`.
+
+use std::fs::{File, TryLockError};
+use std::io::{self, Seek, SeekFrom};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+use std::sync::Mutex;
+
+use bytes::Bytes;
+
+use crate::{AtomicUnit, BlockDevice, IoCommand, IoError};
+
+/// Holds an exclusive lock on the file, which ends with the process.
+pub struct FileDevice {
+    file: File,
+    capacity_bytes: u64,
+    /// Linux reports a write-back error to one `fdatasync` and then treats the pages as clean. So
+    /// flushes run one at a time, and after a failure none may report success.
+    flush_result: Mutex<Result<(), IoError>>,
+}
+
+impl FileDevice {
+    /// Creates a sparse file of zeros, durably. Fails if `path` exists.
+    pub fn create(path: &Path, capacity_bytes: u64) -> io::Result<Self> {
+        let create_file = || {
+            let file =
+                File::options().read(true).write(true).create_new(true).mode(0o600).open(path)?;
+            file.set_len(capacity_bytes)?;
+            sync_with_directory(path)?;
+            Self::from_file(file)
+        };
+        create_file().map_err(|error| add_path(path, error))
+    }
+
+    /// Fails with [`io::ErrorKind::ResourceBusy`] if another device has `path` open.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).open(path);
+        file.and_then(Self::from_file).map_err(|error| add_path(path, error))
+    }
+
+    fn from_file(mut file: File) -> io::Result<Self> {
+        file.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => {
+                io::Error::new(io::ErrorKind::ResourceBusy, "another process has locked this disk")
+            }
+            TryLockError::Error(error) => error,
+        })?;
+        let capacity_bytes = file.seek(SeekFrom::End(0))?;
+        Ok(Self { file, capacity_bytes, flush_result: Mutex::new(Ok(())) })
+    }
+
+    pub(crate) fn execute_shared(&self, command: IoCommand) -> Result<Bytes, IoError> {
+        command.validate(AtomicUnit::Bytes512, self.capacity_bytes)?;
+        match command {
+            IoCommand::Read { offset, length } => {
+                let mut buffer = vec![0; length as usize];
+                self.file.read_exact_at(&mut buffer, offset)?;
+                return Ok(buffer.into());
+            }
+            IoCommand::Write { offset, data, fua } => {
+                self.file.write_all_at(&data, offset)?;
+                if fua {
+                    self.flush_file()?;
+                }
+            }
+            IoCommand::Flush => self.flush_file()?,
+        }
+        Ok(Bytes::new())
+    }
+
+    fn flush_file(&self) -> Result<(), IoError> {
+        let mut result = self.flush_result.lock().expect("no holder panics");
+        if result.is_ok()
+            && let Err(error) = self.file.sync_data()
+        {
+            // Otherwise the next process would read the unwritten pages from the page cache, flush
+            // successfully and take them for durable.
+            let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+            *result = Err(error.into());
+        }
+        result.clone()
+    }
+}
+
+impl BlockDevice for FileDevice {
+    fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
+    fn execute_command(&mut self, command: IoCommand) -> Result<Bytes, IoError> {
+        self.execute_shared(command)
+    }
+}
+
+pub fn add_path(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+pub fn get_directory(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Makes the file at `path` and its name durable.
+pub fn sync_with_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()?;
+    File::open(get_directory(path))?.sync_all()
+}
+
+/// Writes a temporary file and renames it to `path`, so that readers never see a partial file.
+pub fn replace_file(
+    path: &Path,
+    write: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    let permissions = std::fs::Permissions::from_mode(0o666);
+    let mut file =
+        tempfile::Builder::new().permissions(permissions).tempfile_in(get_directory(path))?;
+    write(file.as_file_mut())?;
+    file.persist(path)?;
+    Ok(())
+}

@@ -1,0 +1,12 @@
+//! The block device interface, and its implementation on a real file.
+
+mod async_file;
+mod device;
+mod file;
+
+pub use async_file::AsyncFileDevice;
+pub use device::{
+    AtomicUnit, BlockDevice, InvalidAtomicUnit, IoCommand, IoCompletion, IoError, IoId, IoRequest,
+    MAX_TRANSFER_BYTES,
+};
+pub use file::{FileDevice, add_path, get_directory, replace_file, sync_with_directory};

@@ -1,0 +1,192 @@
+//! What clients and servers report about themselves, for a history.
+
+use std::time::Duration;
+
+use flushline_faults::CrashPoint;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{
+    Call, ClientId, DirectoryEntry, Durability, InodeId, LogPosition, Lsn, Notice, OperationResult,
+    Prepare, ReplicaIndex, RequestId, Sequence, Success, Term, TransactionId,
+};
+
+/// What an application asked of its client, and what the client reported. Id grants, which the
+/// client issues by itself, are operations too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClientEvent {
+    /// Recorded once, before the first attempt is sent.
+    Invoked {
+        id: RequestId,
+        call: Call,
+        durability: Durability,
+        /// How long before this record the operation was due. Its latency starts there.
+        schedule_delay: Duration,
+    },
+    /// At most once per operation. `position` may be lost, and a replay may take another.
+    Provisional {
+        id: RequestId,
+        position: LogPosition,
+        success: Success,
+    },
+    /// Once per operation, unless the client dies. For a provisional operation, this is the
+    /// confirmation that it is saved or the report that it is lost.
+    Completed {
+        id: RequestId,
+        completion: Completion,
+    },
+    /// Covers every operation of this client whose `Provisional` event precedes it.
+    FsyncInvoked {
+        id: RequestId,
+        schedule_delay: Duration,
+    },
+    /// `unsaved` names the covered operations that were lost or whose outcome is unknown, and that
+    /// no earlier fsync has named. The fsync succeeded if it is empty.
+    FsyncCompleted {
+        id: RequestId,
+        unsaved: Vec<Sequence>,
+    },
+    NoticeReceived(Notice),
+    /// The client stopped without resolving its operations. Each may still execute.
+    Died(ClientId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Completion {
+    /// `position` is that of the reply, on the operation's origin shard.
+    Finished { position: LogPosition, result: OperationResult },
+    /// A successful readdir, whose entries would dominate the size of the history.
+    Listed { position: LogPosition, page: PageDigest },
+    /// Must have no effect.
+    Lost,
+    /// Rejected before any attempt was sent. Must have no effect.
+    NotSent,
+    /// The deadline passed. A mutation may take effect, even later.
+    TimedOut,
+    /// The client was evicted. A mutation may have taken effect before the eviction.
+    Evicted,
+}
+
+impl Completion {
+    pub fn from_result(position: LogPosition, result: &OperationResult) -> Self {
+        match result {
+            Ok(Success::Page { entries, is_last }) => {
+                Self::Listed { position, page: PageDigest::new(entries, *is_last) }
+            }
+            _ => Self::Finished { position, result: result.clone() },
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageDigest {
+    pub entry_count: u32,
+    pub is_last: bool,
+    /// Covers every name, id and kind, in order.
+    pub digest: u64,
+}
+
+impl PageDigest {
+    pub fn new(entries: &[DirectoryEntry], is_last: bool) -> Self {
+        let digest = entries.iter().fold(0, |digest: u64, entry| {
+            xxh3_64_with_seed(entry.name.as_bytes(), digest ^ entry.child.id.0)
+                .wrapping_mul(2 * entry.child.kind as u64 + 1)
+        });
+        Self { entry_count: entries.len() as u32, is_last, digest }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ServerEvent {
+    /// A new process: not frozen, with no waiters and no acknowledgements received.
+    Started,
+    /// Recorded by the driver for every message to a client or a peer.
+    Sent(crate::Sent),
+    /// Recorded by the driver before the replica handles the message.
+    AcknowledgementReceived {
+        from: ReplicaIndex,
+        term: Term,
+        lsn: Lsn,
+    },
+    /// The order witness, which the checker verifies and does not trust. Every replica reports each
+    /// entry that it applies, before any output that relies on the entry being saved. It repeats
+    /// entries after a restart, and skips those that it receives in a snapshot.
+    Applied {
+        position: LogPosition,
+        entry: EntryLabel,
+    },
+    Frozen {
+        crash_point: Option<CrashPoint>,
+    },
+    Thawed,
+    StartedLeading {
+        term: Term,
+    },
+    StoppedLeading,
+    /// `waiter` queued for a lock behind `blocker`. The wait also ends with the leadership.
+    LockWaitStarted {
+        waiter: RequestId,
+        blocker: RequestId,
+    },
+    LockWaitEnded {
+        waiter: RequestId,
+    },
+    /// The replica is about to format its intact disk, because a snapshot does not fit beside its
+    /// data. It rejoins as after an empty disk.
+    FormattingForSpace,
+    /// The entry that the leader appends at `position` fails its operation with `ENOSPC`, because a
+    /// shard is low on space. The checker needs this for a client that never learns the result.
+    OutOfSpace {
+        position: LogPosition,
+    },
+    /// What the network rules that now end did to the messages of this shard and its clients.
+    MessagesFiltered {
+        dropped_count: u32,
+        delayed_count: u32,
+    },
+    ClockJumped,
+}
+
+/// What a log entry claims to be. It carries no arguments or results: those come from the clients.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum EntryLabel {
+    /// Changes nothing that a client can observe.
+    Internal,
+    /// A mutation executed on this shard alone, with success or an errno.
+    Executed(RequestId),
+    /// A mutation was recorded as lost.
+    Lost(RequestId),
+    /// This shard holds the transaction's locks from here until its `Resolved` entry.
+    Prepared {
+        transaction: TransactionId,
+        request: RequestId,
+    },
+    /// The last participant's entry. If `is_executed`, the operation takes effect here, with
+    /// success or an errno, atomically on this shard and those of `prepares`.
+    Decided {
+        transaction: TransactionId,
+        request: RequestId,
+        prepares: Vec<Prepare>,
+        is_executed: bool,
+    },
+    /// Ends this shard's latest prepare of `transaction`; if `is_executed`, applies its part. A
+    /// repeated vote can prepare a resolved transaction again; that prepare ends unexecuted.
+    Resolved {
+        transaction: TransactionId,
+        is_executed: bool,
+    },
+    Evicted(ClientId),
+    /// Closes a handle of an evicted client.
+    HandleReclaimed {
+        inode: InodeId,
+        client: ClientId,
+        handle: Sequence,
+    },
+}
+
+impl EntryLabel {
+    /// The entries that consensus appends by itself have an empty label.
+    pub fn from_bytes(label: &[u8]) -> Self {
+        crate::codec::decode(label).unwrap_or(Self::Internal)
+    }
+}

@@ -1,0 +1,32 @@
+//! Ids, log positions, messages and their versioned encoding.
+//!
+//! `docs/protocol.md` explains how the messages fit together.
+
+mod admin;
+mod client;
+pub mod codec;
+mod consensus;
+mod errno;
+mod event;
+mod ids;
+mod inode;
+mod name;
+mod network;
+mod operation;
+mod peer;
+mod sent;
+mod time;
+
+pub use admin::*;
+pub use client::*;
+pub use consensus::*;
+pub use errno::*;
+pub use event::*;
+pub use ids::*;
+pub use inode::*;
+pub use name::*;
+pub use network::*;
+pub use operation::*;
+pub use peer::*;
+pub use sent::{ReplyClass, Sent};
+pub use time::*;

@@ -1,0 +1,102 @@
+//! Summaries of outgoing messages. Drivers derive them from the messages themselves.
+
+use crate::{
+    ClientId, ConsensusClaim, LogPosition, Outcome, PeerMessage, ReplicaId, ReplicaIndex,
+    RequestId, ServerMessage, ShardId, Success, TransactionMessage,
+};
+use serde::{Deserialize, Serialize};
+
+/// A message at the moment before it left a replica. Positions are in the sender's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sent {
+    Reply {
+        id: RequestId,
+        position: LogPosition,
+        class: ReplyClass,
+    },
+    Refusal,
+    Notice {
+        client: ClientId,
+        position: LogPosition,
+    },
+    Consensus {
+        to: ReplicaIndex,
+        claim: ConsensusClaim,
+    },
+    Vote {
+        to: ShardId,
+        request: RequestId,
+        position: LogPosition,
+    },
+    Decision {
+        to: ShardId,
+        request: RequestId,
+        position: LogPosition,
+    },
+    ResolvedBelow {
+        position: LogPosition,
+    },
+    /// A query or a hint, on which no result depends.
+    Advisory,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplyClass {
+    Provisional,
+    Succeeded,
+    IdGrant,
+    Failed,
+    Lost,
+}
+
+impl Sent {
+    pub fn from_server_message(message: &ServerMessage) -> Self {
+        match message {
+            ServerMessage::Reply(reply) => {
+                let class = match reply.outcome {
+                    Outcome::Provisional(_) => ReplyClass::Provisional,
+                    Outcome::Succeeded(Success::Granted { .. }) => ReplyClass::IdGrant,
+                    Outcome::Succeeded(_) => ReplyClass::Succeeded,
+                    Outcome::Failed(_) => ReplyClass::Failed,
+                    Outcome::Lost => ReplyClass::Lost,
+                };
+                Self::Reply { id: reply.id, position: reply.position, class }
+            }
+            ServerMessage::Refusal { .. } => Self::Refusal,
+            ServerMessage::Notice(notice) => {
+                Self::Notice { client: notice.client, position: notice.position }
+            }
+            ServerMessage::Leader(_) => Self::Advisory,
+        }
+    }
+
+    pub fn from_peer_message(to: ReplicaId, message: &PeerMessage) -> Self {
+        match message {
+            PeerMessage::Consensus(message) => {
+                Self::Consensus { to: to.index, claim: message.to_claim() }
+            }
+            PeerMessage::Transaction(message) => Self::from_transaction_message(to.shard, message),
+            PeerMessage::FindLeader | PeerMessage::Leader(_) => Self::Advisory,
+        }
+    }
+
+    fn from_transaction_message(to: ShardId, message: &TransactionMessage) -> Self {
+        match message {
+            TransactionMessage::Vote(proposal) => {
+                let prepare = proposal.prepares.last().expect("a vote names its sender's prepare");
+                Self::Vote { to, request: proposal.request.id, position: prepare.position }
+            }
+            TransactionMessage::Decision(decision) => {
+                Self::Decision { to, request: decision.request, position: decision.position }
+            }
+            TransactionMessage::ResolvedBelow { position, .. } => {
+                Self::ResolvedBelow { position: *position }
+            }
+            TransactionMessage::Fetch { .. }
+            | TransactionMessage::Fetched { .. }
+            | TransactionMessage::Begin(_)
+            | TransactionMessage::Retired(_)
+            | TransactionMessage::QueryResolved => Self::Advisory,
+        }
+    }
+}

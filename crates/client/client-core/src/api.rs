@@ -1,0 +1,152 @@
+//! The configuration and the outputs of a [`ClientCore`](crate::ClientCore).
+
+use std::time::Duration;
+
+use flushline_protocol::{
+    ClientEvent, ClientId, ClientMessage, Errno, InodeId, LogPosition, Notice, Operation,
+    ReplicaId, RequestId, Sequence, ShardId, Success,
+};
+
+/// As the `id` of a create, symlink or mkdir: the core takes a granted id. A file goes to the shard
+/// of its parent, and a directory to a shard chosen by a hash of its parent and name.
+pub const AUTOMATIC_ID: InodeId = InodeId(u64::MAX);
+
+/// Returns the `id` for a mkdir that makes the core take a granted id of `shard`.
+pub const fn select_shard(shard: ShardId) -> InodeId {
+    InodeId::new(shard, 0)
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub shard_count: u16,
+    /// Replicas per shard.
+    pub replica_count: u8,
+    /// The session in which the core requests inode ids. Like every client id, it must be unique
+    /// in the cluster. It also seeds the jitter of retries.
+    pub grant_client: ClientId,
+    /// The time from submission after which an operation that is not saved fails.
+    pub operation_timeout: Duration,
+    /// How long batching in the transport may delay a result. Probes and retransmissions wait that
+    /// much longer, or they would take more packets than the batching saves.
+    pub batching_delay: Duration,
+    /// The limit on unresolved operations of all sessions; see [`Failure::QueueFull`].
+    pub max_pending_operations: usize,
+    /// Fail new operations with [`Failure::QueueFull`] while their shard is overloaded, instead of
+    /// retrying them. This keeps throughput near its peak when arrivals do not wait for results. It
+    /// is off because a caller that does wait would only get errors. See `journal/overload.md`.
+    pub sheds_load: bool,
+    /// The number of inode ids per grant. The next grant is requested when half are left.
+    pub ids_per_grant: u32,
+    /// Whether to emit [`Output::Record`].
+    pub is_recording: bool,
+}
+
+impl Config {
+    pub const DEFAULT_OPERATION_TIMEOUT: Duration = Duration::from_secs(30);
+
+    pub fn new(shard_count: u16, replica_count: u8, grant_client: ClientId) -> Self {
+        Self {
+            shard_count,
+            replica_count,
+            grant_client,
+            operation_timeout: Self::DEFAULT_OPERATION_TIMEOUT,
+            batching_delay: Duration::ZERO,
+            max_pending_operations: 1 << 17,
+            sheds_load: false,
+            ids_per_grant: 1 << 14,
+            is_recording: false,
+        }
+    }
+}
+
+/// Sessions of one group share one connection per replica. The core uses the default group, 0, for
+/// leader discovery and id grants; sessions may use it too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionGroup(pub u32);
+
+/// One connection. The driver opens it at the first message, and again after it breaks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Route {
+    pub group: ConnectionGroup,
+    pub replica: ReplicaId,
+}
+
+/// `T` is the context that the caller attaches to each operation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output<T> {
+    Send {
+        route: Route,
+        message: ClientMessage,
+    },
+    /// To be recorded before any later output takes effect.
+    Record(ClientEvent),
+    /// An operation returns to the application, exactly once.
+    Returned {
+        id: RequestId,
+        context: T,
+        result: Result<Response, Failure>,
+    },
+    /// An operation that returned with `is_saved: false` is now saved, lost or of unknown outcome.
+    Settled {
+        id: RequestId,
+        operation: Operation,
+        result: Result<LogPosition, Failure>,
+    },
+    /// The fsync succeeded if `unsaved` is empty. Each operation is named by at most one fsync.
+    FsyncReturned {
+        id: RequestId,
+        context: T,
+        unsaved: Vec<UnsavedOperation>,
+    },
+    Watch {
+        client: ClientId,
+        directory: InodeId,
+        event: WatchEvent,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Response {
+    pub success: Success,
+    /// The position of the reply, on the operation's origin shard.
+    pub position: LogPosition,
+    /// False for a provisional reply, which [`Output::Settled`] follows.
+    pub is_saved: bool,
+}
+
+/// Why an operation did not succeed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error(transparent)]
+    Errno(#[from] Errno),
+    #[error("the mutation, or a provisional one before it, was lost in a failover")]
+    Lost,
+    #[error("not executed: too many operations are pending; retry after a delay")]
+    QueueFull,
+    #[error("not executed: a shard was unavailable until the timeout")]
+    Unavailable,
+    #[error("not executed: the operation names a shard that does not exist")]
+    NoSuchShard,
+    #[error("the outcome is unknown: no result arrived before the timeout")]
+    TimedOut,
+    /// Every later operation of the session fails in the same way, without being sent.
+    #[error("the outcome is unknown: the session was evicted")]
+    Evicted,
+}
+
+/// A provisional mutation that was lost, or whose outcome is unknown.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnsavedOperation {
+    pub sequence: Sequence,
+    pub operation: Operation,
+    pub failure: Failure,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WatchEvent {
+    Changed(Notice),
+    /// Notices may have been missed. The subscription is active again, so list the directory now.
+    Gap,
+    /// The subscription could not be renewed, for example because the directory was removed.
+    Ended(Failure),
+}

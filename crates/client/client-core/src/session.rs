@@ -1,0 +1,365 @@
+//! One session: the life of its operations from submission to their final result.
+//!
+//! Invariants:
+//! - A mutation is not sent while a provisional mutation that returned before its invocation is
+//!   unsettled on another shard. On the same shard, `after` makes the server keep that order.
+//! - Only a server can declare a sent mutation lost; one that was never sent fails locally.
+//! - All operations have the same timeout, so the oldest expires first, and an fsync or a waiting
+//!   mutation never outlasts its own deadline while it waits for earlier operations.
+//! - A mutation that is provisional or follows a provisional one is still sent after its timeout
+//!   was reported. Its successors can get a definite result, in order, only through its own.
+
+mod leases;
+mod resolve;
+mod transmit;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use flushline_protocol::{
+    Call, ClientEvent, ClientId, Credentials, Durability, FileTime, LogPosition, Operation,
+    OperationResult, Outcome, Reply, RequestId, Sequence, ShardId, Success, Term, Timestamp,
+};
+use rustc_hash::FxHashMap;
+
+use self::leases::Leases;
+use self::transmit::RETRANSMIT_CHECK_INTERVAL;
+use crate::id_pool::{choose_shard, find_unassigned_id};
+use crate::mutation_window::MutationWindow;
+use crate::shared::{Shared, Timer};
+use crate::{ConnectionGroup, Failure, Output, Response, UnsavedOperation};
+
+pub(crate) struct Session<T> {
+    client: ClientId,
+    group: ConnectionGroup,
+    next_sequence: Sequence,
+    operations: BTreeMap<Sequence, Box<PendingOperation<T>>>,
+    windows: FxHashMap<ShardId, MutationWindow>,
+    /// The number of provisional replies so far, which is the ordinal of the next one.
+    provisional_count: u64,
+    unsettled_ordinals: BTreeSet<u64>,
+    /// Each waits until the provisional mutations with an ordinal below the number are settled.
+    order_waiters: VecDeque<(u64, OrderWaiter<T>)>,
+    /// The latest fsync, while it is pending.
+    pending_fsync: Option<Sequence>,
+    /// Failed provisional mutations that an fsync has yet to name. Once one has, the sequence is
+    /// that of the latest fsync then pending, which is the last that names the mutation.
+    unsaved: Vec<(UnsavedOperation, Option<Sequence>)>,
+    /// Avoids one scan of `operations` for each mutation of a lost chain.
+    may_have_unsent_mutations: bool,
+    is_evicted: bool,
+    leases: Leases,
+    timer: Option<Timestamp>,
+}
+
+enum OrderWaiter<T> {
+    Mutation(Sequence),
+    Fsync(Sequence, T),
+}
+
+struct PendingOperation<T> {
+    call: Call,
+    shard: ShardId,
+    durability: Durability,
+    /// `None` for the core's own operations, and after a provisional return.
+    context: Option<T>,
+    /// The submission time less the schedule delay.
+    scheduled_time: Timestamp,
+    /// `None` once the timeout was reported.
+    deadline: Option<Timestamp>,
+    stage: Stage,
+    /// The predecessor that the latest attempt named.
+    after: Option<Sequence>,
+    /// The entry of the shard's [`MutationWindow`] that this operation pins.
+    pinned: Option<Sequence>,
+    /// Attempts in the current term.
+    attempt_count: u32,
+    retry_time: Timestamp,
+    provisional: Option<Box<ProvisionalReply>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// The call may lack its inode id, so the invocation is not recorded yet.
+    Incomplete,
+    AwaitingOtherShards,
+    /// Waits only for a leader, or for room in the window.
+    Ready,
+    /// The latest attempt went to the leader of this term.
+    Sent(Term),
+}
+
+#[derive(Clone)]
+struct ProvisionalReply {
+    ordinal: u64,
+    position: LogPosition,
+    success: Success,
+}
+
+enum Resolution {
+    /// A saved result from the server.
+    Finished(LogPosition, OperationResult),
+    Failed(Failure),
+}
+
+impl<T> PendingOperation<T> {
+    fn is_sent(&self) -> bool {
+        matches!(self.stage, Stage::Sent(_))
+    }
+
+    fn record_invocation(&self, shared: &mut Shared<T>, id: RequestId) {
+        let (durability, schedule_delay) = (self.durability, shared.now - self.scheduled_time);
+        let call = &self.call;
+        shared.record_event(|| ClientEvent::Invoked {
+            id,
+            call: call.clone(),
+            durability,
+            schedule_delay,
+        });
+    }
+}
+
+impl<T> Session<T> {
+    pub(crate) fn new(client: ClientId, group: ConnectionGroup) -> Self {
+        Self {
+            client,
+            group,
+            next_sequence: Sequence(1),
+            operations: BTreeMap::new(),
+            windows: FxHashMap::default(),
+            provisional_count: 0,
+            unsettled_ordinals: BTreeSet::new(),
+            order_waiters: VecDeque::new(),
+            pending_fsync: None,
+            unsaved: Vec::new(),
+            may_have_unsent_mutations: false,
+            is_evicted: false,
+            leases: Leases::default(),
+            timer: None,
+        }
+    }
+
+    pub(crate) fn group(&self) -> ConnectionGroup {
+        self.group
+    }
+
+    pub(crate) fn is_evicted(&self) -> bool {
+        self.is_evicted
+    }
+
+    pub(crate) fn submit_call(
+        &mut self,
+        shared: &mut Shared<T>,
+        mut call: Call,
+        durability: Durability,
+        context: Option<T>,
+    ) -> RequestId {
+        let id = self.allocate_id();
+        choose_shard(&mut call.operation, shared.config.shard_count);
+        let rejection = self.find_rejection(shared, &mut call.operation, context.is_some());
+        let (shard, is_mutation) = (call.operation.origin_shard(), call.operation.is_mutation());
+        let delay = if context.is_some() { shared.schedule_delay } else { Duration::ZERO };
+        let deadline = shared.now + shared.config.operation_timeout;
+        let operation = Box::new(PendingOperation {
+            call,
+            shard,
+            durability: if is_mutation { durability } else { Durability::Sync },
+            context,
+            scheduled_time: Timestamp(shared.now.0.saturating_sub(delay.as_nanos() as u64)),
+            deadline: Some(deadline),
+            stage: Stage::Incomplete,
+            after: None,
+            pinned: is_mutation.then_some(id.sequence),
+            attempt_count: 0,
+            retry_time: Timestamp(u64::MAX),
+            provisional: None,
+        });
+        if let Some(failure) = rejection {
+            self.report_result(shared, id, *operation, Resolution::Failed(failure));
+            return id;
+        }
+        if is_mutation {
+            self.windows.entry(shard).or_default().push_mutation(id.sequence);
+            self.may_have_unsent_mutations = true;
+        }
+        self.schedule_timer(shared, deadline.min(shared.now + RETRANSMIT_CHECK_INTERVAL));
+        self.leases.handle_submission(&operation.call);
+        self.operations.insert(id.sequence, operation);
+        shared.add_operation(shard);
+        self.start_operation(shared, id.sequence);
+        id
+    }
+
+    pub(crate) fn submit_internal(
+        &mut self,
+        shared: &mut Shared<T>,
+        caller: Credentials,
+        operation: Operation,
+    ) {
+        let call = Call { caller, time: FileTime::default(), operation };
+        self.submit_call(shared, call, Durability::Sync, None);
+    }
+
+    pub(crate) fn submit_fsync(&mut self, shared: &mut Shared<T>, context: T) -> RequestId {
+        let (id, schedule_delay) = (self.allocate_id(), shared.schedule_delay);
+        shared.record_event(|| ClientEvent::FsyncInvoked { id, schedule_delay });
+        shared.pending_count += 1;
+        self.pending_fsync = Some(id.sequence);
+        let waiter = OrderWaiter::Fsync(id.sequence, context);
+        self.order_waiters.push_back((self.provisional_count, waiter));
+        for &shard in self.windows.keys() {
+            self.send_fsync(shared, shard);
+        }
+        self.release_order_waiters(shared);
+        id
+    }
+
+    /// Continues the operation `sequence`, which waited for an inode id.
+    pub(crate) fn handle_grant(
+        &mut self,
+        shared: &mut Shared<T>,
+        sequence: Sequence,
+        result: Result<(), Failure>,
+    ) {
+        match result {
+            Err(failure @ (Failure::Errno(_) | Failure::NoSuchShard)) => {
+                self.resolve_operation(shared, sequence, Resolution::Failed(failure));
+            }
+            _ => self.start_operation(shared, sequence),
+        }
+    }
+
+    pub(crate) fn handle_reply(&mut self, shared: &mut Shared<T>, reply: Reply) {
+        let Reply { id, position, outcome } = reply;
+        let resolution = match outcome {
+            Outcome::Provisional(success) => {
+                return self.handle_provisional_reply(shared, id, position, success);
+            }
+            Outcome::Succeeded(success) => Resolution::Finished(position, Ok(success)),
+            Outcome::Failed(errno) => Resolution::Finished(position, Err(errno)),
+            Outcome::Lost => Resolution::Failed(Failure::Lost),
+        };
+        self.resolve_operation(shared, id.sequence, resolution);
+    }
+
+    /// The connection to the leader of `shard` broke, or the shard has a new term.
+    pub(crate) fn handle_interruption(&mut self, shared: &mut Shared<T>, shard: ShardId) {
+        self.replay_or_defer(shared, shard);
+        self.restart_subscriptions(shared, shard);
+    }
+
+    pub(crate) fn handle_timer(&mut self, shared: &mut Shared<T>) {
+        self.timer = None;
+        let now = shared.now;
+        let is_due = |deadline| deadline <= now;
+        for sequence in self.find_operations(|operation| operation.deadline.is_some_and(is_due)) {
+            self.expire_operation(shared, sequence);
+        }
+        for sequence in self.find_operations(|operation| operation.retry_time <= now) {
+            self.retry_if_due(shared, sequence);
+        }
+        self.renew_leases(shared);
+        if !self.operations.is_empty() {
+            let deadlines = self.operations.values().filter_map(|operation| operation.deadline);
+            self.schedule_timer(
+                shared,
+                deadlines.take(1).fold(now + RETRANSMIT_CHECK_INTERVAL, Ord::min),
+            );
+        }
+    }
+
+    pub(crate) fn abandon_operations(self, shared: &mut Shared<T>) {
+        for operation in self.operations.values() {
+            shared.remove_operation(operation.shard);
+        }
+        let is_fsync = |(_, waiter): &&_| matches!(waiter, OrderWaiter::Fsync(..));
+        shared.pending_count -= self.order_waiters.iter().filter(is_fsync).count();
+        shared.record_event(|| ClientEvent::Died(self.client));
+    }
+
+    fn allocate_id(&mut self) -> RequestId {
+        let sequence = self.next_sequence;
+        self.next_sequence.0 += 1;
+        RequestId { client: self.client, sequence }
+    }
+
+    fn schedule_timer(&mut self, shared: &mut Shared<T>, time: Timestamp) {
+        self.timer = Some(shared.schedule_timer(Timer::Session(self.client), self.timer, time));
+    }
+
+    fn find_operations(&self, predicate: impl Fn(&PendingOperation<T>) -> bool) -> Vec<Sequence> {
+        let matches = self.operations.iter().filter(|(_, operation)| predicate(operation));
+        matches.map(|(sequence, _)| *sequence).collect()
+    }
+
+    fn find_rejection(
+        &self,
+        shared: &Shared<T>,
+        operation: &mut Operation,
+        is_from_application: bool,
+    ) -> Option<Failure> {
+        if self.is_evicted {
+            Some(Failure::Evicted)
+        } else if !shared.has_shard(operation.origin_shard())
+            || find_unassigned_id(operation).is_some_and(|id| !shared.has_shard(id.shard()))
+        {
+            Some(Failure::NoSuchShard)
+        } else {
+            let is_full = !shared.can_admit_operation(operation.origin_shard());
+            (is_full && is_from_application).then_some(Failure::QueueFull)
+        }
+    }
+
+    /// Completes the call with an inode id, records its invocation, and sends or queues it.
+    fn start_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+        let Some(operation) = self.operations.get_mut(&sequence) else { return };
+        let id = RequestId { client: self.client, sequence };
+        if let Some(inode) = find_unassigned_id(&mut operation.call.operation) {
+            let Some(granted) = shared.take_id(inode.shard()) else {
+                shared.id_pool_mut(inode.shard()).waiters.insert(id);
+                return;
+            };
+            *inode = granted;
+        }
+        operation.record_invocation(shared, id);
+        if operation.call.operation.is_mutation()
+            && self.unsettled_ordinals.len() > self.windows[&operation.shard].unsettled_count
+        {
+            operation.stage = Stage::AwaitingOtherShards;
+            self.order_waiters.push_back((self.provisional_count, OrderWaiter::Mutation(sequence)));
+        } else {
+            operation.stage = Stage::Ready;
+            self.send_request(shared, sequence);
+        }
+    }
+
+    fn handle_provisional_reply(
+        &mut self,
+        shared: &mut Shared<T>,
+        id: RequestId,
+        position: LogPosition,
+        success: Success,
+    ) {
+        let Some(operation) = self.operations.get_mut(&id.sequence) else { return };
+        // An attempt in a later term executes without validation, so it may give another result.
+        // Even before that attempt, later mutations may have executed in the later term without it.
+        if operation.stage != Stage::Sent(position.term)
+            || position.term < shared.leader_mut(operation.shard).term()
+            || operation.durability == Durability::Sync
+        {
+            return;
+        }
+        let Some(context) = operation.context.take() else { return };
+        let ordinal = self.provisional_count;
+        self.provisional_count += 1;
+        self.unsettled_ordinals.insert(ordinal);
+        let window = self.windows.get_mut(&operation.shard).expect("a mutation pins its window");
+        window.replay_order.insert((position, id.sequence));
+        window.unsettled_count += 1;
+        let reply = ProvisionalReply { ordinal, position, success: success.clone() };
+        operation.provisional = Some(Box::new(reply));
+        shared.record_event(|| ClientEvent::Provisional { id, position, success: success.clone() });
+        let result = Ok(Response { success, position, is_saved: false });
+        shared.outputs.push_back(Output::Returned { id, context, result });
+    }
+}

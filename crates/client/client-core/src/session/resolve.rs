@@ -1,0 +1,198 @@
+//! Final results and timeouts, and their effect on the operations that wait for them.
+
+use flushline_protocol::{
+    ClientEvent, Completion, Operation, RequestId, Sequence, ShardId, Success,
+};
+
+use super::{OrderWaiter, PendingOperation, Resolution, Session, Stage};
+use crate::shared::{GrantEvent, Shared};
+use crate::{Failure, Output, Response, UnsavedOperation};
+
+impl<T> PendingOperation<T> {
+    fn to_completion(&self, resolution: &Resolution) -> Completion {
+        match resolution {
+            Resolution::Finished(position, result) => Completion::from_result(*position, result),
+            Resolution::Failed(Failure::Lost) => Completion::Lost,
+            Resolution::Failed(Failure::TimedOut) => Completion::TimedOut,
+            Resolution::Failed(Failure::Evicted) if self.is_sent() => Completion::Evicted,
+            Resolution::Failed(_) => Completion::NotSent,
+        }
+    }
+}
+
+impl<T> Session<T> {
+    pub(super) fn resolve_operation(
+        &mut self,
+        shared: &mut Shared<T>,
+        sequence: Sequence,
+        resolution: Resolution,
+    ) {
+        let Some(operation) = self.operations.remove(&sequence) else { return };
+        let (shard, pinned) = (operation.shard, operation.pinned);
+        shared.remove_operation(shard);
+        if let Some(provisional) = &operation.provisional {
+            let window = self.windows.get_mut(&shard).expect("a mutation pins its window");
+            window.replay_order.remove(&(provisional.position, sequence));
+            if !matches!(resolution, Resolution::Finished(_, Ok(_))) {
+                window.mark_failed(sequence);
+            }
+        }
+        if operation.deadline.is_some() {
+            self.settle_operation(shared, sequence, *operation, resolution);
+        }
+        if let Some(pinned) = pinned {
+            self.remove_pin(shared, shard, pinned);
+        }
+    }
+
+    pub(super) fn expire_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+        let Some(operation) = self.operations.get_mut(&sequence) else { return };
+        let failure = if operation.is_sent() { Failure::TimedOut } else { Failure::Unavailable };
+        let is_ordered = operation.provisional.is_some() || operation.after.is_some();
+        if !is_ordered || !operation.call.operation.is_mutation() {
+            return self.resolve_operation(shared, sequence, Resolution::Failed(failure));
+        }
+        let expired = PendingOperation {
+            call: operation.call.clone(),
+            context: operation.context.take(),
+            deadline: operation.deadline.take(),
+            provisional: operation.provisional.clone(),
+            ..**operation
+        };
+        self.settle_operation(shared, sequence, expired, Resolution::Failed(failure));
+    }
+
+    /// Reports `resolution`, and fails or releases what waited for `operation`.
+    fn settle_operation(
+        &mut self,
+        shared: &mut Shared<T>,
+        sequence: Sequence,
+        operation: PendingOperation<T>,
+        resolution: Resolution,
+    ) {
+        let mut successor_failure = None;
+        if let Some(provisional) = &operation.provisional {
+            successor_failure = match resolution {
+                Resolution::Finished(_, Ok(_)) => None,
+                Resolution::Failed(Failure::TimedOut) => Some(Failure::Unavailable),
+                Resolution::Failed(Failure::Evicted) => Some(Failure::Evicted),
+                _ => Some(Failure::Lost),
+            };
+            self.unsettled_ordinals.remove(&provisional.ordinal);
+            let window = self.windows.get_mut(&operation.shard);
+            window.expect("a mutation pins its window").unsettled_count -= 1;
+        }
+        let id = RequestId { client: self.client, sequence };
+        self.report_result(shared, id, operation, resolution);
+        if let Some(failure) = successor_failure {
+            self.fail_unsent_mutations(shared, failure);
+        }
+        self.release_order_waiters(shared);
+    }
+
+    pub(super) fn report_result(
+        &mut self,
+        shared: &mut Shared<T>,
+        id: RequestId,
+        pending: PendingOperation<T>,
+        resolution: Resolution,
+    ) {
+        if pending.stage == Stage::Incomplete {
+            pending.record_invocation(shared, id);
+        }
+        shared.record_event(|| ClientEvent::Completed {
+            id,
+            completion: pending.to_completion(&resolution),
+        });
+        let result = match resolution {
+            Resolution::Finished(position, Ok(success)) => {
+                Ok(Response { success, position, is_saved: true })
+            }
+            Resolution::Finished(_, Err(errno)) => Err(Failure::Errno(errno)),
+            Resolution::Failed(failure) => Err(failure),
+        };
+        let operation = pending.call.operation;
+        self.update_leases(shared, &operation, &result);
+        if let Some(context) = pending.context {
+            shared.outputs.push_back(Output::Returned { id, context, result });
+        } else if pending.provisional.is_some() {
+            if let Err(failure) = result {
+                let operation = operation.clone();
+                let unsaved = UnsavedOperation { sequence: id.sequence, operation, failure };
+                self.unsaved.push((unsaved, None));
+            }
+            let result = result.map(|response| response.position);
+            shared.outputs.push_back(Output::Settled { id, operation, result });
+        } else if let Operation::GrantIds { shard, .. } = operation {
+            if let Ok(Response { success: Success::Granted { first, count }, .. }) = result {
+                shared.id_pool_mut(shard).add_range(first, count);
+            }
+            shared.grant_events.push_back(GrantEvent::Completed(shard, result.map(drop)));
+        }
+    }
+
+    pub(super) fn fail_unsent_mutations(&mut self, shared: &mut Shared<T>, failure: Failure) {
+        if !std::mem::take(&mut self.may_have_unsent_mutations) {
+            return;
+        }
+        let sequences = self
+            .find_operations(|pending| !pending.is_sent() && pending.call.operation.is_mutation());
+        // Remove all before the first pin is released, which could send one of the others.
+        let mut pins = Vec::new();
+        for sequence in sequences {
+            let operation = self.operations.remove(&sequence).expect("it was just found");
+            shared.remove_operation(operation.shard);
+            pins.push((operation.shard, sequence));
+            let id = RequestId { client: self.client, sequence };
+            self.report_result(shared, id, *operation, Resolution::Failed(failure));
+        }
+        for (shard, sequence) in pins {
+            self.remove_pin(shared, shard, sequence);
+        }
+    }
+
+    fn remove_pin(&mut self, shared: &mut Shared<T>, shard: ShardId, pinned: Sequence) {
+        let window = self.windows.get_mut(&shard).expect("a pinned window exists");
+        let admitted = window.remove_pin(pinned);
+        if window.first_sequence().is_none() {
+            self.windows.remove(&shard);
+        }
+        for sequence in admitted {
+            self.send_request(shared, sequence);
+        }
+    }
+
+    /// Returns what `fsync` names. Overlapping fsyncs all fail, since their callers may differ.
+    fn take_unsaved(&mut self, fsync: Sequence) -> Vec<UnsavedOperation> {
+        let latest_fsync = self.pending_fsync.expect("fsyncs return in order");
+        let unsaved = self.unsaved.iter().map(|(operation, _)| operation.clone()).collect();
+        self.unsaved.retain_mut(|(_, last_fsync)| *last_fsync.get_or_insert(latest_fsync) > fsync);
+        unsaved
+    }
+
+    pub(super) fn release_order_waiters(&mut self, shared: &mut Shared<T>) {
+        while let Some((limit, _)) = self.order_waiters.front()
+            && self.unsettled_ordinals.first().is_none_or(|ordinal| ordinal >= limit)
+        {
+            match self.order_waiters.pop_front().expect("the queue is not empty").1 {
+                OrderWaiter::Mutation(sequence) => {
+                    if let Some(operation) = self.operations.get_mut(&sequence) {
+                        operation.stage = Stage::Ready;
+                        self.send_request(shared, sequence);
+                    }
+                }
+                OrderWaiter::Fsync(sequence, context) => {
+                    let id = RequestId { client: self.client, sequence };
+                    let unsaved = self.take_unsaved(sequence);
+                    self.pending_fsync.take_if(|latest| *latest == sequence);
+                    shared.pending_count -= 1;
+                    shared.record_event(|| {
+                        let unsaved = unsaved.iter().map(|operation| operation.sequence).collect();
+                        ClientEvent::FsyncCompleted { id, unsaved }
+                    });
+                    shared.outputs.push_back(Output::FsyncReturned { id, context, unsaved });
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! The state that all sessions of a core share.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use flushline_protocol::{
+    ClientEvent, ClientId, ClientMessage, InodeId, ReplicaId, ReplicaIndex, RequestId, ShardId,
+    Timestamp,
+};
+use flushline_random::Random;
+
+use crate::id_pool::IdPool;
+use crate::leader::LeaderTracker;
+use crate::{Config, ConnectionGroup, Failure, Output, Route};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Timer {
+    Probe(ShardId),
+    Backlog(ShardId),
+    /// Timeouts, retransmissions, watch renewals and keepalives.
+    Session(ClientId),
+    /// The backoff after a refusal.
+    Retry(RequestId),
+}
+
+/// Work that one session causes for others. The core runs it before it returns to the driver.
+pub(crate) enum GrantEvent {
+    Needed(ShardId),
+    Completed(ShardId, Result<(), Failure>),
+}
+
+pub(crate) struct Shared<T> {
+    pub(crate) config: Config,
+    pub(crate) now: Timestamp,
+    pub(crate) pending_count: usize,
+    pub(crate) renews_leases: bool,
+    pub(crate) schedule_delay: Duration,
+    pub(crate) timers: BTreeSet<(Timestamp, Timer)>,
+    pub(crate) outputs: VecDeque<Output<T>>,
+    pub(crate) grant_events: VecDeque<GrantEvent>,
+    pub(crate) random: Random,
+    leaders: Vec<LeaderTracker>,
+    id_pools: Vec<IdPool>,
+}
+
+impl<T> Shared<T> {
+    pub(crate) fn new(config: Config) -> Self {
+        Self {
+            now: Timestamp::default(),
+            pending_count: 0,
+            renews_leases: true,
+            schedule_delay: Duration::ZERO,
+            timers: BTreeSet::new(),
+            outputs: VecDeque::new(),
+            grant_events: VecDeque::new(),
+            random: Random::new(config.grant_client.0),
+            leaders: (0..config.shard_count).map(|_| LeaderTracker::new(&config)).collect(),
+            id_pools: (0..config.shard_count).map(|_| IdPool::default()).collect(),
+            config,
+        }
+    }
+
+    pub(crate) fn has_shard(&self, shard: ShardId) -> bool {
+        shard.0 < self.config.shard_count
+    }
+
+    pub(crate) fn leader_mut(&mut self, shard: ShardId) -> &mut LeaderTracker {
+        &mut self.leaders[usize::from(shard.0)]
+    }
+
+    pub(crate) fn id_pool_mut(&mut self, shard: ShardId) -> &mut IdPool {
+        &mut self.id_pools[usize::from(shard.0)]
+    }
+
+    pub(crate) fn record_event(&mut self, build_event: impl FnOnce() -> ClientEvent) {
+        if self.config.is_recording {
+            self.outputs.push_back(Output::Record(build_event()));
+        }
+    }
+
+    pub(crate) fn can_admit_operation(&self, shard: ShardId) -> bool {
+        self.pending_count < self.config.max_pending_operations
+            && (!self.config.sheds_load
+                || self.leaders[usize::from(shard.0)].can_admit_operation(self.now))
+    }
+
+    pub(crate) fn add_operation(&mut self, shard: ShardId) {
+        let now = self.now;
+        self.pending_count += 1;
+        self.leader_mut(shard).add_operation(now);
+        self.schedule_probe(shard);
+    }
+
+    pub(crate) fn remove_operation(&mut self, shard: ShardId) {
+        self.pending_count -= 1;
+        self.leader_mut(shard).remove_operation();
+    }
+
+    /// Makes `timer`, which is queued for `queued_time` if that is set, fire no later than `time`.
+    /// Timers are never postponed: one that fires early finds nothing due and is queued again.
+    pub(crate) fn schedule_timer(
+        &mut self,
+        timer: Timer,
+        queued_time: Option<Timestamp>,
+        time: Timestamp,
+    ) -> Timestamp {
+        if let Some(queued_time) = queued_time {
+            if queued_time <= time {
+                return queued_time;
+            }
+            self.timers.remove(&(queued_time, timer));
+        }
+        self.timers.insert((time, timer));
+        time
+    }
+
+    pub(crate) fn schedule_probe(&mut self, shard: ShardId) {
+        let leader = self.leader_mut(shard);
+        if let (Some(time), queued_time) = (leader.compute_probe_time(), leader.timer) {
+            let time = self.schedule_timer(Timer::Probe(shard), queued_time, time.max(self.now));
+            self.leader_mut(shard).timer = Some(time);
+        }
+    }
+
+    pub(crate) fn handle_probe_timer(&mut self, shard: ShardId) {
+        let now = self.now;
+        self.leader_mut(shard).timer = None;
+        for index in (0..self.config.replica_count).map(ReplicaIndex) {
+            if self.leader_mut(shard).start_probe(now, index) {
+                let replica = ReplicaId { shard, index };
+                let route = Route { group: ConnectionGroup::default(), replica };
+                self.outputs.push_back(Output::Send { route, message: ClientMessage::FindLeader });
+            }
+        }
+        self.schedule_probe(shard);
+    }
+
+    pub(crate) fn take_id(&mut self, shard: ShardId) -> Option<InodeId> {
+        let id = self.id_pool_mut(shard).take_id();
+        self.refill_id_pool(shard);
+        id
+    }
+
+    pub(crate) fn refill_id_pool(&mut self, shard: ShardId) {
+        let threshold = u64::from(self.config.ids_per_grant / 2);
+        let pool = self.id_pool_mut(shard);
+        if !pool.is_grant_pending && pool.count_ids() <= threshold {
+            pool.is_grant_pending = true;
+            self.grant_events.push_back(GrantEvent::Needed(shard));
+        }
+    }
+}

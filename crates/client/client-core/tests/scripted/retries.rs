@@ -1,0 +1,314 @@
+//! Leader discovery, retries, limits and id grants.
+
+use std::time::Duration;
+
+use flushline_client_core::{AUTOMATIC_ID, ConnectionGroup, Failure, Route, select_shard};
+use flushline_protocol::{
+    ClientEvent, ClientId, Completion, Durability, Errno, InodeId, MAX_UNACKNOWLEDGED_MUTATIONS,
+    Operation, Outcome, Refusal, Request, ShardId, Success,
+};
+
+use crate::fixture::*;
+
+fn clear_age(request: Request) -> Request {
+    Request { age_ms: 0, ..request }
+}
+
+#[test]
+fn silent_failover_costs_the_same_probes_for_any_session_count() {
+    let [single, many] = [1, 100].map(|session_count| {
+        let mut fixture = Fixture::new();
+        for index in 0..session_count {
+            let client = ClientId(10 + u64::from(index));
+            fixture.core.open_session(client, ConnectionGroup(index));
+            fixture.submit_as(client, build_mutation(0), Durability::Sync);
+        }
+        let first_attempts = fixture.take_all_requests();
+        assert_eq!(first_attempts.len(), session_count as usize);
+        fixture.hints[0] = None;
+        fixture.advance_ms(300);
+        let [] = fixture.take_requests();
+        fixture.announce_leader(0, build_hint(2, 1));
+        let resumed = fixture.take_all_requests();
+        assert!(resumed.iter().all(|request| request.age_ms == 300));
+        let mut second_attempts: Vec<_> = resumed.into_iter().map(clear_age).collect();
+        assert_eq!(second_attempts.len(), first_attempts.len().min(4));
+        for request in &first_attempts {
+            assert!(second_attempts.contains(request), "each answer must resume another session");
+            fixture.send_success(request);
+            second_attempts.extend(fixture.take_all_requests().into_iter().map(clear_age));
+        }
+        assert_eq!(second_attempts, first_attempts);
+        fixture.probe_count
+    });
+    // Each of the three replicas is probed at the start, and after 250 ms of silence.
+    assert_eq!([single, many], [6, 6]);
+}
+
+#[test]
+fn probe_repairs_a_lost_announcement() {
+    let mut fixture = Fixture::new();
+    fixture.submit_sync(build_mutation(0));
+    let [_] = fixture.take_requests();
+    fixture.hints[0] = build_hint(2, 1);
+    fixture.advance_ms(250);
+    let [_] = fixture.take_requests();
+}
+
+#[test]
+fn batching_delay_postpones_probes_and_retransmissions() {
+    let batching_delay = Duration::from_millis(600);
+    let mut fixture = Fixture::with_config(|config| config.batching_delay = batching_delay);
+    fixture.submit_sync(build_read(0));
+    let [_] = fixture.take_requests();
+    let counts = [849, 1, 149, 1].map(|milliseconds| {
+        fixture.advance_ms(milliseconds);
+        (fixture.probe_count, fixture.take_all_requests().len())
+    });
+    assert_eq!(counts, [(3, 0), (6, 0), (6, 0), (6, 1)]);
+}
+
+#[test]
+fn broken_connection_to_a_follower_is_subscribed_again() {
+    let mut fixture = Fixture::new();
+    fixture.submit_sync(build_mutation(0));
+    fixture.advance_ms(100);
+    let [_] = fixture.take_requests();
+    fixture.hints[0] = build_hint(2, 1);
+    fixture.core.handle_disconnect(fixture.now, fixture.get_leader_route(ShardId(0)));
+    fixture.advance_ms(0);
+    let [_] = fixture.take_requests();
+    assert_eq!(fixture.probe_count, 4);
+}
+
+#[test]
+fn deferred_session_sends_new_requests_and_ignores_provisional_replies_of_the_old_term() {
+    let mut fixture = Fixture::new();
+    for client in (10..=30).map(ClientId) {
+        fixture.core.open_session(client, ConnectionGroup::default());
+        fixture.submit_as(client, build_mutation(0), Durability::Async);
+    }
+    let deferred_request = fixture.take_all_requests().pop().unwrap();
+    fixture.fail_over(0);
+    assert!(fixture.take_all_requests().iter().all(|request| request.id != deferred_request.id));
+    fixture.submit_as(deferred_request.id.client, build_read(0), Durability::Sync);
+    let [_] = fixture.take_requests();
+    fixture.hints[0] = build_hint(1, 0);
+    fixture.send_reply(&deferred_request, Outcome::Provisional(Success::Done));
+    assert_eq!(fixture.take_observed(), []);
+}
+
+#[test]
+fn broken_connection_resends_only_the_requests_of_its_group() {
+    let mut fixture = Fixture::new();
+    let (other_client, group) = (ClientId(2), ConnectionGroup(1));
+    fixture.core.open_session(other_client, group);
+    fixture.submit_sync(build_mutation(0));
+    fixture.submit_as(other_client, build_mutation(0), Durability::Sync);
+    let [_, request] = fixture.take_requests();
+    fixture
+        .core
+        .handle_disconnect(fixture.now, Route { group, ..fixture.get_leader_route(ShardId(0)) });
+    fixture.advance_ms(5);
+    assert_eq!(fixture.take_requests().map(clear_age), [request]);
+}
+
+#[test]
+fn timeout_distinguishes_unknown_outcome_from_not_sent() {
+    let mut fixture = Fixture::new();
+    fixture.hints[1] = None;
+    let [sent, unsent] = [0, 1].map(|shard| fixture.submit_sync(build_mutation(shard)));
+    fixture.advance_ms(TIMEOUT_MS - 1);
+    assert!((5..15).contains(&fixture.take_all_requests().len()));
+    assert_eq!(fixture.take_observed(), []);
+    fixture.advance_ms(1);
+    assert_eq!(
+        fixture.take_observed(),
+        [Observed::Failed(sent, Failure::TimedOut), Observed::Failed(unsent, Failure::Unavailable)]
+    );
+    assert!(matches!(
+        fixture.history[2..],
+        [
+            ClientEvent::Completed { completion: Completion::TimedOut, .. },
+            ClientEvent::Completed { completion: Completion::NotSent, .. }
+        ]
+    ));
+    fixture.advance_ms(1000);
+    assert_eq!((fixture.core.pending_count(), fixture.core.next_deadline()), (0, None));
+}
+
+#[test]
+fn retries_to_an_overloaded_shard_follow_its_results() {
+    let mut fixture = Fixture::new();
+    (0..100).for_each(|_| _ = fixture.submit_sync(build_read(0)));
+    for request in fixture.take_requests::<100>() {
+        fixture.send_refusal(&request, Refusal::Overloaded);
+    }
+    fixture.advance_ms(300);
+    fixture.take_requests::<16>()[..5].iter().for_each(|request| fixture.send_success(request));
+    fixture.advance_ms(300);
+    fixture.take_requests::<5>();
+    // The limit ends 1 s after the last refusal.
+    fixture.advance_ms(500);
+    assert!(fixture.take_all_requests().len() >= 100 - 16 - 5);
+}
+
+#[test]
+fn persistent_refusals_are_retried_at_a_limited_rate() {
+    let not_serving = Refusal::NotLeader(build_hint(1, 0).unwrap());
+    for (reason, expected_counts) in
+        [(Refusal::Overloaded, 6..10), (Refusal::Interrupted, 6..10), (not_serving, 50..120)]
+    {
+        let mut fixture = Fixture::new();
+        fixture.submit_sync(build_mutation(0));
+        let mut attempt_count = 0;
+        for _ in 0..1000 {
+            for request in fixture.take_all_requests() {
+                attempt_count += 1;
+                fixture.send_refusal(&request, reason);
+            }
+            fixture.advance_ms(1);
+        }
+        assert!(expected_counts.contains(&attempt_count), "{reason:?}: {attempt_count}");
+    }
+}
+
+#[test]
+fn full_queue_and_missing_shard_are_refused_locally() {
+    let mut fixture = Fixture::with_config(|config| config.max_pending_operations = 1);
+    let [_, excess, misrouted] = [0, 0, 2].map(|shard| fixture.submit_sync(build_read(shard)));
+    let [request] = fixture.take_requests();
+    assert_eq!(
+        fixture.take_observed(),
+        [
+            Observed::Failed(excess, Failure::QueueFull),
+            Observed::Failed(misrouted, Failure::NoSuchShard)
+        ]
+    );
+    fixture.send_success(&request);
+    fixture.submit_sync(build_read(0));
+    let [_] = fixture.take_requests();
+}
+
+#[test]
+fn oldest_unresolved_mutation_holds_the_acknowledgement_and_the_window() {
+    let mut fixture = Fixture::new();
+    let oldest = fixture.submit_sync(build_mutation(0));
+    let [oldest_request] = fixture.take_requests();
+    for _ in 1..MAX_UNACKNOWLEDGED_MUTATIONS {
+        fixture.submit_sync(build_mutation(0));
+        let [request] = fixture.take_requests();
+        assert_eq!(request.acknowledged_below, oldest);
+        fixture.send_success(&request);
+    }
+    let [excess, on_other_shard] = [0, 1].map(|shard| fixture.submit_sync(build_mutation(shard)));
+    let [request] = fixture.take_requests();
+    assert_eq!((request.id.sequence, request.acknowledged_below), (on_other_shard, on_other_shard));
+    fixture.take_observed();
+    fixture.send_success(&oldest_request);
+    fixture.send_success(&oldest_request);
+    assert_eq!(fixture.take_observed(), [Observed::Saved(oldest)]);
+    let [request] = fixture.take_requests();
+    assert_eq!((request.id.sequence, request.acknowledged_below), (excess, excess));
+}
+
+#[test]
+fn abandoned_session_gives_no_output() {
+    let mut fixture = Fixture::new();
+    let request = fixture.execute_provisional(0);
+    fixture.submit_fsync();
+    let [_] = fixture.take_requests();
+    fixture.core.abandon_session(CLIENT);
+    fixture.send_success(&request);
+    fixture.advance_ms(TIMEOUT_MS);
+    let [] = fixture.take_requests();
+    assert_eq!((fixture.take_observed(), fixture.core.pending_count()), (vec![], 0));
+    assert_eq!(fixture.history.last(), Some(&ClientEvent::Died(CLIENT)));
+}
+
+fn build_mkdir(id: InodeId) -> Operation {
+    Operation::Mkdir { parent: build_directory(0), name: build_name(), id, mode: 0o755 }
+}
+
+#[test]
+fn inode_ids_come_from_grants_that_are_requested_ahead() {
+    let mut fixture = Fixture::with_config(|config| config.ids_per_grant = 4);
+    let (shard, first) = (ShardId(1), InodeId::new(ShardId(1), 100));
+    fixture.submit_sync(build_mkdir(select_shard(shard)));
+    let [grant] = fixture.take_requests();
+    assert_eq!(
+        (grant.id.client, &grant.call.operation),
+        (GRANT_CLIENT, &Operation::GrantIds { shard, count: 4 })
+    );
+    fixture.send_reply(&grant, Outcome::Succeeded(Success::Granted { first, count: 4 }));
+    let [request] = fixture.take_requests();
+    assert_eq!(request.call.operation, build_mkdir(first));
+    assert!(
+        matches!(fixture.history.last(), Some(ClientEvent::Invoked { call, .. }) if *call == request.call)
+    );
+
+    fixture.submit_sync(build_mkdir(select_shard(shard)));
+    let [request, next_grant] = fixture.take_requests();
+    assert_eq!(request.call.operation, build_mkdir(InodeId(first.0 + 1)));
+    assert_eq!(next_grant.call, grant.call);
+}
+
+#[test]
+fn evicted_grant_session_is_replaced_and_a_failed_grant_fails_its_waiters() {
+    let mut fixture = Fixture::new();
+    let sequence = fixture.submit_sync(build_mkdir(AUTOMATIC_ID));
+    let [grant] = fixture.take_requests();
+    fixture.send_refusal(&grant, Refusal::Evicted);
+    let [grant] = fixture.take_requests();
+    assert_ne!(grant.id.client, GRANT_CLIENT);
+    fixture.send_reply(&grant, Outcome::Failed(Errno::ENOSPC));
+    assert_eq!(fixture.take_observed(), [Observed::Failed(sequence, Errno::ENOSPC.into())]);
+}
+
+#[test]
+fn overload_limits_new_operations_on_its_shard_and_the_limit_then_doubles() {
+    let mut fixture = Fixture::new();
+    fixture.submit_sync(build_read(0));
+    let [request] = fixture.take_requests();
+    fixture.advance_ms(2000);
+    fixture.send_refusal(&request, Refusal::Overloaded);
+    for (shard, delay_ms, admitted_count) in
+        [(0, 0, 511), (1, 0, 2000), (0, 1000, 512), (0, 2000, 2000)]
+    {
+        fixture.advance_ms(delay_ms);
+        let sequences: Vec<_> = (0..2000).map(|_| fixture.submit_sync(build_read(shard))).collect();
+        let rejections = sequences[admitted_count..]
+            .iter()
+            .map(|&sequence| Observed::Failed(sequence, Failure::QueueFull));
+        assert_eq!(fixture.take_observed(), Vec::from_iter(rejections));
+    }
+}
+
+#[test]
+fn refusal_of_an_ordinary_backlog_after_a_failover_does_not_limit_new_operations() {
+    for case @ (was_overloaded, delay_ms, backlog_count, expected_admission_count) in [
+        (false, 1500, 1000, 2000),
+        (false, 1500, 8192, 0),
+        (false, 2500, 1000, 0),
+        (true, 1500, 0, 511),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.submit_sync(build_read(0));
+        let [request] = fixture.take_requests();
+        fixture.advance_ms(2000);
+        if was_overloaded {
+            fixture.send_refusal(&request, Refusal::Overloaded);
+        }
+        for _ in 0..backlog_count {
+            fixture.submit_sync(build_read(0));
+        }
+        fixture.hints[0] = build_hint(2, 1);
+        fixture.advance_ms(delay_ms);
+        let request = fixture.take_all_requests().pop().unwrap();
+        fixture.send_refusal(&request, Refusal::Overloaded);
+        for _ in 0..2000 {
+            fixture.submit_sync(build_read(0));
+        }
+        assert_eq!(2000 - fixture.take_observed().len(), expected_admission_count, "{case:?}");
+    }
+}

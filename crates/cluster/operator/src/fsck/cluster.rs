@@ -1,0 +1,141 @@
+//! Reads the records of a running cluster from its leaders.
+//!
+//! A scan is no snapshot. Damage is reported only if every leader was idle before the first scan
+//! and has applied nothing by the end of the last, so that all shards were read in one state.
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use flushline_protocol::{
+    AdminReply, AdminRequest, Lsn, MAX_SCAN_RECORDS, NamespaceRecord, RecordKey, ReplicaStatus,
+    ShardId,
+};
+use flushline_transport::{BlockingConnection, CallError, CloseReason, Connector, Topology};
+use rayon::prelude::*;
+
+use crate::fsck::{RecordSource, Report, check_records};
+
+/// A stopped server accepts connections but never answers.
+const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
+const SCAN_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Debug, thiserror::Error)]
+pub enum ClusterError {
+    #[error("shard {0} kept changing or has an unresolved transaction; check an idle cluster")]
+    Changing(ShardId),
+    #[error("shard {0} has no serving leader; see `flushline cluster status`")]
+    NoLeader(ShardId),
+    #[error("shard {shard} answered a scan with {reply:?}")]
+    Refused { shard: ShardId, reply: AdminReply },
+    #[error(transparent)]
+    Call(#[from] CallError),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+/// Checks the cluster, and repeats a check that a change or a failover disturbed until `timeout`.
+pub fn check_cluster(
+    topology: &Topology,
+    connector: &Connector,
+    timeout: Duration,
+) -> Result<Report, ClusterError> {
+    let start = Instant::now();
+    loop {
+        let shards = (0..topology.shard_count()).into_par_iter().map(ShardId);
+        let leaders: Result<_, _> =
+            shards.map(|shard| find_leader(topology, connector, shard)).collect();
+        match leaders.and_then(|leaders| check_records(&Leaders(leaders))) {
+            Err(ClusterError::Call(error)) if is_rejection(&error) => return Err(error.into()),
+            Err(_) if start.elapsed() < timeout => std::thread::sleep(RETRY_DELAY),
+            result => return result,
+        }
+    }
+}
+
+struct Leaders(Vec<Leader>);
+
+struct Leader {
+    shard: ShardId,
+    connection: Mutex<BlockingConnection>,
+    initial_status: Box<ReplicaStatus>,
+}
+
+fn is_rejection(error: &CallError) -> bool {
+    matches!(error, CallError::Closed { reason: CloseReason::Rejected(_), .. })
+}
+
+/// Asks every replica, because a deposed leader may not know that it is.
+fn find_leader(
+    topology: &Topology,
+    connector: &Connector,
+    shard: ShardId,
+) -> Result<Leader, ClusterError> {
+    let mut replicas = Vec::new();
+    for &address in &topology.shards[usize::from(shard.0)] {
+        let mut connection = BlockingConnection::new(address, connector)?;
+        match connection.call(&AdminRequest::GetStatus { with_details: false }, STATUS_TIMEOUT) {
+            Ok(AdminReply::Status(status)) => replicas.push((status, connection)),
+            Err(error) if is_rejection(&error) => return Err(error.into()),
+            _ => {}
+        }
+    }
+    let latest =
+        replicas.into_iter().max_by_key(|(status, _)| (status.log.term, status.is_serving));
+    let (initial_status, connection) = latest
+        .filter(|(status, _)| status.is_serving && !status.is_frozen)
+        .ok_or(ClusterError::NoLeader(shard))?;
+    Ok(Leader { shard, connection: Mutex::new(connection), initial_status })
+}
+
+impl Leader {
+    fn read_page(
+        &self,
+        after: Option<RecordKey>,
+        limit: u32,
+    ) -> Result<(Lsn, Vec<NamespaceRecord>, bool), ClusterError> {
+        let mut connection = self.connection.lock().expect("no scan panicked");
+        match connection.call(&AdminRequest::Scan { after, limit }, SCAN_TIMEOUT)? {
+            AdminReply::Records { applied, records, is_last } => Ok((applied, records, is_last)),
+            reply => Err(ClusterError::Refused { shard: self.shard, reply }),
+        }
+    }
+}
+
+impl RecordSource for Leaders {
+    type Error = ClusterError;
+
+    fn shard_count(&self) -> u16 {
+        self.0.len() as u16
+    }
+
+    fn scan_shard(
+        &self,
+        shard: ShardId,
+        visit: &mut dyn FnMut(&NamespaceRecord),
+    ) -> Result<(), ClusterError> {
+        let mut after = None;
+        loop {
+            let (_, records, is_last) =
+                self.0[usize::from(shard.0)].read_page(after.clone(), MAX_SCAN_RECORDS)?;
+            records.iter().for_each(&mut *visit);
+            after = records.last().map(NamespaceRecord::to_key).or(after);
+            if is_last {
+                return Ok(());
+            }
+        }
+    }
+
+    fn check_unchanged(&self) -> Result<(), ClusterError> {
+        self.0.par_iter().try_for_each(|leader| {
+            let ReplicaStatus { log, in_doubt_count, .. } = &*leader.initial_status;
+            let (applied, ..) = leader.read_page(None, 1)?;
+            let was_idle = *in_doubt_count == 0 && log.appended == log.frontier.lsn;
+            if was_idle && applied == log.frontier.lsn {
+                Ok(())
+            } else {
+                Err(ClusterError::Changing(leader.shard))
+            }
+        })
+    }
+}

@@ -1,0 +1,128 @@
+//! The second scan: the exact diagnosis of the inodes in unbalanced buckets.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use flushline_protocol::{FileKind, Inode, InodeId, Name, NamespaceRecord, ShardId};
+
+use crate::fsck::balance::{compute_bucket, get_owner};
+use crate::fsck::{Defect, Problem};
+
+pub(crate) struct EvidenceTable {
+    /// Sorted.
+    buckets: Vec<usize>,
+    inodes: Mutex<BTreeMap<InodeId, Evidence>>,
+}
+
+/// Everything that the records state about one inode id.
+#[derive(Default)]
+struct Evidence {
+    inode: Option<Inode>,
+    parent_pointer: Option<InodeId>,
+    /// The entries that refer to it: their directory, name and kind.
+    references: Vec<(InodeId, Name, FileKind)>,
+    entry_count: u64,
+    subdirectory_count: u64,
+    wrong_shard: Option<ShardId>,
+}
+
+impl EvidenceTable {
+    pub(crate) fn new(buckets: Vec<usize>) -> Self {
+        let table = Self { buckets, inodes: Mutex::default() };
+        table.update_evidence(InodeId::ROOT, |_| {});
+        table
+    }
+
+    pub(crate) fn add_record(&self, shard: ShardId, record: &NamespaceRecord) {
+        let owner = get_owner(record);
+        self.update_evidence(owner, |evidence| {
+            if owner.shard() != shard {
+                evidence.wrong_shard = Some(shard);
+            }
+            match record {
+                NamespaceRecord::Entry { entry, .. } => {
+                    evidence.entry_count += 1;
+                    evidence.subdirectory_count +=
+                        u64::from(entry.child.kind == FileKind::Directory);
+                }
+                NamespaceRecord::Inode(inode) => {
+                    evidence.inode = Some(Inode { xattrs: BTreeMap::new(), ..inode.clone() });
+                }
+                &NamespaceRecord::Parent { parent, .. } => evidence.parent_pointer = Some(parent),
+            }
+        });
+        if let NamespaceRecord::Entry { entry, .. } = record {
+            self.update_evidence(entry.child.id, |evidence| {
+                evidence.references.push((owner, entry.name.clone(), entry.child.kind));
+            });
+        }
+    }
+
+    pub(crate) fn into_problems(self) -> impl Iterator<Item = Problem> {
+        let inodes = self.inodes.into_inner().expect("no scan panicked");
+        inodes.into_iter().flat_map(|(inode, evidence)| {
+            evidence.find_defects(inode).into_iter().map(move |defect| Problem { inode, defect })
+        })
+    }
+
+    fn update_evidence(&self, inode: InodeId, update: impl FnOnce(&mut Evidence)) {
+        if self.buckets.binary_search(&compute_bucket(inode)).is_ok() {
+            update(self.inodes.lock().expect("no scan panicked").entry(inode).or_default());
+        }
+    }
+}
+
+impl Evidence {
+    fn find_defects(&self, id: InodeId) -> Vec<Defect> {
+        let mut defects = Vec::from_iter(self.wrong_shard.map(Defect::WrongShard));
+        let is_linked_directory = self.inode.as_ref().is_some_and(|inode| {
+            inode.attributes.kind == FileKind::Directory && inode.attributes.link_count > 0
+        });
+        if id == InodeId::ROOT && !is_linked_directory {
+            defects.push(Defect::MissingRoot);
+        }
+        if self.entry_count > 0 && !is_linked_directory {
+            defects.push(Defect::StrayEntries(self.entry_count));
+        }
+        match &self.inode {
+            Some(inode) => self.check_inode(inode, &mut defects),
+            None => defects.extend(self.references.iter().map(|(parent, name, _)| {
+                Defect::DanglingEntry { parent: *parent, name: name.clone() }
+            })),
+        }
+        let references = self.references.iter().filter(|(.., kind)| *kind == FileKind::Directory);
+        let own_parent = (id == InodeId::ROOT).then_some(id);
+        let parents = Vec::from_iter(references.map(|(parent, ..)| *parent).chain(own_parent));
+        let (stored, expected) = (self.parent_pointer, parents.first().copied());
+        if parents.len() > 1 {
+            defects.push(Defect::DirectoryHardLink(parents.len() as u64));
+        } else if stored != expected && !defects.contains(&Defect::Orphan) {
+            defects.push(Defect::ParentPointer { stored, expected });
+        }
+        defects
+    }
+
+    fn check_inode(&self, inode: &Inode, defects: &mut Vec<Defect>) {
+        let attributes = &inode.attributes;
+        let mut kinds = self.references.iter().map(|(.., kind)| *kind);
+        if let Some(referenced) = kinds.find(|kind| *kind != attributes.kind) {
+            defects.push(Defect::Kind { stored: attributes.kind, referenced });
+        }
+        let (expected_links, expected_size) = match attributes.kind {
+            FileKind::Directory => (2 + self.subdirectory_count, self.entry_count),
+            FileKind::File => (self.references.len() as u64, attributes.size),
+            _ => (self.references.len() as u64, inode.symlink_target.len() as u64),
+        };
+        let stored_links = u64::from(attributes.link_count);
+        if self.references.is_empty() && attributes.id != InodeId::ROOT {
+            if stored_links > 0 || inode.open_count == 0 {
+                defects.push(Defect::Orphan);
+            }
+        } else if stored_links != expected_links {
+            defects.push(Defect::LinkCount { stored: stored_links, expected: expected_links });
+        }
+        if attributes.size != expected_size {
+            defects.push(Defect::Size { stored: attributes.size, expected: expected_size });
+        }
+    }
+}

@@ -1,9 +1,0 @@
-//! Status, metrics and maintenance procedures for a running cluster.
-
-mod maintenance;
-mod metrics;
-mod status;
-
-pub use maintenance::Operator;
-pub use metrics::{encode_metrics, serve_metrics};
-pub use status::{ClusterReport, ReplicaReport, ShardReport};

@@ -1,0 +1,414 @@
+//! The public interface, and the life cycle of a replica from recovery to membership.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use flushline_device::IoCompletion;
+use flushline_faults::Mutant;
+use flushline_protocol::{
+    ConsensusMessage, LogPosition, LogStatus, Lsn, Nonce, ReadRound, ReplicaIndex, RestartResponse,
+    Role, Term, Timestamp,
+};
+use flushline_store::{Store, StoreError, StoreOutput, WriteBatch, WriteBatchBuilder};
+
+use crate::context::{Context, ErasedState};
+use crate::leader::Leader;
+use crate::member::Member;
+use crate::payload::{decode_payload, encode_payload};
+use crate::restart::{RestartQuery, SpaceQuery};
+use crate::validation::is_well_formed;
+use crate::{NodeConfig, NodeError, NodeOutput, TransferError};
+
+/// One replica of a replicated store.
+///
+/// Call order: any inputs, `advance`, then `poll_output` until `None`; and `advance` again at
+/// `next_deadline`. Entries are applied only inside `advance`. Any input can end `is_serving`
+/// before `StoppedServing` is polled.
+pub struct Node {
+    context: Context,
+    state: State,
+    /// By replica index: the nonce of that peer's last restart query.
+    query_nonces: Vec<Option<Nonce>>,
+    space_query: SpaceQuery,
+}
+
+enum State {
+    /// The store is recovering or formatting.
+    Opening,
+    /// The disk is unusable, and is formatted once enough peers report that they have data.
+    Damaged(RestartQuery),
+    Restarting(RestartQuery),
+    Joined(Box<Member>),
+    Failed,
+}
+
+impl Node {
+    /// Starts the recovery of the store.
+    ///
+    /// The first disks of a shard must be bulk-loaded with the same records, at least one. A replica
+    /// without data copies it from a peer and never leads, so a shard that has lost all its disks
+    /// does not start afresh.
+    pub fn new(config: NodeConfig, now: Timestamp) -> Self {
+        let NodeConfig { index, replica_count, .. } = config;
+        assert!(
+            index.0 < replica_count,
+            "index {index} must be below replica_count {replica_count}"
+        );
+        Self {
+            context: Context::new(config, now),
+            state: State::Opening,
+            query_nonces: vec![None; replica_count.into()],
+            space_query: SpaceQuery::default(),
+        }
+    }
+
+    /// Ignores a malformed message, and one whose sender is not a peer.
+    pub fn handle_message(
+        &mut self,
+        now: Timestamp,
+        from: ReplicaIndex,
+        message: ConsensusMessage,
+    ) {
+        self.context.clock.advance_to(now);
+        if !self.context.config.iter_peers().any(|peer| peer == from) || !is_well_formed(&message) {
+            return;
+        }
+        match (&mut self.state, message) {
+            (_, ConsensusMessage::RestartQuery { nonce }) => self.answer_restart_query(from, nonce),
+            (
+                State::Damaged(query) | State::Restarting(query),
+                ConsensusMessage::RestartResponse(response),
+            ) => {
+                query.handle_response(from, response);
+                self.advance_restart();
+            }
+            (State::Joined(member), message) => {
+                if let ConsensusMessage::RestartResponse(response) = message
+                    && self.space_query.handle_response(&self.context, from, response)
+                    && member.leader.is_none()
+                {
+                    let is_voter = member.get_role(&self.context) != Role::Learner;
+                    let (term, last) =
+                        (self.context.raft.term(), self.context.raft.last_position());
+                    self.context.erased_state = is_voter.then_some(ErasedState { term, last });
+                    self.leave_shard();
+                    self.context.outputs.push_back(NodeOutput::FormattingForSpace);
+                    return self.format_store();
+                }
+                match member.handle_message(&mut self.context, from, message) {
+                    Ok(()) => {}
+                    // The snapshot may fit once the outdated tree is gone.
+                    Err(_) if self.context.has_data => {
+                        self.space_query.start_if_due(&mut self.context)
+                    }
+                    Err(error) => self.report_fatal_error(error.into()),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_io(&mut self, completion: IoCompletion) {
+        self.store_mut().handle_completion(completion);
+        self.drain_store();
+    }
+
+    /// Hints that the process of `peer` has exited. A wrong hint costs one pre-vote.
+    pub fn handle_peer_reset(&mut self, now: Timestamp, peer: ReplicaIndex) {
+        self.context.clock.advance_to(now);
+        if let State::Joined(member) = &mut self.state {
+            member.handle_peer_reset(&self.context, peer);
+        }
+    }
+
+    /// Runs the timers and applies committed entries. Everything proposed since the last call
+    /// becomes one log write and, up to 64 KiB, one append per follower.
+    pub fn advance(&mut self, now: Timestamp) {
+        self.context.clock.advance_to(now);
+        self.drain_store();
+        self.advance_restart();
+        if let State::Joined(member) = &mut self.state
+            && let Err(error) = member.advance(&mut self.context)
+        {
+            self.report_fatal_error(error);
+        }
+        self.store_mut().advance();
+        self.drain_store();
+    }
+
+    /// At or before the last `now` if `advance` has work to do.
+    pub fn next_deadline(&self) -> Timestamp {
+        let deadline = match &self.state {
+            State::Failed => None,
+            _ if self.store().has_pending_work() => Some(self.context.now()),
+            State::Opening => None,
+            State::Damaged(query) | State::Restarting(query) => Some(query.next_deadline()),
+            State::Joined(member) => member.next_deadline(&self.context),
+        };
+        self.context.clock.to_driver_deadline(deadline)
+    }
+
+    pub fn poll_output(&mut self) -> Option<NodeOutput> {
+        if self.context.outputs.is_empty() {
+            // The caller's own reads may have queued disk requests.
+            self.drain_store();
+        }
+        self.context.outputs.pop_front()
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.state.as_leader().is_some_and(Leader::is_serving)
+    }
+
+    /// Whether the node is serving and new work should be admitted. `propose` works regardless, so
+    /// that work which was already admitted can finish.
+    pub fn has_capacity(&self) -> bool {
+        self.state.as_leader().is_some_and(|leader| leader.has_capacity(&self.context))
+    }
+
+    /// The position that the next proposal will get. Requires `is_serving`.
+    pub fn next_position(&self) -> LogPosition {
+        self.state.as_leader().expect("the node is not serving").next_position(&self.context)
+    }
+
+    /// Requires `is_serving`, and at most [`crate::MAX_PROPOSAL_BYTES`] in `label` and `batch`.
+    /// The returned batch shares its memory with the log entry.
+    pub fn propose(
+        &mut self,
+        label: &[u8],
+        batch: &WriteBatchBuilder,
+    ) -> (LogPosition, WriteBatch) {
+        let leader = self.state.as_serving_leader().expect("the node is not serving");
+        let position = leader.next_position(&self.context);
+        let payload = encode_payload(&mut leader.payload_buffer, label, batch);
+        let batch = WriteBatch::decode(payload.slice(payload.len() - batch.as_bytes().len()..));
+        leader.queue_proposal(payload);
+        (position, batch.expect("a builder encodes a valid batch"))
+    }
+
+    /// Returns a round that starts after this call. Its confirmation proves that no later term had
+    /// a leader at the time of the call. Requires `is_serving`.
+    pub fn request_read_round(&mut self) -> ReadRound {
+        assert!(self.is_serving(), "the node is not serving");
+        self.context.read_rounds.request_round()
+    }
+
+    pub fn confirmed_read_round(&self) -> ReadRound {
+        self.context.read_rounds.confirmed()
+    }
+
+    /// Stops serving and asks `to` to campaign. If it does not, this node campaigns for a new term.
+    pub fn transfer_leadership(
+        &mut self,
+        now: Timestamp,
+        to: ReplicaIndex,
+    ) -> Result<(), TransferError> {
+        self.context.clock.advance_to(now);
+        let leader = self.state.as_serving_leader().ok_or(TransferError::NotServing)?;
+        if to == self.context.config.index {
+            return Ok(());
+        }
+        leader.start_transfer(&mut self.context, to)
+    }
+
+    /// Whether `get` and `scan` may be called on the store. True while serving.
+    pub fn is_store_open(&self) -> bool {
+        matches!(self.state, State::Restarting(_) | State::Joined(_))
+    }
+
+    /// Whether the store is open and holds a state of the shard. A formatted store holds none
+    /// until a snapshot is installed.
+    pub fn has_data(&self) -> bool {
+        self.is_store_open() && self.context.has_data
+    }
+
+    pub fn store(&self) -> &Store {
+        self.context.raft.store()
+    }
+
+    /// For `get` and `scan` only.
+    pub fn store_mut(&mut self) -> &mut Store {
+        self.context.raft.store_mut()
+    }
+
+    pub fn term(&self) -> Term {
+        self.context.raft.term()
+    }
+
+    /// The leader of `term`, if known.
+    pub fn leader(&self) -> Option<ReplicaIndex> {
+        self.context.raft.leader()
+    }
+
+    /// The position of the last applied entry, or 0:0 while the store is not open.
+    pub fn frontier(&self) -> LogPosition {
+        if self.is_store_open() { self.store().applied_position() } else { LogPosition::default() }
+    }
+
+    /// Returns the labels of the applied entries after `after` that the log still retains.
+    pub fn iter_applied_labels(&self, after: Lsn) -> impl Iterator<Item = (LogPosition, Bytes)> {
+        let log = self.store().log();
+        (after.max(log.base_position().lsn).0..self.frontier().lsn.0).map_while(|previous| {
+            let entry = log.get_entry(Lsn(previous + 1))?;
+            Some((entry.position, decode_payload(entry.payload.clone())?.0))
+        })
+    }
+
+    pub fn get_status(&self) -> LogStatus {
+        let (role, awaited_replicas) = match &self.state {
+            State::Opening | State::Failed => (Role::Recovering, Vec::new()),
+            State::Damaged(query) => (Role::Learner, query.iter_awaited_peers().collect()),
+            State::Restarting(query) => (Role::Restarting, query.iter_awaited_peers().collect()),
+            State::Joined(member) => {
+                (member.get_role(&self.context), member.list_awaited_peers(&self.context))
+            }
+        };
+        let store = self.is_store_open().then(|| self.store());
+        LogStatus {
+            role,
+            term: self.term(),
+            leader: self.leader(),
+            appended: self.context.raft.last_position().lsn,
+            flushed: self.context.raft.flushed_lsn(),
+            frontier: self.frontier(),
+            awaited_replicas,
+            capacity_bytes: self.context.config.store.capacity_bytes,
+            used_bytes: store.map_or(0, Store::used_bytes),
+            compaction_backlog_bytes: store.map_or(0, Store::compaction_backlog_bytes),
+        }
+    }
+
+    fn answer_restart_query(&mut self, from: ReplicaIndex, nonce: Nonce) {
+        if !self.is_store_open() {
+            return;
+        }
+        let context = &mut self.context;
+        let is_new = self.query_nonces[usize::from(from.0)].replace(nonce) != Some(nonce);
+        let flushed = context.raft.store().flushed_state();
+        let response = RestartResponse {
+            nonce,
+            term: flushed.hard_state.term,
+            position: flushed.last,
+            has_data: context.has_data,
+            acknowledged: self.state.as_leader().map(|_| context.raft.get_acknowledged_lsn(from)),
+        };
+        if is_new {
+            self.space_query.cancel();
+            context.replace_nonce(from);
+            match &mut self.state {
+                State::Joined(member) => member.handle_peer_restart(context, from),
+                State::Restarting(query) => query.expire_deadline(),
+                _ => {}
+            }
+        }
+        context.send_message(from, ConsensusMessage::RestartResponse(response));
+    }
+
+    fn advance_restart(&mut self) {
+        let context = &mut self.context;
+        self.state = match std::mem::replace(&mut self.state, State::Opening) {
+            State::Restarting(query)
+                if query.is_complete(context) || Mutant::OldDiskVotes.is_active() =>
+            {
+                let member = Member::new(context, query);
+                // The operator accepted the risk of this start, not that of a later disk failure.
+                context.config.override_restart_rule = false;
+                State::Joined(Box::new(member))
+            }
+            State::Damaged(query) if query.allows_format(context) => return self.format_store(),
+            state => state,
+        };
+        if let State::Damaged(query) | State::Restarting(query) = &mut self.state {
+            query.send_due_queries(context);
+        }
+    }
+
+    fn drain_store(&mut self) {
+        while !matches!(self.state, State::Failed)
+            && let Some(output) = self.store_mut().poll_output()
+        {
+            match output {
+                StoreOutput::Io(request) => {
+                    self.context.outputs.push_back(NodeOutput::Disk(request))
+                }
+                StoreOutput::CrashPoint(point) => self.context.report_crash_point(point),
+                StoreOutput::Opened => self.handle_store_opened(),
+                StoreOutput::Flushed(_) if self.is_store_open() => self.context.handle_flush(),
+                StoreOutput::Flushed(_) => {}
+                StoreOutput::ReadReady(token) => {
+                    if let Some(leader) = self.state.as_leader_mut() {
+                        leader.handle_block_loaded(token);
+                    }
+                    self.context.outputs.push_back(NodeOutput::BlockLoaded(token));
+                }
+                StoreOutput::Failed(error) => self.handle_store_error(error),
+            }
+        }
+    }
+
+    fn handle_store_opened(&mut self) {
+        self.context.raft.attach_store();
+        self.context.has_data =
+            self.context.raft.last_position().lsn.0 > 0 || has_records(self.store_mut());
+        self.state = State::Restarting(RestartQuery::new(&mut self.context));
+    }
+
+    fn handle_store_error(&mut self, error: StoreError) {
+        let has_peers = self.context.config.replica_count > 1;
+        match error {
+            StoreError::Unformatted if has_peers => self.format_store(),
+            StoreError::Corrupt { .. } if has_peers => self.start_rebuild(&error),
+            _ => self.report_fatal_error(error.into()),
+        }
+    }
+
+    fn format_store(&mut self) {
+        let nonce = self.context.random.next_u64();
+        self.store_mut().format(nonce);
+        self.state = State::Opening;
+    }
+
+    fn start_rebuild(&mut self, error: &StoreError) {
+        tracing::warn!(%error, "the disk will be formatted once a quorum of peers has data");
+        self.leave_shard();
+        self.state = State::Damaged(RestartQuery::new(&mut self.context));
+    }
+
+    fn report_fatal_error(&mut self, error: NodeError) {
+        self.leave_shard();
+        self.state = State::Failed;
+        self.context.outputs.push_back(NodeOutput::Fatal(error));
+    }
+
+    fn leave_shard(&mut self) {
+        if let State::Joined(member) = &mut self.state {
+            member.stop_leading(&mut self.context);
+        }
+        self.space_query.cancel();
+        self.context.detach_store();
+    }
+}
+
+/// A cache miss implies that a table exists.
+fn has_records(store: &mut Store) -> bool {
+    let mut is_found = false;
+    let result = store.scan(&[], None, |_, _| {
+        is_found = true;
+        ControlFlow::Break(())
+    });
+    is_found || result.is_err()
+}
+
+impl State {
+    fn as_leader(&self) -> Option<&Leader> {
+        if let Self::Joined(member) = self { member.leader.as_ref() } else { None }
+    }
+
+    fn as_leader_mut(&mut self) -> Option<&mut Leader> {
+        if let Self::Joined(member) = self { member.leader.as_mut() } else { None }
+    }
+
+    fn as_serving_leader(&mut self) -> Option<&mut Leader> {
+        self.as_leader_mut().filter(|leader| leader.is_serving())
+    }
+}

@@ -1,0 +1,56 @@
+//! What a node reports to its caller.
+
+use bytes::Bytes;
+use flushline_device::IoRequest;
+use flushline_faults::CrashPoint;
+use flushline_protocol::{ConsensusMessage, LogPosition, ReadRound, ReplicaIndex, Term};
+use flushline_store::{ReadToken, StoreError};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum NodeOutput {
+    Disk(IoRequest),
+    Message {
+        to: ReplicaIndex,
+        message: ConsensusMessage,
+    },
+    /// A quorum has flushed the entry, and the store shows its writes. `label` is empty for the
+    /// entries that the node appends by itself, which it may also do while serving.
+    Applied {
+        position: LogPosition,
+        label: Bytes,
+    },
+    /// The node leads and has applied its whole log. At most once per term.
+    StartedServing {
+        term: Term,
+    },
+    /// Proposals that are not yet applied may or may not survive. Unconfirmed rounds are void.
+    StoppedServing,
+    /// Covers all earlier rounds that were requested since `StartedServing`.
+    ReadRoundConfirmed(ReadRound),
+    /// A store read that missed the cache with this token can run again.
+    BlockLoaded(ReadToken),
+    /// Every earlier output precedes this protocol step, and every later output follows it.
+    CrashPoint(CrashPoint),
+    /// An intact disk is about to be formatted, because a snapshot does not fit beside its tree.
+    FormattingForSpace,
+    /// The last output. The process must exit.
+    Fatal(NodeError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NodeError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("log entry {0} has a malformed payload")]
+    MalformedEntry(LogPosition),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransferError {
+    #[error("this replica is not the serving leader")]
+    NotServing,
+    #[error("the shard has no replica {0}")]
+    UnknownReplica(ReplicaIndex),
+    #[error("replica {0} is unreachable or still catching up")]
+    TargetNotReady(ReplicaIndex),
+}

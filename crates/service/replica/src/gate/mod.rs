@@ -1,0 +1,293 @@
+//! The output gate: the only way out of a replica.
+//!
+//! Invariant: a [`Message`] leaves only after the durable frontier has reached the LSN that it
+//! depends on. The methods that send at once accept only what carries no state (refusals and leader
+//! hints), what the consensus layer has already held for the local flush, or a provisional reply
+//! together with the proof that it is allowed.
+//!
+//! A waiter is a queue entry, never a thread. Releasing or unwinding n waiters takes O(n) time.
+
+mod outbox;
+
+use std::collections::VecDeque;
+
+use flushline_consensus::NodeError;
+use flushline_device::IoRequest;
+use flushline_faults::{CrashPoint, Mutant};
+use flushline_protocol::{
+    AdminReply, ClientId, ConnectionId, ConsensusMessage, LeaderHint, LogPosition, Lsn, Notice,
+    Outcome, PeerMessage, ReadRound, Refusal, ReplicaId, Reply, RequestId, ServerEvent,
+    ServerMessage, Success, Timestamp, TransactionMessage,
+};
+use smallvec::SmallVec;
+
+pub use self::outbox::CrashScope;
+use self::outbox::Outbox;
+use crate::leader::IndependenceProof;
+use crate::{Output, WAITER_TIMEOUT};
+
+/// Where the answer to a request goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Requester {
+    pub connection: ConnectionId,
+    pub id: RequestId,
+}
+
+/// Something that must not happen before a log entry is saved.
+#[derive(Debug)]
+pub enum Message {
+    Reply { to: Requester, position: LogPosition, outcome: Outcome, is_fsync: bool },
+    EvictionRefusal(Requester),
+    Notice(ConnectionId, Notice),
+    Transaction(ReplicaId, Box<TransactionMessage>),
+    AdminDone(ConnectionId),
+    CrashPoint(CrashPoint, CrashScope),
+}
+
+impl Message {
+    fn connection(&self) -> Option<ConnectionId> {
+        match self {
+            Self::Reply { to, .. } | Self::EvictionRefusal(to) => Some(to.connection),
+            Self::Notice(connection, _) | Self::AdminDone(connection) => Some(*connection),
+            Self::Transaction(..) | Self::CrashPoint(..) => None,
+        }
+    }
+}
+
+struct Waiter {
+    message: Message,
+    dependency: Lsn,
+    /// Set by the first call of [`Gate::unwind_abandoned`] that sees the waiter.
+    deadline: Option<Timestamp>,
+}
+
+#[derive(Default)]
+pub struct Gate {
+    pub outbox: Outbox,
+    frontier: Lsn,
+    /// Element `i` waits for the entry `frontier + 1 + i`.
+    awaiting_frontier: VecDeque<SmallVec<[Waiter; 1]>>,
+    /// Reads that first need their leadership confirmed, in round order.
+    awaiting_round: VecDeque<(ReadRound, Vec<Waiter>)>,
+    waiter_count: usize,
+}
+
+impl Gate {
+    pub fn send_when_saved(&mut self, dependency: Lsn, message: Message) {
+        self.admit_waiter(Waiter { message, dependency, deadline: None });
+    }
+
+    /// For a request that may be a retransmission, which must not take a second waiter.
+    pub fn send_once_when_saved(&mut self, dependency: Lsn, reply: Message) {
+        let index = dependency.0.checked_sub(self.frontier.0 + 1);
+        let waiters = index.and_then(|index| self.awaiting_frontier.get(index as usize));
+        let is_queued =
+            waiters.into_iter().flatten().any(|waiter| match (&waiter.message, &reply) {
+                (Message::Reply { to: queued, .. }, Message::Reply { to, .. }) => queued == to,
+                _ => false,
+            });
+        if !is_queued {
+            self.send_when_saved(dependency, reply);
+        }
+    }
+
+    /// For a result without a log entry, which a deposed leader could get wrong.
+    pub fn send_when_confirmed_and_saved(
+        &mut self,
+        round: ReadRound,
+        dependency: Lsn,
+        message: Message,
+    ) {
+        let waiter = Waiter { message, dependency, deadline: None };
+        self.waiter_count += 1;
+        match self.awaiting_round.back_mut() {
+            Some((last_round, waiters)) if *last_round == round => waiters.push(waiter),
+            _ => self.awaiting_round.push_back((round, vec![waiter])),
+        }
+    }
+
+    pub fn advance_frontier(&mut self, frontier: Lsn) {
+        while self.frontier < frontier
+            && let Some(waiters) = self.awaiting_frontier.pop_front()
+        {
+            self.frontier.0 += 1;
+            self.waiter_count -= waiters.len();
+            waiters.into_iter().for_each(|waiter| self.release_waiter(waiter));
+        }
+        self.frontier = frontier;
+    }
+
+    pub fn confirm_round(&mut self, confirmed: ReadRound) {
+        while let Some((_, waiters)) =
+            self.awaiting_round.pop_front_if(|(round, _)| *round <= confirmed)
+        {
+            self.waiter_count -= waiters.len();
+            waiters.into_iter().for_each(|waiter| self.admit_waiter(waiter));
+        }
+    }
+
+    fn admit_waiter(&mut self, waiter: Waiter) {
+        let Some(index) = waiter.dependency.0.checked_sub(self.frontier.0 + 1) else {
+            return self.release_waiter(waiter);
+        };
+        let index = index as usize;
+        if self.awaiting_frontier.len() <= index {
+            self.awaiting_frontier.resize_with(index + 1, SmallVec::new);
+        }
+        self.awaiting_frontier[index].push(waiter);
+        self.waiter_count += 1;
+    }
+
+    fn release_waiter(&mut self, waiter: Waiter) {
+        assert!(waiter.dependency <= self.frontier, "released before the durable frontier");
+        let output = match waiter.message {
+            Message::Reply { to, position, outcome, .. } => build_reply(to, position, outcome),
+            Message::EvictionRefusal(to) => build_refusal(to, Refusal::Evicted),
+            Message::Notice(connection, notice) => {
+                Output::Client { connection, message: ServerMessage::Notice(notice) }
+            }
+            Message::Transaction(to, message) => {
+                Output::Peer { to, message: PeerMessage::Transaction(message) }
+            }
+            Message::AdminDone(connection) => Output::Admin { connection, reply: AdminReply::Done },
+            Message::CrashPoint(point, scope) => {
+                return self.outbox.reach_crash_point(point, scope);
+            }
+        };
+        self.outbox.push(output);
+    }
+
+    /// Unwinds every waiter, because its entry may now be replaced by another leader's.
+    pub fn unwind_all(&mut self) {
+        self.unwind_if(|_| true);
+        self.awaiting_frontier.clear();
+        self.awaiting_round.clear();
+    }
+
+    /// Unwinds the waiters whose connection has closed or whose time has run out.
+    pub fn unwind_abandoned(&mut self, now: Timestamp, is_closed: impl Fn(ConnectionId) -> bool) {
+        self.unwind_if(|waiter| {
+            waiter.message.connection().is_some_and(&is_closed)
+                || now >= *waiter.deadline.get_or_insert(now + WAITER_TIMEOUT)
+        });
+    }
+
+    fn unwind_if(&mut self, mut predicate: impl FnMut(&mut Waiter) -> bool) {
+        let mut unwound = Vec::new();
+        for waiters in &mut self.awaiting_frontier {
+            unwound.extend(waiters.drain_filter(&mut predicate));
+        }
+        for (_, waiters) in &mut self.awaiting_round {
+            unwound.extend(waiters.extract_if(.., &mut predicate));
+        }
+        self.waiter_count -= unwound.len();
+        for waiter in unwound {
+            match waiter.message {
+                Message::Reply { to, .. } | Message::EvictionRefusal(to) => {
+                    self.send_refusal(to, Refusal::Interrupted)
+                }
+                Message::AdminDone(connection) => self.interrupt_admin_request(connection),
+                // Subscribers detect the gap, and transaction messages are repeated.
+                Message::Notice(..) | Message::Transaction(..) | Message::CrashPoint(..) => {}
+            }
+        }
+    }
+
+    pub fn waiter_count(&self) -> usize {
+        self.waiter_count
+    }
+
+    fn iter_messages(&self) -> impl Iterator<Item = &Message> {
+        let rounds = self.awaiting_round.iter().flat_map(|(_, waiters)| waiters);
+        self.awaiting_frontier.iter().flatten().chain(rounds).map(|waiter| &waiter.message)
+    }
+
+    /// Counts the waiters that a client or an operator is waiting for.
+    pub fn count_client_waiters(&self) -> usize {
+        self.iter_messages().filter_map(Message::connection).count()
+    }
+
+    pub fn iter_fsync_clients(&self) -> impl Iterator<Item = ClientId> {
+        self.iter_messages().filter_map(|message| match message {
+            Message::Reply { to, is_fsync: true, .. } => Some(to.id.client),
+            _ => None,
+        })
+    }
+}
+
+/// The outputs that do not wait for the frontier.
+impl Gate {
+    pub fn send_provisional(
+        &mut self,
+        _: IndependenceProof,
+        to: Requester,
+        position: LogPosition,
+        success: Success,
+    ) {
+        self.outbox.push(build_reply(to, position, Outcome::Provisional(success)));
+    }
+
+    pub fn send_refusal(&mut self, to: Requester, reason: Refusal) {
+        self.outbox.push_even_if_frozen(build_refusal(to, reason));
+    }
+
+    pub fn send_hint_to_client(&mut self, connection: ConnectionId, hint: LeaderHint) {
+        self.outbox.push(Output::Client { connection, message: ServerMessage::Leader(hint) });
+    }
+
+    pub fn send_hint_to_peer(&mut self, to: ReplicaId, hint: LeaderHint) {
+        self.outbox.push(Output::Peer { to, message: PeerMessage::Leader(hint) });
+    }
+
+    pub fn send_leader_query(&mut self, to: ReplicaId) {
+        self.outbox.push(Output::Peer { to, message: PeerMessage::FindLeader });
+    }
+
+    pub fn send_consensus(&mut self, to: ReplicaId, message: ConsensusMessage) {
+        self.outbox.push(Output::Peer { to, message: PeerMessage::Consensus(message) });
+    }
+
+    pub fn send_admin_reply(&mut self, connection: ConnectionId, reply: AdminReply) {
+        self.outbox.push_even_if_frozen(Output::Admin { connection, reply });
+    }
+
+    pub fn interrupt_admin_request(&mut self, connection: ConnectionId) {
+        let reason = "the request was interrupted and its outcome is unknown; repeat it";
+        self.send_admin_reply(connection, AdminReply::Refused(reason.into()));
+    }
+
+    pub fn submit_io(&mut self, request: IoRequest) {
+        self.outbox.push(Output::Disk(request));
+    }
+
+    pub fn record_event(&mut self, event: ServerEvent) {
+        self.outbox.push(Output::Event(event));
+    }
+
+    pub fn report_fatal_error(&mut self, error: NodeError) {
+        self.outbox.push(Output::Fatal(error));
+    }
+
+    /// Does nothing unless the mutant is active.
+    pub fn answer_fsync_while_frozen(&mut self, to: Requester, position: LogPosition) {
+        if Mutant::SuccessWhileFrozen.is_active() {
+            self.outbox.push_even_if_frozen(build_reply(
+                to,
+                position,
+                Outcome::Succeeded(Success::Done),
+            ));
+        }
+    }
+}
+
+fn build_reply(to: Requester, position: LogPosition, outcome: Outcome) -> Output {
+    let message = ServerMessage::Reply(Reply { id: to.id, position, outcome });
+    Output::Client { connection: to.connection, message }
+}
+
+fn build_refusal(to: Requester, reason: Refusal) -> Output {
+    Output::Client {
+        connection: to.connection,
+        message: ServerMessage::Refusal { id: to.id, reason },
+    }
+}

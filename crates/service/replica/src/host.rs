@@ -1,0 +1,70 @@
+//! The parts of a replica that outlive a leadership.
+
+use std::time::Duration;
+
+use flushline_consensus::{Node, NodeConfig};
+use flushline_namespace::{can_grow_shard, needs_space};
+use flushline_protocol::{
+    LeaderHint, LogPosition, Lsn, Operation, ServerEvent, ShardId, Timestamp,
+};
+
+use crate::gate::Gate;
+use crate::leader::DraftBuffers;
+
+/// How much of the store's reserve the calls that add only a few bytes may use.
+const MAX_GROWTH_RESERVE_PERCENT: u64 = 10;
+/// The same for reply records, which failed calls have too.
+const MAX_REPLY_RESERVE_PERCENT: u64 = 45;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicaConfig {
+    pub shard: ShardId,
+    pub shard_count: u16,
+    /// How long batching in the transport may delay a transaction. Probes and retransmissions wait
+    /// that much longer.
+    pub batching_delay: Duration,
+    /// Accept fault requests and emit history events.
+    pub is_test: bool,
+    pub node: NodeConfig,
+}
+
+pub struct Host {
+    pub config: ReplicaConfig,
+    /// The time of the input being handled.
+    pub now: Timestamp,
+    pub node: Node,
+    pub gate: Gate,
+    pub draft_buffers: DraftBuffers,
+}
+
+impl Host {
+    pub fn record_event(&mut self, event: ServerEvent) {
+        if self.config.is_test {
+            self.gate.record_event(event);
+        }
+    }
+
+    /// Whether this shard is too low on space for `operation`.
+    pub fn lacks_space(&self, operation: &Operation) -> bool {
+        let (store, shard) = (self.node.store(), self.config.shard);
+        store.is_low_on_space() && needs_space(operation, shard)
+            || store.used_reserve_percent() >= MAX_GROWTH_RESERVE_PERCENT
+                && can_grow_shard(operation, shard)
+    }
+
+    /// Whether a session must not take another reply slot for `operation`. A removal frees more.
+    pub fn lacks_reply_space(&self, operation: &Operation) -> bool {
+        self.node.store().used_reserve_percent() >= MAX_REPLY_RESERVE_PERCENT
+            && !matches!(operation, Operation::Unlink { .. } | Operation::Rmdir { .. })
+    }
+
+    pub fn leader_hint(&self) -> LeaderHint {
+        LeaderHint { term: self.node.term(), leader: self.node.leader() }
+    }
+
+    /// The last entry of a serving leader.
+    pub fn executed_position(&self) -> LogPosition {
+        let LogPosition { term, lsn } = self.node.next_position();
+        LogPosition { term, lsn: Lsn(lsn.0 - 1) }
+    }
+}

@@ -1,0 +1,50 @@
+//! What a driver passes to a replica and takes from it.
+
+use flushline_device::{IoCompletion, IoRequest};
+use flushline_protocol::{
+    AdminReply, AdminRequest, ClientMessage, ConnectionId, PeerMessage, ReplicaId, ServerEvent,
+    ServerMessage,
+};
+
+#[derive(Debug)]
+pub enum Input {
+    Client {
+        connection: ConnectionId,
+        message: ClientMessage,
+    },
+    Admin {
+        connection: ConnectionId,
+        request: AdminRequest,
+    },
+    /// A client or admin connection closed. Its waiters and subscriptions end.
+    ConnectionClosed(ConnectionId),
+    Peer {
+        from: ReplicaId,
+        message: PeerMessage,
+    },
+    /// A connection to or from this peer was reset or refused, which suggests that it exited.
+    PeerReset(ReplicaId),
+    Disk(IoCompletion),
+}
+
+/// The driver must act on outputs in order. It drops those for connections that have closed.
+#[derive(Debug)]
+pub enum Output {
+    Client {
+        connection: ConnectionId,
+        message: ServerMessage,
+    },
+    Admin {
+        connection: ConnectionId,
+        reply: AdminReply,
+    },
+    Peer {
+        to: ReplicaId,
+        message: PeerMessage,
+    },
+    Disk(IoRequest),
+    /// An event for the history. Only emitted with [`ReplicaConfig::is_test`](crate::ReplicaConfig).
+    Event(ServerEvent),
+    /// The replica cannot continue. The driver exits, and a new process recovers from the disk.
+    Fatal(flushline_consensus::NodeError),
+}

@@ -1,0 +1,314 @@
+//! Routes inputs to the consensus node and, while this replica serves, to the leader's state.
+
+use std::time::Duration;
+
+use flushline_consensus::{Node, NodeOutput};
+use flushline_namespace::key::Key;
+use flushline_protocol::{
+    ClientMessage, ConnectionId, EntryLabel, PeerMessage, Refusal, ReplicaId, ReplicaStatus,
+    ServerEvent, Timestamp,
+};
+use rustc_hash::FxHashSet;
+
+use crate::admin::Scans;
+use crate::announcer::Announcer;
+use crate::deferred::{DeferredInputs, get_fsync_requester};
+use crate::gate::{CrashScope, Gate, Requester};
+use crate::host::Host;
+use crate::leader::Leader;
+use crate::{Input, Output, ReplicaConfig};
+
+/// How often waiters are checked against their deadlines.
+const UNWIND_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Connections that close within this time of each other share one pass over the waiters.
+const DISCONNECT_BATCH_INTERVAL: Duration = Duration::from_millis(10);
+
+/// One server. Call order: any number of [`handle_input`](Self::handle_input), then
+/// [`advance`](Self::advance), then [`poll_output`](Self::poll_output) until it returns `None`.
+/// `now` never decreases.
+pub struct Replica {
+    pub(crate) host: Host,
+    /// Everything that is dropped with leadership.
+    pub(crate) leader: Option<Box<Leader>>,
+    pub(crate) scans: Scans,
+    /// A reused buffer.
+    pub(crate) prefetch_keys: Vec<Key>,
+    announcer: Announcer,
+    deferred: DeferredInputs,
+    /// The state in which the inputs in `deferred` were deferred.
+    deferral_state: ServingState,
+    closed_connections: FxHashSet<ConnectionId>,
+    unwind_deadline: Timestamp,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ServingState {
+    Frozen,
+    NotLeading,
+    /// About to serve, or handing over. Refusing now would only send the sender back here.
+    Elected,
+    Serving,
+}
+
+impl Replica {
+    pub fn new(config: ReplicaConfig, now: Timestamp) -> Self {
+        Self {
+            host: Host {
+                config,
+                now,
+                node: Node::new(config.node, now),
+                gate: Gate::default(),
+                draft_buffers: Default::default(),
+            },
+            leader: None,
+            scans: Scans::default(),
+            prefetch_keys: Vec::new(),
+            announcer: Announcer::default(),
+            deferred: DeferredInputs::default(),
+            deferral_state: ServingState::NotLeading,
+            closed_connections: FxHashSet::default(),
+            unwind_deadline: now,
+        }
+    }
+
+    pub fn handle_input(&mut self, now: Timestamp, input: Input) {
+        self.host.now = now;
+        self.dispatch_input(input);
+        self.resume_deferred_inputs();
+    }
+
+    /// Like [`handle_input`](Self::handle_input) for a driver that is behind with its input: a
+    /// serving leader refuses a client's request as overloaded.
+    pub fn handle_overdue_input(&mut self, now: Timestamp, input: Input) {
+        match input {
+            Input::Client { connection, message: ClientMessage::Request(request) }
+                if self.is_serving() =>
+            {
+                let requester = Requester { connection, id: request.id };
+                self.host.gate.send_refusal(requester, Refusal::Overloaded);
+            }
+            _ => self.handle_input(now, input),
+        }
+    }
+
+    /// Runs timers and resumed requests, and submits the log entries of all inputs as one batch.
+    pub fn advance(&mut self, now: Timestamp) {
+        self.host.now = now;
+        if now >= self.unwind_deadline {
+            self.unwind_abandoned_waiters();
+        }
+        if self.host.gate.outbox.is_frozen() {
+            return;
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.advance(&mut self.host);
+        }
+        self.resume_deferred_inputs();
+        self.host.node.advance(now);
+        self.drain_node();
+        self.announcer.announce_election(&mut self.host);
+        self.resume_deferred_inputs();
+    }
+
+    /// When [`advance`](Self::advance) must next run. It may already have passed.
+    pub fn next_deadline(&self) -> Timestamp {
+        if self.host.gate.outbox.is_frozen() {
+            return self.unwind_deadline;
+        }
+        let deadline = self.unwind_deadline.min(self.host.node.next_deadline());
+        self.leader
+            .as_ref()
+            .map_or(deadline, |leader| deadline.min(leader.next_deadline(self.host.now)))
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.host.gate.outbox.pop()
+    }
+
+    pub fn get_status(&self, now: Timestamp, with_details: bool) -> ReplicaStatus {
+        let gate = &self.host.gate;
+        let mut status = ReplicaStatus {
+            log: self.host.node.get_status(),
+            is_serving: self.is_serving(),
+            is_frozen: gate.outbox.is_frozen(),
+            waiter_count: (gate.count_client_waiters() + self.deferred.count_requests()) as u64,
+            crash_point_counts: gate.outbox.count_crash_points(),
+            ..ReplicaStatus::default()
+        };
+        if status.is_frozen {
+            let clients = gate.iter_fsync_clients().chain(self.deferred.iter_fsync_clients());
+            status.parked_fsync_count = clients.collect::<FxHashSet<_>>().len() as u64;
+        }
+        if let Some(leader) = &self.leader {
+            leader.fill_status(&mut status, now, with_details);
+        }
+        status
+    }
+
+    fn get_serving_state(&self) -> ServingState {
+        if self.host.gate.outbox.is_frozen() {
+            ServingState::Frozen
+        } else if self.leader.as_ref().is_some_and(|leader| leader.is_loaded()) {
+            ServingState::Serving
+        } else if self.host.node.leader() == Some(self.host.config.node.index) {
+            ServingState::Elected
+        } else {
+            ServingState::NotLeading
+        }
+    }
+
+    pub(crate) fn is_serving(&self) -> bool {
+        self.get_serving_state() == ServingState::Serving
+    }
+
+    fn dispatch_input(&mut self, input: Input) {
+        let state = self.get_serving_state();
+        let host = &mut self.host;
+        match input {
+            Input::Admin { connection, request } => {
+                self.handle_admin_request(connection, request);
+                self.drain_node();
+            }
+            Input::ConnectionClosed(connection) => {
+                self.closed_connections.insert(connection);
+                self.unwind_deadline =
+                    self.unwind_deadline.min(host.now + DISCONNECT_BATCH_INTERVAL);
+            }
+            _ if state == ServingState::Frozen => {
+                if let Some(requester) = get_fsync_requester(&input) {
+                    host.gate.answer_fsync_while_frozen(requester, host.node.frontier());
+                }
+                self.deferred.push(host.now, input, &mut host.gate);
+            }
+            Input::Client { message: ClientMessage::Request(_), .. }
+            | Input::Peer { message: PeerMessage::Transaction(_), .. }
+                if state == ServingState::Elected =>
+            {
+                self.deferred.push(host.now, input, &mut host.gate);
+            }
+            Input::Client { connection, message: ClientMessage::FindLeader } => {
+                self.announcer.clients.insert(connection);
+                host.gate.send_hint_to_client(connection, host.leader_hint())
+            }
+            Input::Client { connection, message: ClientMessage::Request(request) } => {
+                match &mut self.leader {
+                    Some(leader) => leader.handle_request(host, connection, request),
+                    None => {
+                        let requester = Requester { connection, id: request.id };
+                        host.gate.send_refusal(requester, Refusal::NotLeader(host.leader_hint()));
+                    }
+                }
+            }
+            Input::Peer { from, message } => self.handle_peer_message(from, message),
+            Input::PeerReset(peer) => {
+                if peer.shard == host.config.shard {
+                    host.node.handle_peer_reset(host.now, peer.index);
+                    self.drain_node();
+                } else if let Some(leader) = &mut self.leader {
+                    leader.handle_peer_reset(peer);
+                }
+            }
+            Input::Disk(completion) => {
+                host.node.handle_io(completion);
+                self.drain_node();
+            }
+        }
+    }
+
+    fn handle_peer_message(&mut self, from: ReplicaId, message: PeerMessage) {
+        let host = &mut self.host;
+        let is_member =
+            from.shard.0 < host.config.shard_count && from.index.0 < host.config.node.replica_count;
+        let is_consensus = matches!(message, PeerMessage::Consensus(_));
+        if !is_member || is_consensus != (from.shard == host.config.shard) {
+            return tracing::warn!(%from, "dropped a message that this peer cannot send");
+        }
+        match (message, &mut self.leader) {
+            (PeerMessage::Consensus(message), _) => {
+                host.node.handle_message(host.now, from.index, message);
+                self.drain_node();
+            }
+            (PeerMessage::Transaction(message), Some(leader)) => {
+                leader.handle_transaction_message(host, from, *message)
+            }
+            (PeerMessage::Leader(hint), Some(leader)) => {
+                leader.handle_leader_hint(host, from.shard, hint)
+            }
+            (PeerMessage::Leader(_), None) => {}
+            (PeerMessage::FindLeader | PeerMessage::Transaction(_), _) => {
+                self.announcer.peers.insert(from);
+                host.gate.send_hint_to_peer(from, host.leader_hint())
+            }
+        }
+    }
+
+    fn drain_node(&mut self) {
+        let host = &mut self.host;
+        while let Some(output) = host.node.poll_output() {
+            match output {
+                NodeOutput::Disk(request) => host.gate.submit_io(request),
+                NodeOutput::Message { to, message } => host
+                    .gate
+                    .send_consensus(ReplicaId { shard: host.config.shard, index: to }, message),
+                NodeOutput::Applied { position, label } => {
+                    if host.config.is_test {
+                        let entry = EntryLabel::from_bytes(&label);
+                        host.record_event(ServerEvent::Applied { position, entry });
+                    }
+                    host.gate.advance_frontier(position.lsn);
+                    if let Some(leader) = &mut self.leader {
+                        leader.advance_frontier(position.lsn);
+                    }
+                }
+                NodeOutput::StartedServing { term } => {
+                    host.record_event(ServerEvent::StartedLeading { term });
+                    self.leader = Some(Box::new(Leader::new(host)));
+                }
+                NodeOutput::StoppedServing => {
+                    host.record_event(ServerEvent::StoppedLeading);
+                    self.leader.take().expect("the node was serving").unwind_all(&mut host.gate);
+                    host.gate.unwind_all();
+                }
+                NodeOutput::ReadRoundConfirmed(round) => host.gate.confirm_round(round),
+                NodeOutput::FormattingForSpace => {
+                    host.record_event(ServerEvent::FormattingForSpace)
+                }
+                NodeOutput::BlockLoaded(token) => {
+                    self.scans.resume(host, token);
+                    if let Some(leader) = &mut self.leader {
+                        leader.handle_block_loaded(token);
+                    }
+                }
+                NodeOutput::CrashPoint(crash_point) => {
+                    host.gate.outbox.reach_crash_point(crash_point, CrashScope::default())
+                }
+                NodeOutput::Fatal(error) => host.gate.report_fatal_error(error),
+            }
+        }
+    }
+
+    fn resume_deferred_inputs(&mut self) {
+        if self.deferral_state != self.get_serving_state() {
+            self.deferral_state = self.get_serving_state();
+            for input in self.deferred.take_inputs() {
+                self.dispatch_input(input);
+                self.resume_deferred_inputs();
+            }
+        }
+    }
+
+    fn unwind_abandoned_waiters(&mut self) {
+        let host = &mut self.host;
+        let closed_connections = std::mem::take(&mut self.closed_connections);
+        let is_closed = |connection| closed_connections.contains(&connection);
+        host.gate.unwind_abandoned(host.now, is_closed);
+        self.deferred.unwind_abandoned(host.now, is_closed, &mut host.gate);
+        self.announcer.clients.retain(|&connection| !is_closed(connection));
+        self.scans.retry_all(host);
+        if let Some(leader) = &mut self.leader {
+            leader.unwind_abandoned(host, is_closed);
+        }
+        self.unwind_deadline = host.now + UNWIND_INTERVAL;
+    }
+}

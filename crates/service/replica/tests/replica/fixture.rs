@@ -1,0 +1,193 @@
+//! Single-replica shards on virtual time, whose messages and flushes a test controls one by one.
+
+use std::time::Duration;
+
+use flushline_consensus::NodeConfig;
+use flushline_dataset::{Dataset, NamespaceConfig};
+use flushline_disk::{
+    AtomicUnit, BlockDevice, DiskModel, Image, IoCommand, IoCompletion, IoRequest,
+};
+use flushline_protocol::*;
+use flushline_replica::{Input, Output, Replica, ReplicaConfig};
+use flushline_store::StoreConfig;
+
+const CAPACITY_BYTES: u64 = 256 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Envelope {
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub message: PeerMessage,
+}
+
+struct Shard {
+    replica: Replica,
+    disk: DiskModel,
+    stalled_flushes: Option<Vec<IoRequest>>,
+}
+
+pub struct Cluster {
+    now: Timestamp,
+    shards: Vec<Shard>,
+    /// Every message to a client so far. Client `n` uses connection `n`.
+    pub client_messages: Vec<ServerMessage>,
+    /// Every transaction message so far, delivered or not.
+    pub transaction_messages: Vec<Envelope>,
+    pub probe_count: usize,
+    pub is_dropped: fn(&TransactionMessage) -> bool,
+}
+
+pub fn build_request(client: u64, sequence: u64, operation: Operation) -> Request {
+    Request {
+        id: RequestId { client: ClientId(client), sequence: Sequence(sequence) },
+        acknowledged_below: Sequence(1),
+        after: None,
+        mode: ReplyMode::Sync,
+        age_ms: 0,
+        call: Call { caller: Credentials::default(), time: FileTime(1), operation },
+    }
+}
+
+impl Cluster {
+    /// Returns serving shards that have granted the inode numbers up to 65,536.
+    pub fn start(shard_count: u16) -> Self {
+        Self::start_with_store(shard_count, StoreConfig::new(CAPACITY_BYTES, 512))
+    }
+
+    pub fn start_with_store(shard_count: u16, store: StoreConfig) -> Self {
+        Self::start_with_delay(shard_count, store, Duration::ZERO)
+    }
+
+    pub fn start_with_delay(shard_count: u16, store: StoreConfig, delay: Duration) -> Self {
+        let mut cluster = Self::create_unelected(shard_count, store, delay);
+        cluster.run_for(Duration::from_secs(1));
+        for shard in (0..shard_count).map(ShardId) {
+            let grant = build_request(0, 1, Operation::GrantIds { shard, count: MAX_GRANT_IDS });
+            assert!(matches!(cluster.call(grant)[..], [Ok(Outcome::Succeeded(_))]));
+        }
+        cluster
+    }
+
+    pub fn create_unelected(
+        shard_count: u16,
+        store: StoreConfig,
+        batching_delay: Duration,
+    ) -> Self {
+        let dataset = Dataset::new(&NamespaceConfig::with_files(0), shard_count, 1);
+        let start_shard = |shard| {
+            let mut disk = DiskModel::new(Image::new(store.capacity_bytes), AtomicUnit::Bytes512);
+            flushline_dataset::load_shard(&dataset, shard, &mut disk, store, 1).unwrap();
+            let node = NodeConfig::new(ReplicaIndex(0), 1, 1, store);
+            let config = ReplicaConfig { shard, shard_count, batching_delay, is_test: true, node };
+            Shard { replica: Replica::new(config, Timestamp(0)), disk, stalled_flushes: None }
+        };
+        Self {
+            now: Timestamp(0),
+            shards: (0..shard_count).map(ShardId).map(start_shard).collect(),
+            client_messages: Vec::new(),
+            transaction_messages: Vec::new(),
+            probe_count: 0,
+            is_dropped: |_| false,
+        }
+    }
+
+    pub fn send_input(&mut self, shard: u16, input: Input) {
+        self.shards[usize::from(shard)].replica.handle_input(self.now, input);
+    }
+
+    pub fn send_request(&mut self, request: Request) {
+        let (shard, connection) =
+            (request.call.operation.origin_shard(), ConnectionId(request.id.client.0));
+        self.send_input(
+            shard.0,
+            Input::Client { connection, message: ClientMessage::Request(request) },
+        );
+    }
+
+    pub fn deliver(&mut self, Envelope { from, to, message }: Envelope) {
+        self.send_input(to.shard.0, Input::Peer { from, message });
+    }
+
+    pub fn inject_fault(&mut self, shard: u16, fault: ServerFault) {
+        let request = AdminRequest::InjectFault(fault);
+        self.send_input(shard, Input::Admin { connection: ConnectionId(u64::MAX), request });
+    }
+
+    pub fn stall_flushes(&mut self, shard: u16) {
+        self.shards[usize::from(shard)].stalled_flushes = Some(Vec::new());
+    }
+
+    pub fn resume_flushes(&mut self, shard: u16) {
+        for request in self.shards[usize::from(shard)].stalled_flushes.take().unwrap() {
+            self.execute_io(shard, request);
+        }
+    }
+
+    pub fn get_status(&self, shard: u16) -> ReplicaStatus {
+        self.shards[usize::from(shard)].replica.get_status(self.now, true)
+    }
+
+    /// Sends `request` and returns the answers that any client gets within 10 ms.
+    pub fn call(&mut self, request: Request) -> Vec<Result<Outcome, Refusal>> {
+        self.send_request(request);
+        self.run_for(Duration::from_millis(10))
+    }
+
+    /// Returns the answers that clients get meanwhile.
+    pub fn run_for(&mut self, duration: Duration) -> Vec<Result<Outcome, Refusal>> {
+        let (end, first_index) = (self.now + duration, self.client_messages.len());
+        while self.now < end {
+            let output_count: usize =
+                (0..self.shards.len() as u16).map(|shard| self.step_shard(shard)).sum();
+            if output_count == 0 {
+                let deadline = self.shards.iter().map(|shard| shard.replica.next_deadline()).min();
+                self.now = deadline.unwrap().clamp(self.now, end);
+            }
+        }
+        let answers =
+            self.client_messages[first_index..].iter().filter_map(|message| match message {
+                ServerMessage::Reply(reply) => Some(Ok(reply.outcome.clone())),
+                ServerMessage::Refusal { reason, .. } => Some(Err(*reason)),
+                _ => None,
+            });
+        answers.collect()
+    }
+
+    fn step_shard(&mut self, shard: u16) -> usize {
+        let replica = &mut self.shards[usize::from(shard)].replica;
+        replica.advance(self.now);
+        let outputs: Vec<_> = std::iter::from_fn(|| replica.poll_output()).collect();
+        let output_count = outputs.len();
+        for output in outputs {
+            match output {
+                Output::Client { message, .. } => self.client_messages.push(message),
+                Output::Disk(request) => self.execute_io(shard, request),
+                Output::Peer { to, message } => {
+                    let from = ReplicaId { shard: ShardId(shard), index: ReplicaIndex(0) };
+                    self.probe_count += usize::from(message == PeerMessage::FindLeader);
+                    let envelope = Envelope { from, to, message };
+                    if let PeerMessage::Transaction(message) = &envelope.message {
+                        self.transaction_messages.push(envelope.clone());
+                        if (self.is_dropped)(message) {
+                            continue;
+                        }
+                    }
+                    self.deliver(envelope);
+                }
+                Output::Fatal(error) => panic!("shard {shard} failed: {error}"),
+                Output::Admin { .. } | Output::Event(_) => {}
+            }
+        }
+        output_count
+    }
+
+    fn execute_io(&mut self, shard: u16, request: IoRequest) {
+        let Shard { disk, stalled_flushes, .. } = &mut self.shards[usize::from(shard)];
+        if let (IoCommand::Flush, Some(stalled)) = (&request.command, stalled_flushes) {
+            return stalled.push(request);
+        }
+        let completion =
+            IoCompletion { id: request.id, result: disk.execute_command(request.command) };
+        self.send_input(shard, Input::Disk(completion));
+    }
+}

@@ -1,0 +1,130 @@
+//! The ordered output stream and the commands in flight.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flushline_device::{IoCommand, IoId, IoRequest};
+use flushline_faults::CrashPoint;
+
+use crate::space::Extent;
+use crate::{StoreError, StoreOutput};
+
+pub enum Purpose {
+    RecoveryRead,
+    BlockRead,
+    LogWrite,
+    /// The reference prevents the reuse of the range while the write is in flight.
+    ExtentWrite(Arc<Extent>),
+    /// A write that precedes the first flush of an incarnation.
+    OpeningWrite,
+    SuperblockWrite,
+    Flush,
+}
+
+pub struct IoQueue {
+    sector_bytes: u64,
+    outputs: VecDeque<StoreOutput>,
+    in_flight: BTreeMap<IoId, Purpose>,
+    next_id: IoId,
+    /// While set, outputs are dropped.
+    error: Option<StoreError>,
+}
+
+impl IoQueue {
+    pub fn new(sector_bytes: u32) -> Self {
+        Self {
+            sector_bytes: sector_bytes.into(),
+            outputs: VecDeque::new(),
+            in_flight: BTreeMap::new(),
+            next_id: IoId(1),
+            error: None,
+        }
+    }
+
+    pub fn push_output(&mut self, output: StoreOutput) {
+        if self.error.is_none() {
+            self.outputs.push_back(output);
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<StoreOutput> {
+        self.outputs.pop_front()
+    }
+
+    pub fn mark_crash_point(&mut self, crash_point: CrashPoint) {
+        self.push_output(StoreOutput::CrashPoint(crash_point));
+    }
+
+    /// Reports the first error and suppresses all later output.
+    pub fn report_error(&mut self, error: StoreError) {
+        self.push_output(StoreOutput::Failed(error.clone()));
+        self.error.get_or_insert(error);
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.error.is_some()
+    }
+
+    pub fn error(&self) -> Option<&StoreError> {
+        self.error.as_ref()
+    }
+
+    pub fn take_error(&mut self) -> Option<StoreError> {
+        self.error.take()
+    }
+
+    pub fn round_down_to_sector(&self, offset: u64) -> u64 {
+        offset - offset % self.sector_bytes
+    }
+
+    /// Reads the whole sectors that contain `range`.
+    pub fn submit_read(&mut self, range: Range<u64>, purpose: Purpose) -> IoId {
+        let offset = self.round_down_to_sector(range.start);
+        let length = (range.end - offset).next_multiple_of(self.sector_bytes) as u32;
+        self.submit_command(IoCommand::Read { offset, length }, purpose)
+    }
+
+    /// Pads `data` with zeros to whole sectors.
+    pub fn submit_write(&mut self, offset: u64, mut data: Vec<u8>, purpose: Purpose) -> IoId {
+        data.resize(data.len().next_multiple_of(self.sector_bytes as usize), 0);
+        let fua = matches!(purpose, Purpose::SuperblockWrite);
+        self.submit_command(IoCommand::Write { offset, data: Bytes::from(data), fua }, purpose)
+    }
+
+    pub fn submit_flush(&mut self) {
+        self.submit_command(IoCommand::Flush, Purpose::Flush);
+    }
+
+    fn submit_command(&mut self, command: IoCommand, purpose: Purpose) -> IoId {
+        let id = self.next_id;
+        self.next_id.0 += 1;
+        if !self.has_failed() {
+            self.in_flight.insert(id, purpose);
+            self.push_output(StoreOutput::Io(IoRequest { id, command }));
+        }
+        id
+    }
+
+    pub fn complete_command(&mut self, id: IoId) -> Option<Purpose> {
+        self.in_flight.remove(&id)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    /// Whether every log and extent write up to `id` has completed.
+    pub fn has_completed_writes(&self, id: IoId) -> bool {
+        let mut purposes = self.in_flight.range(..=id).map(|(_, purpose)| purpose);
+        !purposes.any(|purpose| matches!(purpose, Purpose::LogWrite | Purpose::ExtentWrite(_)))
+    }
+
+    pub fn iter_extent_writes(&self) -> impl Iterator<Item = (IoId, &Extent)> {
+        self.in_flight.iter().filter_map(|(id, purpose)| match purpose {
+            Purpose::ExtentWrite(extent) => Some((*id, &**extent)),
+            _ => None,
+        })
+    }
+}

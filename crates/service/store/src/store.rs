@@ -1,0 +1,307 @@
+//! The store's state machine and its interface for the log and the tree.
+
+mod commit;
+mod fullness;
+mod opening;
+mod snapshot;
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use flushline_device::IoCompletion;
+use flushline_faults::Mutant;
+use flushline_protocol::LogPosition;
+
+use self::commit::Committer;
+use self::fullness::Fullness;
+use self::opening::Phase;
+use self::snapshot::Install;
+pub use self::snapshot::{Snapshot, SnapshotChunk};
+use crate::cache::BlockCache;
+use crate::compaction::Compactor;
+use crate::frame::{FRAME_OVERHEAD_BYTES, MAX_CHANGE_BYTES};
+use crate::io::{IoQueue, Purpose};
+use crate::log::{Log, LogChange};
+use crate::log_writer::LogWriter;
+use crate::recovery::Recovery;
+use crate::space::Allocator;
+use crate::tree::Tree;
+use crate::volume::Volume;
+use crate::{
+    CacheMiss, FlushedState, HardState, LogEntry, LogVersion, ReadToken, StoreConfig, StoreError,
+    StoreOutput, WriteBatch,
+};
+
+/// Call order: any inputs, then `advance`, then `poll_output` until `None`. Reading the tree and
+/// changing anything require an earlier [`StoreOutput::Opened`].
+pub struct Store {
+    config: StoreConfig,
+    phase: Phase,
+    volume: Volume,
+    log: Log,
+    log_writer: LogWriter,
+    tree: Tree,
+    compactor: Compactor,
+    committer: Committer,
+    fullness: Fullness,
+    install: Option<Install>,
+    /// The log offset of the memtable's first entry.
+    memtable_offset: u64,
+    /// The log offset of the first unapplied entry, as of the last `advance`.
+    unapplied_offset: u64,
+}
+
+impl Store {
+    /// Starts recovery, which ends with `Opened` or `Failed`.
+    pub fn open(config: StoreConfig) -> Self {
+        assert!(matches!(config.sector_bytes, 512 | 4096), "sector_bytes must be 512 or 4096");
+        let mut io = IoQueue::new(config.sector_bytes);
+        Self {
+            config,
+            phase: Phase::Reading(Box::new(Recovery::start(&mut io))),
+            volume: Volume { io, cache: BlockCache::default(), allocator: Allocator::default() },
+            log: Log::default(),
+            log_writer: LogWriter::default(),
+            tree: Tree::default(),
+            compactor: Compactor::default(),
+            committer: Committer::default(),
+            fullness: Fullness::default(),
+            install: None,
+            memtable_offset: 0,
+            unapplied_offset: 0,
+        }
+    }
+
+    pub fn handle_completion(&mut self, completion: IoCompletion) {
+        let Some(purpose) = self.volume.io.complete_command(completion.id) else { return };
+        if matches!(self.phase, Phase::Draining { .. }) {
+            self.format_if_idle();
+        } else if !self.volume.io.has_failed()
+            && let Err(error) = self.dispatch_completion(purpose, completion)
+        {
+            self.volume.io.report_error(error);
+        }
+    }
+
+    fn dispatch_completion(
+        &mut self,
+        purpose: Purpose,
+        IoCompletion { id, mut result }: IoCompletion,
+    ) -> Result<(), StoreError> {
+        if Mutant::FailedFlushCounts.is_active() && matches!(purpose, Purpose::Flush) {
+            result = Ok(Bytes::new());
+        }
+        let data = result?;
+        match purpose {
+            Purpose::RecoveryRead => self.handle_recovery_read(&data)?,
+            Purpose::OpeningWrite => self.complete_opening_write(),
+            Purpose::LogWrite => self.log_writer.complete_write(),
+            Purpose::Flush => self.complete_flush(),
+            Purpose::SuperblockWrite => self.complete_commit(),
+            Purpose::BlockRead | Purpose::ExtentWrite(_) => {
+                self.volume.cache.handle_completion(&mut self.volume.io, id, &data)?;
+                self.compactor.handle_read_ready(ReadToken(id.0));
+            }
+        }
+        Ok(())
+    }
+
+    /// Submits the queued log changes as one frame and runs one bounded step of background work.
+    pub fn advance(&mut self) {
+        if self.volume.io.has_failed() || !matches!(self.phase, Phase::WritingFrame | Phase::Open) {
+            return;
+        }
+        self.submit_flush();
+        self.log_writer.submit_changes(&mut self.volume.io);
+        if self.is_open()
+            && let Err(error) = self.run_background_step()
+        {
+            self.volume.io.report_error(error);
+        }
+    }
+
+    fn run_background_step(&mut self) -> Result<(), StoreError> {
+        // Frames without writes fill the log too, so the memtable's size is not a sufficient trigger.
+        self.unapplied_offset = self.log_writer.find_replay_offset(self.applied_position().lsn);
+        let is_due = self.unapplied_offset >= self.memtable_offset + self.config.checkpoint_bytes;
+        let has_entries = self.applied_position() != self.tree.checkpoint;
+        // A removal frees space only after a checkpoint and a compaction of all runs.
+        let is_low_on_space = self.is_low_on_space();
+        let needs_space =
+            !self.log_writer.has_space() || is_low_on_space && self.tree.runs.len() <= 1;
+        let is_urgent = needs_space && self.tree.immutable_memtables.is_empty();
+        if is_due && !self.is_rotation_deferred() || has_entries && is_urgent {
+            self.rotate_memtable();
+        }
+        self.abort_competing_install();
+        let is_yielding = self.install.is_some() && !self.is_log_awaiting_checkpoint();
+        let Self { config, tree, volume, compactor, committer, .. } = self;
+        if !committer.is_reclaiming_space()
+            && let Some(crash_point) = compactor.run_step(config, tree, volume)?
+        {
+            committer.request_commit(Some(crash_point));
+            committer.awaits_space = !volume.allocator.can_allocate_freely();
+        }
+        if !committer.is_reclaiming_space() && !is_yielding {
+            compactor.schedule_job(config, tree, volume, is_low_on_space);
+        }
+        volume.cache.evict_blocks(config.cache_bytes);
+        self.begin_commit()
+    }
+
+    /// Memtables that wait for space are checkpointed as far as their total size fits. A larger one
+    /// absorbs more overwrites, so that each compaction of all runs frees more of the log.
+    fn is_rotation_deferred(&self) -> bool {
+        !self.tree.immutable_memtables.is_empty()
+            && self.is_low_on_space()
+            && self.tree.memtable.max_record_bytes() < self.volume.allocator.reserved_bytes() / 8
+    }
+
+    /// Whether `advance` should be called again without waiting for an input.
+    pub fn has_pending_work(&self) -> bool {
+        let is_running = self.is_open() && !self.volume.io.has_failed();
+        is_running
+            && !self.committer.is_reclaiming_space()
+            && self.compactor.can_run_step(&self.volume)
+    }
+
+    pub fn poll_output(&mut self) -> Option<StoreOutput> {
+        self.volume.io.poll_output()
+    }
+
+    /// Whether recovery or formatting has finished. A later failure does not change it.
+    pub fn is_open(&self) -> bool {
+        matches!(self.phase, Phase::Open)
+    }
+
+    /// The error that `Failed` reported, until the next `format`.
+    pub fn error(&self) -> Option<&StoreError> {
+        self.volume.io.error()
+    }
+
+    #[track_caller]
+    fn assert_open(&self) {
+        assert!(self.is_open(), "the store is not open");
+    }
+
+    /// Appends `entry`, first removing any entries at or above its LSN.
+    pub fn append(&mut self, entry: LogEntry) {
+        self.change_log(LogChange::Append(entry));
+    }
+
+    /// Call it before appending entries of the new term: a crash keeps a prefix of the changes.
+    pub fn set_hard_state(&mut self, hard_state: HardState) {
+        self.change_log(LogChange::HardState(hard_state));
+    }
+
+    fn change_log(&mut self, change: LogChange) {
+        self.assert_open();
+        assert!(change.max_encoded_bytes() <= MAX_CHANGE_BYTES, "payload exceeds MAX_ENTRY_BYTES");
+        let applied_lsn = self.applied_position().lsn;
+        let keeps_applied = change.kept_lsn().is_none_or(|lsn| lsn >= applied_lsn);
+        assert!(keeps_applied, "the change removes applied entry {applied_lsn}");
+        let is_consecutive = self.log.apply_change(change.clone());
+        assert!(is_consecutive, "the change leaves a gap after {}", self.log.last_position());
+        self.log_writer.push_change(change);
+    }
+
+    /// All changes so far are durable once `Flushed` reports this version or a later one.
+    pub fn log_version(&self) -> LogVersion {
+        self.log_writer.version()
+    }
+
+    pub fn flushed_state(&self) -> FlushedState {
+        self.log_writer.flushed.state
+    }
+
+    /// The log with all changes, flushed or not.
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    /// Whether a leader must stop proposing. `append` still works; its flush waits for space.
+    pub fn is_full(&self) -> bool {
+        // Only applied entries can be truncated. So the others must leave space for a new leader's
+        // first entry, even on a follower that wrote a frame for each of them.
+        let end_offset = self.log_writer.queued_end_offset();
+        let unapplied_count = self.log.last_position().lsn.0 - self.applied_position().lsn.0;
+        let unapplied_bytes =
+            end_offset - self.unapplied_offset + unapplied_count * FRAME_OVERHEAD_BYTES as u64;
+        let quarter_bytes = self.config.log_bytes / 4;
+        unapplied_bytes > quarter_bytes
+            || end_offset - self.log_writer.start_offset() > 3 * quarter_bytes
+    }
+
+    /// Applies the committed entry at `position`, which need not be flushed locally.
+    pub fn apply(&mut self, position: LogPosition, batch: &WriteBatch) {
+        self.assert_open();
+        assert!(position.lsn > self.applied_position().lsn, "entry {position} is already applied");
+        assert!(self.log.contains(position), "entry {position} is not in the log");
+        self.compactor.count_writes(self.tree.memtable.apply_batch(position, batch));
+        if self.tree.memtable.size_bytes >= self.config.checkpoint_bytes
+            && !self.is_rotation_deferred()
+        {
+            self.rotate_memtable();
+        }
+    }
+
+    fn rotate_memtable(&mut self) {
+        self.tree.rotate_memtable();
+        self.memtable_offset = self.log_writer.find_replay_offset(self.applied_position().lsn);
+    }
+
+    /// After recovery, the position of the last checkpoint: the caller applies later entries again.
+    pub fn applied_position(&self) -> LogPosition {
+        self.tree.memtable.position
+    }
+
+    pub fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, CacheMiss> {
+        Ok(self.get_borrowed(key)?.map(Bytes::copy_from_slice))
+    }
+
+    pub fn get_borrowed(&mut self, key: &[u8]) -> Result<Option<&[u8]>, CacheMiss> {
+        self.prepare_lookup();
+        self.tree.get(&mut self.volume, key)
+    }
+
+    /// Speeds up the next lookups of `keys`, without any disk read. Calls `visit` with each key and
+    /// value that it finds, which may not be all that exist.
+    pub fn prefetch_records<'k>(
+        &mut self,
+        keys: impl Iterator<Item = &'k [u8]>,
+        visit: impl FnMut(&[u8], &[u8]),
+    ) {
+        self.prepare_lookup();
+        self.tree.prefetch_records(&self.volume.cache, keys, visit);
+    }
+
+    fn prepare_lookup(&mut self) {
+        self.assert_open();
+        if self.tree.row_cache.size_bytes() >= self.config.row_cache_bytes() {
+            self.tree.row_cache.clear();
+        }
+    }
+
+    /// Visits the records in `start..end` in key order. After a miss, `visit` has seen a prefix.
+    pub fn scan(
+        &mut self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), CacheMiss> {
+        self.assert_open();
+        self.tree.scan(&mut self.volume, start, end, visit)
+    }
+
+    /// The bytes that due checkpoints and started compactions have yet to read.
+    pub fn compaction_backlog_bytes(&self) -> u64 {
+        self.tree.compaction_backlog_bytes()
+    }
+
+    /// The bytes that tables, the manifest and the log occupy.
+    pub fn used_bytes(&self) -> u64 {
+        let unwritten_bytes =
+            self.config.log_bytes.saturating_sub(self.log_writer.queued_end_offset());
+        self.volume.allocator.used_bytes().saturating_sub(unwritten_bytes)
+    }
+}

@@ -1,0 +1,156 @@
+//! Flushes and manifest commits.
+//!
+//! One flush is in flight at a time. What it covers is captured when it is submitted, from writes
+//! that have completed, and is published when it completes.
+//!
+//! A commit writes a manifest to free space, waits for a flush that covers it and every earlier
+//! table and log write, and then overwrites the superblock with FUA. Only then is the space of the
+//! old manifest, its tables and the log prefix released.
+
+use std::collections::BTreeSet;
+
+use flushline_device::IoId;
+use flushline_faults::{CrashPoint, Mutant};
+
+use super::Store;
+use super::opening::Phase;
+use crate::io::Purpose;
+use crate::log_writer::LogPrefix;
+use crate::manifest::{Manifest, Superblock};
+use crate::{StoreError, StoreOutput};
+
+struct Flush {
+    /// `None` if the flush covers no new frame.
+    log_prefix: Option<LogPrefix>,
+    covers_manifest: bool,
+}
+
+struct Commit {
+    superblock: Superblock,
+    manifest: Manifest,
+    /// The manifest's write, until a flush that covers it is submitted.
+    unflushed_write: Option<IoId>,
+    crash_points: BTreeSet<CrashPoint>,
+}
+
+#[derive(Default)]
+pub struct Committer {
+    /// The durable superblock and manifest. Their references keep their extents allocated.
+    pub superblock: Superblock,
+    pub manifest: Manifest,
+    /// The crash points of the next commit, if one is due.
+    request: Option<BTreeSet<CrashPoint>>,
+    commit: Option<Commit>,
+    flush: Option<Flush>,
+    /// Whether free ranges were scarce at the last commit or request for one.
+    pub awaits_space: bool,
+}
+
+impl Committer {
+    pub fn new(superblock: Superblock, manifest: Manifest) -> Self {
+        Self { superblock, manifest, ..Self::default() }
+    }
+
+    /// Whether background work must wait for the space that the current commit releases.
+    pub fn is_reclaiming_space(&self) -> bool {
+        self.awaits_space && (self.commit.is_some() || self.request.is_some())
+    }
+
+    pub fn request_commit(&mut self, crash_point: Option<CrashPoint>) {
+        self.request.get_or_insert_default().extend(crash_point);
+    }
+}
+
+impl Store {
+    pub(super) fn submit_flush(&mut self) {
+        if self.committer.flush.is_some() {
+            return;
+        }
+        let (written, io) = (self.log_writer.written, &mut self.volume.io);
+        let log_prefix =
+            (written.end_offset > self.log_writer.flushed.end_offset).then_some(written);
+        let covers_manifest = self.committer.commit.as_mut().is_some_and(|commit| {
+            commit.unflushed_write.take_if(|id| io.has_completed_writes(*id)).is_some()
+        });
+        if log_prefix.is_none() && !covers_manifest {
+            return;
+        }
+        self.committer.flush = Some(Flush { log_prefix, covers_manifest });
+        if Mutant::NoFlushAfterRecovery.is_active() && matches!(self.phase, Phase::WritingFrame) {
+            return self.complete_flush();
+        }
+        io.submit_flush();
+        if log_prefix.is_some() {
+            io.mark_crash_point(CrashPoint::LogFlushSubmitted);
+        }
+    }
+
+    pub(super) fn complete_flush(&mut self) {
+        if matches!(self.phase, Phase::WritingIncarnation) {
+            self.phase = Phase::WritingFrame;
+            return;
+        }
+        let flush = self.committer.flush.take().expect("no flush is in flight");
+        if let Some(mut log_prefix) = flush.log_prefix {
+            if Mutant::FrontierAtFlushCompletion.is_active() {
+                log_prefix = self.log_writer.written;
+            }
+            self.volume.io.mark_crash_point(CrashPoint::LogFlushCompleted);
+            self.log_writer.flushed = log_prefix;
+            self.volume.io.push_output(match std::mem::replace(&mut self.phase, Phase::Open) {
+                Phase::Open => StoreOutput::Flushed(log_prefix.state),
+                _ => StoreOutput::Opened,
+            });
+        }
+        if flush.covers_manifest {
+            self.write_superblock();
+        }
+    }
+
+    pub(super) fn begin_commit(&mut self) -> Result<(), StoreError> {
+        let is_idle = self.committer.commit.is_none();
+        let Some(crash_points) = self.committer.request.take_if(|_| is_idle) else { return Ok(()) };
+        let checkpoint = self.tree.checkpoint;
+        let log_start = self.log_writer.prepare_start(
+            &self.log,
+            checkpoint.lsn,
+            self.config.retained_log_bytes,
+        );
+        let manifest = Manifest { log_start, checkpoint, runs: self.tree.runs.clone() };
+        let (extent, data) = manifest.encode(&mut self.volume.allocator)?;
+        let superblock = Superblock { manifest: Some(extent.clone()), ..self.committer.superblock };
+        let id = self.volume.io.submit_write(extent.offset, data, Purpose::ExtentWrite(extent));
+        let skips_flush = Mutant::ManifestBeforeData.is_active() && !self.log_writer.is_resetting();
+        let unflushed_write = (!skips_flush).then_some(id);
+        self.committer.commit =
+            Some(Commit { superblock, manifest, unflushed_write, crash_points });
+        if skips_flush {
+            self.write_superblock();
+        }
+        Ok(())
+    }
+
+    fn write_superblock(&mut self) {
+        let commit = self.committer.commit.as_ref().expect("no commit is in progress");
+        let extent = commit.superblock.manifest.as_deref().expect("the commit has no manifest");
+        if !self.log_writer.handle_manifest_flushed(&mut self.volume.io, *extent) {
+            self.committer.commit = None;
+            return;
+        }
+        self.volume.io.submit_write(0, commit.superblock.encode(), Purpose::SuperblockWrite);
+        commit.crash_points.iter().for_each(|point| self.volume.io.mark_crash_point(*point));
+    }
+
+    pub(super) fn complete_commit(&mut self) {
+        let commit = self.committer.commit.take().expect("no commit is in progress");
+        let log_start = &commit.manifest.log_start;
+        if log_start.link.offset > self.log_writer.start_offset() {
+            self.volume.io.mark_crash_point(CrashPoint::CheckpointLogTruncated);
+        }
+        self.log.truncate_prefix(log_start.base.lsn);
+        self.log_writer.commit_start(log_start);
+        (self.committer.superblock, self.committer.manifest) = (commit.superblock, commit.manifest);
+        self.measure_space();
+        self.volume.cache.retain_extents(&self.volume.allocator.collect_used_ids());
+    }
+}

@@ -1,0 +1,229 @@
+//! The bytes of a disk: an immutable base (zeros or a file) plus copy-on-write deltas.
+//!
+//! Cloning is O(1) and clones are independent. A write never touches a file, so it cannot fail.
+//! Digests and differences cost time in proportion to the deltas, not to the capacity.
+
+mod base;
+mod chunk;
+mod digest;
+mod spill;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use self::base::Base;
+use self::chunk::{CHUNK_BYTES, Chunk, SECTOR_BYTES};
+pub use self::digest::ImageDigest;
+pub use self::spill::SpillFile;
+use crate::{AtomicUnit, BlockDevice, IoCommand, IoError};
+
+#[derive(Clone)]
+pub struct Image {
+    capacity_bytes: u64,
+    base: Base,
+    deltas: Arc<Deltas>,
+}
+
+#[derive(Clone, Default)]
+struct Deltas {
+    chunks: BTreeMap<u64, Arc<Chunk>>,
+    /// The chunks that hold data in memory, oldest first.
+    resident_indexes: VecDeque<u64>,
+}
+
+impl Image {
+    /// Returns an image of zeros. `capacity_bytes` must be a multiple of 512.
+    pub fn new(capacity_bytes: u64) -> Self {
+        assert_eq!(capacity_bytes % SECTOR_BYTES as u64, 0, "capacity_bytes is unaligned");
+        Self { capacity_bytes, base: Base::Zeros, deltas: Arc::default() }
+    }
+
+    /// Uses a raw file, which must never change afterwards, as the base. Reads its allocated
+    /// extents once for the digest, so open it once and clone the result.
+    pub fn open_base(path: &Path) -> io::Result<Self> {
+        Self::open_base_with_progress(path, || ())
+    }
+
+    /// Like [`Self::open_base`], and calls `record_progress` after each chunk.
+    pub fn open_base_with_progress(path: &Path, record_progress: impl Fn()) -> io::Result<Self> {
+        let (base, capacity_bytes) = Base::open(path, record_progress)
+            .map_err(|error| flushline_device::add_path(path, error))?;
+        Ok(Self { capacity_bytes, base, deltas: Arc::default() })
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
+    /// The canonical path of the base file, if there is one.
+    pub fn base_path(&self) -> Option<&Path> {
+        self.base.path()
+    }
+
+    /// Fills `buffer`. The range must be aligned to 512 bytes and within the capacity.
+    pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        for (index, start, range) in self.split_range(offset, buffer.len()) {
+            match self.deltas.chunks.get(&index) {
+                Some(chunk) => chunk.read_at(&self.base, index, start, &mut buffer[range])?,
+                None => self.base.read_at(index, start, &mut buffer[range])?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores `data`. The range must be aligned to 512 bytes and within the capacity.
+    pub fn write_at(&mut self, offset: u64, data: &[u8]) {
+        let pieces = self.split_range(offset, data.len());
+        let deltas = Arc::make_mut(&mut self.deltas);
+        for (index, start, range) in pieces {
+            let chunk = Arc::make_mut(deltas.chunks.entry(index).or_default());
+            if !chunk.is_resident() {
+                deltas.resident_indexes.push_back(index);
+            }
+            chunk.write_at(start, &data[range]);
+        }
+    }
+
+    /// Returns a function of the capacity and the bytes alone. Hashes only the chunks that changed
+    /// since the previous call on this image or on a clone.
+    pub fn compute_digest(&self) -> io::Result<ImageDigest> {
+        let mut sum = self.base.hash_sum();
+        for (&index, chunk) in &self.deltas.chunks {
+            sum = sum.wrapping_add(chunk.compute_hash_difference(&self.base, index)?);
+        }
+        Ok(ImageDigest::new(self.capacity_bytes, sum))
+    }
+
+    /// Yields byte ranges outside which the image equals its base.
+    pub fn list_delta_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        let chunk_bytes = CHUNK_BYTES as u64;
+        self.deltas.chunks.keys().map(move |index| index * chunk_bytes..(index + 1) * chunk_bytes)
+    }
+
+    /// An upper bound of the delta bytes in memory.
+    pub fn resident_bytes(&self) -> u64 {
+        (self.deltas.resident_indexes.len() * CHUNK_BYTES) as u64
+    }
+
+    /// Moves the oldest deltas to `file` until at most `max_resident_bytes` remain in memory.
+    pub fn spill_deltas(&mut self, file: &SpillFile, max_resident_bytes: u64) -> io::Result<()> {
+        while self.resident_bytes() > max_resident_bytes {
+            let deltas = Arc::make_mut(&mut self.deltas);
+            let chunk = deltas.chunks.get_mut(&deltas.resident_indexes[0]);
+            let chunk = chunk.expect("a resident index has a chunk");
+            *chunk = Arc::new(chunk.spill_to(file)?);
+            deltas.resident_indexes.pop_front();
+        }
+        Ok(())
+    }
+
+    /// Writes the image as a sparse raw file. Replaces `path` atomically.
+    pub fn export_raw(&self, path: &Path) -> io::Result<()> {
+        if self.base_path().is_some() && path.canonicalize().ok().as_deref() == self.base_path() {
+            let message = format!("{} is the base of this image", path.display());
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        flushline_device::replace_file(path, |file: &mut File| {
+            file.set_len(self.capacity_bytes)?;
+            let mut indexes = self.base.list_allocated_chunks()?;
+            indexes.extend(self.deltas.chunks.keys());
+            indexes.into_iter().try_for_each(|index| {
+                file.write_all_at(&self.read_chunk(index)?, index * CHUNK_BYTES as u64)
+            })
+        })
+        .map_err(|error| flushline_device::add_path(path, error))
+    }
+
+    pub(crate) fn without_deltas(&self) -> Self {
+        Self { deltas: Arc::default(), ..self.clone() }
+    }
+
+    pub(crate) fn has_same_base(&self, other: &Self) -> bool {
+        self.capacity_bytes == other.capacity_bytes && self.base.hash_sum() == other.base.hash_sum()
+    }
+
+    /// Calls `visit` with the offset and the bytes of each extent that differs from `previous`.
+    pub(crate) fn visit_changes(
+        &self,
+        previous: &Self,
+        mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        assert!(self.has_same_base(previous), "previous has another base");
+        let (new_chunks, old_chunks) = (&self.deltas.chunks, &previous.deltas.chunks);
+        for index in new_chunks.keys().chain(old_chunks.keys()).collect::<BTreeSet<_>>() {
+            if new_chunks.get(index).map(Arc::as_ptr) == old_chunks.get(index).map(Arc::as_ptr) {
+                continue;
+            }
+            let (new, old) = (self.read_chunk(*index)?, previous.read_chunk(*index)?);
+            for run in chunk::find_differing_runs(&new, &old) {
+                visit(index * CHUNK_BYTES as u64 + run.start as u64, &new[run])?;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_chunk(&self, index: u64) -> io::Result<Vec<u8>> {
+        let offset = index * CHUNK_BYTES as u64;
+        let mut buffer = vec![0; (self.capacity_bytes - offset).min(CHUNK_BYTES as u64) as usize];
+        self.read_at(offset, &mut buffer)?;
+        Ok(buffer)
+    }
+
+    /// Yields the chunk index, the offset in the chunk and the range in the buffer of each piece.
+    fn split_range(
+        &self,
+        offset: u64,
+        length: usize,
+    ) -> impl Iterator<Item = (u64, usize, Range<usize>)> + use<> {
+        let end = offset + length as u64;
+        assert!(
+            end <= self.capacity_bytes && (offset | end).is_multiple_of(SECTOR_BYTES as u64),
+            "offset {offset}, length {length} is unaligned or out of range"
+        );
+        let chunk_bytes = CHUNK_BYTES as u64;
+        (offset / chunk_bytes..end.div_ceil(chunk_bytes)).map(move |index| {
+            let piece = offset.max(index * chunk_bytes)..end.min((index + 1) * chunk_bytes);
+            let range = (piece.start - offset) as usize..(piece.end - offset) as usize;
+            (index, (piece.start % chunk_bytes) as usize, range)
+        })
+    }
+}
+
+/// A disk without a cache: every write is durable at once.
+impl BlockDevice for Image {
+    fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
+    fn execute_command(&mut self, command: IoCommand) -> Result<Bytes, IoError> {
+        command.validate(AtomicUnit::Bytes512, self.capacity_bytes)?;
+        let mut buffer = Vec::new();
+        match command {
+            IoCommand::Read { offset, length } => {
+                buffer = vec![0; length as usize];
+                self.read_at(offset, &mut buffer)?;
+            }
+            IoCommand::Write { offset, data, .. } => self.write_at(offset, &data),
+            IoCommand::Flush => {}
+        }
+        Ok(buffer.into())
+    }
+}
+
+impl std::fmt::Debug for Image {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("Image")
+            .field("capacity_bytes", &self.capacity_bytes)
+            .field("base_path", &self.base_path())
+            .field("chunk_count", &self.deltas.chunks.len())
+            .finish()
+    }
+}

@@ -1,0 +1,121 @@
+//! The events of a history.
+
+use std::time::Duration;
+
+use flushline_protocol::{
+    ClientEvent, Lsn, NamespaceRecord, RecordKey, ReplicaId, ReplicaStatus, ServerEvent, ShardId,
+    Timestamp,
+};
+use serde::{Deserialize, Serialize};
+
+/// Who recorded a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Source {
+    Harness,
+    /// The simulated disk of a replica. A replica on a real file has no such stream.
+    Disk(ReplicaId),
+    /// The successive processes of a replica.
+    Server(ReplicaId),
+    /// The clients of one load process.
+    Clients(u32),
+    Scan(ReplicaId),
+    /// What an agent's audit of a replica's server and disk streams passes to the controller. Its
+    /// records are the checker's own, not [`Event`]s.
+    Audit(ReplicaId),
+}
+
+/// An output is timestamped before it leaves and an input after it arrives, so on one clock a cause
+/// is never later than its effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub time: Timestamp,
+    pub event: Event,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    Client(ClientEvent),
+    Server(ServerEvent),
+    Disk(DiskEvent),
+    Harness(HarnessEvent),
+    Scan(ScanEvent),
+}
+
+/// The writes and flushes of a simulated disk, in the order in which it saw them. Ids are positive
+/// and unique within the stream. Sectors are atomic units, and checksums are their CRC-32C.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskEvent {
+    WriteSubmitted {
+        id: u64,
+        sector: u64,
+        checksums: Vec<u32>,
+        fua: bool,
+        mark: Option<crate::LogMark>,
+    },
+    FlushSubmitted {
+        id: u64,
+    },
+    /// Recorded before the server can learn of the completion.
+    Completed {
+        id: u64,
+        is_success: bool,
+    },
+    /// The crashed image, for every sector written since the previous power loss or replacement.
+    PowerLost {
+        crash_id: u64,
+        sectors: Vec<SectorState>,
+    },
+    /// A labelled fault replaced the whole content with an empty or an old image.
+    Replaced,
+    /// A labelled fault damaged a sector. Its content is unspecified until it is durably rewritten.
+    Corrupted {
+        sector: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SectorState {
+    pub sector: u64,
+    /// The write that the sector is claimed to hold; 0 for its content at the last power-on.
+    pub write_id: u64,
+    /// Computed from the bytes of the crashed image.
+    pub checksum: u32,
+    /// Present if `write_id` is 0: computed from the bytes of the image at the last power-on.
+    pub initial_checksum: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HarnessEvent {
+    /// `shards` may be unavailable from now until the matching `FaultEnded`.
+    FaultStarted { fault_id: u32, description: String, shards: Vec<ShardId> },
+    /// One step of a fault, such as `power-off`, for explanations and timelines.
+    ActionApplied { fault_id: u32, replica: ReplicaId, action: String },
+    /// Every replica of the fault's shards has caught up.
+    FaultEnded { fault_id: u32 },
+    /// Taken after faults and load have ended and the cluster has had time to become idle.
+    FinalStatus { replica: ReplicaId, status: Box<ReplicaStatus> },
+    /// Across machines, a cause may appear up to `uncertainty` after its effect. The largest value
+    /// in the stream applies to the whole history.
+    ClocksCompared { uncertainty: Duration },
+    /// Some streams end early or are missing, for example because an agent was lost.
+    RecordsLost { reason: String },
+}
+
+/// The final scan reads every record of an idle replica, and reports how they differ from the
+/// initial namespace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScanEvent {
+    /// A record that the initial namespace lacks, or has with another value.
+    Changed(NamespaceRecord),
+    /// A record of the initial namespace that the replica lacks.
+    Missing(RecordKey),
+    Finished {
+        applied: Lsn,
+        record_count: u64,
+    },
+    /// Covers the records outside the namespace. It precedes `Finished`.
+    InternalDigest {
+        applied: Lsn,
+        digest: u64,
+    },
+}

@@ -1,0 +1,21 @@
+//! The records that the harness writes and the checker reads.
+//!
+//! A history is a set of streams. Each has one [`Source`] and is ordered by time.
+
+mod event;
+mod initial;
+mod log_mark;
+mod run_directory;
+mod stream;
+
+pub use event::*;
+pub use flushline_protocol::{
+    ClientEvent, Completion, EntryLabel, PageDigest, ReplyClass, Sent, ServerEvent,
+};
+pub use initial::InitialNamespace;
+pub use log_mark::LogMark;
+pub use run_directory::RunDirectory;
+pub use stream::{
+    HistoryReader, StreamCursor, StreamError, StreamErrorKind, StreamFollower, StreamReader,
+    StreamWriter,
+};

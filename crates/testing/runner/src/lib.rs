@@ -1,0 +1,25 @@
+//! The controller of a campaign on real processes.
+//!
+//! [`run_campaign`] deploys a cluster through its agents, connects the fault scheduler to them,
+//! checks the history while it is written, and returns the report. Agents end their processes when
+//! the controller's connection closes, so no way of ending the controller leaves one behind.
+
+mod action_order;
+mod controller;
+mod live_check;
+mod load_group;
+mod observer;
+mod preflight;
+mod progress;
+mod recorder;
+mod resources;
+mod run;
+mod watchdog;
+
+pub use live_check::check_finished_history;
+pub use preflight::Resources;
+pub use run::{RunOptions, run_campaign};
+pub use watchdog::RunLimits;
+
+/// The campaign that `flushline run` runs without a file.
+pub const EMBEDDED_CAMPAIGN: &str = include_str!("../../../../campaigns/smoke.toml");

@@ -1,0 +1,94 @@
+//! The load processes of a run, addressed as one.
+
+use flushline_agent::{AgentError, Deployment};
+use flushline_campaign::Campaign;
+use flushline_load_process::{LoadProcessConfig, LoadRequest, LoadStatus};
+use flushline_workload::{ConnectionMode, LoadShare};
+use rayon::prelude::*;
+
+/// Leaves a process the spare CPU time to catch up after a failover.
+const MAX_PER_CLIENT_OPS_PER_S: f64 = 15_000.0;
+const MAX_SHARED_OPS_PER_S: f64 = 80_000.0;
+/// For a process's files, and its standard streams.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 64;
+
+#[derive(Clone, Copy)]
+pub struct LoadGroup<'a> {
+    pub deployment: &'a Deployment,
+    pub process_count: u32,
+}
+
+impl LoadGroup<'_> {
+    pub fn spawn_processes(self, campaign: &Campaign) -> Result<(), AgentError> {
+        self.list_shares().par_bridge().try_for_each(|share| {
+            self.deployment.start_load(LoadProcessConfig {
+                seed: campaign.seed,
+                share,
+                namespace: campaign.namespace.clone(),
+                load: campaign.load.clone(),
+                phases: campaign.phases.clone(),
+                mutant: self.deployment.config().mutant,
+            })
+        })
+    }
+
+    /// Sends `request` to every process, and returns the sum of their statuses.
+    pub fn call_all(self, request: LoadRequest) -> Result<LoadStatus, AgentError> {
+        let requests = self.list_shares().map(|share| match request {
+            LoadRequest::KillClients { count, seed } => {
+                (share.index, LoadRequest::KillClients { count: share.divide_total(count), seed })
+            }
+            _ => (share.index, request),
+        });
+        let statuses = self.deployment.call_loads(requests)?;
+        Ok(LoadStatus {
+            counts: statuses.iter().map(|status| status.counts).sum(),
+            pending_count: statuses.iter().map(|status| status.pending_count).sum(),
+        })
+    }
+
+    fn list_shares(self) -> impl Iterator<Item = LoadShare> {
+        let count = self.process_count;
+        (0..count).map(move |index| LoadShare { index, count })
+    }
+}
+
+/// Returns the fewest processes that offer the peak rate, fit their connections within
+/// `descriptor_limit`, and use all `agent_count` agents evenly.
+pub fn count_load_processes(campaign: &Campaign, agent_count: usize, descriptor_limit: u64) -> u32 {
+    let load = &campaign.load;
+    let replica_count = campaign.cluster.list_replicas().count() as u64;
+    // Failovers make a client connect to every replica. The core has one more set of connections.
+    let group_limit = descriptor_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT) / replica_count;
+    let (max_rate, max_client_count) = match load.connections {
+        ConnectionMode::PerClient => (MAX_PER_CLIENT_OPS_PER_S, group_limit.max(2) - 1),
+        ConnectionMode::Shared => (MAX_SHARED_OPS_PER_S, u64::MAX),
+    };
+    let rate_minimum = (find_peak_rate(campaign) / max_rate).ceil() as u64;
+    let minimum = u64::from(load.clients).div_ceil(max_client_count).max(rate_minimum);
+    load.clients.min(minimum.next_multiple_of(agent_count.max(1) as u64) as u32)
+}
+
+pub fn find_peak_rate(campaign: &Campaign) -> f64 {
+    campaign
+        .phases
+        .iter()
+        .filter_map(|phase| phase.ops_per_s)
+        .fold(campaign.load.ops_per_s, f64::max)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn process_count_respects_descriptors_rate_and_agents() {
+        let text = include_str!("../../../../campaigns/nightly.toml");
+        let mut campaign = Campaign::parse_text("nightly", text, &[]).unwrap();
+        assert_eq!(count_load_processes(&campaign, 1, 20_000), 10);
+        assert_eq!(count_load_processes(&campaign, 1, 1 << 20), 6);
+        assert_eq!(count_load_processes(&campaign, 4, 1 << 20), 8);
+        campaign.load.clients = 2;
+        assert_eq!(count_load_processes(&campaign, 4, 1 << 20), 2);
+    }
+}

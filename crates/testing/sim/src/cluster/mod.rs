@@ -1,0 +1,353 @@
+//! A simulated cluster: replicas, drives, client cores and the network between them.
+//!
+//! Everything that happens is a function of the campaign, its seed and the calls made. The cluster
+//! knows nothing of workloads or fault schedules.
+
+mod faults;
+mod final_state;
+mod machine;
+mod network;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flushline_campaign::{
+    ActionId, Campaign, ClusterConfig, LatencyConfig, Observation, RunResults,
+};
+use flushline_client_core::{ClientCore, Config as ClientConfig, Output as ClientOutput};
+use flushline_consensus::NodeConfig;
+use flushline_dataset::Dataset;
+use flushline_dataset::load_shard;
+use flushline_disk::{AtomicUnit, Image};
+use flushline_drive::{Drive, DriveConfig, Latency};
+use flushline_history::{Event as HistoryEvent, HarnessEvent, RunDirectory, Source};
+use flushline_protocol::{
+    AdminReply, AdminRequest, ConnectionId, ReplicaId, ReplicaStatus, Timestamp,
+};
+use flushline_random::{Random, derive_seed};
+use flushline_replica::{Input, ReplicaConfig};
+
+use self::faults::PendingPowerLoss;
+use self::machine::{Machine, Process};
+use self::network::{Network, Packet};
+use crate::SimulationError;
+use crate::queue::{EventQueue, Timer};
+use crate::recorder::Recorder;
+
+const SEED_LABEL: u64 = u64::from_le_bytes(*b"simulate");
+/// The time that an iteration takes when its next deadline has already passed.
+const MIN_STEP: Duration = Duration::from_micros(5);
+/// Of reads and of writes into the cache.
+const TRANSFER_LATENCY: Latency =
+    Latency { median: Duration::from_micros(50), p99: Duration::from_micros(800) };
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(5);
+
+enum Event {
+    Arrival(Packet),
+    MachineTimer(ReplicaId),
+    ClientTimer(usize),
+    TriggerTimeout(ActionId),
+}
+
+#[derive(Debug)]
+pub enum ClusterEvent<T> {
+    /// An output for the application; never a message or a record.
+    Client { core_index: usize, output: ClientOutput<T> },
+    /// An action finished, or a process exited or panicked.
+    Observation(Observation),
+}
+
+/// `T` is the context that the caller attaches to each operation.
+pub struct Cluster<T> {
+    config: ClusterConfig,
+    dataset: Arc<Dataset>,
+    queue: EventQueue<Event>,
+    random: Random,
+    network: Network,
+    machines: Vec<Machine>,
+    /// Each core stands for a client process, with its own knowledge of the leaders.
+    client_cores: Vec<(ClientCore<T>, Timer)>,
+    are_clients_stopped: bool,
+    pending_power_losses: Vec<PendingPowerLoss>,
+    /// Each admin request has its own connection. Their ids count down from the maximum.
+    admin_request_count: u64,
+    admin_reply: Option<(ConnectionId, AdminReply)>,
+    pub(crate) recorder: Recorder,
+    events: VecDeque<ClusterEvent<T>>,
+}
+
+impl<T> Cluster<T> {
+    /// Loads `dataset` and starts every replica. Of the resolved `campaign` it uses the seed and the
+    /// sections `[cluster]`, `[disk]`, `[store]` and `[network]`. `output_directory` must exist.
+    pub fn new(
+        campaign: &Campaign,
+        dataset: Arc<Dataset>,
+        output_directory: Option<RunDirectory>,
+    ) -> Result<Self, SimulationError> {
+        if let Some(directory) = &output_directory {
+            std::fs::write(directory.campaign_path(), campaign.to_toml())?;
+        }
+        let mut random = Random::new(derive_seed(campaign.seed, SEED_LABEL));
+        let mut cluster = Self {
+            config: campaign.cluster,
+            queue: EventQueue::new(),
+            network: Network::new(to_latency(campaign.network.latency_ms), &mut random),
+            machines: build_machines(campaign, &dataset, &mut random)?,
+            random,
+            client_cores: Vec::new(),
+            are_clients_stopped: false,
+            pending_power_losses: Vec::new(),
+            admin_request_count: 0,
+            admin_reply: None,
+            recorder: Recorder::new(campaign, dataset.clone(), output_directory),
+            dataset,
+            events: VecDeque::new(),
+        };
+        campaign.cluster.list_replicas().for_each(|id| cluster.start_process(id, Vec::new()));
+        Ok(cluster)
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.queue.now()
+    }
+
+    /// Adds a client process that records its operations, and returns its index.
+    pub fn add_client_core(&mut self, config: ClientConfig) -> usize {
+        let core = ClientCore::new(ClientConfig { is_recording: true, ..config });
+        self.client_cores.push((core, Timer::default()));
+        self.client_cores.len() - 1
+    }
+
+    /// Lets `function` open sessions and submit operations, then sends what the core emitted.
+    pub fn call_client_core<R>(
+        &mut self,
+        core_index: usize,
+        function: impl FnOnce(Timestamp, &mut ClientCore<T>) -> R,
+    ) -> R {
+        let now = self.now();
+        let result = function(now, &mut self.client_cores[core_index].0);
+        while let Some(output) = self.client_cores[core_index].0.poll_output() {
+            match output {
+                ClientOutput::Send { route, message } => {
+                    let process_number = self.get_machine(route.replica).process_number;
+                    let connection = self.network.connect_route(core_index, route, process_number);
+                    self.send_packet(Packet::ToServer { connection, message });
+                }
+                ClientOutput::Record(event) => {
+                    let source = Source::Clients(core_index as u32);
+                    self.recorder.record_event(now, source, HistoryEvent::Client(event));
+                }
+                output => self.events.push_back(ClusterEvent::Client { core_index, output }),
+            }
+        }
+        let (core, timer) = &mut self.client_cores[core_index];
+        if let Some(deadline) = core.next_deadline() {
+            timer.arm(
+                &mut self.queue,
+                deadline.max(now + MIN_STEP),
+                Event::ClientTimer(core_index),
+            );
+        }
+        result
+    }
+
+    /// Closes every connection of a client core. It reconnects when it next sends.
+    pub fn close_client_connections(&mut self, core_index: usize) {
+        for id in self.network.list_open_connections(|it| it.core_index == core_index) {
+            self.send_packet(Packet::ClientClose(id));
+            self.disconnect_client(id);
+        }
+    }
+
+    /// Counts the unresolved operations of all client cores.
+    pub fn count_pending_operations(&self) -> usize {
+        self.client_cores.iter().map(|(core, _)| core.pending_count()).sum()
+    }
+
+    /// Runs until the next event for the caller. Returns `None` once the clock reaches `deadline`.
+    pub fn run_until(&mut self, deadline: Timestamp) -> Option<ClusterEvent<T>> {
+        while self.events.is_empty() && self.run_next_event(deadline) {}
+        self.events.pop_front()
+    }
+
+    /// Takes no time and has no effect. A process that is paused or not running has no status.
+    pub fn get_status(&self, replica: ReplicaId, with_details: bool) -> Option<ReplicaStatus> {
+        let process = self.get_machine(replica).process.as_ref().filter(|it| !it.is_paused)?;
+        Some(process.replica.get_status(self.now() + process.clock_offset, with_details))
+    }
+
+    /// Runs until the reply, or returns `None` after a timeout. Events that occur meanwhile wait
+    /// for [`Self::run_until`].
+    pub fn call_admin(&mut self, replica: ReplicaId, request: AdminRequest) -> Option<AdminReply> {
+        self.get_process_mut(replica)?;
+        let deadline = self.now() + ADMIN_TIMEOUT;
+        let connection = self.send_admin_request(replica, request);
+        loop {
+            let reply = self.admin_reply.take_if(|(id, _)| *id == connection);
+            if reply.is_some() || !self.run_next_event(deadline) {
+                return reply.map(|(_, reply)| reply);
+            }
+        }
+    }
+
+    pub fn record_harness_event(&mut self, event: HarnessEvent) {
+        self.recorder.record_event(self.now(), Source::Harness, HistoryEvent::Harness(event));
+    }
+
+    /// Returns the check, the crashes, the fired crash points, the trace digest and any errors.
+    pub fn finish(self) -> RunResults {
+        self.recorder.finish()
+    }
+
+    fn get_machine(&self, replica: ReplicaId) -> &Machine {
+        &self.machines[self.config.to_flat_index(replica)]
+    }
+
+    fn get_machine_mut(&mut self, replica: ReplicaId) -> &mut Machine {
+        &mut self.machines[self.config.to_flat_index(replica)]
+    }
+
+    fn get_process_mut(&mut self, replica: ReplicaId) -> Option<&mut Process> {
+        self.get_machine_mut(replica).process.as_deref_mut()
+    }
+
+    /// The request bypasses the network and takes effect at once, unless the process is paused.
+    fn send_admin_request(&mut self, replica: ReplicaId, request: AdminRequest) -> ConnectionId {
+        let connection = ConnectionId(u64::MAX - self.admin_request_count);
+        self.admin_request_count += 1;
+        self.get_process_mut(replica).expect("the process runs").busy_until = self.now();
+        self.deliver_input(replica, Input::Admin { connection, request });
+        connection
+    }
+
+    fn send_packet(&mut self, packet: Packet) {
+        self.recorder.trace_value(self.now(), &packet);
+        self.network.send_packet(&mut self.queue, packet);
+    }
+
+    /// Returns false if no event is due by `deadline`.
+    fn run_next_event(&mut self, deadline: Timestamp) -> bool {
+        let Some(event) = self.queue.pop_event(deadline) else { return false };
+        let now = self.now();
+        match event {
+            Event::ClientTimer(_)
+            | Event::Arrival(Packet::ToClient { .. } | Packet::ClientReset(_))
+                if self.are_clients_stopped => {}
+            Event::Arrival(packet) => self.handle_arrival(packet),
+            Event::MachineTimer(replica) => {
+                if self.get_machine_mut(replica).timer.take_expiry(now) {
+                    self.run_machine(replica);
+                }
+            }
+            Event::ClientTimer(core_index) => {
+                if self.client_cores[core_index].1.take_expiry(now) {
+                    self.call_client_core(core_index, |now, core| core.advance(now));
+                }
+            }
+            Event::TriggerTimeout(id) => self.handle_trigger_timeout(id),
+        }
+        true
+    }
+
+    /// A machine without power is silent; one without the process answers with a reset.
+    fn handle_arrival(&mut self, packet: Packet) {
+        match packet {
+            Packet::ToServer { connection: id, message } => {
+                let connection = self.network.get_connection(id);
+                let machine = self.get_machine(connection.route.replica);
+                if machine.is_running(connection.process_number) {
+                    let input = Input::Client { connection: id, message };
+                    self.deliver_input(connection.route.replica, input);
+                } else if machine.drive.get_status().is_powered {
+                    self.send_packet(Packet::ClientReset(id));
+                }
+            }
+            Packet::Peer { from, to, message } => {
+                let machine = self.get_machine(to);
+                if machine.process.is_some() {
+                    self.deliver_input(to, Input::Peer { from, message });
+                } else if machine.drive.get_status().is_powered {
+                    self.send_packet(Packet::PeerReset { from: to, to: from });
+                }
+            }
+            Packet::PeerReset { from, to } => {
+                if self.get_machine(to).process.is_some() {
+                    self.deliver_input(to, Input::PeerReset(from));
+                }
+            }
+            Packet::ToClient { connection: id, message } => {
+                let connection = self.network.get_connection(id);
+                if connection.is_open {
+                    self.call_client_core(connection.core_index, |now, core| {
+                        core.handle_message(now, connection.route, message);
+                    });
+                }
+            }
+            Packet::ClientReset(id) => self.disconnect_client(id),
+            Packet::ClientClose(id) => {
+                let replica = self.network.get_connection(id).route.replica;
+                let process_number = self.network.close_server_end(id);
+                if self.get_machine(replica).is_running(process_number) {
+                    self.deliver_input(replica, Input::ConnectionClosed(id));
+                }
+            }
+        }
+    }
+
+    fn disconnect_client(&mut self, id: ConnectionId) {
+        let connection = self.network.get_connection(id);
+        if connection.is_open {
+            self.network.close_client_end(id);
+            self.call_client_core(connection.core_index, |now, core| {
+                core.handle_disconnect(now, connection.route);
+            });
+        }
+    }
+}
+
+fn to_latency(config: LatencyConfig) -> Latency {
+    Latency::from_millis(config.median, config.p99)
+}
+
+fn build_machines(
+    campaign: &Campaign,
+    dataset: &Dataset,
+    random: &mut Random,
+) -> Result<Vec<Machine>, SimulationError> {
+    let ClusterConfig { shards: shard_count, replicas: replica_count } = campaign.cluster;
+    let store = campaign.build_store_config();
+    let mut machines = Vec::new();
+    for shard in campaign.cluster.list_shards() {
+        let mut image = Image::new(store.capacity_bytes);
+        load_shard(dataset, shard, &mut image, store, random.next_u64())?;
+        let preferred_leader = shard.get_preferred_leader(replica_count);
+        for replica in campaign.cluster.list_shard_replicas(shard) {
+            let drive = DriveConfig {
+                atomic_unit: AtomicUnit::try_from(u64::from(store.sector_bytes))
+                    .expect("the campaign is valid"),
+                flush_latency: to_latency(campaign.disk.flush_latency_ms),
+                transfer_latency: TRANSFER_LATENCY,
+                seed: random.next_u64(),
+            };
+            let node = NodeConfig {
+                preferred_leader,
+                ..NodeConfig::new(replica.index, replica_count, 0, store)
+            };
+            machines.push(Machine {
+                drive: Drive::new(drive, image.clone()),
+                config: ReplicaConfig {
+                    shard,
+                    shard_count,
+                    batching_delay: Duration::ZERO,
+                    is_test: true,
+                    node,
+                },
+                process: None,
+                process_number: 0,
+                timer: Timer::default(),
+            });
+        }
+    }
+    Ok(machines)
+}

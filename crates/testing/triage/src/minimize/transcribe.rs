@@ -1,0 +1,265 @@
+//! Translates the inputs of a simulated run into the steps of a scenario.
+//!
+//! Credentials, client clocks, attribute values and page limits are not translated.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use flushline_campaign::{Action, Campaign, DiskContent};
+use flushline_dataset::Dataset;
+use flushline_protocol::{
+    Durability, EndpointSet, FileKind, InodeId, NamespaceRecord, NetworkRule, Operation, ReplicaId,
+    Timestamp,
+};
+use flushline_sim::{InputTrace, RunInput};
+
+use crate::minimize::script::{Command, Script, Step, Word};
+
+/// The targets of a network fault, and its command.
+type NetworkFault = (Vec<ReplicaId>, String);
+
+#[derive(Default)]
+struct Transcriber {
+    steps: Vec<Step>,
+    /// Since the last step.
+    delay_us: u64,
+    parents: BTreeMap<InodeId, InodeId>,
+    network_faults: BTreeSet<NetworkFault>,
+}
+
+/// `campaign` is resolved for the seed that produced `inputs`.
+pub fn transcribe_inputs(campaign: &Campaign, inputs: InputTrace, end_time: Timestamp) -> Script {
+    let mut transcriber = Transcriber::default();
+    transcriber.add_initial_namespace(campaign);
+    let mut previous_time_us = None;
+    for (time, input) in inputs.0.into_iter().take_while(|(time, _)| *time <= end_time) {
+        let time_us = time.0 / 1000;
+        transcriber.delay_us += time_us - previous_time_us.replace(time_us).unwrap_or(time_us);
+        transcriber.add_input(input);
+    }
+    transcriber.delay_us += previous_time_us.map_or(0, |time_us| end_time.0 / 1000 - time_us);
+    transcriber.add_step(Command::End);
+    let Transcriber { steps, parents, .. } = transcriber;
+    let settings = list_settings(campaign);
+    Script { seed: 0, cluster: campaign.cluster, settings, steps, parents: Arc::new(parents) }
+}
+
+fn list_settings(campaign: &Campaign) -> Vec<String> {
+    let table = toml::Table::try_from(campaign).expect("a campaign is a TOML table");
+    let mut settings =
+        vec![format!("load.operation_deadline_s={}", campaign.load.operation_deadline_s)];
+    for section in ["disk", "store", "network"] {
+        let keys = table[section].as_table().expect("a section is a TOML table");
+        settings.extend(keys.iter().map(|(key, value)| format!("{section}.{key}={value}")));
+    }
+    settings
+}
+
+impl Transcriber {
+    fn add_step(&mut self, command: Command) {
+        let delay_us = std::mem::take(&mut self.delay_us);
+        self.steps.push(Step { delay_us, command: Arc::new(command) });
+    }
+
+    fn add_fault(&mut self, replicas: &[ReplicaId], text: &str) {
+        replicas.iter().for_each(|&replica| self.add_step(Command::Fault(replica, text.into())));
+    }
+
+    /// As steps, the initial namespace is reduced too, and no longer depends on the seed.
+    fn add_initial_namespace(&mut self, campaign: &Campaign) {
+        let dataset = Dataset::new(&campaign.namespace, campaign.cluster.shards, campaign.seed);
+        let mut entries = BTreeMap::<_, Vec<_>>::new();
+        for record in campaign.cluster.list_shards().flat_map(|it| dataset.stream_records(it)) {
+            if let NamespaceRecord::Entry { parent, entry } = record {
+                entries.entry(parent).or_default().push(entry);
+            }
+        }
+        let mut directories = vec![InodeId::ROOT];
+        while let Some(parent) = directories.pop() {
+            for entry in entries.remove(&parent).unwrap_or_default() {
+                let (name, id, mode) = (entry.name, entry.child.id, 0);
+                let words = self.translate_operation(match entry.child.kind {
+                    FileKind::Directory => {
+                        directories.push(id);
+                        Operation::Mkdir { parent, name, id, mode }
+                    }
+                    kind => Operation::Create { parent, name, id, kind, mode, device: 0 },
+                });
+                self.add_step(Command::Setup(words));
+            }
+        }
+    }
+
+    fn add_input(&mut self, input: RunInput) {
+        match input {
+            RunInput::Operation { client, operation, durability } => {
+                let mut words = vec![to_word("try")];
+                words.extend(self.translate_operation(operation));
+                words.extend((durability == Durability::Async).then(|| to_word("--async")));
+                self.add_step(Command::Client(client, words));
+            }
+            RunInput::Fsync(client) => {
+                self.add_step(Command::Client(client, vec![to_word("try fsync")]))
+            }
+            RunInput::ClientDeath(client) => {
+                self.add_step(Command::Client(client, vec![to_word("die")]))
+            }
+            RunInput::Action(Action::SetNetworkRules(rules)) => {
+                let faults = translate_network_rules(&rules);
+                let previous_faults = std::mem::replace(&mut self.network_faults, faults.clone());
+                for (replicas, _) in previous_faults.difference(&faults) {
+                    self.add_fault(replicas, "restore-network");
+                }
+                for (replicas, text) in faults.difference(&previous_faults) {
+                    self.add_fault(replicas, text);
+                }
+            }
+            RunInput::Action(action) => {
+                if let Some(text) = translate_action(&action) {
+                    let mut replicas = action.replicas().to_vec();
+                    if let Action::TransferLeadership { to, .. } = action {
+                        replicas[0].index = to;
+                    }
+                    self.add_fault(&replicas, &text);
+                }
+            }
+        }
+    }
+
+    fn translate_operation(&mut self, operation: Operation) -> Vec<Word> {
+        use Operation::*;
+        use Word::{Entry, Inode, NewEntry};
+        let command = to_word(operation.kind());
+        let format_shard = |shard| to_word(format!("--shard {shard}"));
+        match operation {
+            Lookup { parent, name } | Unlink { parent, name } | Rmdir { parent, name } => {
+                vec![command, Entry((parent, name))]
+            }
+            Getattr { inode }
+            | Readlink { inode }
+            | Listxattr { inode }
+            | Open { inode, .. }
+            | Close { inode, .. } => vec![command, Inode(inode)],
+            Readdir { directory, .. } | Watch { directory } => vec![command, Inode(directory)],
+            // Scenarios lack these two, so another read of the same inode stands for them.
+            LookupParent { directory } | Unwatch { directory } => {
+                vec![to_word("getattr"), Inode(directory)]
+            }
+            Getxattr { inode, .. } | Removexattr { inode, .. } => {
+                vec![command, Inode(inode), to_word("user.key")]
+            }
+            Setxattr { inode, .. } => vec![command, Inode(inode), to_word("user.key value")],
+            Setattr { inode, changes } => {
+                vec![
+                    command,
+                    Inode(inode),
+                    to_word(format!("--mode {:o}", changes.mode.unwrap_or(0o700))),
+                ]
+            }
+            Statfs { shard } | GrantIds { shard, .. } => vec![command, format_shard(shard)],
+            Fsync { .. } => vec![command],
+            Create { parent, name, id, .. } => vec![command, NewEntry((parent, name), id)],
+            Mkdir { parent, name, id, .. } => {
+                // A reused id must not form a cycle.
+                self.parents.entry(parent).or_insert(InodeId::ROOT);
+                self.parents.entry(id).or_insert(parent);
+                vec![command, NewEntry((parent, name), id), format_shard(id.shard())]
+            }
+            Symlink { parent, name, id, .. } => {
+                vec![command, NewEntry((parent, name), id), to_word("target")]
+            }
+            Link { parent, name, inode } => vec![command, Inode(inode), Entry((parent, name))],
+            Rename { parent, name, new_parent, new_name, no_replace } => {
+                let mut words = vec![command, Entry((parent, name)), Entry((new_parent, new_name))];
+                words.extend(no_replace.then(|| to_word("--no-replace")));
+                words
+            }
+        }
+    }
+}
+
+fn to_word(text: impl ToString) -> Word {
+    Word::Text(text.to_string())
+}
+
+fn format_option(name: &str, value: Option<impl std::fmt::Display>) -> String {
+    value.map_or_else(String::new, |value| format!(" --{name} {value}"))
+}
+
+fn translate_action(action: &Action) -> Option<String> {
+    Some(match action {
+        Action::PowerOff { strategy, seed, .. } => {
+            format!("power-off{} --seed {seed}", format_option("strategy", *strategy))
+        }
+        Action::PowerOn { disk, crash_points, .. } => {
+            let disk_option = match disk {
+                DiskContent::Same => "",
+                DiskContent::Empty => " --empty-disk",
+                DiskContent::Old => " --old-disk",
+            };
+            format!("power-on{disk_option}{}", format_option("freeze-at", crash_points.first()))
+        }
+        Action::ArmCrashPoints { crash_points, participant, .. } => {
+            format!(
+                "freeze --at {}{}",
+                crash_points.first()?,
+                format_option("participant", *participant)
+            )
+        }
+        Action::SetDiskFull { is_full: true, .. } => "fill-disk".into(),
+        Action::SetDiskFull { is_full: false, .. } => "free-disk".into(),
+        Action::JumpClock { forward, .. } => format!("jump-clock {}", forward.as_millis()),
+        Action::TransferLeadership { .. } => "lead".into(),
+        Action::Kill(_)
+        | Action::Pause(_)
+        | Action::Resume(_)
+        | Action::Freeze(_)
+        | Action::Thaw(_)
+        | Action::StallFlush(_)
+        | Action::ResumeFlush(_)
+        | Action::FailFlush(_)
+        | Action::SaveDisk(_)
+        | Action::CorruptBlock { .. } => <&str>::from(action).into(),
+        Action::SetNetworkRules(_)
+        | Action::SkewClientClocks { .. }
+        | Action::KillClients { .. } => return None,
+    })
+}
+
+/// The scheduler gives one fault a rule for each direction and for each kind of peer.
+fn translate_network_rules(rules: &[NetworkRule]) -> BTreeSet<NetworkFault> {
+    let mut faults = BTreeMap::<_, Vec<_>>::new();
+    for rule in rules {
+        if let (EndpointSet::Replicas(targets), peer) | (peer, EndpointSet::Replicas(targets)) =
+            (&rule.from, &rule.to)
+        {
+            let effect = (rule.loss_percent, rule.duplicate_percent, rule.max_delay.as_millis());
+            faults.entry((targets, effect)).or_default().push((peer, *peer == rule.to));
+        }
+    }
+    let faults = faults.into_iter().map(|((targets, effect), links)| {
+        let affects_clients = links.iter().any(|(peer, _)| **peer == EndpointSet::Clients);
+        let is_within_shard =
+            links.iter().any(|(peer, _)| matches!(peer, EndpointSet::ShardPeers(_)));
+        let has_direction =
+            |expected| links.iter().any(|&(_, is_outgoing)| is_outgoing == expected);
+        let format_flag = |is_set, flag| if is_set { flag } else { "" };
+        let text = match effect {
+            (100, ..) => [
+                "partition",
+                format_flag(!has_direction(false), " --one-way"),
+                format_flag(!has_direction(true), " --inbound"),
+                format_flag(affects_clients, " --clients"),
+                format_flag(is_within_shard, " --within-shard"),
+            ]
+            .concat(),
+            (loss, duplicate, delay) => format!(
+                "degrade-network --loss-percent {loss} --duplicate-percent {duplicate} \
+                 --max-delay-ms {delay}{}",
+                format_flag(!affects_clients, " --peers-only")
+            ),
+        };
+        (targets.clone(), text)
+    });
+    faults.collect()
+}
