@@ -4,6 +4,7 @@
 
 mod admin;
 mod client;
+mod cluster_map;
 pub mod codec;
 mod consensus;
 mod errno;
@@ -19,6 +20,7 @@ mod time;
 
 pub use admin::*;
 pub use client::*;
+pub use cluster_map::*;
 pub use consensus::*;
 pub use errno::*;
 pub use event::*;

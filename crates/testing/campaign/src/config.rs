@@ -5,7 +5,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use flushline_dataset::{ConfigError, NamespaceConfig, check_range};
-use flushline_protocol::{Errno, MAX_SHARD_COUNT, OperationKind, ReplicaId, ReplicaIndex, ShardId};
+pub use flushline_protocol::ClusterConfig;
+use flushline_protocol::{Errno, MAX_SHARD_COUNT, OperationKind};
 use flushline_store::StoreConfig;
 use flushline_workload::{LoadConfig, PhaseConfig, RenamePattern};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -36,38 +37,6 @@ pub struct Campaign {
     pub require: Requirements,
     /// Maps a dotted key to the values among which each seed chooses; see [`Campaign::resolve`].
     pub vary: BTreeMap<String, Vec<toml::Value>>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ClusterConfig {
-    pub shards: u16,
-    pub replicas: u8,
-}
-
-impl Default for ClusterConfig {
-    fn default() -> Self {
-        Self { shards: 3, replicas: 3 }
-    }
-}
-
-impl ClusterConfig {
-    pub fn list_shards(self) -> impl Iterator<Item = ShardId> {
-        (0..self.shards).map(ShardId)
-    }
-
-    pub fn list_shard_replicas(self, shard: ShardId) -> impl Iterator<Item = ReplicaId> {
-        (0..self.replicas).map(move |index| ReplicaId { shard, index: ReplicaIndex(index) })
-    }
-
-    pub fn list_replicas(self) -> impl Iterator<Item = ReplicaId> {
-        self.list_shards().flat_map(move |shard| self.list_shard_replicas(shard))
-    }
-
-    /// The index of `replica` in [`Self::list_replicas`].
-    pub fn to_flat_index(self, replica: ReplicaId) -> usize {
-        usize::from(replica.shard.0) * usize::from(self.replicas) + usize::from(replica.index.0)
-    }
 }
 
 /// A log-normal distribution, in milliseconds.

@@ -1,0 +1,194 @@
+//! The members of every shard and their addresses.
+//!
+//! The map is a routing hint: each shard's own log decides its membership, so a stale map costs
+//! time and never a right answer. Every node holds a copy. A member's record has one writer and a
+//! version, and a removal is final, so [`ClusterMap::merge`] brings copies to the same value in
+//! whichever order they meet.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ReplicaId, ReplicaIndex, ShardId};
+
+/// The size of a cluster. Its methods list the members with which the cluster is created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub shards: u16,
+    pub replicas: u8,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        Self { shards: 3, replicas: 3 }
+    }
+}
+
+impl ClusterConfig {
+    pub fn list_shards(self) -> impl Iterator<Item = ShardId> {
+        (0..self.shards).map(ShardId)
+    }
+
+    pub fn list_shard_replicas(self, shard: ShardId) -> impl Iterator<Item = ReplicaId> {
+        (0..self.replicas).map(move |index| ReplicaId { shard, index: ReplicaIndex(index) })
+    }
+
+    pub fn list_replicas(self) -> impl Iterator<Item = ReplicaId> {
+        self.list_shards().flat_map(move |shard| self.list_shard_replicas(shard))
+    }
+
+    /// The index of `replica` in [`Self::list_replicas`].
+    pub fn to_flat_index(self, replica: ReplicaId) -> usize {
+        usize::from(replica.shard.0) * usize::from(self.replicas) + usize::from(replica.index.0)
+    }
+}
+
+/// The order is that of a merge: the greater record wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MemberRecord {
+    pub is_removed: bool,
+    /// Counts the changes of `address`.
+    pub version: u32,
+    pub address: SocketAddr,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    config: ClusterConfig,
+    records: BTreeMap<ReplicaId, MemberRecord>,
+}
+
+impl ClusterMap {
+    /// Returns the map of a new cluster.
+    pub fn new(
+        config: ClusterConfig,
+        mut get_address: impl FnMut(ReplicaId) -> SocketAddr,
+    ) -> Self {
+        let mut map = Self { config, records: BTreeMap::new() };
+        config.list_replicas().for_each(|replica| map.set_address(replica, get_address(replica)));
+        map
+    }
+
+    /// Returns the map of a new cluster whose network needs no addresses.
+    pub fn without_addresses(config: ClusterConfig) -> Self {
+        Self::new(config, |_| ([0; 4], 0).into())
+    }
+
+    pub fn config(&self) -> ClusterConfig {
+        self.config
+    }
+
+    pub fn shard_count(&self) -> u16 {
+        self.config.shards
+    }
+
+    /// The number of copies that each shard should have. Member indexes may exceed it.
+    pub fn replica_count(&self) -> u8 {
+        self.config.replicas
+    }
+
+    /// Returns the number of changes since the cluster was created that this copy contains.
+    pub fn get_epoch(&self) -> u64 {
+        let count_changes = |(replica, record): (ReplicaId, MemberRecord)| {
+            let is_added = replica.index.0 >= self.config.replicas;
+            u64::from(is_added) + u64::from(record.version) + u64::from(record.is_removed)
+        };
+        self.list_records().map(count_changes).sum()
+    }
+
+    /// Returns `None` for a member that is unknown or removed.
+    pub fn get_address(&self, replica: ReplicaId) -> Option<SocketAddr> {
+        self.records.get(&replica).filter(|record| !record.is_removed).map(|record| record.address)
+    }
+
+    pub fn is_removed(&self, replica: ReplicaId) -> bool {
+        self.records.get(&replica).is_some_and(|record| record.is_removed)
+    }
+
+    /// Lists the current members of `shard` in ascending order, voters and learners alike.
+    pub fn list_members(&self, shard: ShardId) -> impl Iterator<Item = ReplicaId> + Clone {
+        let [first, last] =
+            [0, u8::MAX].map(|index| ReplicaId { shard, index: ReplicaIndex(index) });
+        let records = self.records.range(first..=last);
+        records.filter(|(_, record)| !record.is_removed).map(|(&replica, _)| replica)
+    }
+
+    /// Returns the member after `replica` in its shard, or the first one after the last.
+    pub fn get_next_member(&self, replica: ReplicaId) -> ReplicaId {
+        let mut members = self.list_members(replica.shard);
+        members.clone().find(|&member| member > replica).or(members.next()).unwrap_or(replica)
+    }
+
+    /// Lists the current members of all shards.
+    pub fn list_replicas(&self) -> impl Iterator<Item = (ReplicaId, SocketAddr)> {
+        let records = self.list_records().filter(|(_, record)| !record.is_removed);
+        records.map(|(replica, record)| (replica, record.address))
+    }
+
+    /// Includes removed members.
+    pub fn list_records(&self) -> impl Iterator<Item = (ReplicaId, MemberRecord)> {
+        self.records.iter().map(|(&replica, &record)| (replica, record))
+    }
+
+    /// Adds `replica` or moves it. Has no effect on a removed member.
+    pub fn set_address(&mut self, replica: ReplicaId, address: SocketAddr) {
+        let previous = self.records.get(&replica);
+        let version = previous
+            .map_or(0, |record| record.version.saturating_add((record.address != address).into()));
+        self.merge_record(replica, MemberRecord { is_removed: false, version, address });
+    }
+
+    /// Call it only once the shard has committed the removal.
+    pub fn remove_member(&mut self, replica: ReplicaId) {
+        self.records.entry(replica).and_modify(|record| record.is_removed = true);
+    }
+
+    /// Takes every record that is newer in `other`. Returns whether there was one.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let records = other.list_records();
+        records.filter(|&(replica, record)| self.merge_record(replica, record)).count() > 0
+    }
+
+    /// Returns whether `record` belongs to a shard of the cluster and is newer than the known one.
+    pub fn merge_record(&mut self, replica: ReplicaId, record: MemberRecord) -> bool {
+        let is_newer =
+            replica.shard.0 < self.config.shards && Some(&record) > self.records.get(&replica);
+        if is_newer {
+            self.records.insert(replica, record);
+        }
+        is_newer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_replica(index: u8) -> ReplicaId {
+        ReplicaId { shard: ShardId(1), index: ReplicaIndex(index) }
+    }
+
+    #[test]
+    fn copies_converge_in_any_order_and_a_removal_is_final() {
+        let mut copies = [(); 3].map(|()| ClusterMap::without_addresses(ClusterConfig::default()));
+        copies[0].set_address(get_replica(3), ([10, 0, 0, 3], 1).into());
+        copies[1].remove_member(get_replica(1));
+        copies[2].set_address(get_replica(1), ([10, 0, 0, 1], 1).into());
+        copies[2].set_address(get_replica(2), ([10, 0, 0, 2], 1).into());
+        let results = [[0, 1, 2], [2, 1, 0], [1, 2, 0]].map(|[first, second, third]| {
+            let mut map = copies[first].clone();
+            assert!(map.merge(&copies[second]) && map.merge(&copies[third]));
+            assert!(!map.merge(&copies[first]));
+            map
+        });
+        assert!(results.iter().all(|map| *map == results[0]));
+        let map = &results[0];
+        assert!(map.list_members(ShardId(1)).eq([0, 2, 3].map(get_replica)));
+        assert_eq!(map.get_address(get_replica(2)), Some(([10, 0, 0, 2], 1).into()));
+        assert_eq!(map.get_epoch(), 3);
+        let successors = [0, 1, 3].map(|index| map.get_next_member(get_replica(index)));
+        assert_eq!(successors, [2, 2, 0].map(get_replica));
+    }
+}
