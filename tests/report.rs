@@ -11,7 +11,7 @@ use flushline_checker::{Actor, Rule, Step, Violation};
 use flushline_history::RunDirectory;
 use tempfile::TempDir;
 
-const MARKUP_NAME: &str = "\"><img src=x onerror=alert(1)><script>]]>&amp;";
+const MARKUP_NAME: &str = "\"><img src=x onerror=alert(1)><script>]]>&amp;\0\x1b[\u{85}\u{ffff}";
 const CHROMIUM_FLAGS: &str = "--headless --disable-gpu --disable-quic --no-first-run \
     --disable-background-networking --disable-component-update --disable-sync --dump-dom";
 
@@ -51,6 +51,8 @@ fn write_markup_reports() -> TempDir {
 #[track_caller]
 fn assert_name_is_text(document: &str) {
     assert!(document.contains("&lt;img src=x onerror=alert(1)&gt;&lt;script&gt;]]&gt;&amp;amp;"));
+    assert!(document.contains(r"\u{0}\u{1b}[\u{85}\u{ffff}"));
+    assert!(!document.contains(['\0', '\x1b', '\u{85}', '\u{ffff}']));
     assert!(!document.contains("<img") && !document.contains("<script"));
 }
 

@@ -1,6 +1,7 @@
 //! One test case for the harness, for each promise and for each requirement. Some case fails
 //! exactly if the verdict is not `pass`.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use flushline_campaign::Report;
@@ -8,12 +9,13 @@ use flushline_faults::Promise;
 use quick_junit::{NonSuccessKind, TestCase, TestCaseStatus, TestSuite};
 use strum::IntoEnumIterator;
 
-use crate::{PromiseVerdict, evaluate_promise};
+use crate::{PromiseVerdict, escape_control_characters, evaluate_promise};
 
 pub fn build_junit_report(report: &Report) -> quick_junit::Report {
-    let mut suite = TestSuite::new(format!("flushline {}", report.campaign).trim_end());
+    let campaign = escape_control_characters(&report.campaign);
+    let mut suite = TestSuite::new(format!("flushline {campaign}").trim_end());
     let mut add_case = |class: &str, name: &str, status| {
-        let mut case = TestCase::new(name, status);
+        let mut case = TestCase::new(escape_control_characters(name), status);
         case.set_classname(class);
         suite.add_test_case(case);
     };
@@ -30,7 +32,7 @@ pub fn build_junit_report(report: &Report) -> quick_junit::Report {
             }
             PromiseVerdict::Violated(violations) => {
                 let mut status = build_status(NonSuccessKind::Failure, &violations);
-                status.set_message(&violations[0].message);
+                status.set_message(escape_control_characters(&violations[0].message));
                 status
             }
         };
@@ -41,16 +43,16 @@ pub fn build_junit_report(report: &Report) -> quick_junit::Report {
         add_case("require", &result.key, build_status(NonSuccessKind::Failure, problem.as_slice()));
     }
     let time = Duration::from_secs_f64(report.wall_s);
-    suite.set_time(time).set_system_out(report.to_string());
-    suite.add_property(("command", report.command.as_str()));
+    suite.set_time(time).set_system_out(escape_control_characters(report));
+    suite.add_property(("command", escape_control_characters(&report.command).as_str()));
     let mut junit = quick_junit::Report::new("flushline");
     junit.set_time(time).add_test_suite(suite);
     junit
 }
 
 /// Returns success if `problems` is empty.
-fn build_status(kind: NonSuccessKind, problems: &[impl ToString]) -> TestCaseStatus {
-    let problems: Vec<_> = problems.iter().map(ToString::to_string).collect();
+fn build_status(kind: NonSuccessKind, problems: &[impl Display]) -> TestCaseStatus {
+    let problems: Vec<_> = problems.iter().map(escape_control_characters).collect();
     let Some(first) = problems.first() else { return TestCaseStatus::success() };
     let mut status = TestCaseStatus::non_success(kind);
     status.set_message(first).set_description(problems.join("\n"));

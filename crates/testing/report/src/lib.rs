@@ -12,7 +12,7 @@ mod plot;
 mod tables;
 mod violations;
 
-use std::{fs, io};
+use std::{fmt, fs, io};
 
 use flushline_campaign::Report;
 use flushline_checker::Violation;
@@ -23,7 +23,22 @@ use flushline_history::RunDirectory;
 pub fn write_reports(report: &Report, directory: &RunDirectory) -> io::Result<()> {
     let junit = junit::build_junit_report(report).to_string().map_err(io::Error::other)?;
     fs::write(directory.path().join("junit.xml"), junit)?;
-    fs::write(directory.path().join("report.html"), page::render_page(report, directory).0)
+    let page = escape_control_characters(page::render_page(report, directory).0);
+    fs::write(directory.path().join("report.html"), page)
+}
+
+/// Replaces the characters that XML or HTML forbids, even as entities, by escapes such as `\u{1b}`.
+fn escape_control_characters(text: impl fmt::Display) -> String {
+    let mut escaped = String::new();
+    for character in text.to_string().chars() {
+        let is_noncharacter = matches!(character, '\u{fffe}' | '\u{ffff}');
+        if is_noncharacter || (character.is_control() && character != '\n') {
+            escaped.extend(character.escape_default());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
 }
 
 enum PromiseVerdict<'a> {
