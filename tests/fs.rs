@@ -92,20 +92,21 @@ fn batch_answers_every_line_and_continues_after_invalid_ones() {
     run_script(
         batch,
         r#"
-        {"op":"mkdir","path":"/a","shard":1}      => {"ok":true,"id":4503599627370497,"saved":true}
+        {"op":"mkdir","path":"/a","shard":1}      => {"ok":true,"id":"4503599627370497","saved":true}
         {"op":"watch","path":"/a"}                => {"handle":1}
-        {"op":"create","path":"/a/f","durability":"async"} => {"id":4503599627370498,"saved":false}
-        {"op":"events","handle":1,"timeout_ms":50000} => {"events":[{"event":"set","name":"f","id":4503599627370498,"kind":"file"}]}
+        {"op":"create","path":"/a/f","durability":"async"} => {"id":"4503599627370498","saved":false}
+        {"op":"events","handle":1,"timeout_ms":50000} => {"events":[{"event":"set","name":"f","id":"4503599627370498","kind":"file"}]}
         {"op":"events","handle":1}                => {"events":[]}
         {"op":"rename","path":"/a/f","to":[255]}  => {"ok":true,"saved":true}
         {"op":"stat","path":"/a/f"}               => {"ok":false,"error":"ENOENT"}
         {"op":"readdir","path":"/"}               => {"names":["a",[255]]}
-        {"op":"setattr","path":[255],"mode":"0604","mtime_ns":-5} => {"saved":true}
+        {"op":"setattr","path":[255],"mode":"0604","mtime_ns":"-5"} => {"saved":true}
         {"op":"open","path":[255]}                => {"handle":2}
         {"op":"unlink","path":[255]}              => {"saved":true}
         {"op":"fstat","handle":2}                 => {"link_count":0,"mode":"0604","mtime_ns":-5}
         {"op":"close","handle":2}                 => {"ok":true}
         {"op":"close","handle":2}                 => {"error":"EBADF"}
+        {"op":"create","path":"/b","mode":644}    => {"error":"EINVAL"}
         {"op":"statfs"}                           => {"inode_count":2}
         {"op":"mkdir","path":"/b","shard":65535}  => {"error":"EINVAL"}
         {"op":"create","path":"/a/f","caller":{"uid":54321,"gid":54321,"groups":[]}} => {"error":"EACCES"}

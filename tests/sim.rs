@@ -70,7 +70,7 @@ fn invalid_arguments_exit_with_2() {
 fn sweep_records_its_first_failed_seed() {
     let directory = tempfile::tempdir().unwrap();
     let report = run_simulation("--seeds 4..6 --mutant early-sync-reply", directory.path(), 1);
-    assert_eq!((&report["seed"], &report["seed_count"]), (&4.into(), &2.into()));
+    assert_eq!((&report["seed"], &report["seed_count"]), (&"4".into(), &2.into()));
     assert_eq!(report["violations"][0]["promise"], "durability");
     run_command(build_command("check").arg(directory.path()), 1);
 }

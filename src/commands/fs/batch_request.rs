@@ -12,6 +12,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 
+use super::parse_mode;
+
 pub const HELP: &str = r#"Requests ("op", then required and [optional] fields):
   stat path [follow]           readdir path           readlink path        statfs
   create path [mode]           mkdir path [mode shard]                     mknod path kind [mode device]
@@ -23,7 +25,8 @@ pub const HELP: &str = r#"Requests ("op", then required and [optional] fields):
   watch path                   events handle [timeout_ms]
 
 Any request may have "durability" ("sync" or "async") and "caller" ({"uid","gid","groups"}).
-A mode is an octal string or a number. Bytes that are not UTF-8 are an array of numbers.
+A mode is an octal string, such as "644". Bytes that are not UTF-8 are an array of numbers.
+Inode ids are decimal strings. A time may be a decimal string or a number.
 
 Example:
   {"op":"mkdir","path":"/a","shard":1}
@@ -159,12 +162,31 @@ impl AsRef<Path> for BytePath {
 pub struct Mode(pub u16);
 
 impl TryFrom<Value> for Mode {
-    type Error = &'static str;
+    type Error = String;
 
     fn try_from(value: Value) -> Result<Self, Self::Error> {
-        let number = value.as_u64().map(|number| format!("{number:o}"));
-        super::parse_mode(number.as_deref().or(value.as_str()).unwrap_or_default()).map(Self)
+        let Some(number) = value.as_u64() else {
+            return Ok(Self(parse_mode(value.as_str().unwrap_or_default())?));
+        };
+        // A program sends 0o644 as 420, and a person types 644.
+        match (parse_mode(&format!("{number:o}")), parse_mode(&number.to_string())) {
+            (mode, Err(_)) => Ok(Self(mode?)),
+            (Ok(mode), Ok(digits))
+                if mode == digits || (is_conventional(mode) && !is_conventional(digits)) =>
+            {
+                Ok(Self(mode))
+            }
+            _ => Err(format!(
+                "the number {number} is ambiguous, because its octal value is {number:o}; \
+                 expected an octal string such as \"{number}\""
+            )),
+        }
     }
+}
+
+/// Whether the owner has every permission of the group, and the group every permission of others.
+fn is_conventional(mode: u16) -> bool {
+    mode & 0o077 & !(mode >> 3) == 0
 }
 
 pub fn parse_line(text: &[u8]) -> Result<Line, String> {
@@ -189,6 +211,17 @@ fn take_field<T: DeserializeOwned>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn numeric_mode_is_its_value_unless_the_digits_may_be_octal() {
+        let parse_number = |number: u16| Mode::try_from(Value::from(number)).map(|mode| mode.0);
+        for mode in [0, 0o400, 0o600, 0o640, 0o644, 0o664, 0o666, 0o700, 0o755, 0o1777, 0o2775] {
+            assert_eq!(parse_number(mode), Ok(mode));
+        }
+        for digits in [400, 440, 444, 500, 511, 600, 604, 644, 700, 755, 777, 1777, 2775, 4755] {
+            assert!(parse_number(digits).unwrap_err().contains(&format!("\"{digits}\"")));
+        }
+    }
 
     #[test]
     fn error_names_the_field_and_the_accepted_values() {

@@ -111,14 +111,14 @@ fn encode_unsaved_operation(unsaved: &UnsavedOperation) -> Value {
         | Operation::Unlink { parent, name }
         | Operation::Rmdir { parent, name }
         | Operation::Rename { parent, name, .. } => {
-            fields["parent"] = parent.0.into();
+            fields["parent"] = json!(parent);
             fields["name"] = encode_bytes(name.as_bytes());
         }
         Operation::Setattr { inode, .. }
         | Operation::Setxattr { inode, .. }
         | Operation::Removexattr { inode, .. }
         | Operation::Open { inode, .. }
-        | Operation::Close { inode, .. } => fields["id"] = inode.0.into(),
+        | Operation::Close { inode, .. } => fields["id"] = json!(inode),
         _ => {}
     }
     fields

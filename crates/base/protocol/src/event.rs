@@ -83,6 +83,7 @@ pub struct PageDigest {
     pub entry_count: u32,
     pub is_last: bool,
     /// Covers every name, id and kind, in order.
+    #[serde(with = "crate::decimal")]
     pub digest: u64,
 }
 

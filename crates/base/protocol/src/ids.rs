@@ -5,11 +5,11 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 macro_rules! define_id {
-    ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
+    ($(#[$attribute:meta])* $name:ident($(#[$field_attribute:meta])* $integer:ty)) => {
         $(#[$attribute])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(Serialize, Deserialize)]
-        pub struct $name(pub $integer);
+        pub struct $name($(#[$field_attribute])* pub $integer);
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -37,7 +37,7 @@ define_id! {
 }
 define_id! {
     /// A client session. The client chooses it and never reuses it.
-    ClientId(u64)
+    ClientId(#[serde(with = "crate::decimal")] u64)
 }
 define_id! {
     /// Numbers the requests of one client from 1, across all shards.
@@ -49,7 +49,7 @@ define_id! {
 }
 define_id! {
     /// The top 12 bits name the inode's home shard; the rest is its number there, from 1.
-    InodeId(u64)
+    InodeId(#[serde(with = "crate::decimal")] u64)
 }
 
 /// The number of shards that an [`InodeId`] can name.

@@ -7,6 +7,7 @@ mod client;
 mod cluster_map;
 pub mod codec;
 mod consensus;
+pub mod decimal;
 mod errno;
 mod event;
 mod ids;

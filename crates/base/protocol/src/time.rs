@@ -32,4 +32,4 @@ impl Sub for Timestamp {
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-pub struct FileTime(pub i64);
+pub struct FileTime(#[serde(deserialize_with = "crate::decimal::deserialize")] pub i64);

@@ -63,7 +63,7 @@ impl BatchWorker {
         let op = step.phase;
         let reply = self.call_process(match step.phase {
             Phase::Statfs => json!({"op": op}),
-            Phase::Setattr => json!({"op": op, "path": path, "mode": CHANGED_MODE}),
+            Phase::Setattr => json!({"op": op, "path": path, "mode": format!("{CHANGED_MODE:o}")}),
             Phase::Setxattr => json!({"op": op, "path": path, "name": XATTR_NAME, "value": VALUE}),
             Phase::Getxattr | Phase::Removexattr => {
                 json!({"op": op, "path": path, "name": XATTR_NAME})

@@ -10,6 +10,7 @@ use crate::{AtomicUnit, Image, ImageDigest, State, Strategy, Window};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CrashSummary {
     pub id: u64,
+    #[serde(with = "flushline_protocol::decimal")]
     pub seed: u64,
     pub strategy: Strategy,
     pub pending_write_count: u64,

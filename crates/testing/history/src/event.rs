@@ -116,6 +116,7 @@ pub enum ScanEvent {
     /// Covers the records outside the namespace. It precedes `Finished`.
     InternalDigest {
         applied: Lsn,
+        #[serde(with = "flushline_protocol::decimal")]
         digest: u64,
     },
 }

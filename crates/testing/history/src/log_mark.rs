@@ -15,6 +15,7 @@ const HEADER_BYTES: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogMark {
     /// Changes at every recovery.
+    #[serde(with = "flushline_protocol::decimal")]
     pub incarnation: u64,
     /// Consecutive within an incarnation.
     pub frame_number: u64,

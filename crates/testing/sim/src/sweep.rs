@@ -13,7 +13,7 @@ use flushline_checker::Violation;
 use flushline_faults::CrashPoint;
 use flushline_history::RunDirectory;
 use rayon::iter::{ParallelBridge, ParallelIterator};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use strum::IntoEnumIterator;
 
 use crate::{RunOptions, run_seed};
@@ -30,6 +30,7 @@ pub struct SweepReport {
     pub recorded_report: Option<Report>,
     /// The most severe verdict of any seed.
     pub verdict: Verdict,
+    #[serde(with = "flushline_protocol::decimal")]
     pub first_seed: u64,
     pub seed_count: u64,
     pub wall_s: f64,
@@ -43,6 +44,7 @@ pub struct SweepReport {
     pub failover_count: u64,
     pub spurious_election_count: u64,
     /// The lowest seeds with a spurious election.
+    #[serde(serialize_with = "serialize_seeds")]
     pub spurious_election_seeds: BTreeSet<u64>,
     pub crash_count: u64,
     /// `per_s` is per second of wall time.
@@ -58,8 +60,13 @@ pub struct SweepViolation {
     #[serde(flatten)]
     pub violation: Violation,
     pub command: String,
+    #[serde(with = "flushline_protocol::decimal")]
     pub seed: u64,
     pub seed_count: u64,
+}
+
+fn serialize_seeds<S: Serializer>(seeds: &BTreeSet<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(seeds.iter().map(u64::to_string))
 }
 
 /// Runs `seeds` on the current rayon pool, and calls `report_progress` after each one. The output

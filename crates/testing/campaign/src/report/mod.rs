@@ -20,7 +20,7 @@ pub use self::overload::Overload;
 pub use self::requirements::RequirementResult;
 use crate::{Campaign, FaultRecord, ScheduleReport};
 
-pub const REPORT_VERSION: u32 = 1;
+pub const REPORT_VERSION: u32 = 2;
 
 /// Ordered by severity.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -70,6 +70,7 @@ pub struct Report {
     pub version: u32,
     pub verdict: Verdict,
     pub campaign: String,
+    #[serde(with = "flushline_protocol::decimal")]
     pub seed: u64,
     pub command: String,
     pub wall_s: f64,
