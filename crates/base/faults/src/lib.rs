@@ -1,9 +1,13 @@
-//! The names that connect the service to its tests: promises, crash points and mutants.
+//! The names that connect the service to its tests: promises, actions, crash points and mutants.
 
+mod action_kind;
 mod crash_point;
+mod exit;
 mod mutant;
 
+pub use action_kind::ActionKind;
 pub use crash_point::CrashPoint;
+pub use exit::{ExitCause, ProcessExit};
 pub use mutant::{Mutant, MutantsUnavailable};
 use serde::{Deserialize, Serialize};
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flushline_disk::Strategy;
-use flushline_faults::CrashPoint;
+use flushline_faults::{ActionKind, CrashPoint};
 use flushline_history::HarnessEvent;
 use flushline_protocol::{NetworkRule, ReplicaId, ReplicaIndex, ReplicaStatus, ShardId};
 use serde::{Deserialize, Serialize};
@@ -88,13 +88,35 @@ pub enum Action {
 impl Action {
     /// Returns the history events that record this action.
     pub fn to_events(&self, fault_id: u32) -> impl Iterator<Item = HarnessEvent> {
-        let name: &str = self.into();
-        let to_event = move |&replica| HarnessEvent::ActionApplied {
-            fault_id,
-            replica,
-            action: name.to_owned(),
+        let to_event = move |&replica| {
+            Some(HarnessEvent::ActionApplied { fault_id, replica, action: self.kind()? })
         };
-        self.replicas().iter().map(to_event)
+        self.replicas().iter().filter_map(to_event)
+    }
+
+    /// `None` if the action concerns the network or the clients.
+    pub fn kind(&self) -> Option<ActionKind> {
+        Some(match self {
+            Self::PowerOff { .. } => ActionKind::PowerOff,
+            Self::PowerOn { .. } => ActionKind::PowerOn,
+            Self::Kill { .. } => ActionKind::Kill,
+            Self::Pause { .. } => ActionKind::Pause,
+            Self::Resume { .. } => ActionKind::Resume,
+            Self::Freeze { .. } => ActionKind::Freeze,
+            Self::Thaw { .. } => ActionKind::Thaw,
+            Self::ArmCrashPoints { .. } => ActionKind::ArmCrashPoints,
+            Self::StallFlush { .. } => ActionKind::StallFlush,
+            Self::ResumeFlush { .. } => ActionKind::ResumeFlush,
+            Self::FailFlush { .. } => ActionKind::FailFlush,
+            Self::SetDiskFull { .. } => ActionKind::SetDiskFull,
+            Self::CorruptBlock { .. } => ActionKind::CorruptBlock,
+            Self::SaveDisk { .. } => ActionKind::SaveDisk,
+            Self::JumpClock { .. } => ActionKind::JumpClock,
+            Self::TransferLeadership { .. } => ActionKind::TransferLeadership,
+            Self::SetNetworkRules(_) | Self::SkewClientClocks { .. } | Self::KillClients { .. } => {
+                return None;
+            }
+        })
     }
 
     /// The replicas that the action applies to; empty if it concerns the network or the clients.

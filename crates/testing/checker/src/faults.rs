@@ -3,6 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
+use flushline_faults::ActionKind;
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 
 use crate::{Actor, Step};
@@ -30,7 +31,7 @@ pub(crate) struct FaultTimeline {
     latest_end: Option<Timestamp>,
     /// When a leader started to serve or was thawed, in that order.
     service_starts: Vec<(Timestamp, ShardId)>,
-    actions: Vec<(Timestamp, u32, ReplicaId, String)>,
+    actions: Vec<(Timestamp, u32, ReplicaId, ActionKind)>,
 }
 
 impl FaultTimeline {
@@ -86,7 +87,7 @@ impl FaultTimeline {
         time: Timestamp,
         fault_id: u32,
         replica: ReplicaId,
-        action: String,
+        action: ActionKind,
     ) {
         self.actions.push((time, fault_id, replica, action));
     }

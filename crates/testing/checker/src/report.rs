@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flushline_faults::{CrashPoint, Promise};
+use flushline_faults::{ActionKind, CrashPoint, Promise};
 use flushline_protocol::{ClientId, Errno, OperationKind, ReplicaId, ShardId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -196,7 +196,7 @@ pub struct Stall {
     pub fault_id: u32,
     pub shard: ShardId,
     /// The name of the action, such as `power-off` or `kill`.
-    pub action: String,
+    pub action: ActionKind,
     pub start: Timestamp,
     pub duration: Duration,
     /// Whether a majority of the replicas kept running throughout.

@@ -216,13 +216,13 @@ impl Router {
             }
             HarnessEvent::ActionApplied { fault_id, replica, action } => {
                 if let Some(failovers) = self.failovers.get_mut(usize::from(replica.shard.0)) {
-                    failovers.apply_action(time, fault_id, replica, &action);
+                    failovers.apply_action(time, fault_id, replica, action);
                 }
                 let is_on_shard = |id| self.clients.is_pending_on(id, replica.shard);
                 let depth = self.waits.measure_current_depth(is_on_shard);
                 let coverage = self.clients.fault_coverage.entry(fault_id).or_default();
                 coverage.lock_chain_depth = coverage.lock_chain_depth.max(depth);
-                if matches!(action.as_str(), "power-off" | "kill") {
+                if action.ends_process() {
                     self.waits.remove_waits(|other| other == replica);
                 }
                 self.faults.add_action(time, fault_id, replica, action);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flushline_faults::ActionKind;
 use flushline_protocol::{
     ClientEvent, Lsn, NamespaceRecord, RecordKey, ReplicaId, ReplicaStatus, ServerEvent, ShardId,
     Timestamp,
@@ -89,7 +90,7 @@ pub enum HarnessEvent {
     /// `shards` may be unavailable from now until the matching `FaultEnded`.
     FaultStarted { fault_id: u32, description: String, shards: Vec<ShardId> },
     /// One step of a fault, such as `power-off`, for explanations and timelines.
-    ActionApplied { fault_id: u32, replica: ReplicaId, action: String },
+    ActionApplied { fault_id: u32, replica: ReplicaId, action: ActionKind },
     /// Every replica of the fault's shards has caught up.
     FaultEnded { fault_id: u32 },
     /// Taken after faults and load have ended and the cluster has had time to become idle.

@@ -68,7 +68,7 @@ fn each_kind_applies_its_actions_and_counts_its_failovers() {
     cases.into_iter().par_bridge().for_each(|(keys, expected_actions, expected_failovers)| {
         let (report, history) = run_campaign(&format!("faults = [{{ kind = {keys} }}]"));
         let actions = history.iter().filter_map(|(_, event)| match event {
-            Event::Harness(HarnessEvent::ActionApplied { action, .. }) => Some(action.as_str()),
+            Event::Harness(HarnessEvent::ActionApplied { action, .. }) => Some(action.to_string()),
             _ => None,
         });
         assert_eq!(actions.collect::<Vec<_>>().join(" "), expected_actions, "{keys}");

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use flushline_faults::ActionKind;
 use flushline_history::HarnessEvent;
 use flushline_protocol::{ReplicaId, ShardId, Term, Timestamp};
 
@@ -67,7 +68,7 @@ impl Scheduler {
         let is_new = outage.unreachable.insert(replica);
         outage.max_unreachable_count = outage.max_unreachable_count.max(outage.unreachable.len());
         if is_new {
-            self.record_outage_action(replica, "unreachable");
+            self.record_outage_action(replica, ActionKind::Unreachable);
         }
     }
 
@@ -75,7 +76,7 @@ impl Scheduler {
         self.add_outage_target(now, replica).restarted.insert(replica);
         *self.outages.restart_counts.entry(replica).or_default() += 1;
         self.report.machine_restart_count = self.outages.count_machine_restarts();
-        self.record_outage_action(replica, "restarted");
+        self.record_outage_action(replica, ActionKind::Restarted);
     }
 
     pub(super) fn advance_outages(&mut self) {
@@ -126,9 +127,9 @@ impl Scheduler {
         })
     }
 
-    fn record_outage_action(&mut self, replica: ReplicaId, action: &str) {
+    fn record_outage_action(&mut self, replica: ReplicaId, action: ActionKind) {
         let fault_id = self.outages.outages[&replica.shard].record.id;
-        let event = HarnessEvent::ActionApplied { fault_id, replica, action: action.into() };
+        let event = HarnessEvent::ActionApplied { fault_id, replica, action };
         self.context.outputs.push_back(SchedulerOutput::Record(event));
     }
 

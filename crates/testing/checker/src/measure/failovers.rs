@@ -3,14 +3,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use flushline_faults::ActionKind;
 use flushline_protocol::{ReplicaId, Term, Timestamp};
 
 use crate::{LeaderChange, Stall};
 
 /// The actions after which a replica does nothing for its shard.
-const STOPPING_ACTIONS: [&str; 4] = ["power-off", "kill", "freeze", "pause"];
-/// The action that ends a stop without a record from the replica itself.
-const RESUME_ACTION: &str = "resume";
+const STOPPING_ACTIONS: [ActionKind; 5] = [
+    ActionKind::PowerOff,
+    ActionKind::Kill,
+    ActionKind::Freeze,
+    ActionKind::Pause,
+    ActionKind::Isolate,
+];
+/// The actions that end a stop without a record from the replica itself.
+const RESUMING_ACTIONS: [ActionKind; 2] = [ActionKind::Resume, ActionKind::Reconnect];
 
 #[derive(Default)]
 pub(crate) struct FailoverTracker {
@@ -49,9 +56,9 @@ impl FailoverTracker {
         time: Timestamp,
         fault_id: u32,
         replica: ReplicaId,
-        action: &str,
+        action: ActionKind,
     ) {
-        if action == RESUME_ACTION {
+        if RESUMING_ACTIONS.contains(&action) {
             self.resume_replica(replica);
         }
         if !STOPPING_ACTIONS.contains(&action) {
@@ -64,7 +71,7 @@ impl FailoverTracker {
             let stall = Stall {
                 fault_id,
                 shard: replica.shard,
-                action: action.to_owned(),
+                action,
                 start,
                 duration: Duration::ZERO,
                 is_quorum_intact: self.has_quorum(),

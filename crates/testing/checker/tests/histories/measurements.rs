@@ -16,7 +16,7 @@ fn power_off(history: &mut History, replica: ReplicaId) {
     history.record_harness(HarnessEvent::ActionApplied {
         fault_id: 1,
         replica,
-        action: "power-off".into(),
+        action: flushline_faults::ActionKind::PowerOff,
     });
 }
 
