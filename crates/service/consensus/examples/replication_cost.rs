@@ -84,7 +84,7 @@ fn main() {
             builder.put(&derive_seed(0, number).to_be_bytes(), &[1; 200]);
             let (position, _) = shard.leader().propose(&number.to_le_bytes(), &builder);
             if number % batch_size == 0 {
-                shard.run_until(|leader| leader.frontier() == position);
+                shard.run_until(|leader| *leader.frontier() == *position);
             }
         });
     }

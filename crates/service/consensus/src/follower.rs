@@ -59,7 +59,7 @@ impl Follower {
     pub fn advance(&mut self, context: &mut Context) {
         self.snapshot.advance(context, self.leader);
         let Self { term, nonce, matched, read_round, .. } = *self;
-        let mut flushed = matched.min(context.raft.flushed_lsn());
+        let mut flushed = matched.min(*context.raft.flushed_lsn());
         if Mutant::AcknowledgeBeforeFlush.is_active() {
             flushed = matched;
         }

@@ -15,6 +15,7 @@ use crate::context::{Context, ErasedState};
 use crate::leader::Leader;
 use crate::member::Member;
 use crate::payload::{decode_payload, encode_payload};
+use crate::position::{ExecutedPosition, SavedPosition};
 use crate::restart::{RestartQuery, SpaceQuery};
 use crate::validation::is_well_formed;
 use crate::{NodeConfig, NodeError, NodeOutput, TransferError};
@@ -171,19 +172,25 @@ impl Node {
         self.state.as_leader().expect("the node is not serving").next_position(&self.context)
     }
 
+    /// The last entry of the log, including queued proposals. Requires `is_serving`.
+    pub fn executed_position(&self) -> ExecutedPosition {
+        let LogPosition { term, lsn } = self.next_position();
+        ExecutedPosition(LogPosition { term, lsn: Lsn(lsn.0 - 1) })
+    }
+
     /// Requires `is_serving`, and at most [`crate::MAX_PROPOSAL_BYTES`] in `label` and `batch`.
     /// The returned batch shares its memory with the log entry.
     pub fn propose(
         &mut self,
         label: &[u8],
         batch: &WriteBatchBuilder,
-    ) -> (LogPosition, WriteBatch) {
+    ) -> (ExecutedPosition, WriteBatch) {
         let leader = self.state.as_serving_leader().expect("the node is not serving");
         let position = leader.next_position(&self.context);
         let payload = encode_payload(&mut leader.payload_buffer, label, batch);
         let batch = WriteBatch::decode(payload.slice(payload.len() - batch.as_bytes().len()..));
         leader.queue_proposal(payload);
-        (position, batch.expect("a builder encodes a valid batch"))
+        (ExecutedPosition(position), batch.expect("a builder encodes a valid batch"))
     }
 
     /// Returns a round that starts after this call. Its confirmation proves that no later term had
@@ -241,8 +248,9 @@ impl Node {
     }
 
     /// The position of the last applied entry, or 0:0 while the store is not open.
-    pub fn frontier(&self) -> LogPosition {
-        if self.is_store_open() { self.store().applied_position() } else { LogPosition::default() }
+    pub fn frontier(&self) -> SavedPosition {
+        let applied = self.is_store_open().then(|| self.store().applied_position());
+        SavedPosition(applied.unwrap_or_default())
     }
 
     /// Returns the labels of the applied entries after `after` that the log still retains.
@@ -269,8 +277,8 @@ impl Node {
             term: self.term(),
             leader: self.leader(),
             appended: self.context.raft.last_position().lsn,
-            flushed: self.context.raft.flushed_lsn(),
-            frontier: self.frontier(),
+            flushed: *self.context.raft.flushed_lsn(),
+            frontier: *self.frontier(),
             awaited_replicas,
             capacity_bytes: self.context.config.store.capacity_bytes,
             used_bytes: store.map_or(0, Store::used_bytes),

@@ -6,6 +6,8 @@ use flushline_faults::CrashPoint;
 use flushline_protocol::{ConsensusMessage, LogPosition, ReadRound, ReplicaIndex, Term};
 use flushline_store::{ReadToken, StoreError};
 
+use crate::SavedPosition;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum NodeOutput {
     Disk(IoRequest),
@@ -16,7 +18,7 @@ pub enum NodeOutput {
     /// A quorum has flushed the entry, and the store shows its writes. `label` is empty for the
     /// entries that the node appends by itself, which it may also do while serving.
     Applied {
-        position: LogPosition,
+        position: SavedPosition,
         label: Bytes,
     },
     /// The node leads and has applied its whole log. At most once per term.

@@ -4,9 +4,7 @@ use std::time::Duration;
 
 use flushline_consensus::{Node, NodeConfig};
 use flushline_namespace::{can_grow_shard, needs_space};
-use flushline_protocol::{
-    LeaderHint, LogPosition, Lsn, Operation, ServerEvent, ShardId, Timestamp,
-};
+use flushline_protocol::{LeaderHint, Operation, ServerEvent, ShardId, Timestamp};
 
 use crate::gate::Gate;
 use crate::leader::DraftBuffers;
@@ -60,11 +58,5 @@ impl Host {
 
     pub fn leader_hint(&self) -> LeaderHint {
         LeaderHint { term: self.node.term(), leader: self.node.leader() }
-    }
-
-    /// The last entry of a serving leader.
-    pub fn executed_position(&self) -> LogPosition {
-        let LogPosition { term, lsn } = self.node.next_position();
-        LogPosition { term, lsn: Lsn(lsn.0 - 1) }
     }
 }

@@ -177,7 +177,7 @@ impl Replica {
             }
             _ if state == ServingState::Frozen => {
                 if let Some(requester) = get_fsync_requester(&input) {
-                    host.gate.answer_fsync_while_frozen(requester, host.node.frontier());
+                    host.gate.answer_fsync_while_frozen(requester, *host.node.frontier());
                 }
                 self.deferred.push(host.now, input, &mut host.gate);
             }
@@ -254,11 +254,11 @@ impl Replica {
                 NodeOutput::Applied { position, label } => {
                     if host.config.is_test {
                         let entry = EntryLabel::from_bytes(&label);
-                        host.record_event(ServerEvent::Applied { position, entry });
+                        host.record_event(ServerEvent::Applied { position: *position, entry });
                     }
-                    host.gate.advance_frontier(position.lsn);
+                    host.gate.advance_frontier(position);
                     if let Some(leader) = &mut self.leader {
-                        leader.advance_frontier(position.lsn);
+                        leader.advance_frontier(position);
                     }
                 }
                 NodeOutput::StartedServing { term } => {

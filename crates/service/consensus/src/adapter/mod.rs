@@ -17,7 +17,7 @@ use raft::eraftpb::{Entry, Message, MessageType};
 
 use self::storage::LogStorage;
 use crate::payload::decode_payload;
-use crate::{NodeConfig, NodeError};
+use crate::{FlushedLsn, NodeConfig, NodeError, SavedPosition};
 
 /// An append exceeds this size only if it has a single entry.
 const MAX_APPEND_BYTES: u64 = 64 << 10;
@@ -93,8 +93,8 @@ impl RaftAdapter {
     }
 
     /// The end of the flushed prefix of the current log.
-    pub fn flushed_lsn(&self) -> Lsn {
-        Lsn(self.raft.raft_log.persisted)
+    pub fn flushed_lsn(&self) -> FlushedLsn {
+        FlushedLsn(Lsn(self.raft.raft_log.persisted))
     }
 
     pub fn committed_lsn(&self) -> Lsn {
@@ -152,7 +152,7 @@ impl RaftAdapter {
     }
 
     /// Applies the first committed entry that is not yet applied. Returns its position and label.
-    pub fn apply_next_entry(&mut self) -> Result<(LogPosition, Bytes), NodeError> {
+    pub fn apply_next_entry(&mut self) -> Result<(SavedPosition, Bytes), NodeError> {
         let log = &mut self.raft.raft_log;
         assert!(log.applied < log.committed, "entry {} is not committed", log.applied + 1);
         log.applied += 1;
@@ -162,7 +162,7 @@ impl RaftAdapter {
         let (label, batch) =
             decode_payload(entry.payload).ok_or(NodeError::MalformedEntry(entry.position))?;
         log.store.store.apply(entry.position, &batch);
-        Ok((entry.position, label))
+        Ok((SavedPosition(entry.position), label))
     }
 
     pub fn become_follower(&mut self, term: Term, leader: Option<ReplicaIndex>) {

@@ -300,7 +300,7 @@ impl Cluster {
         let Some(node) = node.filter(|node| node.has_capacity()) else { return };
         self.proposal_count += 1;
         let (number, expected) = (self.proposal_count, node.next_position());
-        assert_eq!(node.propose(&number.to_le_bytes(), &build_batch(number)).0, expected);
+        assert_eq!(*node.propose(&number.to_le_bytes(), &build_batch(number)).0, expected);
         self.submit_read(index);
     }
 
@@ -322,7 +322,7 @@ impl Cluster {
         match output {
             NodeOutput::Disk(request) => replica.drive.submit(self.now, request),
             NodeOutput::Message { to, message } => self.send_message(index, to, message),
-            NodeOutput::Applied { position, label } => self.oracle.check_applied(position, label),
+            NodeOutput::Applied { position, label } => self.oracle.check_applied(*position, label),
             NodeOutput::StartedServing { term } => self.oracle.check_started_serving(term, index),
             NodeOutput::StoppedServing => replica.reads.clear(),
             NodeOutput::ReadRoundConfirmed(confirmed) => {

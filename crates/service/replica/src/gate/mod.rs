@@ -7,11 +7,12 @@
 //!
 //! A waiter is a queue entry, never a thread. Releasing or unwinding n waiters takes O(n) time.
 
+mod dependency;
 mod outbox;
 
 use std::collections::VecDeque;
 
-use flushline_consensus::NodeError;
+use flushline_consensus::{NodeError, SavedPosition};
 use flushline_device::IoRequest;
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_protocol::{
@@ -21,6 +22,7 @@ use flushline_protocol::{
 };
 use smallvec::SmallVec;
 
+pub use self::dependency::Dependency;
 pub use self::outbox::CrashScope;
 use self::outbox::Outbox;
 use crate::leader::IndependenceProof;
@@ -56,7 +58,7 @@ impl Message {
 
 struct Waiter {
     message: Message,
-    dependency: Lsn,
+    dependency: Dependency,
     /// Set by the first call of [`Gate::unwind_abandoned`] that sees the waiter.
     deadline: Option<Timestamp>,
 }
@@ -73,14 +75,14 @@ pub struct Gate {
 }
 
 impl Gate {
-    pub fn send_when_saved(&mut self, dependency: Lsn, message: Message) {
+    pub fn send_when_saved(&mut self, dependency: Dependency, message: Message) {
         self.admit_waiter(Waiter { message, dependency, deadline: None });
     }
 
     /// For a request that may be a retransmission, which must not take a second waiter.
-    pub fn send_once_when_saved(&mut self, dependency: Lsn, reply: Message) {
-        let index = dependency.0.checked_sub(self.frontier.0 + 1);
-        let waiters = index.and_then(|index| self.awaiting_frontier.get(index as usize));
+    pub fn send_once_when_saved(&mut self, dependency: Dependency, reply: Message) {
+        let index = dependency.get_index_above(self.frontier);
+        let waiters = index.and_then(|index| self.awaiting_frontier.get(index));
         let is_queued =
             waiters.into_iter().flatten().any(|waiter| match (&waiter.message, &reply) {
                 (Message::Reply { to: queued, .. }, Message::Reply { to, .. }) => queued == to,
@@ -95,7 +97,7 @@ impl Gate {
     pub fn send_when_confirmed_and_saved(
         &mut self,
         round: ReadRound,
-        dependency: Lsn,
+        dependency: Dependency,
         message: Message,
     ) {
         let waiter = Waiter { message, dependency, deadline: None };
@@ -106,15 +108,15 @@ impl Gate {
         }
     }
 
-    pub fn advance_frontier(&mut self, frontier: Lsn) {
-        while self.frontier < frontier
+    pub fn advance_frontier(&mut self, frontier: SavedPosition) {
+        while self.frontier < frontier.lsn
             && let Some(waiters) = self.awaiting_frontier.pop_front()
         {
             self.frontier.0 += 1;
             self.waiter_count -= waiters.len();
             waiters.into_iter().for_each(|waiter| self.release_waiter(waiter));
         }
-        self.frontier = frontier;
+        self.frontier = frontier.lsn;
     }
 
     pub fn confirm_round(&mut self, confirmed: ReadRound) {
@@ -127,10 +129,9 @@ impl Gate {
     }
 
     fn admit_waiter(&mut self, waiter: Waiter) {
-        let Some(index) = waiter.dependency.0.checked_sub(self.frontier.0 + 1) else {
+        let Some(index) = waiter.dependency.get_index_above(self.frontier) else {
             return self.release_waiter(waiter);
         };
-        let index = index as usize;
         if self.awaiting_frontier.len() <= index {
             self.awaiting_frontier.resize_with(index + 1, SmallVec::new);
         }
@@ -139,7 +140,7 @@ impl Gate {
     }
 
     fn release_waiter(&mut self, waiter: Waiter) {
-        assert!(waiter.dependency <= self.frontier, "released before the durable frontier");
+        assert!(waiter.dependency <= Dependency::Entry(self.frontier), "released while unsaved");
         let output = match waiter.message {
             Message::Reply { to, position, outcome, .. } => build_reply(to, position, outcome),
             Message::EvictionRefusal(to) => build_refusal(to, Refusal::Evicted),

@@ -3,19 +3,18 @@
 //! An entry holds plain writes, so followers apply it without reading or executing anything. A task
 //! first drafts its entry, which may have to wait, and only then changes the leader's memory.
 
+use flushline_consensus::ExecutedPosition;
 use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::{self, MalformedRecord};
-use flushline_protocol::{
-    Child, ClientId, Effect, EntryLabel, InodeId, LogPosition, Lsn, Name, codec,
-};
+use flushline_protocol::{Child, ClientId, Effect, EntryLabel, InodeId, LogPosition, Name, codec};
 use flushline_store::WriteBatchBuilder;
 use serde::Serialize;
 
 use super::Leader;
 use super::overlay::{ObjectHash, ObjectHashes};
 use super::tasks::{Stop, TaskResult, Wait};
-use crate::gate::Message;
+use crate::gate::{Dependency, Message};
 use crate::host::Host;
 
 /// Passed from each entry to the next, so that they stay allocated and in the CPU cache.
@@ -132,13 +131,13 @@ impl Leader {
         host: &mut Host,
         label: &EntryLabel,
         mut draft: DraftEntry,
-    ) -> LogPosition {
+    ) -> ExecutedPosition {
         draft.buffers.value.clear();
         codec::encode_into(label, &mut draft.buffers.value);
         let (position, batch) = host.node.propose(&draft.buffers.value, &draft.buffers.batch);
         draft.buffers.batch.clear();
         host.draft_buffers = draft.buffers;
-        assert_eq!(position, draft.position, "another entry was appended after the draft");
+        assert_eq!(*position, draft.position, "another entry was appended after the draft");
         if let EntryLabel::Executed(_)
         | EntryLabel::Decided { is_executed: true, .. }
         | EntryLabel::Resolved { is_executed: true, .. } = label
@@ -147,10 +146,10 @@ impl Leader {
         }
         self.overlay.push_entry(position.lsn, batch, draft.changed_objects, draft.replaying_client);
 
-        let dependency = if Mutant::EarlyNotice.is_active() { Lsn(0) } else { position.lsn };
+        let dependency = Dependency::from(position).drop_if_active(Mutant::EarlyNotice);
         for (directory, name, child) in draft.watched_changes {
             for (connection, notice) in
-                self.watches.create_notices(position, directory, name, child)
+                self.watches.create_notices(*position, directory, name, child)
             {
                 host.gate.send_when_saved(dependency, Message::Notice(connection, notice));
             }

@@ -34,7 +34,8 @@ impl Leader {
         client: ClientId,
     ) -> TaskResult {
         self.evict_client(host, client)?;
-        host.gate.send_when_saved(host.executed_position().lsn, Message::AdminDone(connection));
+        host.gate
+            .send_when_saved(host.node.executed_position().into(), Message::AdminDone(connection));
         self.start_reclaiming(host);
         Ok(())
     }

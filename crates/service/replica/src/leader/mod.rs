@@ -22,6 +22,7 @@ mod watches;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
+use flushline_consensus::SavedPosition;
 use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
@@ -111,8 +112,8 @@ impl Leader {
         self.is_loaded
     }
 
-    pub fn advance_frontier(&mut self, frontier: Lsn) {
-        self.overlay.advance_frontier(frontier);
+    pub fn advance_frontier(&mut self, frontier: SavedPosition) {
+        self.overlay.advance_frontier(frontier.lsn);
     }
 
     pub fn handle_block_loaded(&mut self, token: ReadToken) {

@@ -2,7 +2,7 @@
 //! abort. None of this is stored. If it is lost, the client's retry starts it anew.
 
 use flushline_namespace::list_named_objects;
-use flushline_protocol::{Fact, Lsn, Object, Proposal, Refusal, RequestId, TransactionMessage};
+use flushline_protocol::{Fact, Object, Proposal, Refusal, RequestId, TransactionMessage};
 
 use super::Leader;
 use super::participant::list_local_locks;
@@ -11,6 +11,7 @@ use super::router::Exchange;
 use super::tasks::{Stop, TaskResult, Wait};
 use super::transactions::list_participants;
 use super::view::Evaluation;
+use crate::gate::Dependency;
 use crate::host::Host;
 
 #[derive(Default)]
@@ -51,7 +52,7 @@ impl Leader {
         host: &mut Host,
         task: &mut RequestTask,
         evaluation: Evaluation,
-        predecessor: Lsn,
+        predecessor: Dependency,
     ) -> TaskResult {
         let Evaluation { mut locks, execution, .. } = evaluation;
         let dependency = self.overlay.find_dependency(&locks).max(predecessor);

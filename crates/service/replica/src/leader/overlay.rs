@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use super::indexed_queue::IndexedQueue;
 use super::tasks::TaskResult;
 use super::unsaved_writes::UnsavedWrites;
+use crate::gate::Dependency;
 
 /// Shows that a mutation observed no unsaved state other than its own client's provisional
 /// mutations, which that client replays if they are lost.
@@ -85,9 +86,10 @@ impl Overlay {
         observed.filter_map(|lock| self.find_last_change(&ObjectHash::new(&lock.object)))
     }
 
-    /// Returns the last unsaved entry that an execution with `locks` observed, or LSN 0.
-    pub fn find_dependency(&self, locks: &[Lock]) -> Lsn {
-        self.iter_observed_changes(locks).map(|change| change.lsn).max().unwrap_or_default()
+    /// Returns the last unsaved entry that an execution with `locks` observed.
+    pub fn find_dependency(&self, locks: &[Lock]) -> Dependency {
+        let last_lsn = self.iter_observed_changes(locks).map(|change| change.lsn).max();
+        last_lsn.map_or(Dependency::None, Dependency::Entry)
     }
 
     pub fn prove_independence(

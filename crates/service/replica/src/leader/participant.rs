@@ -15,7 +15,7 @@ use flushline_faults::CrashPoint::{
 use flushline_faults::Mutant;
 use flushline_namespace::Execution;
 use flushline_protocol::{
-    Decision, EntryLabel, Fact, Lock, Lsn, Object, Prepare, Proposal, ServerEvent, TransactionId,
+    Decision, EntryLabel, Fact, Lock, Object, Prepare, Proposal, ServerEvent, TransactionId,
     TransactionMessage,
 };
 
@@ -27,7 +27,7 @@ use super::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use super::transactions::{
     ProposalKey, find_deciding_shard, get_transaction_id, list_participants,
 };
-use crate::gate::Message;
+use crate::gate::{Dependency, Message};
 use crate::host::Host;
 
 /// A shard that is low on space starts no transaction while it has this many prepares with the same
@@ -150,7 +150,8 @@ impl Leader {
     /// Activates a prepare that this leader has appended or has found in the store.
     pub(super) fn hold_locks_and_vote(&mut self, host: &mut Host, id: TransactionId) {
         let prepared = &self.transactions.prepared[&id];
-        let (proposal, lsn) = (&prepared.proposal, prepared.own_prepare().position.lsn);
+        let proposal = &prepared.proposal;
+        let entry = Dependency::Entry(prepared.own_prepare().position.lsn);
         if self.locks.hold(
             prepared.task,
             proposal.request.id,
@@ -166,9 +167,9 @@ impl Leader {
         } else {
             Mutant::HopChecksExecutedLsn
         };
-        let dependency = if mutant.is_active() { Lsn(0) } else { lsn };
+        let dependency = entry.drop_if_active(mutant);
         let scope = host.gate.outbox.get_crash_scope(proposal);
-        host.gate.send_when_saved(lsn, Message::CrashPoint(TransactionPrepareSaved, scope));
+        host.gate.send_when_saved(entry, Message::CrashPoint(TransactionPrepareSaved, scope));
         self.router.send_until_answered(
             host,
             Exchange::Vote(id),
@@ -232,11 +233,11 @@ impl Leader {
             prepares: prepares.clone(),
             is_executed,
         };
-        let lsn = self.append_entry(host, &label, draft).lsn;
+        let entry = Dependency::from(self.append_entry(host, &label, draft));
 
         let scope = host.gate.outbox.get_crash_scope(proposal);
-        host.gate.send_when_saved(lsn, Message::CrashPoint(TransactionDecisionSaved, scope));
-        let dependency = if Mutant::EarlyDecision.is_active() { Lsn(0) } else { lsn };
+        host.gate.send_when_saved(entry, Message::CrashPoint(TransactionDecisionSaved, scope));
+        let dependency = entry.drop_if_active(Mutant::EarlyDecision);
         for prepare in prepares {
             self.router.send_once(
                 host,
@@ -261,18 +262,18 @@ impl Leader {
     ) -> bool {
         let (dependency, answer) = match self.transactions.decided.get(&id) {
             Some(decided) => (
-                decided.decision.position.lsn,
+                Dependency::Entry(decided.decision.position.lsn),
                 TransactionMessage::Decision(decided.decision.clone()),
             ),
             None if Mutant::UnsavedRetirement.is_active()
                 && self.transactions.is_resolved(id.shard, id.lsn) =>
             {
-                (Lsn(0), TransactionMessage::Retired(id))
+                (Dependency::None, TransactionMessage::Retired(id))
             }
             // A deposed leader lacks its successor's decisions. Only a saved bound proves that this
             // log held the decision: it was appended after the decision was saved.
             None if self.transactions.is_retired(id) => {
-                (host.executed_position().lsn, TransactionMessage::Retired(id))
+                (host.node.executed_position().into(), TransactionMessage::Retired(id))
             }
             None => return false,
         };
@@ -319,7 +320,7 @@ impl Leader {
         }
         let prepared = self.transactions.record_resolution(&mut draft, transaction);
         let label = EntryLabel::Resolved { transaction, is_executed: outcome.is_some() };
-        let lsn = self.append_entry(host, &label, draft).lsn;
+        let entry = Dependency::from(self.append_entry(host, &label, draft));
         host.gate.outbox.reach_crash_point(TransactionApplyExecuted, scope);
 
         // The locks are free at once. Whatever observes the effects depends on this entry, so the
@@ -329,7 +330,7 @@ impl Leader {
         self.router.end_exchange(Exchange::Vote(transaction));
         self.active_proposals.remove(&ProposalKey::new(&prepared.proposal, host.config.shard));
         if is_origin {
-            host.gate.send_when_saved(lsn, Message::CrashPoint(TransactionApplySaved, scope));
+            host.gate.send_when_saved(entry, Message::CrashPoint(TransactionApplySaved, scope));
             self.resume_request(request);
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    EntryLabel, LeaderHint, Lock, LockMode, Lsn, Object, Proposal, ReplicaId, RequestId, ShardId,
+    EntryLabel, LeaderHint, Lock, LockMode, Object, Proposal, ReplicaId, RequestId, ShardId,
     TransactionMessage,
 };
 
@@ -14,7 +14,7 @@ use super::locks::Lateness;
 use super::requests::build_reply_lock;
 use super::tasks::{Task, TaskResult, Wait};
 use super::transactions::list_participants;
-use crate::gate::Message;
+use crate::gate::{Dependency, Message};
 use crate::host::Host;
 
 /// A prepare without a decision after this long probably waits for a shard that is down.
@@ -64,13 +64,14 @@ impl Leader {
             }
             TransactionMessage::Retired(id) => self.handle_decision(host, id, None),
             TransactionMessage::QueryResolved => {
-                let position = host.executed_position();
+                let position = host.node.executed_position();
                 let lsn = self
                     .transactions
                     .find_oldest_prepare()
                     .unwrap_or(host.node.next_position().lsn);
-                let answer = Box::new(TransactionMessage::ResolvedBelow { lsn, position });
-                host.gate.send_when_saved(position.lsn, Message::Transaction(from, answer));
+                let answer =
+                    Box::new(TransactionMessage::ResolvedBelow { lsn, position: *position });
+                host.gate.send_when_saved(position.into(), Message::Transaction(from, answer));
             }
             TransactionMessage::ResolvedBelow { lsn, .. } => {
                 self.transactions.advance_resolved(from.shard, lsn)
@@ -89,7 +90,7 @@ impl Leader {
                     self.router.send_once(
                         host,
                         shard,
-                        decision.position.lsn,
+                        Dependency::Entry(decision.position.lsn),
                         TransactionMessage::Decision(decision.clone()),
                     );
                 }
@@ -163,7 +164,7 @@ impl Leader {
             }
         }
         for (shard, is_overdue) in is_overdue_by_shard {
-            self.router.send_once(host, shard, Lsn(0), TransactionMessage::QueryResolved);
+            self.router.send_once(host, shard, Dependency::None, TransactionMessage::QueryResolved);
             if is_overdue {
                 self.router.probe_shard(host, shard);
             }

@@ -5,8 +5,8 @@ use flushline_namespace::Execution;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_counter;
 use flushline_protocol::{
-    ConnectionId, EntryLabel, Lock, LockMode, LogPosition, Lsn, Object, Operation, Outcome,
-    Refusal, ReplyMode, Request, RequestId, ServerEvent, Success, Timestamp,
+    ConnectionId, EntryLabel, Lock, LockMode, LogPosition, Object, Operation, Outcome, Refusal,
+    ReplyMode, Request, RequestId, ServerEvent, Success, Timestamp,
 };
 
 use super::Leader;
@@ -16,7 +16,7 @@ use super::overlay::Overlay;
 use super::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use super::view::Evaluation;
 use crate::WAITER_TIMEOUT;
-use crate::gate::{CrashScope, Message, Requester};
+use crate::gate::{CrashScope, Dependency, Message, Requester};
 use crate::host::Host;
 
 pub struct RequestTask {
@@ -111,7 +111,7 @@ impl Leader {
         session.acknowledge_below(acknowledged_below);
         if session.is_evicted {
             host.gate.send_when_saved(
-                host.executed_position().lsn,
+                host.node.executed_position().into(),
                 Message::EvictionRefusal(task.requester()),
             );
             return Ok(());
@@ -120,7 +120,7 @@ impl Leader {
         if is_mutation {
             if let Some(record) = session.get_reply(id.sequence) {
                 host.gate.send_once_when_saved(
-                    record.position.lsn,
+                    Dependency::Entry(record.position.lsn),
                     task.build_reply(record.position, record.outcome.clone()),
                 );
                 return Ok(());
@@ -152,7 +152,8 @@ impl Leader {
             (Operation::Fsync { .. }, Some(Predecessor { position, is_lost })) => {
                 let outcome =
                     if is_lost { Outcome::Lost } else { Outcome::Succeeded(Success::Done) };
-                host.gate.send_once_when_saved(position.lsn, task.build_reply(position, outcome));
+                let dependency = Dependency::Entry(position.lsn);
+                host.gate.send_once_when_saved(dependency, task.build_reply(position, outcome));
                 Ok(())
             }
             _ if !is_mutation => {
@@ -163,7 +164,7 @@ impl Leader {
                     host,
                     task_id,
                     task,
-                    loss.map_or(Lsn(0), |record| record.position.lsn),
+                    loss.map_or(Dependency::None, |record| Dependency::Entry(record.position.lsn)),
                 )
             }
             (_, Some(Predecessor { is_lost: true, .. })) => {
@@ -173,7 +174,8 @@ impl Leader {
                 host,
                 task_id,
                 task,
-                predecessor.map_or(Lsn(0), |record| record.position.lsn),
+                predecessor
+                    .map_or(Dependency::None, |record| Dependency::Entry(record.position.lsn)),
             ),
         }
     }
@@ -183,7 +185,7 @@ impl Leader {
         host: &mut Host,
         task_id: TaskId,
         task: &RequestTask,
-        dependency: Lsn,
+        dependency: Dependency,
     ) -> TaskResult {
         let Request { id, ref call, .. } = task.request;
         if let Operation::Readdir { directory, .. } = call.operation
@@ -199,18 +201,20 @@ impl Leader {
         let set = LockSet { locks: &locks, range: range.as_ref() };
         self.acquire_locks(host, task_id, id, set, LockDuration::Instant)?;
         let mut result = execution.expect("a read stays on its origin shard").result;
-        let mut position = host.node.frontier();
-        position.lsn = position.lsn.max(dependency).max(self.overlay.find_dependency(&locks));
+        let mut position = *host.node.frontier();
+        if let Dependency::Entry(lsn) = dependency.max(self.overlay.find_dependency(&locks)) {
+            position.lsn = position.lsn.max(lsn);
+        }
         match call.operation {
             _ if result.is_err() => {}
             Operation::Statfs { .. } => {
-                position = host.executed_position();
+                position = *host.node.executed_position();
                 result = Ok(read_usage(host, &self.overlay)?);
             }
             Operation::Unwatch { directory } => self.watches.unsubscribe(directory, id.client),
             Operation::Watch { directory } => {
                 // The reply follows every notice that it counts.
-                position = host.executed_position();
+                position = *host.node.executed_position();
                 match self.watches.subscribe(directory, task.requester(), position) {
                     Some(success) => result = Ok(success),
                     None => return task.refuse(host, Refusal::Overloaded),
@@ -219,12 +223,13 @@ impl Leader {
             _ => {}
         }
         let reply = task.build_reply(position, result.into());
+        let dependency = Dependency::Entry(position.lsn);
         if Mutant::StaleRead.is_active() {
-            host.gate.send_when_saved(position.lsn, reply);
+            host.gate.send_when_saved(dependency, reply);
         } else {
             host.gate.send_when_confirmed_and_saved(
                 host.node.request_read_round(),
-                position.lsn,
+                dependency,
                 reply,
             );
         }
@@ -236,7 +241,7 @@ impl Leader {
         host: &mut Host,
         task_id: TaskId,
         task: &mut RequestTask,
-        predecessor: Lsn,
+        predecessor: Dependency,
     ) -> TaskResult {
         if task.prediction.is_awaiting_message() {
             return Err(Stop::Wait(Wait::Message));
@@ -298,14 +303,14 @@ impl Leader {
         }
         let position = self.append_entry(host, &label, draft);
         let mutant = if is_grant { Mutant::EarlyIdGrant } else { Mutant::EarlySyncReply };
-        let dependency = if mutant.is_active() { Lsn(0) } else { position.lsn };
+        let dependency = Dependency::from(position).drop_if_active(mutant);
         if is_grant {
             host.gate.send_when_saved(
-                position.lsn,
+                position.into(),
                 Message::CrashPoint(CrashPoint::GrantSaved, CrashScope::default()),
             );
         }
-        host.gate.send_when_saved(dependency, task.build_reply(position, outcome));
+        host.gate.send_when_saved(dependency, task.build_reply(*position, outcome));
         if is_grant {
             host.gate.outbox.reach_crash_point(CrashPoint::GrantExecuted, CrashScope::default());
         }

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flushline_protocol::{
-    LeaderHint, Lsn, ReplicaId, ReplicaIndex, RequestId, ShardId, Timestamp, TransactionId,
+    LeaderHint, ReplicaId, ReplicaIndex, RequestId, ShardId, Timestamp, TransactionId,
     TransactionMessage,
 };
 
-use crate::gate::Message;
+use crate::gate::{Dependency, Message};
 use crate::host::Host;
 
 /// After this long without an answer, ask every replica of the shard who leads.
@@ -28,7 +28,7 @@ pub enum Exchange {
 
 struct Unanswered {
     shard: ShardId,
-    dependency: Lsn,
+    dependency: Dependency,
     message: Box<TransactionMessage>,
     started_at: Timestamp,
     retransmit_at: Timestamp,
@@ -53,7 +53,7 @@ fn send_to_leader(
     host: &mut Host,
     hints: &[LeaderHint],
     shard: ShardId,
-    dependency: Lsn,
+    dependency: Dependency,
     message: Box<TransactionMessage>,
 ) {
     let preferred = shard.get_preferred_leader(host.config.node.replica_count);
@@ -76,7 +76,7 @@ impl Router {
         &self,
         host: &mut Host,
         shard: ShardId,
-        dependency: Lsn,
+        dependency: Dependency,
         message: TransactionMessage,
     ) {
         send_to_leader(host, &self.hints, shard, dependency, Box::new(message));
@@ -88,7 +88,7 @@ impl Router {
         host: &mut Host,
         exchange: Exchange,
         shard: ShardId,
-        dependency: Lsn,
+        dependency: Dependency,
         message: TransactionMessage,
     ) {
         self.send_once(host, shard, dependency, message.clone());
@@ -157,8 +157,9 @@ impl Router {
             unanswered.retransmit_at = host.now
                 + host.config.batching_delay
                 + age.clamp(MIN_RETRANSMIT_DELAY, MAX_RETRANSMIT_DELAY);
+            let saved = Dependency::Entry(host.node.frontier().lsn);
             // A copy that still waits at the gate after this long is enough.
-            if age < MIN_RETRANSMIT_DELAY || unanswered.dependency <= host.node.frontier().lsn {
+            if age < MIN_RETRANSMIT_DELAY || unanswered.dependency <= saved {
                 let mut message = unanswered.message.clone();
                 if let TransactionMessage::Begin(proposal) | TransactionMessage::Vote(proposal) =
                     &mut *message

@@ -1,0 +1,32 @@
+//! Log positions whose type states how durable their entry is. Only this crate creates them.
+
+use flushline_protocol::{LogPosition, Lsn};
+
+macro_rules! define_position {
+    ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub struct $name(pub(crate) $inner);
+
+        impl std::ops::Deref for $name {
+            type Target = $inner;
+
+            fn deref(&self) -> &$inner {
+                &self.0
+            }
+        }
+    };
+}
+
+define_position! {
+    /// An entry in the log of a serving leader. A failover may remove it.
+    ExecutedPosition(LogPosition)
+}
+define_position! {
+    /// The end of the log prefix that a flush of this replica's disk covers.
+    FlushedLsn(Lsn)
+}
+define_position! {
+    /// An entry that a quorum has flushed and that every later leader has.
+    SavedPosition(LogPosition)
+}
