@@ -7,8 +7,8 @@ use flushline_faults::CrashPoint;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, LogPosition, Lsn, NamespaceRecord, NetworkRule, RecordKey, ReplicaIndex, RequestId,
-    ShardId, Term, TransactionId,
+    ClientId, LogPosition, Lsn, Membership, MembershipChange, NamespaceRecord, NetworkRule,
+    RecordKey, ReplicaIndex, RequestId, ShardId, Term, TransactionId,
 };
 
 pub const MAX_SCAN_RECORDS: u32 = 8192;
@@ -40,6 +40,9 @@ pub enum AdminRequest {
     /// Hashes the applied records that `Scan` leaves out: counters, handles, sessions and
     /// transactions. It blocks the replica meanwhile.
     DigestInternalRecords,
+    /// For the serving leader. `Done` means that this request's change is committed. After a refusal
+    /// that names a lost leadership, or without a reply, the change may still commit.
+    ChangeMembership(MembershipChange),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,10 +117,15 @@ pub enum Role {
     Follower,
     Candidate,
     Leader,
+    /// Its disk is not its own. It leaves the disk untouched, and only answers restart queries.
+    Foreign,
+    /// The shard has committed the removal of this member.
+    Removed,
 }
 
 /// The state of consensus and storage on one replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct LogStatus {
     pub role: Role,
     pub term: Term,
@@ -132,6 +140,21 @@ pub struct LogStatus {
     pub capacity_bytes: u64,
     pub used_bytes: u64,
     pub compaction_backlog_bytes: u64,
+    /// The end of the flushed log.
+    pub flushed_position: LogPosition,
+    /// As of the last completed change that this replica has applied.
+    pub membership: Membership,
+    /// On a leader, every other member.
+    pub followers: Vec<FollowerStatus>,
+}
+
+/// What a leader knows about another member.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowerStatus {
+    pub index: ReplicaIndex,
+    /// The time since its last response, or since the election if there has been none.
+    pub silence_ms: u64,
+    pub acknowledged: Lsn,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

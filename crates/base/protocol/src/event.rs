@@ -146,6 +146,9 @@ pub enum ServerEvent {
         delayed_count: u32,
     },
     ClockJumped,
+    /// From here on this process counts quorums with this configuration, the last in its log. Until
+    /// its first such event, a process uses that of a new shard.
+    ConfigurationAdopted(Box<crate::Configuration>),
 }
 
 /// What a log entry claims to be. It carries no arguments or results: those come from the clients.

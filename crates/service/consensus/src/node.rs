@@ -283,6 +283,9 @@ impl Node {
             capacity_bytes: self.context.config.store.capacity_bytes,
             used_bytes: store.map_or(0, Store::used_bytes),
             compaction_backlog_bytes: store.map_or(0, Store::compaction_backlog_bytes),
+            flushed_position: store.map(|store| store.flushed_state().last).unwrap_or_default(),
+            membership: flushline_protocol::Membership::new(self.context.config.replica_count),
+            followers: Vec::new(),
         }
     }
 

@@ -57,6 +57,7 @@ impl Replica {
                     Err(error) => refuse(&error.to_string()),
                 }
             }
+            AdminRequest::ChangeMembership(_) => refuse("the membership is fixed"),
             AdminRequest::EvictClient(client) => match &mut self.leader {
                 Some(leader) if is_serving => {
                     return leader.handle_eviction_request(host, connection, client);

@@ -94,7 +94,11 @@ pub enum HarnessEvent {
     /// Every replica of the fault's shards has caught up.
     FaultEnded { fault_id: u32 },
     /// Taken after faults and load have ended and the cluster has had time to become idle.
-    FinalStatus { replica: ReplicaId, status: Box<ReplicaStatus> },
+    FinalStatus {
+        replica: ReplicaId,
+        #[serde(with = "crate::stored_status")]
+        status: Box<ReplicaStatus>,
+    },
     /// Across machines, a cause may appear up to `uncertainty` after its effect. The largest value
     /// in the stream applies to the whole history.
     ClocksCompared { uncertainty: Duration },

@@ -6,6 +6,7 @@ mod event;
 mod initial;
 mod log_mark;
 mod run_directory;
+mod stored_status;
 mod stream;
 
 pub use event::*;

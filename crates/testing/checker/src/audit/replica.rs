@@ -188,6 +188,7 @@ impl ReplicaAudit {
             ServerEvent::LockWaitStarted { .. }
             | ServerEvent::LockWaitEnded { .. }
             | ServerEvent::MessagesFiltered { .. }
+            | ServerEvent::ConfigurationAdopted(_)
             | ServerEvent::ClockJumped => {}
         }
         emit(AuditEvent::Cluster(ClusterEvent::Server(event)));
