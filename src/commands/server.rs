@@ -1,10 +1,14 @@
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 
 use flushline_agent::{announce_ready, exit_with_parent};
+use flushline_device::{AsyncDevice, AsyncFileDevice, FileDevice};
+use flushline_drive::DiskLink;
 use flushline_faults::Mutant;
-use flushline_history::RunDirectory;
-use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId};
-use flushline_server::{DiskLocation, Server, ServerConfig, ServerError};
+use flushline_history::{Event, RunDirectory, Source, StreamWriter};
+use flushline_protocol::{ReplicaId, ReplicaIndex, ServerEvent, ShardId, Timestamp};
+use flushline_server::{EventSink, Server, ServerConfig, ServerError};
+use flushline_transport::FileError;
 
 use crate::exit::{Exit, reject_input};
 
@@ -44,22 +48,46 @@ impl Arguments {
         self.mutant.map_or(Ok(()), Mutant::activate_in_process).map_err(reject_input)?;
         flushline_transport::raise_descriptor_limit();
         let replica = ReplicaId { shard: ShardId(self.shard), index: ReplicaIndex(self.replica) };
-        let disk_file = DiskLocation::File(RunDirectory::new(&self.cluster).disk_path(replica));
+        let directory = RunDirectory::new(&self.cluster);
         let initial_faults = serde_json::from_str(self.initial_faults.as_deref().unwrap_or("[]"));
         let config = ServerConfig {
             cluster_directory: self.cluster,
             replica,
-            disk: self.drive_socket.map_or(disk_file, DiskLocation::Simulated),
             is_test: self.allow_faults,
-            records_history: self.record_history,
             initial_faults: initial_faults.map_err(reject_input)?,
             override_restart_rule: self.override_restart_rule,
         };
-        let server = Server::open(config).map_err(|error| match error {
+        let is_simulated = self.drive_socket.is_some();
+        let path = self.drive_socket.unwrap_or(directory.disk_path(replica));
+        let open = || open_disk(&path, is_simulated).map_err(|error| FileError::new(&path, error));
+        let mut server = Server::open(config, open).map_err(|error| match error {
             ServerError::File(_) | ServerError::UnknownReplica(_) => reject_input(error),
             _ => error.into(),
         })?;
+        if self.record_history {
+            let stream = StreamWriter::open(&directory, Source::Server(replica))?;
+            server.attach_event_sink(Box::new(HistorySink(stream)))?;
+        }
         announce_ready(format_args!("{replica} is listening"));
         match server.run()? {}
+    }
+}
+
+fn open_disk(path: &Path, is_simulated: bool) -> io::Result<Box<dyn AsyncDevice>> {
+    if is_simulated {
+        return Ok(Box::new(DiskLink::connect(path)?));
+    }
+    Ok(Box::new(AsyncFileDevice::start(FileDevice::open(path)?)?))
+}
+
+struct HistorySink(StreamWriter);
+
+impl EventSink for HistorySink {
+    fn record_event(&mut self, time: Timestamp, event: ServerEvent) -> io::Result<()> {
+        self.0.append(time, &Event::Server(event)).map_err(io::Error::other)
+    }
+
+    fn advance_watermark(&mut self, now: Timestamp) {
+        self.0.advance_watermark(now);
     }
 }

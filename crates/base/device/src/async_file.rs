@@ -15,8 +15,24 @@ use crate::{BlockDevice, FileDevice, IoCommand, IoCompletion, IoRequest};
 
 const READ_THREAD_COUNT: usize = 4;
 
-/// Its descriptor is readable while completions are waiting. Dropping it waits for the commands in
-/// flight and then releases the file lock.
+/// A disk for an event loop. Its descriptor becomes readable when completions are waiting, and
+/// edge-triggered registration works. An error means that the disk is gone.
+pub trait AsyncDevice: AsFd {
+    fn capacity_bytes(&self) -> u64;
+
+    /// Submits and removes all `requests`. Commands that complete at once are appended to
+    /// `completions`, and the descriptor does not signal them: handle them before the next wait.
+    fn submit_batch(
+        &mut self,
+        requests: &mut Vec<IoRequest>,
+        completions: &mut Vec<IoCompletion>,
+    ) -> io::Result<()>;
+
+    /// Appends every waiting completion to `completions`, without blocking.
+    fn drain_completions(&mut self, completions: &mut Vec<IoCompletion>) -> io::Result<()>;
+}
+
+/// Dropping it waits for the commands in flight and then releases the file lock.
 pub struct AsyncFileDevice {
     shared: Arc<Shared>,
     read_pool: Pool,
@@ -46,27 +62,36 @@ impl AsyncFileDevice {
             shared,
         })
     }
+}
 
-    pub fn capacity_bytes(&self) -> u64 {
+impl AsyncDevice for AsyncFileDevice {
+    fn capacity_bytes(&self) -> u64 {
         self.shared.device.capacity_bytes()
     }
 
-    pub fn submit(&self, request: IoRequest) {
-        let pool = match request.command {
-            IoCommand::Read { .. } => &self.read_pool,
-            IoCommand::Write { fua: false, .. } => &self.write_pool,
-            IoCommand::Write { fua: true, .. } | IoCommand::Flush => &self.flush_pool,
-        };
-        let sender = pool.sender.as_ref().expect("the sender lives until the pool is dropped");
-        sender.send(request).expect("the threads live until the pool is dropped");
+    fn submit_batch(
+        &mut self,
+        requests: &mut Vec<IoRequest>,
+        _: &mut Vec<IoCompletion>,
+    ) -> io::Result<()> {
+        for request in requests.drain(..) {
+            let pool = match request.command {
+                IoCommand::Read { .. } => &self.read_pool,
+                IoCommand::Write { fua: false, .. } => &self.write_pool,
+                IoCommand::Write { fua: true, .. } | IoCommand::Flush => &self.flush_pool,
+            };
+            let sender = pool.sender.as_ref().expect("the sender lives until the pool is dropped");
+            sender.send(request).expect("the threads live until the pool is dropped");
+        }
+        Ok(())
     }
 
-    /// Appends the waiting completions to `completions`, without blocking.
-    pub fn drain_completions(&self, completions: &mut Vec<IoCompletion>) {
+    fn drain_completions(&mut self, completions: &mut Vec<IoCompletion>) -> io::Result<()> {
         // Resetting first means that a concurrent completion causes at most a spurious wakeup. The
         // only possible error is EAGAIN.
         let _ = rustix::io::read(&self.shared.notifier, &mut [0; 8]);
         completions.append(&mut self.shared.completions.lock().expect("no holder panics"));
+        Ok(())
     }
 }
 

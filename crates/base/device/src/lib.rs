@@ -4,7 +4,7 @@ mod async_file;
 mod device;
 mod file;
 
-pub use async_file::AsyncFileDevice;
+pub use async_file::{AsyncDevice, AsyncFileDevice};
 pub use device::{
     AtomicUnit, BlockDevice, InvalidAtomicUnit, IoCommand, IoCompletion, IoError, IoId, IoRequest,
     MAX_TRANSFER_BYTES,

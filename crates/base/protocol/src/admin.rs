@@ -31,7 +31,6 @@ pub enum AdminRequest {
     EvictClient(ClientId),
     /// Refused unless the server was started for testing.
     InjectFault(ServerFault),
-    /// Answered by the process driver.
     GetCounters,
     /// Reads a page of the applied entries after `after` that this replica's log still retains.
     ReadLabels {
@@ -58,7 +57,7 @@ pub enum ServerFault {
     },
     /// Replaces the rules of the process driver's network filter.
     SetNetworkRules(Vec<NetworkRule>),
-    /// The process driver moves the clock of the replica's timers forward by this much.
+    /// Moves the clock of the replica's timers forward by this much.
     JumpClock(Duration),
 }
 

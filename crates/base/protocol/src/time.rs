@@ -28,6 +28,15 @@ impl Sub for Timestamp {
     }
 }
 
+/// How long a message has waited for its server. The server sheds load by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputDelay {
+    /// For how long the connection has had unread input without a pause.
+    pub duration: Duration,
+    /// Counts the frames of one read of the connection from 1.
+    pub frame_number: u32,
+}
+
 /// Nanoseconds since the Unix epoch, as stored in an inode.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

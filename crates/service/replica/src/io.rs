@@ -6,7 +6,7 @@ use flushline_protocol::{
     ServerMessage,
 };
 
-#[derive(Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub enum Input {
     Client {
         connection: ConnectionId,

@@ -1,7 +1,7 @@
 //! The metadata server as a state machine.
 //!
-//! A [`Replica`] has no clock, thread, socket or file. The process driver and the simulator feed it
-//! [`Input`]s and act on its [`Output`]s. `docs/protocol.md` describes what it does.
+//! A [`Replica`] has no clock, thread, socket or file. The process driver and the simulator run it
+//! inside a [`ServerCore`]. `docs/protocol.md` describes what it does.
 //!
 //! Only the `gate` module can produce an output, and it releases a result only once the durable
 //! frontier covers the log entry that the result depends on.
@@ -15,12 +15,14 @@ mod io;
 mod leader;
 mod prefetch;
 mod replica;
+mod server_core;
 
 use std::time::Duration;
 
 pub use host::ReplicaConfig;
 pub use io::{Input, Output};
 pub use replica::Replica;
+pub use server_core::{ServerCore, ServerInput};
 
 /// The most requests and messages that may be parked. Further requests are refused as overloaded.
 pub const MAX_WAITERS: usize = 1 << 16;

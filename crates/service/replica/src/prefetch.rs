@@ -8,7 +8,7 @@ use crate::{Input, Replica};
 
 impl Replica {
     /// Speeds up the handling of `inputs`. It is optional, and changes no result.
-    pub fn prefetch_records(&mut self, inputs: &[Input]) {
+    pub(crate) fn prefetch_records(&mut self, inputs: &[Input]) {
         let Some(leader) = self.leader.as_ref().filter(|_| self.host.node.is_serving()) else {
             return;
         };

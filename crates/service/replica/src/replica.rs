@@ -6,7 +6,7 @@ use flushline_consensus::{Node, NodeOutput};
 use flushline_namespace::key::Key;
 use flushline_protocol::{
     ClientMessage, ConnectionId, EntryLabel, PeerMessage, Refusal, ReplicaId, ReplicaStatus,
-    ServerEvent, Timestamp,
+    RequestId, ServerEvent, Timestamp,
 };
 use rustc_hash::FxHashSet;
 
@@ -78,18 +78,8 @@ impl Replica {
         self.resume_deferred_inputs();
     }
 
-    /// Like [`handle_input`](Self::handle_input) for a driver that is behind with its input: a
-    /// serving leader refuses a client's request as overloaded.
-    pub fn handle_overdue_input(&mut self, now: Timestamp, input: Input) {
-        match input {
-            Input::Client { connection, message: ClientMessage::Request(request) }
-                if self.is_serving() =>
-            {
-                let requester = Requester { connection, id: request.id };
-                self.host.gate.send_refusal(requester, Refusal::Overloaded);
-            }
-            _ => self.handle_input(now, input),
-        }
+    pub(crate) fn refuse_as_overloaded(&mut self, connection: ConnectionId, id: RequestId) {
+        self.host.gate.send_refusal(Requester { connection, id }, Refusal::Overloaded);
     }
 
     /// Runs timers and resumed requests, and submits the log entries of all inputs as one batch.

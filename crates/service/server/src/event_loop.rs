@@ -3,54 +3,46 @@
 
 use std::convert::Infallible;
 use std::hash::{BuildHasher, RandomState};
-use std::os::fd::AsFd;
 use std::time::Duration;
 
 use flushline_consensus::NodeConfig;
-use flushline_device::{IoCommand, IoCompletion, IoId, IoRequest};
-use flushline_drive::DiskLink;
-use flushline_history::{RunDirectory, ServerEvent, Source, StreamWriter};
+use flushline_device::{AsyncDevice, IoCompletion, IoRequest};
 use flushline_protocol::{
-    AdminReply, AdminRequest, ConnectionId, Role, ServerCounters, ServerFault, Term, Timestamp,
+    AdminReply, AdminRequest, ConnectionId, Role, ServerEvent, ServerFault, Term, Timestamp,
 };
-use flushline_replica::{Input, Output, Replica, ReplicaConfig};
+use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
 use flushline_store::StoreConfig;
 use flushline_transport::{ClusterDirectory, FileError, read_clock, read_toml};
 
 use crate::network::{Network, Transfer};
-use crate::recorder::Recorder;
-use crate::{DiskLocation, ServerConfig, ServerError, get_store_config_path};
+use crate::{EventSink, ServerConfig, ServerError, get_store_config_path};
 
 /// How often an idle server advances its history's watermark, and a busy one looks for a role
 /// change to log.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
-/// Enough to overlap CPU cache misses, and few enough that the loaded lines stay in the cache.
-const PREFETCH_INPUT_COUNT: usize = 32;
-/// While a flush takes longer than this, a server under test writes each request by itself. A flush
-/// stall then exposes one pending write per mutation, whatever the speed of the machine.
-const FLUSH_OVERDUE_TIME: Duration = Duration::from_millis(30);
 /// The transport numbers connections from 1, so replies to this one are dropped.
 const NO_CONNECTION: ConnectionId = ConnectionId(0);
 
 pub struct Server {
-    replica: Replica,
+    core: ServerCore,
     network: Network,
-    recorder: Recorder,
-    disk: DiskLink,
+    disk: Box<dyn AsyncDevice>,
     disk_requests: Vec<IoRequest>,
     disk_completions: Vec<IoCompletion>,
-    /// The latest flush and its submission time, until it completes.
-    pending_flush: Option<(IoId, Timestamp)>,
-    is_test: bool,
-    /// The sum of the injected clock jumps.
-    clock_offset: Duration,
+    event_sink: Option<Box<dyn EventSink>>,
+    config: ServerConfig,
+    iteration_count: u64,
+    max_iteration_time: Duration,
     logged_role: (Role, Term),
     next_log_time: Timestamp,
 }
 
 impl Server {
-    /// Opens the disk and the listener. Recovery starts in [`Self::run`].
-    pub fn open(config: ServerConfig) -> Result<Self, ServerError> {
+    /// Opens the listener and then the disk. Recovery starts in [`Self::run`].
+    pub fn open(
+        config: ServerConfig,
+        open_disk: impl FnOnce() -> Result<Box<dyn AsyncDevice>, FileError>,
+    ) -> Result<Self, ServerError> {
         let ServerConfig { replica, is_test, .. } = config;
         let cluster = ClusterDirectory::new(&config.cluster_directory);
         let topology = cluster.load_topology()?;
@@ -59,7 +51,7 @@ impl Server {
         let seed = RandomState::new().hash_one(replica);
         // The port is exclusive, so a second process of this replica fails before it has any effect.
         let network = Network::open(replica, topology, &cluster.load_secrets()?, seed)?;
-        let disk = open_disk(&config.disk)?;
+        let disk = open_disk()?;
         network.endpoint.register_descriptor(disk.as_fd())?;
 
         let store = read_toml(&get_store_config_path(cluster.path()))?;
@@ -71,169 +63,102 @@ impl Server {
         };
         let replica_config =
             ReplicaConfig { shard: replica.shard, shard_count, batching_delay, is_test, node };
-        let open_stream =
-            || StreamWriter::open(&RunDirectory::new(cluster.path()), Source::Server(replica));
-        let stream = config.records_history.then(open_stream).transpose()?;
-        let mut server = Self {
-            replica: Replica::new(replica_config, read_clock()),
+        tracing::info!(%replica, pid = std::process::id(), "server started");
+        Ok(Self {
+            core: ServerCore::new(replica_config, read_clock()),
             network,
-            recorder: Recorder { stream, counters: ServerCounters::default() },
             disk,
             disk_requests: Vec::new(),
             disk_completions: Vec::new(),
-            pending_flush: None,
-            is_test,
-            clock_offset: Duration::ZERO,
+            event_sink: None,
+            config,
+            iteration_count: 0,
+            max_iteration_time: Duration::ZERO,
             logged_role: Default::default(),
             next_log_time: Timestamp(0),
-        };
-        server.recorder.record_event(ServerEvent::Started)?;
-        for request in config.initial_faults.into_iter().map(AdminRequest::InjectFault) {
-            server.handle_input(
-                server.read_replica_clock(),
-                Input::Admin { connection: NO_CONNECTION, request },
-                false,
-            )?;
-        }
-        tracing::info!(%replica, pid = std::process::id(), "server started");
-        Ok(server)
+        })
+    }
+
+    /// Records the start of this process in `sink`, and every later event.
+    pub fn attach_event_sink(&mut self, sink: Box<dyn EventSink>) -> Result<(), ServerError> {
+        self.event_sink = Some(sink);
+        self.dispatch_outputs()
     }
 
     /// Serves until an error. There is no orderly shutdown: every reply is safe against a crash.
     pub fn run(mut self) -> Result<Infallible, ServerError> {
+        for fault in std::mem::take(&mut self.config.initial_faults) {
+            let request = AdminRequest::InjectFault(fault);
+            self.handle_input(ServerInput::Local(Input::Admin {
+                connection: NO_CONNECTION,
+                request,
+            }))?;
+        }
         loop {
             let start_time = read_clock();
-            self.handle_ready_inputs()?;
-            self.advance_replica()?;
+            self.run_iteration()?;
             self.network.endpoint.flush();
 
             let now = read_clock();
-            self.recorder.advance_watermark(now);
-            let counters = &mut self.recorder.counters;
-            counters.loop_iteration_count += 1;
-            counters.max_loop_iteration = counters.max_loop_iteration.max(now - start_time);
+            self.event_sink.iter_mut().for_each(|sink| sink.advance_watermark(now));
+            self.iteration_count += 1;
+            self.max_iteration_time = self.max_iteration_time.max(now - start_time);
             self.log_role_change(now);
             self.network.endpoint.wait(Some(self.get_timeout(now)))?;
         }
-    }
-
-    fn read_replica_clock(&self) -> Timestamp {
-        read_clock() + self.clock_offset
     }
 
     fn get_timeout(&self, now: Timestamp) -> Duration {
         if !self.disk_completions.is_empty() {
             return Duration::ZERO;
         }
-        let replica_timeout = self.replica.next_deadline() - (now + self.clock_offset);
         let network_timeout = self.network.next_deadline().map_or(Duration::MAX, |time| time - now);
-        replica_timeout.min(network_timeout).min(TICK_INTERVAL)
+        (self.core.next_deadline() - now).min(network_timeout).min(TICK_INTERVAL)
     }
 
-    fn deliver_disk_completions(&mut self) {
-        let now = self.read_replica_clock();
-        for completion in self.disk_completions.drain(..) {
-            self.pending_flush.take_if(|(id, _)| *id == completion.id);
-            self.replica.handle_input(now, Input::Disk(completion));
-        }
-    }
-
-    fn handle_ready_inputs(&mut self) -> Result<(), ServerError> {
+    fn run_iteration(&mut self) -> Result<(), ServerError> {
         if self.network.endpoint.is_descriptor_ready() {
             self.disk.drain_completions(&mut self.disk_completions)?;
         }
         self.deliver_disk_completions();
-        let splits_requests = self.is_test && self.is_flush_overdue();
-        let (mut inputs, mut overdue_flags) = (Vec::new(), [false; PREFETCH_INPUT_COUNT]);
-        loop {
-            while inputs.len() < PREFETCH_INPUT_COUNT
-                && let Some(input) = self.network.poll_input()
-            {
-                overdue_flags[inputs.len()] = self.network.endpoint.is_frame_overdue();
-                inputs.push(input);
-            }
-            let is_last_batch = inputs.len() < PREFETCH_INPUT_COUNT;
-            self.replica.prefetch_records(&inputs);
-            let mut now = self.read_replica_clock();
-            for (input, is_overdue) in inputs.drain(..).zip(overdue_flags) {
-                let ends_batch = splits_requests && matches!(input, Input::Client { .. });
-                self.handle_input(now, input, is_overdue)?;
-                if ends_batch {
-                    self.advance_replica()?;
-                    now = self.read_replica_clock();
-                }
-            }
-            if is_last_batch {
-                return Ok(());
-            }
+        while let Some(input) = self.network.poll_input() {
+            self.handle_input(input)?;
+            self.deliver_disk_completions();
         }
-    }
-
-    fn handle_input(
-        &mut self,
-        now: Timestamp,
-        input: Input,
-        is_overdue: bool,
-    ) -> Result<(), ServerError> {
-        self.recorder.record_input(&input)?;
-        if let Input::Admin { connection, request } = &input
-            && let Some(reply) = self.handle_driver_request(request)?
-        {
-            self.network.endpoint.send(*connection, &reply);
-        } else if is_overdue {
-            self.replica.handle_overdue_input(now, input);
-        } else {
-            self.replica.handle_input(now, input);
-        }
-        Ok(())
-    }
-
-    /// Returns `None` for a request that the replica answers or refuses.
-    fn handle_driver_request(
-        &mut self,
-        request: &AdminRequest,
-    ) -> Result<Option<AdminReply>, ServerError> {
-        match request {
-            AdminRequest::GetCounters => {
-                let mut counters = Box::new(self.recorder.counters.clone());
-                counters.open_connection_count = self.network.endpoint.connection_count() as u64;
-                counters.peer_connection_count =
-                    self.network.endpoint.count_server_connections() as u64;
-                return Ok(Some(AdminReply::Counters(counters)));
-            }
-            _ if !self.is_test => return Ok(None),
-            AdminRequest::InjectFault(ServerFault::SetNetworkRules(rules)) => {
-                if let Some(event) = self.network.replace_rules(rules.clone()) {
-                    self.recorder.record_event(event)?;
-                }
-            }
-            AdminRequest::InjectFault(ServerFault::JumpClock(forward)) => {
-                self.clock_offset = self.clock_offset.saturating_add(*forward);
-                self.recorder.record_event(ServerEvent::ClockJumped)?;
-            }
-            _ => return Ok(None),
-        }
-        Ok(Some(AdminReply::Done))
-    }
-
-    fn advance_replica(&mut self) -> Result<(), ServerError> {
-        self.advance_once()?;
+        self.handle_input(ServerInput::Advance)?;
         if !self.disk_completions.is_empty() {
             // A write that completed at once gets its flush without another poll.
             self.deliver_disk_completions();
-            self.advance_once()?;
+            self.handle_input(ServerInput::Advance)?;
         }
         Ok(())
     }
 
-    fn is_flush_overdue(&self) -> bool {
-        self.pending_flush.is_some_and(|(_, time)| read_clock() - time > FLUSH_OVERDUE_TIME)
+    fn deliver_disk_completions(&mut self) {
+        for completion in self.disk_completions.drain(..) {
+            self.core.handle_input(read_clock(), ServerInput::Local(Input::Disk(completion)));
+        }
     }
 
-    fn advance_once(&mut self) -> Result<(), ServerError> {
-        self.replica.advance(self.read_replica_clock());
-        while let Some(output) = self.replica.poll_output() {
-            self.recorder.record_output(&output)?;
+    fn handle_input(&mut self, input: ServerInput) -> Result<(), ServerError> {
+        match input {
+            // The injected faults stand for the network, so the core does not learn of them.
+            ServerInput::Local(Input::Admin {
+                connection,
+                request: AdminRequest::InjectFault(ServerFault::SetNetworkRules(rules)),
+            }) if self.config.is_test => {
+                self.network.endpoint.send(connection, &AdminReply::Done);
+                self.network.replace_rules(rules).map_or(Ok(()), |event| self.record_event(event))
+            }
+            input => {
+                self.core.handle_input(read_clock(), input);
+                self.dispatch_outputs()
+            }
+        }
+    }
+
+    fn dispatch_outputs(&mut self) -> Result<(), ServerError> {
+        while let Some(output) = self.core.poll_output() {
             match output {
                 Output::Client { connection, message } => {
                     self.network.submit_transfer(Transfer::ToClient(connection, message));
@@ -241,15 +166,8 @@ impl Server {
                 Output::Peer { to, message } => {
                     self.network.submit_transfer(Transfer::ToPeer(to, message));
                 }
-                Output::Admin { connection, reply } => {
-                    self.network.endpoint.send(connection, &reply)
-                }
-                Output::Disk(request) => {
-                    if request.command == IoCommand::Flush {
-                        self.pending_flush = Some((request.id, read_clock()));
-                    }
-                    self.disk_requests.push(request);
-                }
+                Output::Admin { connection, reply } => self.send_admin_reply(connection, reply),
+                Output::Disk(request) => self.disk_requests.push(request),
                 Output::Event(event) => {
                     if let ServerEvent::Frozen { crash_point } = event {
                         // Batching must not move an earlier output behind the barrier.
@@ -257,12 +175,28 @@ impl Server {
                         self.network.endpoint.flush_without_linger();
                         tracing::info!(?crash_point, "frozen");
                     }
-                    self.recorder.record_event(event)?;
+                    self.record_event(event)?;
                 }
                 Output::Fatal(error) => return Err(error.into()),
             }
         }
         self.submit_disk_requests()
+    }
+
+    fn send_admin_reply(&mut self, connection: ConnectionId, mut reply: AdminReply) {
+        let endpoint = &mut self.network.endpoint;
+        if let AdminReply::Counters(counters) = &mut reply {
+            counters.loop_iteration_count = self.iteration_count;
+            counters.max_loop_iteration = self.max_iteration_time;
+            counters.open_connection_count = endpoint.connection_count() as u64;
+            counters.peer_connection_count = endpoint.count_server_connections() as u64;
+        }
+        endpoint.send(connection, &reply);
+    }
+
+    fn record_event(&mut self, event: ServerEvent) -> Result<(), ServerError> {
+        let Some(sink) = &mut self.event_sink else { return Ok(()) };
+        sink.record_event(read_clock(), event).map_err(ServerError::History)
     }
 
     fn submit_disk_requests(&mut self) -> Result<(), ServerError> {
@@ -277,18 +211,10 @@ impl Server {
             return;
         }
         self.next_log_time = now + TICK_INTERVAL;
-        let log = self.replica.get_status(now + self.clock_offset, false).log;
+        let log = self.core.get_status(now, false).log;
         if std::mem::replace(&mut self.logged_role, (log.role, log.term)) != self.logged_role {
             let (role, term, frontier) = (log.role, log.term, log.frontier);
             tracing::info!(%role, %term, %frontier, flushed = %log.flushed, "role changed");
         }
     }
-}
-
-fn open_disk(location: &DiskLocation) -> Result<DiskLink, FileError> {
-    let (path, result) = match location {
-        DiskLocation::File(path) => (path, DiskLink::open_file(path)),
-        DiskLocation::Simulated(path) => (path, DiskLink::connect(path)),
-    };
-    result.map_err(|error| FileError::new(path, error))
 }

@@ -1,8 +1,7 @@
-//! The process driver of a replica: one thread that connects it to sockets, a disk and a clock.
+//! The process driver of a server core: one thread that connects it to sockets, a disk and a clock.
 
 mod event_loop;
 mod network;
-mod recorder;
 
 use std::io;
 use std::net::SocketAddr;
@@ -10,8 +9,7 @@ use std::path::{Path, PathBuf};
 
 pub use event_loop::Server;
 use flushline_consensus::NodeError;
-use flushline_history::StreamError;
-use flushline_protocol::{ReplicaId, ServerFault};
+use flushline_protocol::{ReplicaId, ServerEvent, ServerFault, Timestamp};
 use flushline_transport::{FileError, TlsError};
 
 /// The file in a cluster directory that holds its [`StoreConfig`](flushline_store::StoreConfig).
@@ -22,22 +20,20 @@ pub fn get_store_config_path(cluster_directory: &Path) -> PathBuf {
 pub struct ServerConfig {
     pub cluster_directory: PathBuf,
     pub replica: ReplicaId,
-    pub disk: DiskLocation,
-    /// Accept fault requests.
+    /// Accept fault requests and emit history events.
     pub is_test: bool,
-    /// Record a history stream in `cluster_directory`. Requires `is_test`.
-    pub records_history: bool,
     /// Applied before recovery starts. Requires `is_test`.
     pub initial_faults: Vec<ServerFault>,
     /// See [`NodeConfig`](flushline_consensus::NodeConfig).
     pub override_restart_rule: bool,
 }
 
-pub enum DiskLocation {
-    /// A file or a block device.
-    File(PathBuf),
-    /// The socket of a [`DriveHost`](flushline_drive::DriveHost).
-    Simulated(PathBuf),
+/// Receives the history of a server under test.
+pub trait EventSink {
+    fn record_event(&mut self, time: Timestamp, event: ServerEvent) -> io::Result<()>;
+
+    /// No later event has a time before `now`.
+    fn advance_watermark(&mut self, now: Timestamp);
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -53,7 +49,7 @@ pub enum ServerError {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("cannot record the history")]
-    History(#[from] StreamError),
+    History(#[source] io::Error),
     #[error("the replica cannot continue")]
     Fatal(#[from] NodeError),
 }

@@ -3,13 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flushline_history::ServerEvent;
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
-    ClientMessage, ConnectionId, Delivery, Endpoint as Party, MessageRef, NetworkFilter,
-    NetworkRule, PeerMessage, ReplicaId, ServerMessage, Timestamp,
+    ClientMessage, ConnectionId, Delivery, Endpoint as Party, InputDelay, MessageRef,
+    NetworkFilter, NetworkRule, PeerMessage, ReplicaId, ServerEvent, ServerMessage, Timestamp,
 };
-use flushline_replica::Input;
+use flushline_replica::{Input, ServerInput};
 use flushline_transport::{
     CloseReason, Connector, Endpoint, Event, Identity, Secrets, Topology, read_clock,
 };
@@ -26,7 +25,7 @@ const MAX_DELAYED_MESSAGES: usize = 1 << 16;
 /// A message that is subject to network faults.
 #[derive(Clone)]
 pub(crate) enum Transfer {
-    FromClient(ConnectionId, ClientMessage),
+    FromClient(ConnectionId, ClientMessage, InputDelay),
     ToClient(ConnectionId, ServerMessage),
     ToPeer(ReplicaId, PeerMessage),
 }
@@ -98,7 +97,7 @@ impl Network {
     }
 
     /// Returns the next input of this loop iteration.
-    pub fn poll_input(&mut self) -> Option<Input> {
+    pub fn poll_input(&mut self) -> Option<ServerInput> {
         while self.next_deadline().is_some_and(|time| time <= read_clock()) {
             let (_, transfer) = self.delayed_transfers.pop_first()?;
             if let Some(input) = self.deliver_transfer(transfer) {
@@ -131,10 +130,12 @@ impl Network {
     }
 
     /// Returns an input if `transfer` comes from a client and no fault holds it back.
-    pub fn submit_transfer(&mut self, transfer: Transfer) -> Option<Input> {
+    pub fn submit_transfer(&mut self, transfer: Transfer) -> Option<ServerInput> {
         let own = Party::Replica(self.replica);
         let (from, to, message) = match &transfer {
-            Transfer::FromClient(_, message) => (Party::Client, own, MessageRef::Client(message)),
+            Transfer::FromClient(_, message, _) => {
+                (Party::Client, own, MessageRef::Client(message))
+            }
             Transfer::ToClient(_, message) => (own, Party::Client, MessageRef::Server(message)),
             Transfer::ToPeer(to, message) => (own, Party::Replica(*to), MessageRef::Peer(message)),
         };
@@ -165,12 +166,12 @@ impl Network {
         }
     }
 
-    fn deliver_transfer(&mut self, transfer: Transfer) -> Option<Input> {
+    fn deliver_transfer(&mut self, transfer: Transfer) -> Option<ServerInput> {
         match transfer {
-            Transfer::FromClient(connection, message) => {
+            Transfer::FromClient(connection, message, delay) => {
                 // The replica must not see a request after the close of its connection.
                 let is_open = self.endpoint.is_open(connection);
-                return is_open.then_some(Input::Client { connection, message });
+                return is_open.then_some(ServerInput::Client { connection, message, delay });
             }
             Transfer::ToClient(connection, message) => self.endpoint.send(connection, &message),
             Transfer::ToPeer(peer, message) => {
@@ -213,14 +214,15 @@ impl Network {
     fn handle_decoded(
         &mut self,
         connection: ConnectionId,
-        result: Result<Input, DecodeError>,
-    ) -> Option<Input> {
+        result: Result<ServerInput, DecodeError>,
+    ) -> Option<ServerInput> {
         match result {
-            Ok(Input::Client { connection, message }) => {
+            Ok(ServerInput::Client { connection, message, .. }) => {
                 if let ClientMessage::Request(request) = &message {
                     self.endpoint.record_session_input(connection, request.id.client);
                 }
-                self.submit_transfer(Transfer::FromClient(connection, message))
+                let delay = self.endpoint.get_frame_delay();
+                self.submit_transfer(Transfer::FromClient(connection, message, delay))
             }
             Ok(input) => Some(input),
             Err(error) => {
@@ -235,7 +237,7 @@ impl Network {
         connection: ConnectionId,
         identity: Identity,
         reason: &CloseReason,
-    ) -> Option<Input> {
+    ) -> Option<ServerInput> {
         let is_remote_close = matches!(reason, CloseReason::EndOfStream | CloseReason::Io(_));
         if is_remote_close {
             tracing::trace!(?identity, %reason, "connection closed");
@@ -243,7 +245,7 @@ impl Network {
             tracing::warn!(?identity, %reason, "connection failed");
         }
         let Identity::Peer(peer) = identity else {
-            return Some(Input::ConnectionClosed(connection));
+            return Some(ServerInput::Local(Input::ConnectionClosed(connection)));
         };
         self.outgoing_peers.remove(&connection);
         let link = self.peer_links.get_mut(&peer)?;
@@ -251,7 +253,7 @@ impl Network {
             return None;
         }
         *link = PeerLink::Closed { retry_time: read_clock() + RECONNECT_DELAY };
-        is_remote_close.then_some(Input::PeerReset(peer))
+        is_remote_close.then_some(ServerInput::Local(Input::PeerReset(peer)))
     }
 }
 
@@ -260,10 +262,16 @@ fn decode_input(
     connection: ConnectionId,
     identity: Identity,
     payload: &[u8],
-) -> Result<Input, DecodeError> {
+) -> Result<ServerInput, DecodeError> {
     Ok(match identity {
-        Identity::Client => Input::Client { connection, message: codec::decode(payload)? },
-        Identity::Admin => Input::Admin { connection, request: codec::decode(payload)? },
-        Identity::Peer(from) => Input::Peer { from, message: codec::decode(payload)? },
+        Identity::Client => ServerInput::Client {
+            connection,
+            message: codec::decode(payload)?,
+            delay: InputDelay::default(),
+        },
+        Identity::Admin => {
+            ServerInput::Local(Input::Admin { connection, request: codec::decode(payload)? })
+        }
+        Identity::Peer(from) => ServerInput::Peer { from, message: codec::decode(payload)? },
     })
 }

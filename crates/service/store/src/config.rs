@@ -1,5 +1,7 @@
 //! Sizes that trade memory, write amplification and recovery time.
 
+use std::num::NonZeroU32;
+
 /// The largest payload of a log entry.
 pub const MAX_ENTRY_BYTES: usize = 256 << 10;
 
@@ -21,6 +23,13 @@ pub struct StoreConfig {
     pub table_bytes: usize,
     /// The capacity of the cache of data, index and filter blocks.
     pub cache_bytes: usize,
+    /// The most mutations that a leader executes before it submits them to its disk and its peers.
+    #[serde(default = "get_default_batch_mutations")]
+    pub batch_mutations: NonZeroU32,
+}
+
+fn get_default_batch_mutations() -> NonZeroU32 {
+    const { NonZeroU32::new(512).unwrap() }
 }
 
 impl StoreConfig {
@@ -35,6 +44,7 @@ impl StoreConfig {
             block_bytes: 8 << 10,
             table_bytes: 2 << 20,
             cache_bytes: 384 << 20,
+            batch_mutations: get_default_batch_mutations(),
         }
     }
 
@@ -50,6 +60,7 @@ impl StoreConfig {
             block_bytes: 512,
             table_bytes: 4 << 10,
             cache_bytes: 8 << 10,
+            batch_mutations: get_default_batch_mutations(),
         }
     }
 

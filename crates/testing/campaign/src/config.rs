@@ -1,6 +1,7 @@
 //! The sections of a campaign. `docs/campaigns.md` is their reference.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -84,6 +85,7 @@ pub struct StoreGeometry {
     pub block_bytes: Option<usize>,
     pub table_bytes: Option<usize>,
     pub cache_bytes: Option<usize>,
+    pub batch_mutations: Option<NonZeroU32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -261,6 +263,9 @@ impl Campaign {
             spare_bytes + (file_count * CAPACITY_PER_FILE_BYTES).next_multiple_of(1 << 20);
         let capacity_bytes = self.disk.capacity_bytes.unwrap_or(default_capacity);
         let preset = build_preset(capacity_bytes, self.disk.atomic_write_bytes);
+        // With larger batches, the speed of the machine would decide how many writes are pending.
+        let awaits_writes = self.faults.iter().any(|fault| fault.pending_writes.is_some());
+        let batch_mutations = if awaits_writes { NonZeroU32::MIN } else { preset.batch_mutations };
         StoreConfig {
             log_bytes: geometry.log_bytes.unwrap_or(preset.log_bytes),
             retained_log_bytes: geometry.retained_log_bytes.unwrap_or(preset.retained_log_bytes),
@@ -268,6 +273,7 @@ impl Campaign {
             block_bytes: geometry.block_bytes.unwrap_or(preset.block_bytes),
             table_bytes: geometry.table_bytes.unwrap_or(preset.table_bytes),
             cache_bytes: geometry.cache_bytes.unwrap_or(preset.cache_bytes),
+            batch_mutations: geometry.batch_mutations.unwrap_or(batch_mutations),
             ..preset
         }
     }

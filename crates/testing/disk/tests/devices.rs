@@ -3,6 +3,7 @@
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 
+use flushline_device::AsyncDevice;
 use flushline_disk::{
     AsyncFileDevice, AtomicUnit, BlockDevice, DiskModel, FileDevice, Image, IoCommand, IoError,
     IoId, IoRequest, SpillFile, Strategy,
@@ -124,18 +125,17 @@ fn overlapping_write_is_rejected_only_while_the_other_is_in_flight() {
 fn asynchronous_file_completes_every_command_and_holds_the_lock() {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("disk");
-    let device = AsyncFileDevice::start(FileDevice::create(&path, 100 * 512).unwrap()).unwrap();
+    let mut device = AsyncFileDevice::start(FileDevice::create(&path, 100 * 512).unwrap()).unwrap();
     assert_eq!(FileDevice::open(&path).err().unwrap().kind(), ErrorKind::ResourceBusy);
     assert_eq!(FileDevice::create(&path, 512).err().unwrap().kind(), ErrorKind::AlreadyExists);
-    let execute_batch = |commands: Vec<IoCommand>| {
+    let mut execute_batch = |commands: Vec<IoCommand>| {
         let (command_count, mut completions) = (commands.len(), Vec::new());
-        (0..)
-            .zip(commands)
-            .for_each(|(id, command)| device.submit(IoRequest { id: IoId(id), command }));
+        let requests = (0..).zip(commands).map(|(id, command)| IoRequest { id: IoId(id), command });
+        device.submit_batch(&mut requests.collect(), &mut completions).unwrap();
         while completions.len() < command_count {
             let timeout = Timespec { tv_sec: 60, tv_nsec: 0 };
             assert_eq!(poll(&mut [PollFd::new(&device, PollFlags::IN)], Some(&timeout)), Ok(1));
-            device.drain_completions(&mut completions);
+            device.drain_completions(&mut completions).unwrap();
         }
         completions.sort_by_key(|completion| completion.id);
         completions

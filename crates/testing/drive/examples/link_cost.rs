@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fixture::{build_host_config, wait_for_completions};
+use flushline_device::AsyncDevice;
 use flushline_disk::{Image, IoCommand, IoId, IoRequest};
 use flushline_drive::{DiskLink, DriveHost, Latency};
 use flushline_random::derive_seed;

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fixture::{build_host_config, wait_for_completions};
+use flushline_device::{AsyncDevice, AsyncFileDevice};
 use flushline_disk::{
     FileDevice, Image, IoCommand, IoCompletion, IoError, IoId, IoRequest, Strategy, read_crash,
 };
@@ -38,7 +39,7 @@ fn build_write(sector: u64, value: u8) -> IoCommand {
 }
 
 /// Returns the commands that completed at once.
-fn submit_batch(link: &mut DiskLink, commands: &[IoCommand]) -> Vec<IoCompletion> {
+fn submit_batch(link: &mut dyn AsyncDevice, commands: &[IoCommand]) -> Vec<IoCompletion> {
     let requests = (0..)
         .zip(commands)
         .map(|(id, command)| IoRequest { id: IoId(id), command: command.clone() });
@@ -47,7 +48,10 @@ fn submit_batch(link: &mut DiskLink, commands: &[IoCommand]) -> Vec<IoCompletion
     completions
 }
 
-fn execute_batch(link: &mut DiskLink, commands: &[IoCommand]) -> Vec<Result<Bytes, IoError>> {
+fn execute_batch(
+    link: &mut dyn AsyncDevice,
+    commands: &[IoCommand],
+) -> Vec<Result<Bytes, IoError>> {
     let mut completions = submit_batch(link, commands);
     while completions.len() < commands.len() {
         assert!(wait_for_completions(link, &mut completions, TIMEOUT));
@@ -57,11 +61,11 @@ fn execute_batch(link: &mut DiskLink, commands: &[IoCommand]) -> Vec<Result<Byte
     completions.into_iter().map(|completion| completion.result).collect()
 }
 
-fn execute_command(link: &mut DiskLink, command: IoCommand) -> Result<Bytes, IoError> {
+fn execute_command(link: &mut dyn AsyncDevice, command: IoCommand) -> Result<Bytes, IoError> {
     execute_batch(link, &[command]).remove(0)
 }
 
-fn read_sector(link: &mut DiskLink, sector: u64) -> u8 {
+fn read_sector(link: &mut dyn AsyncDevice, sector: u64) -> u8 {
     execute_command(link, IoCommand::Read { offset: sector * 512, length: 512 }).unwrap()[0]
 }
 
@@ -147,24 +151,22 @@ fn no_stalled_flush_completes_while_a_large_window_fills() {
 #[test]
 fn both_backends_transfer_more_than_their_buffers_hold() {
     let directory = TempDir::new().unwrap();
-    let (_host, hosted_link) = start_host(directory.path());
+    let (_host, mut hosted_link) = start_host(directory.path());
     let path = directory.path().join("disk");
     drop(FileDevice::create(&path, CAPACITY_BYTES).unwrap());
     let data = Bytes::from((0..=250).collect::<Vec<u8>>().repeat(160 << 10));
-    for mut link in [hosted_link, DiskLink::open_file(&path).unwrap()] {
+    let mut file = AsyncFileDevice::start(FileDevice::open(&path).unwrap()).unwrap();
+    for link in [&mut hosted_link as &mut dyn AsyncDevice, &mut file] {
         assert_eq!(link.capacity_bytes(), CAPACITY_BYTES);
-        execute_command(
-            &mut link,
-            IoCommand::Write { offset: 512, data: data.clone(), fua: false },
-        )
-        .unwrap();
-        execute_command(&mut link, IoCommand::Flush).unwrap();
+        execute_command(link, IoCommand::Write { offset: 512, data: data.clone(), fua: false })
+            .unwrap();
+        execute_command(link, IoCommand::Flush).unwrap();
         let read = IoCommand::Read { offset: 512, length: data.len() as u32 };
-        assert!(execute_command(&mut link, read).unwrap() == data);
+        assert!(execute_command(link, read).unwrap() == data);
         for index in 0..10_000 {
-            execute_command(&mut link, build_write(0, index as u8)).unwrap();
+            execute_command(link, build_write(0, index as u8)).unwrap();
         }
-        assert_eq!(read_sector(&mut link, 0), (9_999 % 256) as u8);
+        assert_eq!(read_sector(link, 0), (9_999 % 256) as u8);
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use flushline_protocol::{ConnectionId, Timestamp};
+use flushline_protocol::{ConnectionId, InputDelay, Timestamp};
 
 use super::{Endpoint, Event, queue_write};
 use crate::connection::{Connection, Origin};
@@ -26,11 +26,6 @@ const CLIENT_BUDGET_TIME: Duration = Duration::from_millis(4);
 const CLIENT_BUDGET_FRAMES: usize = 128;
 /// Sparse traffic is not a closed loop, so only the system calls count.
 const SPARSE_BUDGET_FRAMES: usize = 512;
-/// Below the clients' retransmission timeout, so that an overloaded server executes few copies.
-const MAX_INPUT_DELAY: Duration = Duration::from_millis(250);
-/// The first frames of a read are never overdue. A refusal needs the same system calls as a reply,
-/// so refusing them would only bring each connection back with nothing done.
-const MIN_SERVED_FRAMES: usize = 3;
 /// The most that a connection may send without authenticating, its TLS handshake included.
 const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
 const MAX_HANDSHAKE_READS_PER_ITERATION: usize = 64;
@@ -58,10 +53,8 @@ pub(super) struct InputState {
     is_deferring_clients: bool,
     /// When the last wait for readiness ended.
     pub poll_time: Timestamp,
-    /// An upper bound on how long the current bytes have waited.
-    delay: Duration,
-    /// The frames parsed since the current connection was read.
-    frame_count: usize,
+    /// Of the last frame parsed.
+    delay: InputDelay,
     client_budget_bytes: usize,
     client_budget_frames: usize,
     /// Set by the first client input of an iteration.
@@ -160,9 +153,9 @@ enum Parsed {
 }
 
 impl Endpoint {
-    /// Whether the last frame is part of a backlog that the caller should refuse, to catch up.
-    pub fn is_frame_overdue(&self) -> bool {
-        self.input.delay > MAX_INPUT_DELAY && self.input.frame_count > MIN_SERVED_FRAMES
+    /// Returns how long the last frame has waited.
+    pub fn get_frame_delay(&self) -> InputDelay {
+        self.input.delay
     }
 
     /// Returns the next event of this iteration. The caller may send and close between events.
@@ -223,7 +216,8 @@ impl Endpoint {
                 connection.unread_since = input.poll_time;
             }
         }
-        input.delay = input.poll_time - connection.unparsed_since;
+        input.delay =
+            InputDelay { duration: input.poll_time - connection.unparsed_since, frame_number: 0 };
         if connection.origin.is_client() {
             let cost_bytes = READ_COST_BYTES + input.read_buffer.len();
             input.client_budget_bytes = input.client_budget_bytes.saturating_sub(cost_bytes);
@@ -243,7 +237,6 @@ impl Endpoint {
         }
         input.current = Some(id);
         input.parse_offset = 0;
-        input.frame_count = 0;
         Ok(())
     }
 
@@ -280,7 +273,7 @@ impl Endpoint {
             Parsed::Frame(connection.origin.to_identity(), start..end)
         };
         self.input.parse_offset = end;
-        self.input.frame_count += 1;
+        self.input.delay.frame_number += 1;
         Ok(parsed)
     }
 }
@@ -291,6 +284,8 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
+
+    const MAX_INPUT_DELAY: Duration = Duration::from_millis(250);
 
     /// Serves 10 batches that each exceed the frame budget, with `interval` between their reads.
     fn count_overdue_frames(interval: Duration) -> usize {
@@ -311,7 +306,8 @@ mod tests {
                 endpoint.input.start_iteration(true, false);
                 while endpoint.next_event().is_some() {
                     frame_count -= 1;
-                    overdue_count += usize::from(endpoint.is_frame_overdue());
+                    overdue_count +=
+                        usize::from(endpoint.get_frame_delay().duration > MAX_INPUT_DELAY);
                 }
             }
             endpoint.input.poll_time = endpoint.input.poll_time + interval;

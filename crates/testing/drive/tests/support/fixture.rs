@@ -4,8 +4,9 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use flushline_device::AsyncDevice;
 use flushline_disk::{AtomicUnit, IoCompletion};
-use flushline_drive::{DiskLink, DriveConfig, HostConfig, Latency};
+use flushline_drive::{DriveConfig, HostConfig, Latency};
 use flushline_protocol::Timestamp;
 use rustix::event::{PollFd, PollFlags, poll};
 
@@ -23,11 +24,11 @@ pub fn build_host_config(directory: &Path, flush_latency: Latency) -> HostConfig
 
 /// Returns false if the descriptor stays unreadable for `timeout`.
 pub fn wait_for_completions(
-    link: &mut DiskLink,
+    link: &mut dyn AsyncDevice,
     completions: &mut Vec<IoCompletion>,
     timeout: Duration,
 ) -> bool {
-    let descriptors = &mut [PollFd::new(link, PollFlags::IN)];
+    let descriptors = &mut [PollFd::from_borrowed_fd(link.as_fd(), PollFlags::IN)];
     let is_readable = poll(descriptors, Some(&timeout.try_into().unwrap())).unwrap() > 0;
     if is_readable {
         link.drain_completions(completions).unwrap();

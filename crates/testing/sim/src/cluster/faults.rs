@@ -4,10 +4,9 @@ use flushline_campaign::{Action, ActionId, ActionResult, DiskContent, Observatio
 use flushline_disk::Strategy;
 use flushline_drive::DriveFault;
 use flushline_faults::CrashPoint;
-use flushline_history::ServerEvent;
 use flushline_protocol::{AdminRequest, ReplicaId, ServerFault};
 use flushline_random::derive_seed;
-use flushline_replica::Input;
+use flushline_replica::{Input, ServerInput};
 
 use super::machine::Process;
 use super::network::Packet;
@@ -52,7 +51,7 @@ impl<T> Cluster<T> {
                 machine.drive.get_status().pending_write_count >= count
             }
             Trigger::Frozen { .. } => {
-                machine.process.as_ref().is_some_and(|process| process.is_frozen)
+                machine.process.as_ref().is_some_and(|process| process.core.is_frozen())
             }
         };
         let mut pending = self.pending_power_losses.iter();
@@ -83,7 +82,6 @@ impl<T> Cluster<T> {
         machine.config.node.seed = seed;
         machine.process_number += 1;
         machine.process = Some(Box::new(Process::new(machine.config, now)));
-        self.record_server_event(replica, ServerEvent::Started);
         self.inject_server_fault(replica, ServerFault::ArmCrashPoints(crash_points));
     }
 
@@ -140,7 +138,7 @@ impl<T> Cluster<T> {
             Action::Pause(replica) => self.change_process(replica, |it| it.is_paused = true),
             Action::Resume(replica) => self.resume_process(replica),
             Action::JumpClock { replica, forward } => {
-                self.change_process(replica, |process| process.clock_offset += forward);
+                self.inject_server_fault(replica, ServerFault::JumpClock(forward));
             }
             Action::Freeze(replica) => self.inject_server_fault(replica, ServerFault::Freeze),
             Action::Thaw(replica) => self.inject_server_fault(replica, ServerFault::Thaw),
@@ -204,9 +202,9 @@ impl<T> Cluster<T> {
     /// A resumed process reads its sockets in an arbitrary order, each one to its end.
     fn resume_process(&mut self, replica: ReplicaId) {
         let seed = self.random.next_u64();
-        let rank_input = |input: &Input| match input {
-            Input::Client { connection, .. } => derive_seed(seed, connection.0),
-            Input::Peer { from, .. } | Input::PeerReset(from) => {
+        let rank_input = |(_, input): &(_, ServerInput)| match input {
+            ServerInput::Client { connection, .. } => derive_seed(seed, connection.0),
+            ServerInput::Peer { from, .. } | ServerInput::Local(Input::PeerReset(from)) => {
                 derive_seed(derive_seed(seed, from.shard.0.into()), from.index.0.into())
             }
             _ => seed,

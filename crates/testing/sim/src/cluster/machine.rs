@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use flushline_campaign::Observation;
 use flushline_drive::Drive;
-use flushline_history::{Event as HistoryEvent, Sent, ServerEvent, Source};
-use flushline_protocol::{ConsensusClaim, PeerMessage, ReplicaId, Timestamp};
-use flushline_replica::{Input, Output, Replica, ReplicaConfig};
+use flushline_history::{Event as HistoryEvent, Source};
+use flushline_protocol::{ConnectionId, InputDelay, ReplicaId, Timestamp};
+use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
+use rustc_hash::FxHashMap;
 
 use super::network::Packet;
 use super::{Cluster, ClusterEvent, Event, MIN_STEP};
@@ -35,12 +36,10 @@ impl Machine {
 }
 
 pub struct Process {
-    pub replica: Replica,
-    /// Inputs that wait for the next iteration.
-    pub inbox: Vec<Input>,
+    pub core: ServerCore,
+    /// Inputs that wait for the next iteration, with their arrival times.
+    pub inbox: Vec<(Timestamp, ServerInput)>,
     pub is_paused: bool,
-    pub is_frozen: bool,
-    pub clock_offset: Duration,
     pub busy_until: Timestamp,
     overdue_iteration_count: u32,
 }
@@ -48,11 +47,9 @@ pub struct Process {
 impl Process {
     pub fn new(config: ReplicaConfig, now: Timestamp) -> Self {
         Self {
-            replica: Replica::new(config, now),
+            core: ServerCore::new(config, now),
             inbox: Vec::new(),
             is_paused: false,
-            is_frozen: false,
-            clock_offset: Duration::ZERO,
             busy_until: now,
             overdue_iteration_count: 0,
         }
@@ -62,21 +59,24 @@ impl Process {
         if self.is_paused || !self.inbox.is_empty() {
             return (!self.is_paused).then_some(self.busy_until);
         }
-        let offset_ns = self.clock_offset.as_nanos() as u64;
-        Some(
-            Timestamp(self.replica.next_deadline().0.saturating_sub(offset_ns))
-                .max(self.busy_until),
-        )
+        Some(self.core.next_deadline().max(self.busy_until))
     }
 
     fn run_iteration(&mut self, now: Timestamp) {
-        let local_time = now + self.clock_offset;
-        self.replica.prefetch_records(&self.inbox);
-        for input in self.inbox.drain(..) {
-            self.replica.handle_input(local_time, input);
+        let mut delays = FxHashMap::<ConnectionId, InputDelay>::default();
+        for (arrival, mut input) in self.inbox.drain(..) {
+            if let ServerInput::Client { connection, delay, .. } = &mut input
+                && arrival < now
+            {
+                let first_delay = InputDelay { duration: now - arrival, frame_number: 0 };
+                let connection_delay = delays.entry(*connection).or_insert(first_delay);
+                connection_delay.frame_number += 1;
+                *delay = *connection_delay;
+            }
+            self.core.handle_input(now, input);
         }
-        self.replica.advance(local_time);
-        let is_overdue = self.replica.next_deadline() <= local_time;
+        self.core.handle_input(now, ServerInput::Advance);
+        let is_overdue = self.core.next_deadline() <= now;
         self.overdue_iteration_count =
             if is_overdue { self.overdue_iteration_count + 1 } else { 0 };
         assert!(
@@ -88,14 +88,9 @@ impl Process {
 
 impl<T> Cluster<T> {
     /// Queues `input` for the running process of `replica`.
-    pub(super) fn deliver_input(&mut self, replica: ReplicaId, input: Input) {
-        if let Input::Peer { from, message: PeerMessage::Consensus(message) } = &input
-            && let ConsensusClaim::Acknowledgement { term, lsn } = message.to_claim()
-        {
-            let event = ServerEvent::AcknowledgementReceived { from: from.index, term, lsn };
-            self.record_server_event(replica, event);
-        }
-        self.get_process_mut(replica).expect("the process runs").inbox.push(input);
+    pub(super) fn deliver_input(&mut self, replica: ReplicaId, input: impl Into<ServerInput>) {
+        let entry = (self.now(), input.into());
+        self.get_process_mut(replica).expect("the process runs").inbox.push(entry);
         self.run_machine(replica);
     }
 
@@ -107,7 +102,8 @@ impl<T> Cluster<T> {
         let Machine { drive, process: Some(process), .. } = self.get_machine_mut(replica) else {
             return;
         };
-        process.inbox.extend(std::iter::from_fn(|| drive.poll_completion()).map(Input::Disk));
+        let completions = std::iter::from_fn(|| drive.poll_completion());
+        process.inbox.extend(completions.map(|completion| (now, Input::Disk(completion).into())));
         if process.next_deadline().is_some_and(|deadline| deadline <= now) {
             let result = catch_panic(|| process.run_iteration(now));
             if let Err(reason) = result.and_then(|()| self.drain_outputs(replica)) {
@@ -137,19 +133,15 @@ impl<T> Cluster<T> {
         let busy_fraction = if is_busy { self.random.sample_fraction() } else { 0.0 };
         loop {
             let process = self.get_process_mut(replica).expect("the process runs");
-            match process.replica.poll_output() {
+            match process.core.poll_output() {
                 None => {
                     process.busy_until = now + MAX_BUSY_TIME.mul_f64(busy_fraction);
                     return Ok(());
                 }
                 Some(Output::Client { connection, message }) => {
-                    let sent = Sent::from_server_message(&message);
-                    self.record_server_event(replica, ServerEvent::Sent(sent));
                     self.send_packet(Packet::ToClient { connection, message });
                 }
                 Some(Output::Peer { to, message }) => {
-                    let sent = Sent::from_peer_message(to, &message);
-                    self.record_server_event(replica, ServerEvent::Sent(sent));
                     self.send_packet(Packet::Peer { from: replica, to, message });
                 }
                 Some(Output::Admin { connection, reply }) => {
@@ -161,24 +153,15 @@ impl<T> Cluster<T> {
                     self.record_disk_events(replica);
                 }
                 Some(Output::Event(event)) => {
-                    match event {
-                        ServerEvent::Frozen { .. } => process.is_frozen = true,
-                        ServerEvent::Thawed => process.is_frozen = false,
-                        _ => {}
-                    }
-                    self.record_server_event(replica, event);
+                    self.recorder.record_event(
+                        now,
+                        Source::Server(replica),
+                        HistoryEvent::Server(event),
+                    );
                 }
                 Some(Output::Fatal(error)) => return Err(error.to_string()),
             }
         }
-    }
-
-    pub(super) fn record_server_event(&mut self, replica: ReplicaId, event: ServerEvent) {
-        self.recorder.record_event(
-            self.now(),
-            Source::Server(replica),
-            HistoryEvent::Server(event),
-        );
     }
 
     pub(super) fn record_disk_events(&mut self, replica: ReplicaId) {

@@ -1,0 +1,182 @@
+//! Everything that a server does apart from I/O: batching, load shedding, counters and history.
+//!
+//! Production servers, servers under test and the simulator all drive a [`ServerCore`], so they
+//! schedule alike. Its outputs are a function of its configuration, its start time and its inputs.
+
+mod recorder;
+
+use std::time::Duration;
+
+use flushline_protocol::{
+    AdminReply, AdminRequest, ClientMessage, ConnectionId, InputDelay, PeerMessage, ReplicaId,
+    ReplicaStatus, ServerEvent, ServerFault, Timestamp,
+};
+use serde::{Deserialize, Serialize};
+
+use self::recorder::Recorder;
+use crate::{Input, Output, Replica, ReplicaConfig};
+
+/// Enough to overlap CPU cache misses, and few enough that the loaded lines stay in the cache.
+const PREFETCH_INPUT_COUNT: usize = 32;
+/// Below the clients' retransmission timeout, so that an overloaded server executes few copies.
+const MAX_INPUT_DELAY: Duration = Duration::from_millis(250);
+/// The first frames of a read are never overdue. A refusal needs the same system calls as a reply,
+/// so refusing them would only bring each connection back with nothing done.
+const MIN_SERVED_FRAMES: u32 = 3;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ServerInput {
+    Client {
+        connection: ConnectionId,
+        message: ClientMessage,
+        delay: InputDelay,
+    },
+    Peer {
+        from: ReplicaId,
+        message: PeerMessage,
+    },
+    /// A disk completion, an admin request or the end of a connection.
+    Local(Input),
+    /// The driver has no more input at hand. Runs the timers and submits the batch.
+    Advance,
+}
+
+impl From<Input> for ServerInput {
+    fn from(input: Input) -> Self {
+        match input {
+            Input::Client { connection, message } => {
+                Self::Client { connection, message, delay: InputDelay::default() }
+            }
+            Input::Peer { from, message } => Self::Peer { from, message },
+            input => Self::Local(input),
+        }
+    }
+}
+
+/// The driver drains [`poll_output`](Self::poll_output) after any number of inputs, and passes
+/// [`ServerInput::Advance`] before each wait and at [`next_deadline`](Self::next_deadline).
+pub struct ServerCore {
+    replica: Replica,
+    recorder: Recorder,
+    /// Inputs whose records are prefetched together; at most `PREFETCH_INPUT_COUNT`.
+    queued_inputs: Vec<Input>,
+    batch_mutation_count: u32,
+    /// The sum of the injected clock jumps.
+    clock_offset: Duration,
+}
+
+impl ServerCore {
+    pub fn new(config: ReplicaConfig, now: Timestamp) -> Self {
+        Self {
+            recorder: Recorder::new(config.is_test),
+            replica: Replica::new(config, now),
+            queued_inputs: Vec::new(),
+            batch_mutation_count: 0,
+            clock_offset: Duration::ZERO,
+        }
+    }
+
+    pub fn handle_input(&mut self, now: Timestamp, input: ServerInput) {
+        let now = now + self.clock_offset;
+        match input {
+            ServerInput::Client { connection, message, delay } => {
+                self.admit_client_message(now, connection, message, delay)
+            }
+            ServerInput::Peer { from, message } => {
+                self.recorder.record_peer_message(from, &message);
+                self.queue_input(now, Input::Peer { from, message });
+            }
+            ServerInput::Local(Input::Admin { connection, request }) => {
+                match self.answer_admin_request(&request) {
+                    Some(reply) => self.recorder.push_output(Output::Admin { connection, reply }),
+                    None => self.queue_input(now, Input::Admin { connection, request }),
+                }
+            }
+            ServerInput::Local(input) => self.queue_input(now, input),
+            ServerInput::Advance => self.submit_batch(now),
+        }
+    }
+
+    /// The history event of a message precedes the message.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.recorder.pop_output()
+    }
+
+    /// On the driver's clock. It may already have passed.
+    pub fn next_deadline(&self) -> Timestamp {
+        Timestamp(0) + (self.replica.next_deadline() - (Timestamp(0) + self.clock_offset))
+    }
+
+    pub fn get_status(&self, now: Timestamp, with_details: bool) -> ReplicaStatus {
+        self.replica.get_status(now + self.clock_offset, with_details)
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.replica.host.gate.outbox.is_frozen()
+    }
+
+    fn admit_client_message(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        message: ClientMessage,
+        delay: InputDelay,
+    ) {
+        if let ClientMessage::Request(request) = &message {
+            let is_mutation = request.call.operation.is_mutation();
+            self.recorder.counters.mutation_request_count += u64::from(is_mutation);
+            self.recorder.counters.read_request_count += u64::from(!is_mutation);
+            let is_overdue =
+                delay.duration > MAX_INPUT_DELAY && delay.frame_number > MIN_SERVED_FRAMES;
+            if is_overdue {
+                self.execute_queued_inputs(now);
+                if self.replica.is_serving() {
+                    return self.replica.refuse_as_overloaded(connection, request.id);
+                }
+            }
+            self.batch_mutation_count += u32::from(is_mutation);
+        }
+        self.queue_input(now, Input::Client { connection, message });
+        if self.batch_mutation_count >= self.replica.host.config.node.store.batch_mutations.get() {
+            self.submit_batch(now);
+        }
+    }
+
+    /// Returns `None` for a request that the replica answers or refuses.
+    fn answer_admin_request(&mut self, request: &AdminRequest) -> Option<AdminReply> {
+        match request {
+            AdminRequest::GetCounters => {
+                Some(AdminReply::Counters(Box::new(self.recorder.counters.clone())))
+            }
+            AdminRequest::InjectFault(ServerFault::JumpClock(forward))
+                if self.replica.host.config.is_test =>
+            {
+                self.clock_offset = self.clock_offset.saturating_add(*forward);
+                self.recorder.push_output(Output::Event(ServerEvent::ClockJumped));
+                Some(AdminReply::Done)
+            }
+            _ => None,
+        }
+    }
+
+    fn queue_input(&mut self, now: Timestamp, input: Input) {
+        self.queued_inputs.push(input);
+        if self.queued_inputs.len() == PREFETCH_INPUT_COUNT {
+            self.execute_queued_inputs(now);
+        }
+    }
+
+    fn execute_queued_inputs(&mut self, now: Timestamp) {
+        self.replica.prefetch_records(&self.queued_inputs);
+        self.queued_inputs.drain(..).for_each(|input| self.replica.handle_input(now, input));
+    }
+
+    fn submit_batch(&mut self, now: Timestamp) {
+        self.execute_queued_inputs(now);
+        self.replica.advance(now);
+        self.batch_mutation_count = 0;
+        while let Some(output) = self.replica.poll_output() {
+            self.recorder.push_output(output);
+        }
+    }
+}
