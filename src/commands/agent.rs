@@ -2,6 +2,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use flushline_agent::{Agent, AgentConfig, announce_ready};
+use flushline_testbed::create_extension;
 use flushline_transport::ClusterDirectory;
 
 use crate::exit::{Exit, reject_input};
@@ -32,7 +33,7 @@ impl Arguments {
             return Err(reject_input(format!("{error}; see `flushline cluster create-secrets`")));
         }
         flushline_transport::raise_descriptor_limit();
-        let agent = Agent::open(AgentConfig { directory, address, is_private })?;
+        let agent = Agent::open(AgentConfig { directory, address, is_private, create_extension })?;
         announce_ready(agent.address());
         agent.run()?;
         Ok(Exit::Success)

@@ -4,6 +4,7 @@ use std::str::FromStr;
 use flushline_campaign::ActionResult;
 use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId};
 use flushline_scenario::Fault;
+use flushline_testbed::Testbed;
 
 use super::cluster::{OperatorOptions, classify_error};
 use crate::exit::{Exit, reject_input};
@@ -62,8 +63,8 @@ impl Arguments {
         let (Some(shard), Some(selector)) = (self.shard.map(ShardId), self.replica) else {
             return Err(reject_input("pass --shard N and --replica leader|all|INDEX"));
         };
-        let operator = self.options.attach_operator()?;
-        let deployment = &operator.deployment;
+        let deployment = Testbed::new(self.options.attach_deployment()?)?;
+        let operator = self.options.create_operator(&deployment);
         let replicas = match selector {
             Selector::Index(index) => vec![ReplicaId { shard, index }],
             Selector::Leader if !self.fault.is_recovery() => vec![operator.wait_for_leader(shard)?],
@@ -74,7 +75,7 @@ impl Arguments {
         let _rules_lock;
         if self.fault.is_network_fault() {
             _rules_lock = deployment.lock_network_rules()?;
-            rules = deployment.get_status()?.swap_remove(0).network_rules;
+            rules = deployment.fetch_network_rules()?;
         }
         for action in self.fault.build_actions(&replicas, rules, RandomState::new().hash_one(())) {
             let outcome = deployment.apply_action(&action)?;

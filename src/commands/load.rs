@@ -14,7 +14,7 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
-        flushline_load_process::run_load_process(&RunDirectory::new(self.directory))?;
+        flushline_testbed::run_load_process(&RunDirectory::new(self.directory))?;
         Ok(Exit::Success)
     }
 }

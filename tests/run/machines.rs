@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use flushline_agent::{Deployment, DeploymentConfig, Inventory};
+use flushline_agent::Inventory;
 use flushline_campaign::{Campaign, Report};
 use flushline_history::{Event, HarnessEvent, RunDirectory, Source, StreamReader};
 use flushline_operator::Operator;
 use flushline_protocol::ShardId;
+use flushline_testbed::Testbed;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -146,18 +147,18 @@ fn agents_report_the_progress_of_a_bulk_load_and_of_a_scan() {
     let (agents, directory) = (TestAgents::start(1), tempfile::tempdir().unwrap());
     let inventory = Inventory::read_file(&agents.inventory_path()).unwrap();
     let campaign = Campaign::parse_text("", "cluster = { shards = 1, replicas = 1 }", &[]).unwrap();
-    let config = DeploymentConfig::from_campaign(&campaign);
-    let deployment =
-        Deployment::start(&RunDirectory::new(directory.path()), config, Some(&inventory)).unwrap();
-    let operator = Operator { deployment, timeout: TIMEOUT };
-    wait_until("the bulk load is reported", || operator.deployment.take_progress());
+    let directory = RunDirectory::new(directory.path());
+    let testbed = Testbed::create(&directory, &campaign, None, Some(&inventory)).unwrap();
+    testbed.start_servers().unwrap();
+    let operator = Operator { deployment: &testbed, timeout: TIMEOUT };
+    wait_until("the bulk load is reported", || testbed.take_progress());
     operator.wait_until_healthy(ShardId(0)).unwrap();
     wait_until("heartbeats report no progress", || {
         std::thread::sleep(Duration::from_secs(2));
-        !operator.deployment.take_progress()
+        !testbed.take_progress()
     });
-    operator.deployment.scan_replicas().unwrap();
-    wait_until("the scan is reported", || operator.deployment.take_progress());
+    testbed.scan_replicas().unwrap();
+    wait_until("the scan is reported", || testbed.take_progress());
 }
 
 #[test]

@@ -1,3 +1,4 @@
+mod maintenance;
 mod status;
 mod up;
 
@@ -7,9 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use flushline_agent::{AgentError, Deployment};
-use flushline_history::RunDirectory;
 use flushline_operator::{ClusterReport, Operator, encode_metrics, serve_metrics};
-use flushline_protocol::{ClientId, ReplicaId, ReplicaIndex, ShardId};
 use flushline_transport::{ClusterDirectory, Secrets, TlsIdentity};
 
 use super::client_options::{ClusterOption, parse_seconds};
@@ -59,41 +58,10 @@ enum Command {
         #[arg(long, value_name = "IP:PORT")]
         listen: Option<SocketAddr>,
     },
-    /// Make a replica the leader of its shard
-    TransferLeader(ReplicaArguments),
-    /// Erase a replica's disk and rebuild it from its peers
-    ReplaceReplica(ReplicaArguments),
-    /// Restart every server, one at a time, with no client error
-    RollingRestart,
-    /// Reject a client id permanently, and release its reply records and open files
-    Evict {
-        #[arg(long, value_name = "ID")]
-        client: u64,
-    },
-    /// Make a restarted replica join without the peers that it waits for
-    ForceStart {
-        #[command(flatten)]
-        replica: ReplicaArguments,
-        /// Confirm that saved operations are lost if this replica's disk is not current
-        #[arg(long, required = true)]
-        accept_data_loss: bool,
-    },
+    #[command(flatten)]
+    Maintenance(maintenance::Command),
     /// Write tokens and a TLS key, for agents on other machines
     CreateSecrets,
-}
-
-#[derive(Clone, Copy, clap::Args)]
-struct ReplicaArguments {
-    #[arg(long, value_name = "N")]
-    shard: u16,
-    #[arg(long, value_name = "INDEX")]
-    replica: u8,
-}
-
-impl ReplicaArguments {
-    fn to_id(self) -> ReplicaId {
-        ReplicaId { shard: ShardId(self.shard), index: ReplicaIndex(self.replica) }
-    }
 }
 
 impl Arguments {
@@ -105,7 +73,7 @@ impl Arguments {
 
 impl Command {
     fn execute(self, options: &OperatorOptions) -> anyhow::Result<()> {
-        let directory = RunDirectory::new(options.cluster.get_directory()?);
+        let directory = ClusterDirectory::new(options.cluster.get_directory()?);
         let collect_report = || ClusterReport::collect(&Deployment::attach(&directory)?);
         let message = match self {
             Self::Up(arguments) => arguments.start_cluster(&directory, options.timeout)?,
@@ -114,7 +82,7 @@ impl Command {
             Self::Down => stop_cluster(&directory)?.into(),
             Self::Metrics { listen: None } => encode_metrics(&collect_report()?),
             Self::Metrics { listen: Some(address) } => {
-                let secrets = ClusterDirectory::new(directory.path()).load_secrets();
+                let secrets = directory.load_secrets();
                 let token = secrets.map_err(reject_input)?.client_token;
                 return Ok(serve_metrics(
                     &open_metrics_listener(address)?,
@@ -122,39 +90,22 @@ impl Command {
                     collect_report,
                 )?);
             }
-            Self::TransferLeader(replica) => {
-                options.attach_operator()?.transfer_leadership(replica.to_id())?;
-                format!("{} leads", replica.to_id())
+            Self::Maintenance(command) => {
+                command.execute(&options.create_operator(&options.attach_deployment()?))?
             }
-            Self::ReplaceReplica(replica) => {
-                options.attach_operator()?.replace_replica(replica.to_id())?;
-                format!("{} is rebuilt", replica.to_id())
-            }
-            Self::RollingRestart => {
-                let operator = options.attach_operator()?;
-                for shard in operator.deployment.config().cluster.list_shards() {
-                    eprintln!("restarting shard {shard}");
-                    operator.restart_shard(shard)?;
-                }
-                "all servers are restarted".into()
-            }
-            Self::Evict { client } => {
-                options.attach_operator()?.evict_client(ClientId(client))?;
-                format!("client {client} is evicted")
-            }
-            Self::ForceStart { replica, .. } => {
-                format!("{} leads", options.attach_operator()?.force_start(replica.to_id())?)
-            }
-            Self::CreateSecrets => create_secrets(&ClusterDirectory::new(directory.path()))?,
+            Self::CreateSecrets => create_secrets(&directory)?,
         };
         Ok(writeln!(std::io::stdout(), "{}", message.trim_end())?)
     }
 }
 
 impl OperatorOptions {
-    pub fn attach_operator(&self) -> anyhow::Result<Operator> {
-        let deployment = Deployment::attach(&RunDirectory::new(self.cluster.get_directory()?))?;
-        Ok(Operator { deployment, timeout: self.timeout })
+    pub fn attach_deployment(&self) -> anyhow::Result<Deployment> {
+        Ok(Deployment::attach(&ClusterDirectory::new(self.cluster.get_directory()?))?)
+    }
+
+    pub fn create_operator<'a>(&self, deployment: &'a Deployment) -> Operator<'a> {
+        Operator { deployment, timeout: self.timeout }
     }
 }
 
@@ -166,7 +117,7 @@ pub fn classify_error(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
-fn stop_cluster(directory: &RunDirectory) -> Result<&'static str, AgentError> {
+fn stop_cluster(directory: &ClusterDirectory) -> Result<&'static str, AgentError> {
     match Deployment::attach(directory) {
         Err(AgentError::NotRunning) => Ok("the cluster is already down"),
         result => result?.stop().map(|()| "the cluster is down"),

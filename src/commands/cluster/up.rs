@@ -5,9 +5,10 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use flushline_agent::{Deployment, DeploymentConfig, Inventory};
 use flushline_campaign::Campaign;
-use flushline_history::RunDirectory;
 use flushline_operator::Operator;
 use flushline_protocol::MAX_SHARD_COUNT;
+use flushline_testbed::TestConfig;
+use flushline_transport::{ClusterDirectory, FileError};
 
 use crate::exit::reject_input;
 
@@ -45,23 +46,29 @@ enum DiskKind {
 impl Arguments {
     pub fn start_cluster(
         &self,
-        directory: &RunDirectory,
+        directory: &ClusterDirectory,
         timeout: Duration,
     ) -> anyhow::Result<String> {
         let inventory = self.inventory.as_deref().map(Inventory::read_file).transpose();
         let inventory = inventory.map_err(reject_input)?;
         let mut deployment = match Deployment::load_config(directory).map_err(reject_input)? {
             None => Deployment::start(directory, self.build_config(), inventory.as_ref())?,
-            Some(config) => {
-                self.check_unchanged(&config)?;
-                let allows_faults = self.allow_faults || config.drive.is_some();
-                Deployment::resume(directory, allows_faults, inventory.as_ref())?
+            Some(mut config) => {
+                let test_config = TestConfig::from_deployment(&config)?;
+                if test_config.records_history {
+                    let message = "this directory belongs to a run";
+                    return Err(reject_input(FileError::new(directory.path(), message)));
+                }
+                self.check_unchanged(&config, &test_config)?;
+                let allows_faults = self.allow_faults || test_config.drive.is_some();
+                TestConfig { allows_faults, ..test_config }.store_in(&mut config);
+                Deployment::resume(directory, config, inventory.as_ref())?
             }
         };
         // Before the wait, so that a cluster which fails to serve can be inspected and repaired.
         deployment.detach()?;
         let cluster = deployment.config().cluster;
-        let operator = Operator { deployment, timeout };
+        let operator = Operator { deployment: &deployment, timeout };
         cluster.list_shards().try_for_each(|shard| operator.wait_until_healthy(shard).map(drop))?;
         Ok(format!(
             "the cluster is up (shards: {}, replicas per shard: {})",
@@ -74,19 +81,20 @@ impl Arguments {
         campaign.cluster.shards = self.shards.unwrap_or(campaign.cluster.shards);
         campaign.cluster.replicas = self.replicas.unwrap_or(campaign.cluster.replicas);
         campaign.disk.capacity_bytes = self.capacity_gib.map(|gib| gib << 30);
-        campaign.namespace.files = 0;
         let is_simulated = self.disk == Some(DiskKind::Simulated);
-        let config = DeploymentConfig::from_campaign(&campaign);
-        DeploymentConfig {
-            drive: config.drive.filter(|_| is_simulated),
-            allows_faults: is_simulated || self.allow_faults,
-            records_history: false,
-            ..config
-        }
+        let drive = TestConfig::from_campaign(&campaign).drive.filter(|_| is_simulated);
+        let allows_faults = is_simulated || self.allow_faults;
+        let mut config = DeploymentConfig::new(campaign.cluster, campaign.build_store_config());
+        TestConfig { drive, allows_faults, ..Default::default() }.store_in(&mut config);
+        config
     }
 
-    fn check_unchanged(&self, config: &DeploymentConfig) -> anyhow::Result<()> {
-        let disk = if config.drive.is_some() { DiskKind::Simulated } else { DiskKind::File };
+    fn check_unchanged(
+        &self,
+        config: &DeploymentConfig,
+        test_config: &TestConfig,
+    ) -> anyhow::Result<()> {
+        let disk = if test_config.drive.is_some() { DiskKind::Simulated } else { DiskKind::File };
         check_option("--shards", self.shards, config.cluster.shards)?;
         check_option("--replicas", self.replicas, config.cluster.replicas)?;
         check_option("--disk", self.disk, disk)?;

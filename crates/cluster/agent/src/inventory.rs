@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
-use flushline_campaign::ClusterConfig;
+use flushline_protocol::ClusterConfig;
 use flushline_transport::{ClusterDirectory, FileError, Linger, Secrets, read_toml};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -12,14 +12,14 @@ use crate::AgentError;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub(crate) enum AgentRole {
+pub enum AgentRole {
     Server,
     Load,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct AgentEntry {
+pub struct AgentEntry {
     /// The agent's servers listen on the same IP address.
     #[serde(deserialize_with = "resolve_address")]
     pub address: SocketAddr,

@@ -1,8 +1,9 @@
 //! The per-machine agent, and the handle through which a controller uses a set of agents.
 //!
-//! An [`Agent`] owns its machine's servers, disks and load processes. It serves a closed set of
-//! typed requests, and starts no program other than its own executable. A [`Deployment`] is one
-//! cluster on one or more agents. It ends with its controller unless it is detached.
+//! An [`Agent`] owns its machine's servers and disks. It serves a closed set of typed requests, and
+//! starts no program other than its own executable. A [`Deployment`] is one cluster on one or more
+//! agents. It ends with its controller unless it is detached. The test harness adds its simulated
+//! drives, faults and load through an [`Extension`].
 
 mod config;
 mod deployment;
@@ -12,8 +13,14 @@ mod process;
 mod service;
 
 pub use config::DeploymentConfig;
-pub use deployment::{ActionOutcome, Deployment};
-pub use inventory::Inventory;
-pub use message::{AgentError, AgentStatus, RestartMode, ServerProcessStatus, ServerState};
-pub use process::{ProcessStatistics, announce_ready, exit_with_parent};
-pub use service::{Agent, AgentConfig};
+pub use deployment::{Deployment, PendingReply};
+pub use inventory::{AgentEntry, AgentRole, Inventory};
+pub use message::{
+    AgentError, AgentRequest, AgentStatus, Request, RestartMode, ServerObservation,
+    ServerProcessStatus, ServerState,
+};
+pub use process::{ProcessStatistics, announce_ready, build_command, exit_with_parent};
+pub use service::{
+    Agent, AgentConfig, Extension, ExtensionFactory, Machine, MachineContext, ManagedServer,
+    NoExtension, ProcessSlot, create_disk_file, fetch_status, reject_request, run_in_parallel,
+};

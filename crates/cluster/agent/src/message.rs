@@ -1,19 +1,15 @@
 //! The messages between a controller and an agent. They require the admin token.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flushline_campaign::{Action, Observation, Trigger};
-use flushline_disk::Strategy;
-use flushline_history::{Source, StreamCursor};
-use flushline_load_process::{LoadProcessConfig, LoadRequest};
-use flushline_protocol::{NetworkRule, ReplicaId, ShardId, Timestamp};
+use flushline_protocol::{ReplicaId, ReplicaStatus, ShardId, Timestamp, codec};
 use flushline_transport::{FileError, Topology};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{DeploymentConfig, ProcessStatistics};
+use crate::ProcessStatistics;
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -28,94 +24,93 @@ pub(crate) struct AgentCall {
     pub request: AgentRequest,
 }
 
-/// Requests run concurrently. A reply is `()` unless the comment names its type.
+/// Requests run concurrently.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum AgentRequest {
-    /// Returns a `Timestamp`.
-    ReadClock,
-    /// Begins the deployment, unless it has begun, and reserves a port for each replica: the given
-    /// one if it is free. Returns `Vec<(ReplicaId, SocketAddr)>`.
-    Open {
-        config: Box<DeploymentConfig>,
-        replicas: Vec<(ReplicaId, SocketAddr)>,
-    },
-    /// Ends the deployment and its processes, as the close of the opening connection also does.
-    Close,
-    /// Lets the deployment outlive its connection. The agent then restarts servers that exit,
-    /// and resumes those on real files after its own restart.
-    Detach,
-    /// Sends an [`AgentMessage::Observation`] on this connection for each status and exit.
-    Subscribe,
-    SetPollInterval {
-        shard: ShardId,
-        interval: Duration,
-    },
+pub enum AgentRequest {
+    Control(ControlRequest),
     Work(WorkRequest),
+    /// An encoded request for the deployment's [`Extension`](crate::Extension). It may block.
+    Extension(Bytes),
 }
 
-impl From<WorkRequest> for AgentRequest {
-    fn from(request: WorkRequest) -> Self {
-        Self::Work(request)
+/// Ties a request to the type of its reply, for the caller and for the agent.
+pub trait Request: Clone + Into<AgentRequest> {
+    type Reply: Serialize + DeserializeOwned;
+
+    /// Returns the encoded result of `handler`.
+    fn answer_with(
+        self,
+        handler: impl FnOnce(Self) -> anyhow::Result<Self::Reply>,
+    ) -> anyhow::Result<Bytes> {
+        Ok(codec::encode(&handler(self)?).into())
     }
 }
 
-/// A request that may block, and so runs on its own thread.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum WorkRequest {
-    /// Returns the replicas that have a disk file: `Vec<ReplicaId>`.
-    ListDisks,
-    /// Creates each disk that does not exist, and starts the drives. A real file gets the initial
-    /// namespace only if `is_new_cluster`.
-    PrepareDisks {
-        is_new_cluster: bool,
-    },
+/// Defines a struct for each request, and the enum `$group` of them, which `$wrap` converts to an
+/// [`AgentRequest`].
+#[macro_export]
+macro_rules! define_requests {
+    (
+        $(#[$group_attribute:meta])* $group:ident => $wrap:expr;
+        $($(#[$attribute:meta])* $name:ident { $($field:ident: $type:ty),* } -> $reply:ty;)*
+    ) => {
+        $(#[$group_attribute])*
+        #[derive(Clone, serde::Serialize, serde::Deserialize)]
+        pub enum $group {
+            $($name($name),)*
+        }
+        $(
+            $(#[$attribute])*
+            #[derive(Clone, serde::Serialize, serde::Deserialize)]
+            pub struct $name {
+                $(pub $field: $type,)*
+            }
+
+            impl $crate::Request for $name {
+                type Reply = $reply;
+            }
+
+            impl From<$name> for $crate::AgentRequest {
+                fn from(request: $name) -> Self {
+                    $wrap($group::$name(request))
+                }
+            }
+        )*
+    };
+}
+
+pub(crate) type ServerAddresses = Vec<(ReplicaId, SocketAddr)>;
+
+define_requests! {
+    /// A request that the event loop answers at once.
+    ControlRequest => AgentRequest::Control;
+    ReadClock {} -> Timestamp;
+    /// Begins the deployment, unless it has begun, and reserves a port for each replica: the given
+    /// one if it is free.
+    Open { config_json: String, replicas: ServerAddresses } -> ServerAddresses;
+    /// Ends the deployment and its processes, as the close of the opening connection also does.
+    Close {} -> ();
+    /// Lets the deployment outlive its connection. The agent then restarts servers that exit,
+    /// and resumes those on real files after its own restart.
+    Detach {} -> ();
+    /// Sends a [`ServerObservation`] on this connection for each status and exit.
+    Subscribe {} -> ();
+    SetPollInterval { shard: ShardId, interval: Duration } -> ();
+}
+
+define_requests! {
+    /// A request that may block, and so runs on its own thread.
+    WorkRequest => AgentRequest::Work;
+    /// Returns the replicas that have a disk file.
+    ListDisks {} -> Vec<ReplicaId>;
+    /// Creates each disk that does not exist. It gets the initial namespace only if
+    /// `is_new_cluster`.
+    PrepareDisks { is_new_cluster: bool } -> ();
     /// Starts the servers that have no process. A changed topology restarts the others.
-    StartServers(Topology),
-    /// Ends all processes, finishes their streams and saves the drives of a detached deployment.
-    StopServers,
-    RestartServer {
-        replica: ReplicaId,
-        mode: RestartMode,
-    },
-    /// Returns an [`AgentStatus`].
-    GetStatus,
-    /// Any action on servers but a power loss. Returns `(ActionResult, Timestamp)`.
-    ApplyAction(Action),
-    /// The first phase of a power loss. Returns an `ActionResult`.
-    WithholdCompletions {
-        replicas: Vec<ReplicaId>,
-        trigger: Trigger,
-    },
-    /// The second phase. Returns the time of the stop and the crashes: `(Timestamp, Vec<CrashSummary>)`.
-    CutPower {
-        targets: Vec<CrashTarget>,
-        strategy: Option<Strategy>,
-    },
-    StartLoad(Box<LoadProcessConfig>),
-    /// Returns a `LoadStatus`.
-    CallLoad {
-        index: u32,
-        request: LoadRequest,
-    },
-    /// Records the final scan of every replica.
-    ScanReplicas,
-    /// Makes each later `ReadHistory` audit the new records of the replicas first.
-    StartAudits(flushline_checker::Config),
-    /// Returns a `Vec<HistoryChunk>` with one element per stream. A missing cursor is the start.
-    ReadHistory {
-        cursors: BTreeMap<Source, StreamCursor>,
-        /// All processes have stopped. Until then, audited streams stay on the agent.
-        is_final: bool,
-    },
-    /// Returns the names of the files: `Vec<String>`.
-    ListFiles(FileGroup),
-    /// Skips holes, and returns the next data and its offset: `(u64, Bytes)`. At the end it returns
-    /// the length of the file and no bytes.
-    ReadFile {
-        group: FileGroup,
-        name: String,
-        offset: u64,
-    },
+    StartServers { topology: Topology } -> ();
+    StopServers {} -> ();
+    RestartServer { replica: ReplicaId, mode: RestartMode } -> ();
+    GetStatus {} -> AgentStatus;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,29 +122,17 @@ pub enum RestartMode {
     OverrideRestartRule,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct CrashTarget {
-    pub replica: ReplicaId,
-    pub crash_id: u64,
-    pub seed: u64,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum FileGroup {
-    Logs,
-    Crashes,
-    Images,
-}
-
 #[derive(Serialize, Deserialize)]
-pub(crate) struct HistoryChunk {
-    pub source: Source,
-    /// The time of each record and the length of its event.
-    pub records: Vec<(Timestamp, usize)>,
-    /// The controller copies the events without decoding them.
-    pub events: Bytes,
-    pub cursor: StreamCursor,
-    pub watermark: Timestamp,
+pub enum ServerObservation {
+    Status {
+        replica: ReplicaId,
+        status: Box<ReplicaStatus>,
+    },
+    /// The process ended by itself, or by a signal from outside.
+    Exited {
+        replica: ReplicaId,
+        reason: String,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -159,7 +142,7 @@ pub(crate) enum AgentMessage {
         call_id: u64,
         result: Result<Bytes, AgentError>,
     },
-    Observation(Observation),
+    Observation(ServerObservation),
     /// `has_progressed`: a bulk load or a scan has advanced since the previous heartbeat.
     Heartbeat {
         has_progressed: bool,
@@ -186,7 +169,7 @@ impl From<FileError> for AgentError {
 }
 
 impl AgentError {
-    pub(crate) fn from_failure(error: impl Into<anyhow::Error>) -> Self {
+    pub fn from_failure(error: impl Into<anyhow::Error>) -> Self {
         error.into().downcast().unwrap_or_else(|error| Self::Failed(format!("{error:#}")))
     }
 }
@@ -198,8 +181,6 @@ pub struct AgentStatus {
     /// Of the agent itself, which includes the simulated drives.
     pub statistics: ProcessStatistics,
     pub servers: Vec<ServerProcessStatus>,
-    pub load_processes: Vec<ProcessStatistics>,
-    pub network_rules: Vec<NetworkRule>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -230,23 +211,17 @@ pub enum ServerState {
 
 #[cfg(test)]
 mod tests {
-    use flushline_protocol::codec;
     use flushline_random::fuzz_decoder;
 
     use super::*;
 
     #[test]
     fn agent_messages_survive_mutations() {
-        let campaign = flushline_campaign::Campaign::parse_text("empty", "", &[]).unwrap();
-        let config = Box::new(DeploymentConfig::from_campaign(&campaign));
-        fuzz_decoder(&codec::encode(&config), |data| {
-            codec::decode::<DeploymentConfig>(&data).is_ok()
-        });
-        let action = Action::SetNetworkRules(vec![NetworkRule::default()]);
-        let request = WorkRequest::ApplyAction(action).into();
+        let request = StartServers { topology: Topology::default() }.into();
         let call = AgentCall { call_id: 1, deployment: DeploymentId(2), request };
         fuzz_decoder(&codec::encode(&call), |data| codec::decode::<AgentCall>(&data).is_ok());
-        let status = Observation::Status { replica: ReplicaId::default(), status: Box::default() };
+        let status =
+            ServerObservation::Status { replica: ReplicaId::default(), status: Box::default() };
         let message = codec::encode(&AgentMessage::Observation(status));
         fuzz_decoder(&message, |data| codec::decode::<AgentMessage>(&data).is_ok());
     }

@@ -67,6 +67,18 @@ impl ProcessStatistics {
     }
 }
 
+/// Read when the agent starts: once an upgrade has replaced the file, the kernel reports the path
+/// with a suffix.
+pub(crate) static EXECUTABLE: LazyLock<PathBuf> =
+    LazyLock::new(|| std::env::current_exe().expect("/proc is mounted"));
+
+/// Returns a command that runs the file which is now at the path of the agent's executable.
+pub fn build_command(subcommand: &str) -> Command {
+    let mut command = Command::new(&*EXECUTABLE);
+    command.arg(subcommand);
+    command
+}
+
 /// A process of this executable. Dropping the handle does not end it.
 pub(crate) struct ChildProcess {
     child: Child,
@@ -76,15 +88,6 @@ pub(crate) struct ChildProcess {
 }
 
 impl ChildProcess {
-    pub fn build_command(subcommand: &str) -> Command {
-        // After an upgrade replaces the file, the kernel appends a suffix to the old path.
-        static EXECUTABLE: LazyLock<PathBuf> =
-            LazyLock::new(|| std::env::current_exe().expect("/proc is mounted"));
-        let mut command = Command::new(&*EXECUTABLE);
-        command.arg(subcommand);
-        command
-    }
-
     /// Returns the process once it is ready, and the line that it announced.
     pub fn spawn(mut command: Command, log_path: &Path) -> anyhow::Result<(Self, String)> {
         fs::create_dir_all(log_path.parent().expect("a log path has a directory"))?;

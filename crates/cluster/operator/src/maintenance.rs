@@ -10,13 +10,13 @@ use crate::status::{Statuses, fetch_statuses, find_leader};
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub struct Operator {
-    pub deployment: Deployment,
+pub struct Operator<'a> {
+    pub deployment: &'a Deployment,
     /// Limits each wait, such as that for one replica to catch up.
     pub timeout: Duration,
 }
 
-impl Operator {
+impl Operator<'_> {
     /// The leader may be frozen.
     pub fn wait_for_leader(&self, shard: ShardId) -> Result<ReplicaId, AgentError> {
         self.wait_until(shard, "a leader", |statuses| find_leader(statuses, shard))
@@ -64,7 +64,7 @@ impl Operator {
 
     /// Makes a replica that waits for absent peers join without them. Returns the leader.
     pub fn force_start(&self, replica: ReplicaId) -> Result<ReplicaId, AgentError> {
-        let statuses = fetch_statuses(&self.deployment, [replica].into_iter())?;
+        let statuses = fetch_statuses(self.deployment, [replica].into_iter())?;
         let role = statuses.get(&replica).map(|status| status.log.role);
         if !matches!(role, Some(Role::Restarting | Role::Learner)) {
             return Err(AgentError::InvalidRequest(format!(
@@ -146,7 +146,7 @@ impl Operator {
         let start = Instant::now();
         loop {
             if let Some(value) =
-                condition(&fetch_statuses(&self.deployment, self.list_replicas(shard))?)
+                condition(&fetch_statuses(self.deployment, self.list_replicas(shard))?)
             {
                 return Ok(value);
             }

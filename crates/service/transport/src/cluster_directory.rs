@@ -86,6 +86,18 @@ impl ClusterDirectory {
         &self.0
     }
 
+    pub fn disk_directory(&self) -> PathBuf {
+        self.0.join("disks")
+    }
+
+    pub fn disk_path(&self, replica: ReplicaId) -> PathBuf {
+        self.disk_directory().join(format!("{replica}.disk"))
+    }
+
+    pub fn log_directory(&self) -> PathBuf {
+        self.0.join("logs")
+    }
+
     pub fn load_topology(&self) -> Result<Topology, FileError> {
         let path = self.0.join(TOPOLOGY_FILE);
         if !path.exists() {

@@ -10,14 +10,14 @@ use std::thread::{Scope, ScopedJoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use flushline_agent::{ActionOutcome, AgentError, Deployment};
+use flushline_agent::AgentError;
 use flushline_campaign::{
     Action, ActionId, ActionResult, Campaign, IDLE_TIMEOUT, Observation, RunResults, Scheduler,
     SchedulerOutput, divide_count, is_shard_idle,
 };
 use flushline_history::HarnessEvent;
-use flushline_load_process::LoadRequest;
 use flushline_protocol::{ReplicaId, ReplicaStatus, ShardId, Timestamp};
+use flushline_testbed::{ActionOutcome, LoadRequest, Testbed};
 use flushline_transport::read_clock;
 
 use crate::RunOptions;
@@ -45,7 +45,7 @@ struct Controller<'scope, 'run> {
     scope: &'scope Scope<'scope, 'run>,
     campaign: &'run Campaign,
     options: &'run RunOptions,
-    deployment: &'run Deployment,
+    deployment: &'run Testbed,
     loads: LoadGroup<'run>,
     progress: &'run Progress,
     /// The event loop blocks only in calls to agents and load processes.

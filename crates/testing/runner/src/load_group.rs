@@ -1,8 +1,8 @@
 //! The load processes of a run, addressed as one.
 
-use flushline_agent::{AgentError, Deployment};
+use flushline_agent::AgentError;
 use flushline_campaign::Campaign;
-use flushline_load_process::{LoadProcessConfig, LoadRequest, LoadStatus};
+use flushline_testbed::{LoadProcessConfig, LoadRequest, LoadStatus, Testbed};
 use flushline_workload::{ConnectionMode, LoadShare};
 use rayon::prelude::*;
 
@@ -14,7 +14,7 @@ const RESERVED_DESCRIPTOR_COUNT: u64 = 64;
 
 #[derive(Clone, Copy)]
 pub struct LoadGroup<'a> {
-    pub deployment: &'a Deployment,
+    pub deployment: &'a Testbed,
     pub process_count: u32,
 }
 
@@ -27,7 +27,7 @@ impl LoadGroup<'_> {
                 namespace: campaign.namespace.clone(),
                 load: campaign.load.clone(),
                 phases: campaign.phases.clone(),
-                mutant: self.deployment.config().mutant,
+                mutant: self.deployment.test_config().mutant,
             })
         })
     }

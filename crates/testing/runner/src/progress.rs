@@ -5,7 +5,7 @@ use std::io::Write;
 use std::sync::Mutex;
 use std::time::Instant;
 
-use flushline_load_process::LoadStatus;
+use flushline_testbed::LoadStatus;
 
 use crate::watchdog::Watchdog;
 

@@ -7,11 +7,12 @@ use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
-use flushline_agent::{Deployment, DeploymentConfig, Inventory, ProcessStatistics};
+use flushline_agent::{Inventory, ProcessStatistics};
 use flushline_campaign::{Campaign, Report, RunResults};
 use flushline_disk::{CrashSummary, list_crash_chains};
 use flushline_faults::Mutant;
 use flushline_history::{HarnessEvent, RunDirectory};
+use flushline_testbed::Testbed;
 use flushline_transport::{raise_descriptor_limit, read_clock};
 use rayon::prelude::*;
 
@@ -120,9 +121,7 @@ fn collect_results(
     ));
     std::fs::write(directory.campaign_path(), campaign.to_toml())?;
     let recorder = Recorder::open(directory)?;
-    let config =
-        DeploymentConfig { mutant: options.mutant, ..DeploymentConfig::from_campaign(campaign) };
-    let deployment = &Arc::new(Deployment::create(directory, config, inventory)?);
+    let deployment = &Arc::new(Testbed::create(directory, campaign, options.mutant, inventory)?);
     progress.watchdog.set_deployment(deployment);
     start_servers(deployment, options)?;
     drop(start_task);
@@ -168,9 +167,9 @@ fn collect_results(
 }
 
 /// A large bulk load takes minutes, and an interrupted run must not wait for it.
-fn start_servers(deployment: &Deployment, options: &RunOptions) -> anyhow::Result<()> {
+fn start_servers(deployment: &Testbed, options: &RunOptions) -> anyhow::Result<()> {
     std::thread::scope(|scope| {
-        let start = scope.spawn(|| deployment.start_servers(true));
+        let start = scope.spawn(|| deployment.start_servers());
         while !start.is_finished() {
             options.check_interruption().inspect_err(|_| deployment.abandon_cluster())?;
             std::thread::sleep(START_POLL_INTERVAL);
@@ -231,7 +230,7 @@ fn record_history(
 }
 
 /// Measures the agents and their processes.
-fn measure_resources(deployment: &Deployment, results: &mut RunResults) -> anyhow::Result<()> {
+fn measure_resources(deployment: &Testbed, results: &mut RunResults) -> anyhow::Result<()> {
     let RunResults { cpu_s, storage, max_server_thread_count, .. } = results;
     for agent in deployment.get_status()? {
         let servers = agent.servers.iter().map(|server| &server.statistics);
@@ -240,8 +239,11 @@ fn measure_resources(deployment: &Deployment, results: &mut RunResults) -> anyho
             storage.max_server_rss_bytes = storage.max_server_rss_bytes.max(server.max_rss_bytes);
             *max_server_thread_count = server.max_thread_count.max(*max_server_thread_count);
         }
-        let processes = servers.chain(&agent.load_processes).chain([&agent.statistics]);
+        let processes = servers.chain([&agent.statistics]);
         cpu_s.total += processes.map(|process| process.cpu_time.as_secs_f64()).sum::<f64>();
+    }
+    for load in deployment.fetch_load_statistics()? {
+        cpu_s.total += load.cpu_time.as_secs_f64();
     }
     Ok(())
 }

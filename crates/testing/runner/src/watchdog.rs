@@ -12,9 +12,9 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use flushline_agent::Deployment;
 use flushline_history::RunDirectory;
 use flushline_protocol::ReplicaId;
+use flushline_testbed::Testbed;
 
 use crate::preflight::{RESERVED_DISK_BYTES, read_free_bytes};
 
@@ -45,7 +45,7 @@ impl Task {
 #[derive(Default)]
 pub struct Watchdog {
     tasks: Mutex<Vec<Weak<Task>>>,
-    deployment: OnceLock<Weak<Deployment>>,
+    deployment: OnceLock<Weak<Testbed>>,
     failure: OnceLock<String>,
 }
 
@@ -67,7 +67,7 @@ impl Watchdog {
         task
     }
 
-    pub fn set_deployment(&self, deployment: &Arc<Deployment>) {
+    pub fn set_deployment(&self, deployment: &Arc<Testbed>) {
         self.deployment.get_or_init(|| Arc::downgrade(deployment));
     }
 
@@ -111,7 +111,7 @@ impl Watchdog {
         Err(failure)
     }
 
-    fn get_deployment(&self) -> Option<Arc<Deployment>> {
+    fn get_deployment(&self) -> Option<Arc<Testbed>> {
         self.deployment.get()?.upgrade()
     }
 
@@ -151,7 +151,7 @@ fn check_disk(directory: &RunDirectory, limits: RunLimits) -> anyhow::Result<()>
 }
 
 /// Saves the locks, waiters and in-doubt transactions of every replica. It needs no agent.
-pub fn write_status_dump(deployment: &Deployment, directory: &RunDirectory) -> anyhow::Result<()> {
+pub fn write_status_dump(deployment: &Testbed, directory: &RunDirectory) -> anyhow::Result<()> {
     let cluster = deployment.config().cluster;
     let mut statuses =
         deployment.fetch_detailed_statuses(cluster.list_replicas(), STATUS_TIMEOUT)?;

@@ -2,27 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::net::SocketAddr;
 
-use flushline_history::RunDirectory;
-use flushline_protocol::ReplicaId;
 use flushline_transport::{ClusterDirectory, FileError, Identity, Secrets, Topology};
-use parking_lot::Mutex;
 
 use super::Deployment;
-use super::clocks::ClockEstimate;
 use super::links::AgentLinks;
 use super::manifest::Manifest;
-use crate::message::{AgentRequest, WorkRequest};
+use crate::message::{Close, Detach, ListDisks, Open, PrepareDisks, StartServers, StopServers};
 use crate::process::{ChildProcess, ExitWatch};
 use crate::service::lock_directory;
-use crate::{AgentError, DeploymentConfig, Inventory};
+use crate::{AgentError, DeploymentConfig, Inventory, build_command};
 
 impl Deployment {
     /// Creates a cluster in `directory`, loads its disks and starts its servers. Without an
     /// `inventory` it starts an agent on this machine. The servers have not yet elected leaders.
     pub fn start(
-        directory: &RunDirectory,
+        directory: &ClusterDirectory,
         config: DeploymentConfig,
         inventory: Option<&Inventory>,
     ) -> Result<Self, AgentError> {
@@ -32,7 +27,7 @@ impl Deployment {
 
     /// The first half of [`Self::start`], for a caller that supervises the bulk load.
     pub fn create(
-        directory: &RunDirectory,
+        directory: &ClusterDirectory,
         config: DeploymentConfig,
         inventory: Option<&Inventory>,
     ) -> Result<Self, AgentError> {
@@ -41,20 +36,19 @@ impl Deployment {
             return Err(AgentError::InvalidRequest(message));
         }
         let manifest = Manifest::new(config, inventory)?;
-        let cluster = ClusterDirectory::new(directory.path());
         match inventory {
-            Some(inventory) => cluster.store_secrets(&inventory.secrets)?,
-            None if cluster.has_secrets() => {}
-            None => cluster.store_secrets(&Secrets::generate(None))?,
+            Some(inventory) => directory.store_secrets(&inventory.secrets)?,
+            None if directory.has_secrets() => {}
+            None => directory.store_secrets(&Secrets::generate(None))?,
         }
         Self::open(directory, manifest).map_err(AgentError::from_failure)
     }
 
     /// Starts whatever is not running of the cluster in `directory`, on its existing disks.
-    /// `allows_faults` has no effect on agents that still run the cluster.
+    /// `config` replaces the stored one, but has no effect on agents that still run the cluster.
     pub fn resume(
-        directory: &RunDirectory,
-        allows_faults: bool,
+        directory: &ClusterDirectory,
+        config: DeploymentConfig,
         inventory: Option<&Inventory>,
     ) -> Result<Self, AgentError> {
         let mut manifest = load_manifest(directory)?;
@@ -64,19 +58,14 @@ impl Deployment {
             let message = "the inventory differs from the one with which the cluster was created";
             return Err(AgentError::InvalidRequest(message.into()));
         }
-        if manifest.config.records_history {
-            return Err(FileError::new(directory.path(), "this directory belongs to a run").into());
-        }
-        manifest.config.allows_faults = allows_faults;
+        manifest.config = config;
         let deployment = Self::open(directory, manifest).map_err(AgentError::from_failure)?;
-        if deployment.config().drive.is_none() {
-            deployment.check_disks_exist()?;
-        }
+        deployment.check_disks_exist()?;
         deployment.start_servers(false).map(|()| deployment)
     }
 
     /// Connects to the running cluster of `directory`. Calls to an unreachable agent fail.
-    pub fn attach(directory: &RunDirectory) -> Result<Self, AgentError> {
+    pub fn attach(directory: &ClusterDirectory) -> Result<Self, AgentError> {
         let manifest = load_manifest(directory)?;
         let attach = || {
             anyhow::ensure!(!needs_private_agent(directory, &manifest)?, AgentError::NotRunning);
@@ -89,26 +78,40 @@ impl Deployment {
     }
 
     /// Returns `None` if `directory` has never held a cluster.
-    pub fn load_config(directory: &RunDirectory) -> Result<Option<DeploymentConfig>, FileError> {
+    pub fn load_config(
+        directory: &ClusterDirectory,
+    ) -> Result<Option<DeploymentConfig>, FileError> {
         Ok(Manifest::load(directory)?.map(|manifest| manifest.config))
     }
 
     /// Leaves the cluster running after this handle is dropped, supervised by its agents.
     pub fn detach(&mut self) -> Result<(), AgentError> {
-        self.call_all::<()>(&AgentRequest::Detach)?;
+        self.detach_agents(0..self.agents().len())?;
         self.is_detached = true;
         Ok(())
     }
 
-    /// Ends all processes and finishes the history. For a run on other machines, it also downloads
-    /// the history, the logs and the crash records. Agents that are reachable stop even on an error.
+    /// Lets the servers of `agents` outlive their connections to this handle.
+    pub fn detach_agents(&self, agents: impl IntoIterator<Item = usize>) -> Result<(), AgentError> {
+        self.call_many(agents.into_iter().map(|agent| (agent, Detach {}))).map(drop)
+    }
+
+    /// Ends all processes. Agents that are reachable stop even on an error.
     pub fn stop(&self) -> Result<(), AgentError> {
-        let stop_results = self.call_each::<()>(&WorkRequest::StopServers.into());
-        let download_result = if self.is_detached { Ok(()) } else { self.download_run_files() };
+        self.stop_and_collect(|| Ok(()))
+    }
+
+    /// Like [`Self::stop`]. `collect` runs after the processes have ended, and can still call agents.
+    pub fn stop_and_collect(
+        &self,
+        collect: impl FnOnce() -> Result<(), AgentError>,
+    ) -> Result<(), AgentError> {
+        let stop_results = self.call_each(StopServers {});
+        let collect_result = collect();
         let agent_exit = self.watch_private_agent();
-        let close_results = self.call_each::<()>(&AgentRequest::Close);
+        let close_results = self.call_each(Close {});
         agent_exit.map_or(Ok(()), ExitWatch::wait).map_err(AgentError::from_failure)?;
-        let results = stop_results.into_iter().chain([download_result]).chain(close_results);
+        let results = stop_results.into_iter().chain([collect_result]).chain(close_results);
         results
             .filter(|result| !self.is_detached || *result != Err(AgentError::NotRunning))
             .collect()
@@ -123,17 +126,6 @@ impl Deployment {
         {
             tracing::warn!(%error, "cannot kill the agent");
         }
-        self.remove_run_secrets();
-    }
-
-    fn remove_run_secrets(&self) {
-        // A run directory gets shared, and an inventory's secrets remain valid after the run.
-        if self.config().records_history
-            && !self.is_detached
-            && let Err(error) = ClusterDirectory::new(self.directory.path()).remove_secrets()
-        {
-            tracing::warn!(%error, "cannot remove the secrets from the run directory");
-        }
     }
 
     /// Returns `None` if there is no such agent, or it does not answer.
@@ -142,10 +134,10 @@ impl Deployment {
         ExitWatch::open(statuses.first()?.pid)
     }
 
-    fn open(directory: &RunDirectory, mut manifest: Manifest) -> anyhow::Result<Self> {
+    fn open(directory: &ClusterDirectory, mut manifest: Manifest) -> anyhow::Result<Self> {
         let mut private_agent = None;
         if needs_private_agent(directory, &manifest)? {
-            let mut command = ChildProcess::build_command("agent");
+            let mut command = build_command("agent");
             command.arg("--directory").arg(std::path::absolute(directory.path())?);
             command.args(["--listen", "127.0.0.1:0", "--private"]);
             let log_path = directory.log_directory().join("agent.log");
@@ -160,21 +152,16 @@ impl Deployment {
 
     /// Prepares the disks first, with the initial namespace if `is_new_cluster`.
     pub fn start_servers(&self, is_new_cluster: bool) -> Result<(), AgentError> {
-        self.call_all::<()>(&WorkRequest::PrepareDisks { is_new_cluster }.into())?;
+        self.call_all(PrepareDisks { is_new_cluster })?;
         self.manifest.store(&self.directory)?;
-        self.call_all::<()>(&WorkRequest::StartServers(self.topology.clone()).into())?;
-        ClusterDirectory::new(self.directory.path()).store_topology(&self.topology)?;
-        if self.config().has_external_faults {
-            let agents = BTreeSet::from_iter(self.manifest.assignment.iter().copied());
-            self.call_many::<()>(agents.into_iter().map(|agent| (agent, AgentRequest::Detach)))?;
-        }
-        self.calibrate_clocks()
+        self.call_all(StartServers { topology: self.topology.clone() })?;
+        Ok(self.directory.store_topology(&self.topology)?)
     }
 
     /// A missing file is created empty and catches up from its peers. If no peer has a file, as
     /// when a filesystem is not mounted, the shard would wait forever.
     fn check_disks_exist(&self) -> Result<(), AgentError> {
-        let existing: Vec<Vec<ReplicaId>> = self.call_all(&WorkRequest::ListDisks.into())?;
+        let existing = self.call_all(ListDisks {})?;
         let shards: BTreeSet<_> = existing.iter().flatten().map(|replica| replica.shard).collect();
         match self.config().cluster.list_shards().find(|shard| !shards.contains(shard)) {
             None => Ok(()),
@@ -185,14 +172,13 @@ impl Deployment {
     }
 
     fn connect(
-        directory: &RunDirectory,
+        directory: &ClusterDirectory,
         manifest: Manifest,
         private_agent: Option<ChildProcess>,
     ) -> anyhow::Result<Self> {
         flushline_transport::raise_descriptor_limit();
-        let connector = ClusterDirectory::new(directory.path()).load_connector(Identity::Admin)?;
-        let agents = manifest.agents.iter().enumerate();
-        let agents = agents.map(|(index, agent)| (agent.address, manifest.may_restart(index)));
+        let connector = directory.load_connector(Identity::Admin)?;
+        let agents = manifest.agents.iter().map(|agent| agent.address);
         Ok(Self {
             directory: directory.clone(),
             topology: Topology::default(),
@@ -200,15 +186,13 @@ impl Deployment {
             connector,
             private_agent,
             is_detached: false,
-            clocks: Mutex::new(vec![ClockEstimate::default(); manifest.agents.len()]),
-            mirrors: Mutex::default(),
             manifest,
         })
     }
 
     /// Prefers the previous ports, so that clients which outlived the cluster can reconnect.
     fn reserve_ports(&self) -> Result<Topology, AgentError> {
-        let previous = ClusterDirectory::new(self.directory.path()).load_topology().ok();
+        let previous = self.directory.load_topology().ok();
         let cluster = self.config().cluster;
         let mut requested = vec![Vec::new(); self.manifest.agents.len()];
         for (replica, &agent) in cluster.list_replicas().zip(&self.manifest.assignment) {
@@ -220,10 +204,9 @@ impl Deployment {
             let port = previous_address.map_or(next_port, |address| address.port());
             servers.push((replica, (entry.address.ip(), port).into()));
         }
-        let build_request =
-            |replicas| AgentRequest::Open { config: Box::new(self.config().clone()), replicas };
-        let replies: Vec<Vec<(ReplicaId, SocketAddr)>> =
-            self.call_many(requested.into_iter().map(build_request).enumerate())?;
+        let config_json = serde_json::to_string(self.config()).map_err(AgentError::from_failure)?;
+        let build_request = |replicas| Open { config_json: config_json.clone(), replicas };
+        let replies = self.call_many(requested.into_iter().map(build_request).enumerate())?;
         let addresses: BTreeMap<_, _> = replies.into_iter().flatten().collect();
         let addresses: Vec<_> = addresses.into_values().collect();
         let shards = addresses.chunks(cluster.replicas.into()).map(Vec::from).collect();
@@ -238,20 +221,19 @@ impl Drop for Deployment {
         if let Some(agent) = self.private_agent.as_mut().filter(|_| !self.is_detached) {
             agent.wait_or_kill();
         }
-        self.remove_run_secrets();
     }
 }
 
-fn load_manifest(directory: &RunDirectory) -> Result<Manifest, FileError> {
+fn load_manifest(directory: &ClusterDirectory) -> Result<Manifest, FileError> {
     let message = "not a cluster directory; `flushline cluster up` creates one";
     Manifest::load(directory)?.ok_or_else(|| FileError::new(directory.path(), message))
 }
 
 fn load_topology(
-    directory: &RunDirectory,
+    directory: &ClusterDirectory,
     config: &DeploymentConfig,
 ) -> Result<Topology, AgentError> {
-    let topology = ClusterDirectory::new(directory.path()).load_topology()?;
+    let topology = directory.load_topology()?;
     if topology.list_replicas().map(|(replica, _)| replica).ne(config.cluster.list_replicas()) {
         return Err(FileError::new(
             directory.path(),
@@ -262,7 +244,7 @@ fn load_topology(
     Ok(topology)
 }
 
-fn needs_private_agent(directory: &RunDirectory, manifest: &Manifest) -> anyhow::Result<bool> {
+fn needs_private_agent(directory: &ClusterDirectory, manifest: &Manifest) -> anyhow::Result<bool> {
     Ok(manifest.has_private_agent
         && lock_directory(directory.path(), File::try_lock_shared)?.is_some())
 }

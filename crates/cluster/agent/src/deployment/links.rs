@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,13 +14,14 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flushline_campaign::Observation;
 use flushline_protocol::{ConnectionId, Timestamp, codec};
 use flushline_transport::{Connector, Endpoint, Event, Waker, read_clock};
 use serde::de::DeserializeOwned;
 
-use crate::AgentError;
-use crate::message::{AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL};
+use crate::message::{
+    AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL, Subscribe,
+};
+use crate::{AgentError, Request, ServerObservation};
 
 /// An agent that sends nothing for this long, not even a heartbeat, is unreachable.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -27,21 +29,24 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The result of a call and the time at which it arrived.
 type ReplySender = Sender<Result<(Bytes, Timestamp), AgentError>>;
 
+type Subscriber = Box<dyn Fn(ServerObservation) + Send>;
+
 enum Command {
     Call { agent: usize, request: AgentRequest, sender: ReplySender },
-    Subscribe(Sender<Observation>),
+    Subscribe(Subscriber),
+    EnableReconnection { agent: usize },
     Exit,
 }
 
 #[must_use]
-pub struct PendingReply(Receiver<Result<(Bytes, Timestamp), AgentError>>);
+pub struct PendingReply<T>(Receiver<Result<(Bytes, Timestamp), AgentError>>, PhantomData<T>);
 
-impl PendingReply {
-    pub fn wait<T: DeserializeOwned>(self) -> Result<T, AgentError> {
+impl<T: DeserializeOwned> PendingReply<T> {
+    pub fn wait(self) -> Result<T, AgentError> {
         self.wait_with_arrival_time().map(|(reply, _)| reply)
     }
 
-    pub fn wait_with_arrival_time<T: DeserializeOwned>(self) -> Result<(T, Timestamp), AgentError> {
+    pub fn wait_with_arrival_time(self) -> Result<(T, Timestamp), AgentError> {
         let build_error = |_| AgentError::Failed("the connections to the agents are closed".into());
         let (bytes, time) = self.0.recv().map_err(build_error)??;
         Ok((codec::decode(&bytes).map_err(AgentError::from_failure)?, time))
@@ -56,16 +61,15 @@ pub struct AgentLinks {
 }
 
 impl AgentLinks {
-    /// Each element of `agents` is an address, and whether to reconnect to it.
     pub fn connect(
         deployment: DeploymentId,
-        agents: impl Iterator<Item = (SocketAddr, bool)>,
+        agents: impl Iterator<Item = SocketAddr>,
         connector: &Connector,
     ) -> io::Result<Self> {
         let mut endpoint = Endpoint::new()?;
-        let open_link = |(address, reconnects)| Link {
+        let open_link = |address| Link {
             address,
-            reconnects,
+            reconnects: false,
             connection: Ok(endpoint.connect(address, connector)),
             last_input_time: read_clock(),
             pending_calls: HashMap::new(),
@@ -95,17 +99,19 @@ impl AgentLinks {
         self.has_progressed.swap(false, Ordering::Relaxed)
     }
 
-    pub fn start_call(&self, agent: usize, request: AgentRequest) -> PendingReply {
+    pub fn start_call<R: Request>(&self, agent: usize, request: R) -> PendingReply<R::Reply> {
         let (sender, receiver) = mpsc::channel();
-        self.send_command(Command::Call { agent, request, sender });
-        PendingReply(receiver)
+        self.send_command(Command::Call { agent, request: request.into(), sender });
+        PendingReply(receiver, PhantomData)
     }
 
-    /// The receiver disconnects when an agent becomes permanently unreachable.
-    pub fn subscribe(&self) -> Receiver<Observation> {
-        let (sender, receiver) = mpsc::channel();
-        self.send_command(Command::Subscribe(sender));
-        receiver
+    /// `subscriber` is dropped when an agent becomes permanently unreachable.
+    pub fn subscribe(&self, subscriber: Subscriber) {
+        self.send_command(Command::Subscribe(subscriber));
+    }
+
+    pub fn enable_reconnection(&self, agent: usize) {
+        self.send_command(Command::EnableReconnection { agent });
     }
 
     /// Fails every pending and later call. Does not block.
@@ -141,7 +147,7 @@ struct Worker {
     links: Vec<Link>,
     link_indexes: HashMap<ConnectionId, usize>,
     last_call_id: u64,
-    subscriber: Option<Sender<Observation>>,
+    subscriber: Option<Subscriber>,
     has_progressed: Arc<AtomicBool>,
 }
 
@@ -158,7 +164,8 @@ impl Worker {
                     Command::Call { agent, request, sender } => {
                         self.send_call(agent, request, sender)
                     }
-                    Command::Subscribe(sender) => self.subscriber = Some(sender),
+                    Command::Subscribe(subscriber) => self.subscriber = Some(subscriber),
+                    Command::EnableReconnection { agent } => self.links[agent].reconnects = true,
                     Command::Exit => return,
                 }
             }
@@ -203,7 +210,9 @@ impl Worker {
                 }
             }
             AgentMessage::Observation(observation) => {
-                self.subscriber.take_if(|sender| sender.send(observation).is_err());
+                if let Some(subscriber) = &self.subscriber {
+                    subscriber(observation);
+                }
             }
             AgentMessage::Heartbeat { has_progressed } => {
                 self.has_progressed.fetch_or(has_progressed, Ordering::Relaxed);
@@ -230,7 +239,7 @@ impl Worker {
         let connection = self.endpoint.connect(link.address, &self.connector);
         (link.connection, link.last_input_time) = (Ok(connection), read_clock());
         self.link_indexes.insert(connection, agent);
-        self.send_call(agent, AgentRequest::Subscribe, mpsc::channel().0);
+        self.send_call(agent, Subscribe {}.into(), mpsc::channel().0);
     }
 
     fn fail_link(&mut self, agent: usize, reason: String) {

@@ -3,11 +3,10 @@
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 
-use flushline_history::RunDirectory;
-use flushline_transport::{FileError, Linger, read_toml, write_toml};
+use flushline_transport::{ClusterDirectory, FileError, Linger, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
-use crate::inventory::{AgentEntry, AgentRole, assign_replicas};
+use crate::inventory::{AgentEntry, assign_replicas};
 use crate::message::DeploymentId;
 use crate::{AgentError, DeploymentConfig, Inventory};
 
@@ -55,7 +54,7 @@ impl Manifest {
     }
 
     /// Returns `None` if `directory` has never held a deployment.
-    pub fn load(directory: &RunDirectory) -> Result<Option<Self>, FileError> {
+    pub fn load(directory: &ClusterDirectory) -> Result<Option<Self>, FileError> {
         let path = get_path(directory);
         if !path.exists() {
             return Ok(None);
@@ -75,16 +74,11 @@ impl Manifest {
         Ok(Some(manifest))
     }
 
-    /// Whether a run expects to lose `agent` and to get it back.
-    pub fn may_restart(&self, agent: usize) -> bool {
-        self.config.has_external_faults && !self.agents[agent].roles.contains(&AgentRole::Load)
-    }
-
-    pub fn store(&self, directory: &RunDirectory) -> Result<(), FileError> {
+    pub fn store(&self, directory: &ClusterDirectory) -> Result<(), FileError> {
         write_toml(&get_path(directory), self)
     }
 }
 
-fn get_path(directory: &RunDirectory) -> PathBuf {
+fn get_path(directory: &ClusterDirectory) -> PathBuf {
     directory.path().join("deployment.toml")
 }

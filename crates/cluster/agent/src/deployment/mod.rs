@@ -1,32 +1,23 @@
 //! The controller's handle on a cluster. It routes each request to the agents that it concerns.
 
-mod actions;
-mod clocks;
-mod download;
 mod lifecycle;
 mod links;
 mod manifest;
 mod servers;
 
-use std::collections::BTreeMap;
-use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-pub use actions::ActionOutcome;
-use flushline_campaign::{Observation, Placement};
-use flushline_history::RunDirectory;
-use flushline_load_process::{LoadProcessConfig, LoadRequest, LoadStatus};
-use flushline_protocol::{ReplicaId, ShardId};
-use flushline_transport::{Connector, Topology};
-use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
+use flushline_protocol::{ReplicaId, ShardId, Timestamp};
+use flushline_transport::{ClusterDirectory, Connector, Topology};
 
-use self::links::{AgentLinks, PendingReply};
+use self::links::AgentLinks;
+pub use self::links::PendingReply;
 use self::manifest::Manifest;
-use crate::inventory::AgentRole;
-use crate::message::{AgentRequest, WorkRequest};
+use crate::message::{GetStatus, ReadClock, RestartServer, SetPollInterval, Subscribe};
 use crate::process::ChildProcess;
-use crate::{AgentError, AgentStatus, DeploymentConfig, RestartMode};
+use crate::{
+    AgentEntry, AgentError, AgentStatus, DeploymentConfig, Request, RestartMode, ServerObservation,
+};
 
 /// The number of agents that a controller can poll at its shortest intervals.
 const AGENTS_PER_POLL_INTERVAL: usize = 200;
@@ -34,16 +25,13 @@ const AGENTS_PER_POLL_INTERVAL: usize = 200;
 /// Every method blocks until the agents have answered, and may be called from any thread. Dropping
 /// the handle that started a cluster ends the cluster, unless it was detached.
 pub struct Deployment {
-    directory: RunDirectory,
+    directory: ClusterDirectory,
     manifest: Manifest,
     topology: Topology,
     links: AgentLinks,
     connector: Connector,
     private_agent: Option<ChildProcess>,
     is_detached: bool,
-    /// By agent.
-    clocks: Mutex<Vec<clocks::ClockEstimate>>,
-    mirrors: Mutex<Vec<download::Mirrors>>,
 }
 
 impl Deployment {
@@ -51,33 +39,42 @@ impl Deployment {
         &self.manifest.config
     }
 
+    pub fn directory(&self) -> &ClusterDirectory {
+        &self.directory
+    }
+
     pub fn topology(&self) -> &Topology {
         &self.topology
     }
 
-    /// Returns `None` if all replicas are on this machine.
-    pub fn get_placement(&self) -> Option<Placement> {
-        let (mut machines, mut domains) =
-            (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
-        for (replica, &agent) in
-            self.config().cluster.list_replicas().zip(&self.manifest.assignment)
-        {
-            machines.entry(agent).or_default().push(replica);
-            domains.entry(self.manifest.agents[agent].get_domain()).or_default().push(replica);
-        }
-        (!self.manifest.has_private_agent).then(|| Placement {
-            machines: machines.into_values().collect(),
-            domains: domains.into_values().collect(),
-        })
+    /// Other methods name an agent by its index here.
+    pub fn agents(&self) -> &[AgentEntry] {
+        &self.manifest.agents
     }
 
-    /// Streams the statuses and exits of all servers. A status that predates an action is queued
-    /// before that action returns. The receiver disconnects if an agent becomes unreachable; any
-    /// call to all agents then returns the reason.
-    pub fn subscribe(&self) -> Result<Receiver<Observation>, AgentError> {
-        let receiver = self.links.subscribe();
-        self.call_all::<()>(&AgentRequest::Subscribe)?;
-        Ok(receiver)
+    /// Whether the only agent is started on demand, on this machine and in the cluster directory.
+    pub fn has_private_agent(&self) -> bool {
+        self.manifest.has_private_agent
+    }
+
+    /// Passes the statuses and exits of all servers to `subscriber`. A status that predates a
+    /// request comes before that request returns. `subscriber` is dropped if an agent becomes
+    /// unreachable; any call to all agents then returns the reason.
+    pub fn observe_servers(
+        &self,
+        subscriber: impl Fn(ServerObservation) + Send + 'static,
+    ) -> Result<(), AgentError> {
+        self.links.subscribe(Box::new(subscriber));
+        self.call_all(Subscribe {}).map(drop)
+    }
+
+    /// Reopens the connection to `agent` whenever it fails.
+    pub fn expect_restarts(&self, agent: usize) {
+        self.links.enable_reconnection(agent);
+    }
+
+    pub fn start_clock_read(&self, agent: usize) -> PendingReply<Timestamp> {
+        self.start_call(agent, ReadClock {})
     }
 
     /// Lengthens `interval` for a large deployment, so that polling every agent with it takes a
@@ -93,7 +90,7 @@ impl Deployment {
         agents.dedup();
         for agent in agents {
             // The subscription reports an unreachable agent.
-            let _ = self.links.start_call(agent, AgentRequest::SetPollInterval { shard, interval });
+            let _ = self.start_call(agent, SetPollInterval { shard, interval });
         }
     }
 
@@ -104,7 +101,7 @@ impl Deployment {
 
     /// Like [`Self::get_status`], but one agent's failure does not hide the others.
     pub fn get_each_status(&self) -> Vec<Result<AgentStatus, AgentError>> {
-        self.call_each(&WorkRequest::GetStatus.into())
+        self.call_each(GetStatus {})
     }
 
     /// Returns whether a bulk load or a scan has advanced since the last call. Does not block.
@@ -118,36 +115,10 @@ impl Deployment {
 
     /// Replaces the process of `replica`. Unlike a fault, this is allowed on any cluster.
     pub fn restart_server(&self, replica: ReplicaId, mode: RestartMode) -> Result<(), AgentError> {
-        self.call_agent(self.find_agent(replica)?, WorkRequest::RestartServer { replica, mode })
+        self.call_agent(self.find_agent(replica)?, RestartServer { replica, mode })
     }
 
-    /// Load processes go to the agents with the role `load` in turn, by `config.share.index`.
-    pub fn start_load(&self, config: LoadProcessConfig) -> Result<(), AgentError> {
-        self.call_agent(
-            self.find_load_agent(config.share.index)?,
-            WorkRequest::StartLoad(config.into()),
-        )
-    }
-
-    /// Sends each request to the load process with the paired index, all at once.
-    pub fn call_loads(
-        &self,
-        requests: impl IntoIterator<Item = (u32, LoadRequest)>,
-    ) -> Result<Vec<LoadStatus>, AgentError> {
-        let build_call = |(index, request)| {
-            Ok((self.find_load_agent(index)?, WorkRequest::CallLoad { index, request }.into()))
-        };
-        self.call_many(
-            requests.into_iter().map(build_call).collect::<Result<Vec<_>, AgentError>>()?,
-        )
-    }
-
-    /// Records the final scan of every replica, each on its own machine.
-    pub fn scan_replicas(&self) -> Result<(), AgentError> {
-        self.call_each(&WorkRequest::ScanReplicas.into()).into_iter().collect()
-    }
-
-    fn find_agent(&self, replica: ReplicaId) -> Result<usize, AgentError> {
+    pub fn find_agent(&self, replica: ReplicaId) -> Result<usize, AgentError> {
         let cluster = self.config().cluster;
         let agent = self.manifest.assignment.get(cluster.to_flat_index(replica));
         let agent = agent.filter(|_| replica.index.0 < cluster.replicas);
@@ -162,48 +133,38 @@ impl Deployment {
         ))
     }
 
-    fn find_load_agent(&self, load_index: u32) -> Result<usize, AgentError> {
-        let agents = &self.manifest.agents;
-        let load_agents =
-            (0..agents.len()).filter(|&agent| agents[agent].roles.contains(&AgentRole::Load));
-        let message = "the inventory has no agent with the role `load`";
-        load_agents
-            .cycle()
-            .nth(load_index as usize)
-            .ok_or(AgentError::InvalidRequest(message.into()))
+    pub fn start_call<R: Request>(&self, agent: usize, request: R) -> PendingReply<R::Reply> {
+        self.links.start_call(agent, request)
     }
 
-    fn call_agent<T: DeserializeOwned>(
-        &self,
-        agent: usize,
-        request: WorkRequest,
-    ) -> Result<T, AgentError> {
-        self.links.start_call(agent, request.into()).wait()
+    pub fn call_agent<R: Request>(&self, agent: usize, request: R) -> Result<R::Reply, AgentError> {
+        self.start_call(agent, request).wait()
     }
 
-    fn call_many<T: DeserializeOwned>(
+    /// Sends each request to the paired agent, all at once.
+    pub fn call_many<R: Request>(
         &self,
-        calls: impl IntoIterator<Item = (usize, AgentRequest)>,
-    ) -> Result<Vec<T>, AgentError> {
+        calls: impl IntoIterator<Item = (usize, R)>,
+    ) -> Result<Vec<R::Reply>, AgentError> {
         self.start_calls(calls).into_iter().map(PendingReply::wait).collect()
     }
 
-    fn call_all<T: DeserializeOwned>(&self, request: &AgentRequest) -> Result<Vec<T>, AgentError> {
+    pub fn call_all<R: Request>(&self, request: R) -> Result<Vec<R::Reply>, AgentError> {
         self.broadcast_request(request).into_iter().map(PendingReply::wait).collect()
     }
 
-    fn call_each<T: DeserializeOwned>(&self, request: &AgentRequest) -> Vec<Result<T, AgentError>> {
+    pub fn call_each<R: Request>(&self, request: R) -> Vec<Result<R::Reply, AgentError>> {
         self.broadcast_request(request).into_iter().map(PendingReply::wait).collect()
     }
 
-    fn broadcast_request(&self, request: &AgentRequest) -> Vec<PendingReply> {
+    fn broadcast_request<R: Request>(&self, request: R) -> Vec<PendingReply<R::Reply>> {
         self.start_calls((0..self.manifest.agents.len()).map(|agent| (agent, request.clone())))
     }
 
-    fn start_calls(
+    fn start_calls<R: Request>(
         &self,
-        calls: impl IntoIterator<Item = (usize, AgentRequest)>,
-    ) -> Vec<PendingReply> {
-        calls.into_iter().map(|(agent, request)| self.links.start_call(agent, request)).collect()
+        calls: impl IntoIterator<Item = (usize, R)>,
+    ) -> Vec<PendingReply<R::Reply>> {
+        calls.into_iter().map(|(agent, request)| self.start_call(agent, request)).collect()
     }
 }

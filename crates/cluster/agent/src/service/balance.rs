@@ -5,7 +5,7 @@ use std::time::Duration;
 use flushline_protocol::{
     AdminReply, AdminRequest, LogStatus, Lsn, ReplicaId, ReplicaIndex, Role, Term, Timestamp,
 };
-use flushline_transport::{BlockingConnection, ClusterDirectory};
+use flushline_transport::BlockingConnection;
 
 use super::monitor::fetch_status;
 use super::server::ManagedServer;
@@ -59,7 +59,7 @@ impl LeaderBalancer {
 }
 
 fn request_leadership(server: &ManagedServer, leader: ReplicaId) -> anyhow::Result<()> {
-    let topology = ClusterDirectory::new(server.context.directory.path()).load_topology()?;
+    let topology = server.context.directory.load_topology()?;
     let Some(address) = topology.get_address(leader) else {
         anyhow::bail!("the topology has no replica {leader}")
     };

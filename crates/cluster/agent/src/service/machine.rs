@@ -5,29 +5,23 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::ensure;
 use bytes::Bytes;
-use flushline_checker::AuditWriter;
-use flushline_history::{RunDirectory, Source, StreamCursor, StreamWriter};
-use flushline_load_process::{LoadProcess, LoadProcessConfig};
-use flushline_protocol::{NetworkRule, ReplicaId};
+use flushline_protocol::ReplicaId;
 use flushline_server::get_store_config_path;
 use flushline_transport::{ClusterDirectory, Connector, Topology, write_toml};
-use parking_lot::Mutex;
-use rustix::process::{Pid, Signal, kill_process};
+use parking_lot::RwLock;
 
-use super::server::ManagedServer;
-use super::{Notifier, encode_reply, files, reject_request, run_in_parallel};
-use crate::message::{HistoryChunk, WorkRequest};
-use crate::{AgentStatus, DeploymentConfig, ProcessStatistics, RestartMode, ServerState};
+use super::{Extension, ManagedServer, Notifier, reject_request, run_in_parallel};
+use crate::message::{ServerAddresses, WorkRequest};
+use crate::{AgentStatus, DeploymentConfig, ProcessStatistics, Request, RestartMode, ServerState};
 
 /// What the servers of a machine share.
 pub struct MachineContext {
-    pub directory: RunDirectory,
+    pub directory: ClusterDirectory,
     pub config: DeploymentConfig,
     pub connector: Connector,
-    pub notifier: Notifier,
-    pub network_rules: Mutex<Vec<NetworkRule>>,
+    pub(super) notifier: Notifier,
+    pub(super) extension: Box<dyn Extension>,
     pub is_detached: AtomicBool,
     /// Once set, no process starts.
     pub is_ending: AtomicBool,
@@ -41,22 +35,16 @@ impl MachineContext {
     }
 }
 
-struct ManagedLoad {
-    pid: u32,
-    process: Mutex<LoadProcess>,
-}
-
 pub struct Machine {
     pub context: Arc<MachineContext>,
-    pub servers: BTreeMap<ReplicaId, Arc<ManagedServer>>,
-    load_processes: Mutex<BTreeMap<u32, Arc<ManagedLoad>>>,
-    audits: Mutex<Vec<AuditWriter>>,
+    servers: RwLock<BTreeMap<ReplicaId, Arc<ManagedServer>>>,
 }
 
 impl Machine {
-    pub fn open(
-        directory: RunDirectory,
+    pub(super) fn open(
+        directory: ClusterDirectory,
         config: DeploymentConfig,
+        extension: Box<dyn Extension>,
         replicas: &[(ReplicaId, SocketAddr)],
         connector: Connector,
         notifier: Notifier,
@@ -66,7 +54,7 @@ impl Machine {
             config,
             connector,
             notifier,
-            network_rules: Mutex::default(),
+            extension,
             is_detached: AtomicBool::new(false),
             is_ending: AtomicBool::new(false),
             has_progressed: AtomicBool::new(false),
@@ -75,142 +63,75 @@ impl Machine {
         for &(replica, address) in replicas {
             servers.insert(replica, ManagedServer::open(Arc::clone(&context), replica, address)?);
         }
-        Ok(Arc::new(Self {
-            context,
-            servers,
-            load_processes: Mutex::default(),
-            audits: Mutex::default(),
-        }))
+        Ok(Arc::new(Self { context, servers: RwLock::new(servers) }))
     }
 
-    pub fn list_addresses(&self) -> Vec<(ReplicaId, SocketAddr)> {
-        self.servers.values().map(|server| (server.replica, server.address())).collect()
+    pub fn list_servers(&self) -> Vec<Arc<ManagedServer>> {
+        self.servers.read().values().cloned().collect()
     }
 
-    pub fn get_server(&self, replica: ReplicaId) -> anyhow::Result<&ManagedServer> {
-        let server = self.servers.get(&replica);
-        Ok(server.ok_or_else(|| reject_request(format!("this agent has no replica {replica}")))?)
+    pub fn list_addresses(&self) -> ServerAddresses {
+        self.list_servers().iter().map(|server| (server.replica, server.address())).collect()
     }
 
-    pub fn execute_request(&self, request: WorkRequest) -> anyhow::Result<Bytes> {
-        let directory = &self.context.directory;
+    pub fn get_server(&self, replica: ReplicaId) -> anyhow::Result<Arc<ManagedServer>> {
+        let server = self.servers.read().get(&replica).cloned();
+        server.ok_or_else(|| reject_request(format!("this agent has no replica {replica}")))
+    }
+
+    pub(super) fn execute_request(&self, request: WorkRequest) -> anyhow::Result<Bytes> {
+        let extension = &self.context.extension;
         match request {
-            WorkRequest::ListDisks => {
-                let replicas = self.servers.keys().filter(|&&id| directory.disk_path(id).exists());
-                Ok(encode_reply(replicas.collect::<Vec<_>>()))
+            WorkRequest::ListDisks(call) => call.answer_with(|_| {
+                let mut servers = self.list_servers();
+                servers
+                    .retain(|server| extension.has_volatile_disks() || server.disk_path().exists());
+                Ok(servers.iter().map(|server| server.replica).collect())
+            }),
+            WorkRequest::PrepareDisks(call) => {
+                call.answer_with(|call| extension.prepare_disks(self, call.is_new_cluster))
             }
-            WorkRequest::PrepareDisks { is_new_cluster } => {
-                self.prepare_disks(is_new_cluster).map(encode_reply)
+            WorkRequest::StartServers(call) => {
+                call.answer_with(|call| self.start_servers(&call.topology))
             }
-            WorkRequest::StartServers(topology) => self.start_servers(&topology).map(encode_reply),
-            WorkRequest::StopServers => self.stop_servers().map(encode_reply),
-            WorkRequest::RestartServer { replica, mode } => {
-                self.get_server(replica)?.restart_process(mode).map(encode_reply)
+            WorkRequest::StopServers(call) => call.answer_with(|_| {
+                self.end_processes().and_then(|()| extension.finish_deployment(self))
+            }),
+            WorkRequest::RestartServer(call) => {
+                call.answer_with(|call| self.get_server(call.replica)?.restart_process(call.mode))
             }
-            WorkRequest::GetStatus => self.get_status().map(encode_reply),
-            WorkRequest::ApplyAction(action) => self.apply_action(action).map(encode_reply),
-            WorkRequest::WithholdCompletions { replicas, trigger } => {
-                self.withhold_completions(&replicas, trigger).map(encode_reply)
-            }
-            WorkRequest::CutPower { targets, strategy } => {
-                self.cut_power(targets, strategy).map(encode_reply)
-            }
-            WorkRequest::StartLoad(config) => self.start_load(&config).map(encode_reply),
-            WorkRequest::CallLoad { index, request } => {
-                let load = self.load_processes.lock().get(&index).cloned();
-                let load =
-                    load.ok_or_else(|| reject_request(format!("no load process {index}")))?;
-                Ok(encode_reply(load.process.lock().call(&request)?))
-            }
-            WorkRequest::ScanReplicas => self.scan_replicas().map(encode_reply),
-            WorkRequest::StartAudits(config) => {
-                let open_audit = |&replica| AuditWriter::open(directory, replica, &config);
-                *self.audits.lock() =
-                    self.servers.keys().map(open_audit).collect::<Result<_, _>>()?;
-                Ok(encode_reply(()))
-            }
-            WorkRequest::ReadHistory { cursors, is_final } => {
-                self.read_history(&cursors, is_final).map(encode_reply)
-            }
-            WorkRequest::ListFiles(group) => files::list_files(directory, group).map(encode_reply),
-            WorkRequest::ReadFile { group, name, offset } => {
-                files::read_file(directory, group, &name, offset).map(encode_reply)
-            }
+            WorkRequest::GetStatus(call) => call.answer_with(|_| self.get_status()),
         }
     }
 
-    fn read_history(
-        &self,
-        cursors: &BTreeMap<Source, StreamCursor>,
-        is_final: bool,
-    ) -> anyhow::Result<Vec<HistoryChunk>> {
-        let mut audits = self.audits.lock();
-        if is_final {
-            audits.drain(..).try_for_each(AuditWriter::finish)?;
-        }
-        audits.iter_mut().try_for_each(AuditWriter::audit_new_records)?;
-        let is_deferred =
-            |source| !audits.is_empty() && matches!(source, Source::Server(_) | Source::Disk(_));
-        files::read_history(&self.context.directory, cursors, is_deferred)
-    }
-
-    /// Kills and reaps every process. A load process that is in a call is reaped by that call.
-    pub fn end_processes(&self) -> anyhow::Result<()> {
+    /// Kills and reaps every process.
+    pub(super) fn end_processes(&self) -> anyhow::Result<()> {
         self.context.is_ending.store(true, Ordering::SeqCst);
-        for load in std::mem::take(&mut *self.load_processes.lock()).into_values() {
-            kill_process(Pid::from_raw(load.pid as i32).expect("a pid is positive"), Signal::KILL)?;
-        }
+        self.context.extension.kill_processes()?;
         // If the servers died one by one, the history would end with unexplained elections.
-        for server in self.servers.values() {
+        for server in self.list_servers() {
             server.slot.lock().stop_process(ServerState::Stopped)?;
         }
-        run_in_parallel(self.servers.values(), |server| Ok(server.slot.lock().kill_process()?))?;
+        run_in_parallel(self.list_servers(), |server| Ok(server.slot.lock().kill_process()?))?;
         Ok(())
     }
 
     fn start_servers(&self, topology: &Topology) -> anyhow::Result<()> {
-        let cluster = ClusterDirectory::new(self.context.directory.path());
+        let cluster = &self.context.directory;
         let is_changed = cluster.load_topology().ok().as_ref() != Some(topology);
         cluster.store_topology(topology)?;
         write_toml(&get_store_config_path(cluster.path()), &self.context.config.store)?;
-        let needs_start = |server: &&Arc<ManagedServer>| {
-            is_changed || server.slot.lock().status.state != ServerState::Running
-        };
-        let servers = self.servers.values().filter(needs_start);
+        let mut servers = self.list_servers();
+        servers.retain(|server| is_changed || !server.is_running());
         run_in_parallel(servers, |server| server.restart_process(RestartMode::KeepDisk))?;
         Ok(())
     }
 
-    fn stop_servers(&self) -> anyhow::Result<()> {
-        self.end_processes()?;
-        run_in_parallel(self.servers.values(), |server| {
-            if self.context.config.has_server_streams() {
-                let source = Source::Server(server.replica);
-                StreamWriter::open(&self.context.directory, source)?.finish()?;
-            }
-            server.stop_drive()
-        })?;
-        Ok(())
-    }
-
-    fn start_load(&self, config: &LoadProcessConfig) -> anyhow::Result<()> {
-        let mut load_processes = self.load_processes.lock();
-        ensure!(!self.context.is_ending.load(Ordering::SeqCst), "the deployment has ended");
-        let process = LoadProcess::spawn(&self.context.directory, config)?;
-        let load = ManagedLoad { pid: process.pid(), process: Mutex::new(process) };
-        load_processes.insert(config.share.index, Arc::new(load));
-        Ok(())
-    }
-
     fn get_status(&self) -> anyhow::Result<AgentStatus> {
-        let loads: Vec<_> = self.load_processes.lock().values().cloned().collect();
-        let load_statistics = loads.iter().map(|load| ProcessStatistics::read(load.pid));
         Ok(AgentStatus {
             pid: std::process::id(),
             statistics: ProcessStatistics::read(std::process::id())?,
-            servers: self.servers.values().map(|server| server.get_process_status()).collect(),
-            load_processes: load_statistics.collect::<Result<_, _>>()?,
-            network_rules: self.context.network_rules.lock().clone(),
+            servers: self.list_servers().iter().map(|server| server.get_process_status()).collect(),
         })
     }
 }

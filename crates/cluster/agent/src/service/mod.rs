@@ -1,14 +1,12 @@
 //! The agent's event loop. It never blocks on a request, so it always notices a lost controller.
 
-mod actions;
 mod balance;
 mod disks;
-mod files;
+mod extension;
 mod logs;
 mod machine;
 mod monitor;
 mod resume;
-mod scan;
 mod server;
 
 use std::collections::BTreeSet;
@@ -24,21 +22,21 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
-use flushline_campaign::Observation;
-use flushline_faults::Mutant;
-use flushline_history::RunDirectory;
 use flushline_protocol::{ConnectionId, ReplicaId, Timestamp, codec};
 use flushline_transport::{
     ClusterDirectory, Endpoint, Event, Identity, Secrets, Waker, read_clock,
 };
-use serde::Serialize;
 
-pub(crate) use self::files::get_file_path;
-use self::machine::Machine;
+pub use self::disks::create_disk_file;
+pub use self::extension::{Extension, ExtensionFactory, NoExtension};
+pub use self::machine::{Machine, MachineContext};
+pub use self::monitor::fetch_status;
+pub use self::server::{ManagedServer, ProcessSlot};
 use crate::message::{
-    AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL, WorkRequest,
+    AgentCall, AgentMessage, AgentRequest, ControlRequest, DeploymentId, HEARTBEAT_INTERVAL, Open,
+    ServerAddresses,
 };
-use crate::{AgentError, DeploymentConfig};
+use crate::{AgentError, DeploymentConfig, Request, ServerObservation};
 
 /// Further requests fail.
 const MAX_RUNNING_REQUESTS: usize = 1024;
@@ -55,16 +53,17 @@ pub struct AgentConfig {
     /// Started by a controller on the same machine: the agent serves one deployment, in `directory`
     /// itself, and exits with it.
     pub is_private: bool,
+    pub create_extension: ExtensionFactory,
 }
 
 enum Notification {
     Finished { connection: ConnectionId, call_id: u64, result: anyhow::Result<Bytes> },
-    Observation(Observation),
+    Observation(ServerObservation),
 }
 
 /// Passes notifications from other threads to the event loop, in order.
 #[derive(Clone)]
-struct Notifier {
+pub(crate) struct Notifier {
     sender: Sender<Notification>,
     waker: Waker,
 }
@@ -94,7 +93,8 @@ impl ActiveDeployment {
 
     /// Whether this is a run whose controller may yet reconnect. A new deployment replaces it.
     fn awaits_controller(&self) -> bool {
-        self.machine.context.config.has_external_faults && self.owner.or(self.subscriber).is_none()
+        self.machine.context.extension.requires_controller()
+            && self.owner.or(self.subscriber).is_none()
     }
 }
 
@@ -130,6 +130,7 @@ impl Agent {
             // Signals from the terminal then reach only the controller.
             rustix::process::setsid()?;
         }
+        std::sync::LazyLock::force(&crate::process::EXECUTABLE);
         config.directory = std::path::absolute(&config.directory)?;
         let secrets = ClusterDirectory::new(&config.directory).load_secrets()?;
         let directory_lock = lock_directory(&config.directory, File::try_lock)?
@@ -265,50 +266,86 @@ impl Agent {
         connection: ConnectionId,
         call: AgentCall,
     ) -> anyhow::Result<Option<Bytes>> {
-        let active = self.deployment.as_mut().filter(|active| active.id == call.deployment);
-        match (call.request, active) {
-            (AgentRequest::ReadClock, _) => return Ok(Some(encode_reply(read_clock()))),
-            (AgentRequest::Open { .. }, Some(active)) => {
-                return Ok(Some(encode_reply(active.machine.list_addresses())));
+        let AgentCall { call_id, deployment: id, request } = call;
+        let machine = self.get_deployment(id).map(|active| Arc::clone(&active.machine));
+        match request {
+            AgentRequest::Control(request) => {
+                return self.execute_control_request(connection, id, request).map(Some);
             }
-            (AgentRequest::Open { config, replicas }, None) => {
-                if self.deployment.as_ref().is_some_and(ActiveDeployment::awaits_controller) {
-                    self.end_deployment();
-                }
-                let machine = self.open_machine(call.deployment, *config, &replicas)?;
-                let reply = encode_reply(machine.list_addresses());
-                self.deployment =
-                    Some(ActiveDeployment::new(call.deployment, machine, Some(connection)));
-                return Ok(Some(reply));
+            AgentRequest::Work(request) => {
+                self.start_work(connection, call_id, move || machine?.execute_request(request))?;
             }
-            (_, None) => return Err(AgentError::NotRunning.into()),
-            (AgentRequest::Close, Some(_)) => self.end_deployment(),
-            (AgentRequest::Detach, Some(active)) => {
-                active.subscriber = active.owner.take();
-                active.machine.context.is_detached.store(true, Ordering::Relaxed);
-                self.write_resume_file()?;
-            }
-            (AgentRequest::Subscribe, Some(active)) => active.subscriber = Some(connection),
-            (AgentRequest::SetPollInterval { shard, interval }, Some(active)) => {
-                let servers = active.machine.servers.values();
-                let servers = servers.filter(|server| server.replica.shard == shard);
-                servers.for_each(|server| server.set_poll_interval(interval));
-            }
-            (AgentRequest::Work(request), Some(active)) => {
-                let machine = Arc::clone(&active.machine);
-                self.start_work(connection, call.call_id, machine, request)?;
-                return Ok(None);
+            AgentRequest::Extension(request) => {
+                self.start_work(connection, call_id, move || {
+                    let machine = machine?;
+                    machine.context.extension.execute_request(&machine, &request)
+                })?
             }
         }
-        Ok(Some(encode_reply(())))
+        Ok(None)
+    }
+
+    fn execute_control_request(
+        &mut self,
+        connection: ConnectionId,
+        id: DeploymentId,
+        request: ControlRequest,
+    ) -> anyhow::Result<Bytes> {
+        match request {
+            ControlRequest::ReadClock(call) => call.answer_with(|_| Ok(read_clock())),
+            ControlRequest::Open(call) => {
+                call.answer_with(|call| self.open_deployment(connection, id, call))
+            }
+            ControlRequest::Close(call) => call
+                .answer_with(|_| self.get_deployment(id).map(drop).map(|()| self.end_deployment())),
+            ControlRequest::Detach(call) => call.answer_with(|_| {
+                let active = self.get_deployment(id)?;
+                active.subscriber = active.owner.take();
+                active.machine.context.is_detached.store(true, Ordering::Relaxed);
+                self.write_resume_file()
+            }),
+            ControlRequest::Subscribe(call) => call.answer_with(|_| {
+                self.get_deployment(id).map(|active| active.subscriber = Some(connection))
+            }),
+            ControlRequest::SetPollInterval(call) => call.answer_with(|call| {
+                let servers = self.get_deployment(id)?.machine.list_servers().into_iter();
+                let servers = servers.filter(|server| server.replica.shard == call.shard);
+                servers.for_each(|server| server.set_poll_interval(call.interval));
+                Ok(())
+            }),
+        }
+    }
+
+    fn get_deployment(&mut self, id: DeploymentId) -> anyhow::Result<&mut ActiveDeployment> {
+        Ok(self
+            .deployment
+            .as_mut()
+            .filter(|active| active.id == id)
+            .ok_or(AgentError::NotRunning)?)
+    }
+
+    fn open_deployment(
+        &mut self,
+        connection: ConnectionId,
+        id: DeploymentId,
+        request: Open,
+    ) -> anyhow::Result<ServerAddresses> {
+        if self.get_deployment(id).is_err() {
+            if self.deployment.as_ref().is_some_and(ActiveDeployment::awaits_controller) {
+                self.end_deployment();
+            }
+            let config = serde_json::from_str(&request.config_json)?;
+            let machine = self.open_machine(id, config, &request.replicas)?;
+            self.deployment = Some(ActiveDeployment::new(id, machine, Some(connection)));
+        }
+        Ok(self.get_deployment(id)?.machine.list_addresses())
     }
 
     fn start_work(
         &mut self,
         connection: ConnectionId,
         call_id: u64,
-        machine: Arc<Machine>,
-        request: WorkRequest,
+        work: impl FnOnce() -> anyhow::Result<Bytes> + Send + 'static,
     ) -> anyhow::Result<()> {
         ensure!(
             self.running_request_count < MAX_RUNNING_REQUESTS,
@@ -316,7 +353,7 @@ impl Agent {
         );
         let notifier = self.notifier.clone();
         std::thread::Builder::new().name("request".into()).spawn(move || {
-            let result = catch_unwind(AssertUnwindSafe(move || machine.execute_request(request)))
+            let result = catch_unwind(AssertUnwindSafe(work))
                 .unwrap_or_else(|_| Err(anyhow!("the agent panicked; see its log")));
             notifier.notify(Notification::Finished { connection, call_id, result });
         })?;
@@ -332,18 +369,15 @@ impl Agent {
     ) -> anyhow::Result<Arc<Machine>> {
         ensure!(self.deployment.is_none(), "the agent at {} runs another cluster", self.address());
         let mut path = self.config.directory.clone();
-        if self.config.is_private {
-            config.mutant.map_or(Ok(()), Mutant::activate_in_process)?;
-        } else if config.mutant == Some(Mutant::ReorderedOverwrite) {
-            // It would stay active in this process, for the drives of later deployments too.
-            return Err(reject_request("a mutant of the disk cannot run with an inventory"));
-        } else {
+        if !self.config.is_private {
             path.push(format!("{DEPLOYMENTS_DIRECTORY}/{}", id.0));
             ClusterDirectory::new(&path).store_secrets(&self.secrets)?;
         }
         tracing::info!(directory = %path.display(), "deployment opened");
         let connector = self.secrets.create_connector(Identity::Admin)?;
-        Machine::open(RunDirectory::new(path), config, replicas, connector, self.notifier.clone())
+        let extension = (self.config.create_extension)(&path, &config, self.config.is_private)?;
+        let directory = ClusterDirectory::new(path);
+        Machine::open(directory, config, extension, replicas, connector, self.notifier.clone())
     }
 
     fn end_deployment(&mut self) {
@@ -366,16 +400,13 @@ impl Agent {
     }
 }
 
-fn encode_reply(reply: impl Serialize) -> Bytes {
-    codec::encode(&reply).into()
-}
-
-fn reject_request(message: impl Into<String>) -> anyhow::Error {
+/// Returns the error for a request that this deployment cannot serve.
+pub fn reject_request(message: impl Into<String>) -> anyhow::Error {
     AgentError::InvalidRequest(message.into()).into()
 }
 
 /// Applies `function` to each item on its own thread, and returns the results in order.
-fn run_in_parallel<Item: Send, Output: Send>(
+pub fn run_in_parallel<Item: Send, Output: Send>(
     items: impl IntoIterator<Item = Item>,
     function: impl Fn(Item) -> anyhow::Result<Output> + Sync,
 ) -> anyhow::Result<Vec<Output>> {

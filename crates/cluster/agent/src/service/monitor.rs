@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use flushline_campaign::Observation;
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaStatus, Timestamp};
 use flushline_transport::{BlockingConnection, read_clock};
 
 use super::Notification;
 use super::balance::LeaderBalancer;
-use super::server::{ManagedServer, ProcessSlot, StartOptions};
-use crate::ServerState;
+use super::server::{ManagedServer, ProcessSlot};
+use crate::{RestartMode, ServerObservation, ServerState};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -71,16 +70,16 @@ impl Monitor {
         {
             slot.process = None;
             self.record_exit(&mut slot, reason.clone());
-            observe(Observation::Exited { replica, reason });
+            observe(ServerObservation::Exited { replica, reason });
         }
         if let Some(reason) = slot.unreported_panic.take() {
             slot.status.last_exit = Some(reason.clone());
-            observe(Observation::Exited { replica, reason });
+            observe(ServerObservation::Exited { replica, reason });
         }
         let is_detached = context.is_detached.load(Ordering::Relaxed);
         match slot.status.state {
             ServerState::Exited if is_detached && now >= self.restart_time => {
-                if let Err(error) = server.start_process(&mut slot, StartOptions::default()) {
+                if let Err(error) = server.start_process(&mut slot, RestartMode::KeepDisk) {
                     self.record_exit(&mut slot, format!("{error:#}"));
                 }
             }
@@ -90,11 +89,11 @@ impl Monitor {
                     fetch_status(&mut self.connection)
                 });
                 if let Some(status) = status.filter(|_| slot.epoch == epoch) {
-                    observe(Observation::Status { replica, status });
+                    observe(ServerObservation::Status { replica, status });
                 }
             }
             // A run with external faults would take a transfer for an outage.
-            ServerState::Running if !context.config.has_external_faults => {
+            ServerState::Running if !context.extension.requires_controller() => {
                 drop(slot);
                 self.balancer.poll_server(now, server, &mut self.connection);
             }

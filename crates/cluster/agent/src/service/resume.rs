@@ -37,7 +37,7 @@ impl Agent {
     pub(super) fn write_resume_file(&self) -> anyhow::Result<()> {
         let Some(ActiveDeployment { id, machine, .. }) = &self.deployment else { return Ok(()) };
         let config = machine.context.config.clone();
-        if self.config.is_private || config.drive.is_some() {
+        if self.config.is_private || machine.context.extension.has_volatile_disks() {
             return Ok(());
         }
         File::open(machine.context.directory.path())?.sync_all()?;
@@ -81,7 +81,7 @@ impl Agent {
         let machine = self.open_machine(id, config, &replicas)?;
         machine.context.is_detached.store(true, Ordering::Relaxed);
         // Each monitor starts its server, and retries with a delay if that fails.
-        for server in machine.servers.values() {
+        for server in machine.list_servers() {
             server.slot.lock().set_state(ServerState::Exited);
         }
         self.deployment = Some(ActiveDeployment::new(id, machine, None));

@@ -2,25 +2,21 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::process::Command;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use flushline_campaign::DiskContent;
-use flushline_drive::DriveHost;
-use flushline_faults::CrashPoint;
-use flushline_history::Source;
-use flushline_protocol::{ReplicaId, ServerFault};
+use flushline_protocol::ReplicaId;
 use flushline_transport::{BlockingConnection, PortReservation};
-use parking_lot::{Condvar, Mutex, RwLock};
+use parking_lot::{Condvar, Mutex};
 use rustix::process::Signal;
 
 use super::machine::MachineContext;
 use super::monitor::start_monitor;
 use crate::process::{ChildProcess, is_panic};
-use crate::{ProcessStatistics, RestartMode, ServerProcessStatus, ServerState};
+use crate::{ProcessStatistics, RestartMode, ServerProcessStatus, ServerState, build_command};
 
 const DEFAULT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -28,8 +24,6 @@ pub struct ManagedServer {
     pub context: Arc<MachineContext>,
     pub replica: ReplicaId,
     port: PortReservation,
-    /// `None` for a real file.
-    pub drive: RwLock<Option<DriveHost>>,
     pub slot: Mutex<ProcessSlot>,
     poll_interval: Mutex<Duration>,
     poll_requested: Condvar,
@@ -37,7 +31,7 @@ pub struct ManagedServer {
 
 #[derive(Default)]
 pub struct ProcessSlot {
-    pub process: Option<ChildProcess>,
+    pub(super) process: Option<ChildProcess>,
     pub status: ServerProcessStatus,
     /// Changes with each action, so that a status which was read before one is not reported after it.
     pub epoch: u64,
@@ -45,13 +39,6 @@ pub struct ProcessSlot {
     pub unreported_panic: Option<String>,
     /// Of the processes before the current one.
     earlier_cpu_time: Duration,
-}
-
-#[derive(Default)]
-pub struct StartOptions {
-    pub disk: DiskContent,
-    pub crash_points: Vec<CrashPoint>,
-    pub override_restart_rule: bool,
 }
 
 impl ProcessSlot {
@@ -111,7 +98,6 @@ impl ManagedServer {
             context,
             replica,
             port,
-            drive: RwLock::default(),
             slot: Mutex::default(),
             poll_interval: Mutex::new(DEFAULT_POLL_INTERVAL),
             poll_requested: Condvar::new(),
@@ -123,6 +109,10 @@ impl ManagedServer {
 
     pub fn address(&self) -> SocketAddr {
         self.port.address()
+    }
+
+    pub fn disk_path(&self) -> PathBuf {
+        self.context.directory.disk_path(self.replica)
     }
 
     pub fn create_connection(&self) -> io::Result<BlockingConnection> {
@@ -151,56 +141,29 @@ impl ManagedServer {
     }
 
     pub fn restart_process(&self, mode: RestartMode) -> anyhow::Result<()> {
-        let options = StartOptions {
-            disk: if mode == RestartMode::EraseDisk {
-                DiskContent::Empty
-            } else {
-                DiskContent::Same
-            },
-            crash_points: Vec::new(),
-            override_restart_rule: mode == RestartMode::OverrideRestartRule,
-        };
-        self.start_process(&mut self.slot.lock(), options)
+        self.start_process(&mut self.slot.lock(), mode)
     }
 
-    /// Kills the previous process, powers the disk on, and returns once the new process listens.
-    pub fn start_process(
-        &self,
-        slot: &mut ProcessSlot,
-        options: StartOptions,
-    ) -> anyhow::Result<()> {
+    /// Kills the previous process, and returns once the new process listens.
+    pub fn start_process(&self, slot: &mut ProcessSlot, mode: RestartMode) -> anyhow::Result<()> {
         ensure!(!self.context.is_ending.load(Ordering::SeqCst), "the deployment has ended");
         slot.kill_process()?;
-        self.power_on_disk(options.disk)?;
-        let log_path = self.context.directory.log_path(Source::Server(self.replica));
-        let (process, _) = ChildProcess::spawn(self.build_command(options)?, &log_path)?;
+        let MachineContext { directory, extension, .. } = &*self.context;
+        let mut command = build_command("server");
+        command.arg("--cluster").arg(directory.path());
+        command.args(["--shard", &self.replica.shard.to_string()]);
+        command.args(["--replica", &self.replica.index.to_string()]);
+        command.args(["--parent-pid", &std::process::id().to_string()]);
+        if mode == RestartMode::OverrideRestartRule {
+            command.arg("--override-restart-rule");
+        }
+        extension.prepare_start(self, mode == RestartMode::EraseDisk, &mut command)?;
+        let log_path = directory.log_directory().join(format!("server-{}.log", self.replica));
+        let (process, _) = ChildProcess::spawn(command, &log_path)?;
         slot.process = Some(process);
         slot.earlier_cpu_time = slot.status.statistics.cpu_time;
         slot.status.start_count += 1;
         slot.set_state(ServerState::Running);
         Ok(())
-    }
-
-    fn build_command(&self, options: StartOptions) -> anyhow::Result<Command> {
-        let MachineContext { directory, config, network_rules, .. } = &*self.context;
-        let mut command = ChildProcess::build_command("server");
-        command.arg("--cluster").arg(directory.path());
-        command.args(["--shard", &self.replica.shard.to_string()]);
-        command.args(["--replica", &self.replica.index.to_string()]);
-        command.args(["--parent-pid", &std::process::id().to_string()]);
-        if config.drive.is_some() {
-            command.arg("--drive-socket").arg(self.get_drive_socket_path());
-        }
-        command.args(config.mutant.map(|mutant| format!("--mutant={mutant}")));
-        command.args(config.has_server_streams().then_some("--record-history"));
-        command.args(options.override_restart_rule.then_some("--override-restart-rule"));
-        if config.allows_faults {
-            let faults = [
-                ServerFault::ArmCrashPoints(options.crash_points),
-                ServerFault::SetNetworkRules(network_rules.lock().clone()),
-            ];
-            command.args(["--allow-faults", "--initial-faults", &serde_json::to_string(&faults)?]);
-        }
-        Ok(command)
     }
 }

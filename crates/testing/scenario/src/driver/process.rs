@@ -8,13 +8,14 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{anyhow, bail};
-use flushline_agent::{ActionOutcome, AgentError, Deployment, DeploymentConfig};
+use flushline_agent::AgentError;
 use flushline_campaign::{Action, ActionId, ActionResult, Campaign, Observation, RunResults};
 use flushline_client_core::{Config, ConnectionGroup, Output, Route};
 use flushline_faults::Mutant;
 use flushline_history::{Event as HistoryEvent, HarnessEvent, RunDirectory, Source, StreamWriter};
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, ReplicaStatus, Timestamp};
 use flushline_runner::check_finished_history;
+use flushline_testbed::{ActionOutcome, Testbed};
 use flushline_transport::read_clock;
 use flushline_workload::Context;
 
@@ -26,7 +27,7 @@ const CLIENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub struct ProcessDriver<'a> {
     campaign: &'a Campaign,
     directory: &'a RunDirectory,
-    deployment: Arc<Deployment>,
+    deployment: Arc<Testbed>,
     observations: Receiver<Observation>,
     statuses: BTreeMap<ReplicaId, ReplicaStatus>,
     cluster: flushline_client::Cluster,
@@ -52,8 +53,8 @@ impl<'a> ProcessDriver<'a> {
         directory: &'a RunDirectory,
     ) -> anyhow::Result<Self> {
         std::fs::write(directory.campaign_path(), campaign.to_toml())?;
-        let config = DeploymentConfig { mutant, ..DeploymentConfig::from_campaign(campaign) };
-        let deployment = Deployment::start(directory, config, None)?;
+        let deployment = Testbed::create(directory, campaign, mutant, None)?;
+        deployment.start_servers()?;
         for shard in campaign.cluster.list_shards() {
             deployment.set_poll_interval(shard, STATUS_INTERVAL);
         }

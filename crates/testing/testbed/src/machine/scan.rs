@@ -3,33 +3,36 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use flushline_agent::{Machine, ManagedServer, run_in_parallel};
 use flushline_campaign::IDLE_TIMEOUT;
 use flushline_dataset::{Dataset, ScanDiff};
-use flushline_history::{Event, ScanEvent, Source, StreamWriter};
+use flushline_history::{Event, RunDirectory, ScanEvent, Source, StreamWriter};
 use flushline_protocol::{AdminReply, AdminRequest, MAX_SCAN_RECORDS};
 use flushline_transport::{BlockingConnection, read_clock};
 
-use super::machine::Machine;
-use super::run_in_parallel;
-use super::server::ManagedServer;
+use super::TestExtension;
 
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-impl Machine {
-    pub fn scan_replicas(&self) -> anyhow::Result<()> {
-        let dataset = self.context.config.build_dataset();
-        run_in_parallel(self.servers.values(), |server| {
-            scan_replica(server, &dataset)
+impl TestExtension {
+    pub fn scan_replicas(&self, machine: &Machine) -> anyhow::Result<()> {
+        let dataset = self.build_dataset(machine);
+        run_in_parallel(machine.list_servers(), |server| {
+            scan_replica(&server, &dataset, &self.directory)
                 .with_context(|| format!("cannot scan {}", server.replica))
         })?;
         Ok(())
     }
 }
 
-fn scan_replica(server: &ManagedServer, dataset: &Dataset) -> anyhow::Result<()> {
+fn scan_replica(
+    server: &ManagedServer,
+    dataset: &Dataset,
+    directory: &RunDirectory,
+) -> anyhow::Result<()> {
     anyhow::ensure!(server.is_running(), "its process is not running");
-    let mut stream = StreamWriter::open(&server.context.directory, Source::Scan(server.replica))?;
+    let mut stream = StreamWriter::open(directory, Source::Scan(server.replica))?;
     let mut write_result = Ok(());
     let mut record_event = |event| {
         if write_result.is_ok() {

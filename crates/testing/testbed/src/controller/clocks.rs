@@ -10,12 +10,11 @@
 
 use std::time::Duration;
 
+use flushline_agent::AgentError;
 use flushline_protocol::Timestamp;
 use flushline_transport::read_clock;
 
-use super::Deployment;
-use crate::AgentError;
-use crate::message::AgentRequest;
+use super::Testbed;
 
 const CALIBRATION_EXCHANGE_COUNT: usize = 16;
 const MAX_DRIFT_PPM: i64 = 200;
@@ -80,15 +79,14 @@ impl ClockEstimate {
     }
 }
 
-impl Deployment {
+impl Testbed {
     /// How far the history times of two machines may have been off so far, relative to each other.
     pub fn get_clock_uncertainty(&self) -> Duration {
-        if self.manifest.has_private_agent {
+        if self.has_private_agent() {
             return Duration::ZERO;
         }
         // An agent that may restart, and so reset its clock, records only final scans.
-        let agents =
-            (0..self.manifest.agents.len()).filter(|&agent| !self.manifest.may_restart(agent));
+        let agents = (0..self.agents().len()).filter(|&agent| !self.may_restart(agent));
         let max_error_ns = agents.map(|agent| self.get_clock(agent).max_error_ns).max();
         2 * Duration::from_nanos(max_error_ns.unwrap_or(0) as u64)
     }
@@ -109,9 +107,8 @@ impl Deployment {
         &self,
         is_selected: &impl Fn(usize) -> bool,
     ) -> Result<(), AgentError> {
-        let start_exchange =
-            |agent| (agent, read_clock(), self.links.start_call(agent, AgentRequest::ReadClock));
-        let agents = (0..self.manifest.agents.len()).filter(|&agent| is_selected(agent));
+        let start_exchange = |agent| (agent, read_clock(), self.start_clock_read(agent));
+        let agents = (0..self.agents().len()).filter(|&agent| is_selected(agent));
         let exchanges: Vec<_> = agents.map(start_exchange).collect();
         for (agent, sent, reply) in exchanges {
             let (remote, received) = reply.wait_with_arrival_time()?;

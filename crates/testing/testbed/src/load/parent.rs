@@ -4,13 +4,13 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::Child;
 use std::time::Duration;
 
 use flushline_history::{RunDirectory, Source};
 use serde::Serialize;
 
-use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
+use super::{LoadProcessConfig, LoadRequest, LoadStatus};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -28,8 +28,7 @@ impl LoadProcess {
         fs::create_dir_all(log_path.parent().expect("a log path has a directory"))?;
         let (channel, child_channel) = UnixStream::pair()?;
         channel.set_read_timeout(Some(REPLY_TIMEOUT))?;
-        let child = Command::new(std::env::current_exe()?)
-            .arg("load")
+        let child = flushline_agent::build_command("load")
             .arg(directory.path())
             .stdin(OwnedFd::from(child_channel.try_clone()?))
             .stdout(OwnedFd::from(child_channel))

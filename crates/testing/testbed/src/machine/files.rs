@@ -6,12 +6,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use flushline_agent::reject_request;
 use flushline_checker::read_encoded_record;
 use flushline_history::{RunDirectory, Source, StreamCursor, StreamReader};
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 
-use super::reject_request;
 use crate::message::{FileGroup, HistoryChunk};
 
 const MAX_CHUNK_RECORDS: usize = 32_768;

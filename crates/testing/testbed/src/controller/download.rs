@@ -6,14 +6,13 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use anyhow::Context;
-use bytes::Bytes;
+use flushline_agent::AgentError;
 use flushline_history::{Source, StreamCursor, StreamWriter};
 use rayon::prelude::*;
 
-use super::Deployment;
-use crate::AgentError;
-use crate::message::{FileGroup, HistoryChunk, WorkRequest};
-use crate::service::get_file_path;
+use super::Testbed;
+use crate::machine::get_file_path;
+use crate::message::{FileGroup, HistoryChunk, ListFiles, ReadFile, ReadHistory, StartAudits};
 
 /// The base images of a larger namespace, above about 1 GB, stay on the agents.
 const MAX_DOWNLOADED_NAMESPACE_FILES: u64 = 20_000_000;
@@ -27,24 +26,24 @@ pub struct Mirror {
     writer: StreamWriter,
 }
 
-impl Deployment {
+impl Testbed {
     /// Makes the agents audit their replicas. [`Self::download_history`] then copies the audit
     /// streams, and the server and disk streams follow when the cluster stops.
     pub fn start_audits(&self, config: flushline_checker::Config) -> Result<(), AgentError> {
-        self.call_all::<()>(&WorkRequest::StartAudits(config).into()).map(drop)
+        self.call_all(StartAudits { config }).map(drop)
     }
 
     /// Appends new records of the agents' streams to local copies, on the controller's clock, and
     /// returns their number. Call it repeatedly during a run. On one machine it does nothing.
     pub fn download_history(&self) -> Result<usize, AgentError> {
-        if self.manifest.has_private_agent {
+        if self.has_private_agent() {
             return Ok(0);
         }
         self.download_records(false).map_err(AgentError::from_failure)
     }
 
     pub(super) fn download_run_files(&self) -> Result<(), AgentError> {
-        if self.manifest.has_private_agent {
+        if self.has_private_agent() {
             return Ok(());
         }
         let download = || {
@@ -52,11 +51,11 @@ impl Deployment {
             for (_, mirror) in self.mirrors.lock().drain(..).flatten() {
                 mirror.writer.finish()?;
             }
-            let has_small_images = self.config().namespace.files <= MAX_DOWNLOADED_NAMESPACE_FILES;
+            let file_count = self.config.namespace.as_ref().map_or(0, |namespace| namespace.files);
+            let has_small_images = file_count <= MAX_DOWNLOADED_NAMESPACE_FILES;
             let images = has_small_images.then_some(FileGroup::Images);
             for group in [FileGroup::Logs, FileGroup::Crashes].into_iter().chain(images) {
-                let listings: Vec<Vec<String>> =
-                    self.call_all(&WorkRequest::ListFiles(group).into())?;
+                let listings = self.call_all(ListFiles { group })?;
                 // The agents of a shard have identical base images, so any one copy will do.
                 let agent_by_name: BTreeMap<_, _> = listings
                     .iter()
@@ -73,14 +72,14 @@ impl Deployment {
     }
 
     fn download_records(&self, is_final: bool) -> anyhow::Result<usize> {
-        let is_selected = |agent| is_final || !self.manifest.may_restart(agent);
+        let is_selected = |agent| is_final || !self.may_restart(agent);
         let mut mirrors = self.mirrors.lock();
-        mirrors.resize_with(self.manifest.agents.len(), Mirrors::new);
+        mirrors.resize_with(self.agents().len(), Mirrors::new);
         let selected = mirrors.iter_mut().enumerate().filter(|&(agent, _)| is_selected(agent));
         let calls = selected.map(|(agent, mirrors)| {
             let cursors = mirrors.iter().map(|(&source, mirror)| (source, mirror.cursor)).collect();
-            let request = WorkRequest::ReadHistory { cursors, is_final };
-            (agent, self.links.start_call(agent, request.into()), mirrors)
+            let request = ReadHistory { cursors, is_final };
+            (agent, self.start_call(agent, request), mirrors)
         });
         let replies = Vec::from_iter(calls)
             .into_par_iter()
@@ -129,8 +128,8 @@ impl Deployment {
         let file = File::create(path)?;
         let mut offset = 0;
         loop {
-            let request = WorkRequest::ReadFile { group, name: name.to_owned(), offset };
-            let (start, bytes): (u64, Bytes) = self.call_agent(agent, request)?;
+            let request = ReadFile { group, name: name.to_owned(), offset };
+            let (start, bytes) = self.call_agent(agent, request)?;
             if bytes.is_empty() {
                 return Ok(file.set_len(start)?);
             }

@@ -14,7 +14,7 @@ use flushline_protocol::FileTime;
 use flushline_transport::{raise_descriptor_limit, read_clock};
 use flushline_workload::{Context, Workload};
 
-use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
+use super::{LoadProcessConfig, LoadRequest, LoadStatus};
 
 /// Bounds the delay of a request from the parent, and the lag of the history's watermark.
 const MAX_POLL_TIMEOUT: Duration = Duration::from_millis(10);

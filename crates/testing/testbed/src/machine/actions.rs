@@ -5,38 +5,43 @@
 //! confirms the stop and cuts the disks. The processes keep their sockets until power-on, so peers
 //! and clients see only silence.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::bail;
-use flushline_campaign::{Action, ActionResult, Trigger};
+use flushline_agent::{
+    Machine, ManagedServer, ProcessSlot, RestartMode, ServerState, fetch_status, run_in_parallel,
+};
+use flushline_campaign::{Action, ActionResult, DiskContent, Trigger};
 use flushline_disk::{CrashSummary, Strategy};
 use flushline_drive::DriveFault;
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, ServerFault, Timestamp};
 use flushline_transport::{CallError, read_clock};
 use rustix::process::Signal;
 
-use super::machine::Machine;
-use super::monitor::fetch_status;
-use super::server::{ManagedServer, ProcessSlot, StartOptions};
-use super::{reject_request, run_in_parallel};
-use crate::ServerState;
+use super::TestExtension;
 use crate::message::CrashTarget;
 
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(20);
 const FREEZE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
-impl Machine {
+impl TestExtension {
     /// Also returns a time that precedes every effect of `action`.
-    pub fn apply_action(&self, action: Action) -> anyhow::Result<(ActionResult, Timestamp)> {
-        self.check_faults_allowed()?;
+    pub fn apply_action(
+        &self,
+        machine: &Machine,
+        action: Action,
+    ) -> anyhow::Result<(ActionResult, Timestamp)> {
         let time = read_clock();
         let result = match (&action, action.replicas()) {
             (Action::SetNetworkRules(rules), _) => {
-                self.context.network_rules.lock().clone_from(rules);
-                run_in_parallel(self.servers.values(), |server| server.send_network_rules())?;
+                self.network_rules.lock().clone_from(rules);
+                run_in_parallel(machine.list_servers(), |server| {
+                    FaultTarget { extension: self, server }.send_network_rules()
+                })?;
                 ActionResult::Applied
             }
-            (_, &[replica]) => self.get_server(replica)?.apply_action(action)?,
+            (_, &[replica]) => self.get_target(machine, replica)?.apply_action(action)?,
             _ => bail!("{action:?} is not an action on one server"),
         };
         Ok((result, time))
@@ -44,18 +49,18 @@ impl Machine {
 
     pub fn withhold_completions(
         &self,
+        machine: &Machine,
         replicas: &[ReplicaId],
         trigger: Trigger,
     ) -> anyhow::Result<ActionResult> {
-        self.check_faults_allowed()?;
         if let Some(&first) = replicas.first()
-            && !self.get_server(first)?.wait_for_trigger(trigger)?
+            && !self.get_target(machine, first)?.wait_for_trigger(trigger)?
         {
             return Ok(ActionResult::Skipped);
         }
         for &replica in replicas {
             let fault = DriveFault::WithholdCompletions { min_pending_write_count: 0 };
-            self.get_server(replica)?.apply_drive_fault(fault)?;
+            self.get_target(machine, replica)?.apply_drive_fault(fault)?;
         }
         Ok(ActionResult::Applied)
     }
@@ -63,39 +68,43 @@ impl Machine {
     /// Ignores targets that have no power.
     pub fn cut_power(
         &self,
+        machine: &Machine,
         mut targets: Vec<CrashTarget>,
         strategy: Option<Strategy>,
     ) -> anyhow::Result<(Timestamp, Vec<CrashSummary>)> {
-        self.check_faults_allowed()?;
         // Concurrent power losses lock the slots in the same order.
         targets.sort_by_key(|target| target.replica);
         targets.dedup_by_key(|target| target.replica);
-        let (mut slots, mut disks) = (Vec::new(), Vec::new());
-        for target in targets {
-            let server = self.get_server(target.replica)?;
+        let servers = targets.iter().map(|target| machine.get_server(target.replica));
+        let servers = servers.collect::<Result<Vec<_>, _>>()?;
+        let (mut slots, mut powered_targets) = (Vec::new(), Vec::new());
+        for (server, target) in servers.iter().zip(targets) {
             let slot = server.slot.lock();
-            if server.get_drive()?.get_status()?.is_powered {
+            if self.get_drive(target.replica)?.get_status()?.is_powered {
                 slots.push(slot);
-                disks.push((server, target));
+                powered_targets.push(target);
             }
         }
         let time = read_clock();
         slots.iter().try_for_each(|slot| slot.send_signal(Signal::STOP))?;
         slots.iter_mut().try_for_each(|slot| slot.stop_process(ServerState::PoweredOff))?;
-        let crashes = run_in_parallel(disks, |(server, target)| {
-            Ok(server.get_drive()?.power_off(target.crash_id, target.seed, strategy)?)
+        let crashes = run_in_parallel(powered_targets, |target| {
+            Ok(self.get_drive(target.replica)?.power_off(target.crash_id, target.seed, strategy)?)
         })?;
         Ok((time, crashes))
     }
 
-    fn check_faults_allowed(&self) -> anyhow::Result<()> {
-        let message = "a cluster on real files accepts faults only if it was started with \
-                       `cluster up --allow-faults`";
-        if self.context.config.allows_faults { Ok(()) } else { Err(reject_request(message)) }
+    fn get_target(&self, machine: &Machine, replica: ReplicaId) -> anyhow::Result<FaultTarget<'_>> {
+        Ok(FaultTarget { extension: self, server: machine.get_server(replica)? })
     }
 }
 
-impl ManagedServer {
+struct FaultTarget<'a> {
+    extension: &'a TestExtension,
+    server: Arc<ManagedServer>,
+}
+
+impl FaultTarget<'_> {
     fn apply_action(&self, action: Action) -> anyhow::Result<ActionResult> {
         match action {
             Action::Freeze(_) => self.inject_fault(ServerFault::Freeze),
@@ -135,11 +144,20 @@ impl ManagedServer {
 
     fn apply_process_action(&self, action: Action) -> anyhow::Result<ActionResult> {
         use ServerState::{Exited, Paused, PoweredOff, Running, Stopped};
-        let mut slot = self.slot.lock();
+        let mut slot = self.server.slot.lock();
         match (action, slot.status.state) {
             (Action::PowerOn { disk, crash_points, .. }, Stopped | PoweredOff | Exited) => {
-                let options = StartOptions { disk, crash_points, override_restart_rule: false };
-                self.start_process(&mut slot, options)?;
+                let replica = self.server.replica;
+                if disk == DiskContent::Old {
+                    slot.kill_process()?;
+                    self.extension
+                        .get_drive(replica)?
+                        .apply_fault(DriveFault::RestoreSavedImage)?;
+                }
+                self.extension.initial_crash_points.lock().insert(replica, crash_points);
+                let is_empty = disk == DiskContent::Empty;
+                let mode = if is_empty { RestartMode::EraseDisk } else { RestartMode::KeepDisk };
+                self.server.start_process(&mut slot, mode)?;
             }
             (Action::Kill(_), Running | Paused) => slot.kill_process()?,
             (Action::Pause(_), Running) => slot.stop_process(Paused)?,
@@ -153,7 +171,7 @@ impl ManagedServer {
     }
 
     fn apply_drive_fault(&self, fault: DriveFault) -> anyhow::Result<ActionResult> {
-        let drive = self.get_drive()?;
+        let drive = self.extension.get_drive(self.server.replica)?;
         let is_on_medium =
             matches!(fault, DriveFault::CorruptSector { .. } | DriveFault::SaveImage);
         if !is_on_medium && !drive.get_status()?.is_powered {
@@ -165,8 +183,8 @@ impl ManagedServer {
 
     fn send_network_rules(&self) -> anyhow::Result<ActionResult> {
         // The rules are read under the slot's lock, so that a concurrent call cannot send older ones last.
-        let slot = &mut self.slot.lock();
-        let rules = self.context.network_rules.lock().clone();
+        let slot = &mut self.server.slot.lock();
+        let rules = self.extension.network_rules.lock().clone();
         self.call_locked_server(
             slot,
             &AdminRequest::InjectFault(ServerFault::SetNetworkRules(rules)),
@@ -178,7 +196,7 @@ impl ManagedServer {
     }
 
     fn call_server(&self, request: &AdminRequest) -> anyhow::Result<ActionResult> {
-        self.call_locked_server(&mut self.slot.lock(), request)
+        self.call_locked_server(&mut self.server.slot.lock(), request)
     }
 
     /// The lock keeps a concurrent action from stopping the process before it has answered.
@@ -191,10 +209,10 @@ impl ManagedServer {
             return Ok(ActionResult::Skipped);
         }
         slot.epoch += 1;
-        match self.create_connection()?.call(request, ADMIN_TIMEOUT) {
+        match self.server.create_connection()?.call(request, ADMIN_TIMEOUT) {
             Ok(AdminReply::Done) => Ok(ActionResult::Applied),
             Ok(_) | Err(CallError::Closed { .. }) => Ok(ActionResult::Skipped),
-            Err(error) => bail!("server {} did not answer: {error}", self.replica),
+            Err(error) => bail!("server {} did not answer: {error}", self.server.replica),
         }
     }
 
@@ -205,14 +223,16 @@ impl ManagedServer {
             Trigger::PendingWrites { count, timeout } => {
                 let fault = DriveFault::WithholdCompletions { min_pending_write_count: count };
                 if self.apply_drive_fault(fault)? == ActionResult::Applied {
-                    self.get_drive()?.wait_until_withholding(timeout)?;
+                    self.extension
+                        .get_drive(self.server.replica)?
+                        .wait_until_withholding(timeout)?;
                 }
             }
             Trigger::Frozen { timeout } => {
                 let deadline = read_clock() + timeout;
-                let mut connection = self.create_connection()?;
+                let mut connection = self.server.create_connection()?;
                 while !fetch_status(&mut connection).is_some_and(|status| status.is_frozen) {
-                    if read_clock() >= deadline || !self.is_running() {
+                    if read_clock() >= deadline || !self.server.is_running() {
                         return Ok(false);
                     }
                     std::thread::sleep(FREEZE_POLL_INTERVAL);

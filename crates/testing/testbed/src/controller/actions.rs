@@ -5,15 +5,15 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use anyhow::Context;
+use flushline_agent::AgentError;
 use flushline_campaign::{Action, ActionResult, Trigger};
 use flushline_disk::{CrashSummary, Strategy};
-use flushline_protocol::{ReplicaId, Timestamp};
+use flushline_protocol::{NetworkRule, ReplicaId, Timestamp};
 use flushline_random::derive_seed;
 use flushline_transport::read_clock;
 
-use super::Deployment;
-use crate::AgentError;
-use crate::message::{CrashTarget, WorkRequest};
+use super::Testbed;
+use crate::message::{ApplyAction, CrashTarget, CutPower, GetNetworkRules, WithholdCompletions};
 
 #[derive(Clone, Debug)]
 pub struct ActionOutcome {
@@ -24,7 +24,7 @@ pub struct ActionOutcome {
     pub crashes: Vec<CrashSummary>,
 }
 
-impl Deployment {
+impl Testbed {
     /// Until the file is dropped, excludes other processes that read and then replace the network
     /// rules. One would otherwise discard the change of the other.
     pub fn lock_network_rules(&self) -> std::io::Result<File> {
@@ -33,9 +33,13 @@ impl Deployment {
         Ok(file)
     }
 
+    pub fn fetch_network_rules(&self) -> Result<Vec<NetworkRule>, AgentError> {
+        Ok(self.call_all(GetNetworkRules {})?.swap_remove(0))
+    }
+
     /// Applies any action other than those on clients, which are load requests.
     pub fn apply_action(&self, action: &Action) -> Result<ActionOutcome, AgentError> {
-        let request = WorkRequest::ApplyAction(action.clone());
+        let request = ApplyAction { action: action.clone() };
         let (result, time) = match (action, action.replicas()) {
             (&Action::PowerOff { trigger, strategy, seed, .. }, replicas) => {
                 return self.power_off(replicas, trigger, strategy, seed);
@@ -47,7 +51,7 @@ impl Deployment {
             }
             _ => {
                 let time = read_clock();
-                self.call_all::<(ActionResult, Timestamp)>(&request.into())?;
+                self.call_all(request)?;
                 (ActionResult::Applied, time)
             }
         };
@@ -76,10 +80,10 @@ impl Deployment {
                 seed: derive_seed(seed, index),
             });
             let groups = group_by_agent(&agents, targets);
-            let calls = groups.iter().map(|(&agent, targets)| {
-                (agent, WorkRequest::CutPower { targets: targets.clone(), strategy }.into())
-            });
-            let replies: Vec<(Timestamp, Vec<CrashSummary>)> = self.call_many(calls)?;
+            let calls = groups
+                .iter()
+                .map(|(&agent, targets)| (agent, CutPower { targets: targets.clone(), strategy }));
+            let replies = self.call_many(calls)?;
             for (&agent, (time, crashes)) in groups.keys().zip(replies) {
                 outcome.time = outcome.time.min(self.get_clock(agent).to_local_time(time));
                 outcome.crashes.extend(crashes);
@@ -104,11 +108,10 @@ impl Deployment {
         else {
             return Ok(ActionResult::Skipped);
         };
-        let result =
-            self.call_agent(agent, WorkRequest::WithholdCompletions { replicas, trigger })?;
+        let result = self.call_agent(agent, WithholdCompletions { replicas, trigger })?;
         if result == ActionResult::Applied {
-            self.call_many::<ActionResult>(groups.into_iter().map(|(agent, replicas)| {
-                (agent, WorkRequest::WithholdCompletions { replicas, trigger: Trigger::Now }.into())
+            self.call_many(groups.into_iter().map(|(agent, replicas)| {
+                (agent, WithholdCompletions { replicas, trigger: Trigger::Now })
             }))?;
         }
         Ok(result)

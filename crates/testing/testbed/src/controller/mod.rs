@@ -1,0 +1,189 @@
+//! The controller's handle on a cluster under test.
+
+mod actions;
+mod clocks;
+mod download;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::{self, Receiver};
+
+pub use actions::ActionOutcome;
+use flushline_agent::{
+    AgentError, AgentRole, Deployment, DeploymentConfig, Inventory, ProcessStatistics,
+    ServerObservation,
+};
+use flushline_campaign::{Campaign, Observation, Placement};
+use flushline_faults::Mutant;
+use flushline_history::RunDirectory;
+use flushline_transport::ClusterDirectory;
+use parking_lot::Mutex;
+
+use crate::message::{CallLoad, GetLoadStatistics, ScanReplicas, StartLoad};
+use crate::{LoadProcessConfig, LoadRequest, LoadStatus, TestConfig};
+
+/// A [`Deployment`], to which it dereferences, with the requests of the harness.
+pub struct Testbed {
+    deployment: Deployment,
+    directory: RunDirectory,
+    config: TestConfig,
+    /// By agent.
+    clocks: Mutex<Vec<clocks::ClockEstimate>>,
+    mirrors: Mutex<Vec<download::Mirrors>>,
+    /// Dropped after `deployment`, when no process needs the secrets any more.
+    secrets: Mutex<Option<RunSecrets>>,
+}
+
+/// Removes the secrets when dropped: a run directory gets shared, and an inventory's secrets remain
+/// valid after the run.
+struct RunSecrets(ClusterDirectory);
+
+impl Drop for RunSecrets {
+    fn drop(&mut self) {
+        if let Err(error) = self.0.remove_secrets() {
+            tracing::warn!(%error, "cannot remove the secrets from the run directory");
+        }
+    }
+}
+
+impl std::ops::Deref for Testbed {
+    type Target = Deployment;
+
+    fn deref(&self) -> &Deployment {
+        &self.deployment
+    }
+}
+
+impl Testbed {
+    /// Creates the cluster of `campaign` in `directory`. [`Self::start_servers`] starts it.
+    pub fn create(
+        directory: &RunDirectory,
+        campaign: &Campaign,
+        mutant: Option<Mutant>,
+        inventory: Option<&Inventory>,
+    ) -> Result<Self, AgentError> {
+        let mut config = DeploymentConfig::new(campaign.cluster, campaign.build_store_config());
+        TestConfig { mutant, ..TestConfig::from_campaign(campaign) }.store_in(&mut config);
+        let directory = ClusterDirectory::new(directory.path());
+        // The secrets of an existing cluster stay when `Deployment::create` refuses its directory.
+        let is_unused = Deployment::load_config(&directory)?.is_none();
+        let secrets = Mutex::new(is_unused.then(|| RunSecrets(directory.clone())));
+        let testbed = Self::new(Deployment::create(&directory, config, inventory)?)?;
+        let agents = (0..testbed.agents().len()).filter(|&agent| testbed.may_restart(agent));
+        agents.for_each(|agent| testbed.expect_restarts(agent));
+        Ok(Self { secrets, ..testbed })
+    }
+
+    pub fn new(deployment: Deployment) -> Result<Self, AgentError> {
+        Ok(Self {
+            directory: RunDirectory::new(deployment.directory().path()),
+            config: TestConfig::from_deployment(deployment.config())?,
+            clocks: Mutex::new(vec![Default::default(); deployment.agents().len()]),
+            mirrors: Mutex::default(),
+            secrets: Mutex::default(),
+            deployment,
+        })
+    }
+
+    pub fn test_config(&self) -> &TestConfig {
+        &self.config
+    }
+
+    /// Loads the disks and starts the servers. They have not yet elected leaders.
+    pub fn start_servers(&self) -> Result<(), AgentError> {
+        self.deployment.start_servers(true)?;
+        if self.config.has_external_faults {
+            let replicas = self.config().cluster.list_replicas();
+            self.detach_agents(BTreeSet::from_iter(replicas.flat_map(|id| self.find_agent(id))))?;
+        }
+        self.calibrate_clocks()
+    }
+
+    /// Ends all processes and finishes the history. For a run on other machines, it also downloads
+    /// the history, the logs and the crash records.
+    pub fn stop(&self) -> Result<(), AgentError> {
+        self.stop_and_collect(|| self.download_run_files())
+    }
+
+    /// See [`Deployment::abandon_cluster`].
+    pub fn abandon_cluster(&self) {
+        self.deployment.abandon_cluster();
+        self.secrets.lock().take();
+    }
+
+    /// Returns `None` if all replicas are on this machine.
+    pub fn get_placement(&self) -> Option<Placement> {
+        let (mut machines, mut domains) =
+            (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        for replica in self.config().cluster.list_replicas() {
+            let agent = self.find_agent(replica).ok()?;
+            machines.entry(agent).or_default().push(replica);
+            domains.entry(self.agents()[agent].get_domain()).or_default().push(replica);
+        }
+        (!self.has_private_agent()).then(|| Placement {
+            machines: machines.into_values().collect(),
+            domains: domains.into_values().collect(),
+        })
+    }
+
+    /// Queues what [`Deployment::observe_servers`] reports.
+    pub fn subscribe(&self) -> Result<Receiver<Observation>, AgentError> {
+        let (sender, receiver) = mpsc::channel();
+        self.observe_servers(move |observation| {
+            // The send fails only if the caller has stopped receiving.
+            let _ = sender.send(match observation {
+                ServerObservation::Status { replica, status } => {
+                    Observation::Status { replica, status }
+                }
+                ServerObservation::Exited { replica, reason } => {
+                    Observation::Exited { replica, reason }
+                }
+            });
+        })?;
+        Ok(receiver)
+    }
+
+    /// Load processes go to the agents with the role `load` in turn, by `config.share.index`.
+    pub fn start_load(&self, config: LoadProcessConfig) -> Result<(), AgentError> {
+        self.call_agent(
+            self.find_load_agent(config.share.index)?,
+            StartLoad { config: config.into() },
+        )
+    }
+
+    /// Sends each request to the load process with the paired index, all at once.
+    pub fn call_loads(
+        &self,
+        requests: impl IntoIterator<Item = (u32, LoadRequest)>,
+    ) -> Result<Vec<LoadStatus>, AgentError> {
+        let build_call =
+            |(index, request)| Ok((self.find_load_agent(index)?, CallLoad { index, request }));
+        self.call_many(
+            requests.into_iter().map(build_call).collect::<Result<Vec<_>, AgentError>>()?,
+        )
+    }
+
+    /// Records the final scan of every replica, each on its own machine.
+    pub fn scan_replicas(&self) -> Result<(), AgentError> {
+        self.call_each(ScanReplicas {}).into_iter().collect()
+    }
+
+    pub fn fetch_load_statistics(&self) -> Result<Vec<ProcessStatistics>, AgentError> {
+        Ok(self.call_all(GetLoadStatistics {})?.concat())
+    }
+
+    /// Whether the run expects to lose `agent` and to get it back.
+    fn may_restart(&self, agent: usize) -> bool {
+        self.config.has_external_faults && !self.agents()[agent].roles.contains(&AgentRole::Load)
+    }
+
+    fn find_load_agent(&self, load_index: u32) -> Result<usize, AgentError> {
+        let agents = self.agents();
+        let load_agents =
+            (0..agents.len()).filter(|&agent| agents[agent].roles.contains(&AgentRole::Load));
+        let message = "the inventory has no agent with the role `load`";
+        load_agents
+            .cycle()
+            .nth(load_index as usize)
+            .ok_or(AgentError::InvalidRequest(message.into()))
+    }
+}

@@ -1,0 +1,15 @@
+//! A cluster of real processes under test.
+//!
+//! The binary gives [`create_extension`] to each agent, which adds simulated drives, faults, load
+//! processes and history recording to a deployment. A [`Testbed`] is the controller's handle on them.
+
+mod config;
+mod controller;
+mod load;
+mod machine;
+mod message;
+
+pub use config::TestConfig;
+pub use controller::{ActionOutcome, Testbed};
+pub use load::{LoadProcessConfig, LoadRequest, LoadStatus, run_load_process};
+pub use machine::create_extension;

@@ -1,0 +1,133 @@
+//! Loads the initial namespace, and starts and saves simulated drives.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use flushline_agent::{Machine, MachineContext, create_disk_file, reject_request, run_in_parallel};
+use flushline_dataset::Dataset;
+use flushline_disk::{BlockDevice, FileDevice, Image, IoCommand, IoError};
+use flushline_drive::{DriveConfig, DriveHost, HostConfig};
+use flushline_history::{Source, StreamWriter};
+use flushline_protocol::{ReplicaId, ShardId};
+use flushline_random::derive_seed;
+use flushline_transport::read_clock;
+use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
+
+use super::TestExtension;
+
+/// Counts each command of a bulk load as progress, and ends the load with its deployment.
+struct ProgressDevice<'a> {
+    file: &'a mut FileDevice,
+    context: &'a MachineContext,
+}
+
+impl BlockDevice for ProgressDevice<'_> {
+    fn capacity_bytes(&self) -> u64 {
+        self.file.capacity_bytes()
+    }
+
+    fn execute_command(&mut self, command: IoCommand) -> Result<Bytes, IoError> {
+        if self.context.is_ending.load(Ordering::Relaxed) {
+            return Err(IoError::Failed("the deployment has ended".into()));
+        }
+        self.context.record_progress();
+        self.file.execute_command(command)
+    }
+}
+
+impl TestExtension {
+    pub(super) fn load_disks(&self, machine: &Machine, is_new_cluster: bool) -> anyhow::Result<()> {
+        let (context, dataset) = (&*machine.context, self.build_dataset(machine));
+        let Some(drive_config) = self.config.drive else {
+            let new_servers = machine.list_servers().into_iter().filter(|_| is_new_cluster);
+            run_in_parallel(new_servers, |server| {
+                let path = context.directory.disk_path(server.replica);
+                self.load_missing_file(context, &dataset, server.replica.shard, &path)
+            })?;
+            return machine.create_missing_disks(false);
+        };
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for (replica, _) in machine.list_addresses() {
+            if self.get_drive(replica).is_err() {
+                shards.entry(replica.shard).or_default().push(replica);
+            }
+        }
+        run_in_parallel(shards, |(shard, replicas)| {
+            let path = self.directory.base_image_path(shard);
+            self.load_missing_file(context, &dataset, shard, &path)?;
+            let base = Image::open_base_with_progress(&path, || context.record_progress())?;
+            replicas.iter().try_for_each(|&id| self.start_drive(context, id, drive_config, &base))
+        })?;
+        Ok(())
+    }
+
+    fn load_missing_file(
+        &self,
+        context: &MachineContext,
+        dataset: &Dataset,
+        shard: ShardId,
+        path: &Path,
+    ) -> anyhow::Result<()> {
+        if path.exists() {
+            return Ok(());
+        }
+        let store = context.config.store;
+        create_disk_file(path, store.capacity_bytes, |file| {
+            let device = &mut ProgressDevice { file, context };
+            flushline_dataset::load_shard(dataset, shard, device, store, self.config.seed)?;
+            Ok(())
+        })
+    }
+
+    pub(super) fn get_drive(
+        &self,
+        replica: ReplicaId,
+    ) -> anyhow::Result<MappedRwLockReadGuard<'_, DriveHost>> {
+        RwLockReadGuard::try_map(self.drives.read_recursive(), |drives| drives.get(&replica))
+            .map_err(|_| reject_request("this fault requires a cluster with `--disk simulated`"))
+    }
+
+    /// The drives of a detached deployment are saved for the next `cluster up`.
+    pub(super) fn stop_drives(&self, context: &MachineContext) -> anyhow::Result<()> {
+        let drives = std::mem::take(&mut *self.drives.write());
+        run_in_parallel(drives, |(replica, drive)| {
+            let image = drive.stop()?;
+            if context.is_detached.load(Ordering::Relaxed) {
+                image.save(&context.directory.disk_path(replica))?;
+            }
+            Ok(())
+        })?;
+        Ok(())
+    }
+
+    fn start_drive(
+        &self,
+        context: &MachineContext,
+        replica: ReplicaId,
+        drive: DriveConfig,
+        base: &Image,
+    ) -> anyhow::Result<()> {
+        let saved_path = context.directory.disk_path(replica);
+        let image = if saved_path.exists() { Image::load(&saved_path)? } else { base.clone() };
+        let seed = derive_seed(drive.seed, context.config.cluster.to_flat_index(replica) as u64);
+        std::fs::create_dir_all(context.directory.disk_directory())?;
+        let host_config = HostConfig {
+            drive: DriveConfig { seed, ..drive },
+            socket_path: get_socket_path(context, replica),
+            crash_directory: self.directory.crash_directory(),
+            spill_directory: context.directory.disk_directory(),
+            read_clock,
+        };
+        let open_stream = || StreamWriter::open(&self.directory, Source::Disk(replica));
+        let stream = self.config.records_history.then(open_stream).transpose()?;
+        let host = DriveHost::start(host_config, image, stream)?;
+        self.drives.write().insert(replica, host);
+        Ok(())
+    }
+}
+
+pub(super) fn get_socket_path(context: &MachineContext, replica: ReplicaId) -> PathBuf {
+    context.directory.disk_path(replica).with_extension("socket")
+}

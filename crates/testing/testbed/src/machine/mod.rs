@@ -1,0 +1,210 @@
+//! The part of the harness that runs inside an agent.
+
+mod actions;
+mod drives;
+mod files;
+mod scan;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::ensure;
+use bytes::Bytes;
+use flushline_agent::{
+    DeploymentConfig, Extension, Machine, ManagedServer, NoExtension, ProcessStatistics, Request,
+    reject_request,
+};
+use flushline_checker::AuditWriter;
+use flushline_dataset::{Dataset, NamespaceConfig};
+use flushline_drive::{DriveFault, DriveHost};
+use flushline_faults::{CrashPoint, Mutant};
+use flushline_history::{RunDirectory, Source, StreamWriter};
+use flushline_protocol::{NetworkRule, ReplicaId, ServerFault, codec};
+use parking_lot::{Mutex, RwLock};
+use rustix::process::{Pid, Signal, kill_process};
+
+pub(crate) use self::files::get_file_path;
+use crate::load::LoadProcess;
+use crate::message::{CallLoad, HistoryChunk, ReadHistory, TestRequest};
+use crate::{LoadProcessConfig, LoadStatus, TestConfig};
+
+struct ManagedLoad {
+    pid: u32,
+    process: Mutex<LoadProcess>,
+}
+
+struct TestExtension {
+    directory: RunDirectory,
+    config: TestConfig,
+    /// Empty with real files.
+    drives: RwLock<BTreeMap<ReplicaId, DriveHost>>,
+    network_rules: Mutex<Vec<NetworkRule>>,
+    /// Armed in the next process of each replica.
+    initial_crash_points: Mutex<BTreeMap<ReplicaId, Vec<CrashPoint>>>,
+    load_processes: Mutex<BTreeMap<u32, Arc<ManagedLoad>>>,
+    audits: Mutex<Vec<AuditWriter>>,
+}
+
+/// An [`ExtensionFactory`](flushline_agent::ExtensionFactory). Unless the deployment allows faults,
+/// none of this crate takes part in it.
+pub fn create_extension(
+    path: &Path,
+    config: &DeploymentConfig,
+    is_private: bool,
+) -> anyhow::Result<Box<dyn Extension>> {
+    let config = TestConfig::from_deployment(config)?;
+    if !config.allows_faults {
+        return Ok(Box::new(NoExtension));
+    }
+    if is_private {
+        config.mutant.map_or(Ok(()), Mutant::activate_in_process)?;
+    } else if config.mutant == Some(Mutant::ReorderedOverwrite) {
+        // It would stay active in this process, for the drives of later deployments too.
+        return Err(reject_request("a mutant of the disk cannot run with an inventory"));
+    }
+    Ok(Box::new(TestExtension {
+        directory: RunDirectory::new(path),
+        config,
+        drives: RwLock::default(),
+        network_rules: Mutex::default(),
+        initial_crash_points: Mutex::default(),
+        load_processes: Mutex::default(),
+        audits: Mutex::default(),
+    }))
+}
+
+impl Extension for TestExtension {
+    fn has_volatile_disks(&self) -> bool {
+        self.config.drive.is_some()
+    }
+
+    fn requires_controller(&self) -> bool {
+        self.config.has_external_faults
+    }
+
+    fn prepare_disks(&self, machine: &Machine, is_new_cluster: bool) -> anyhow::Result<()> {
+        self.load_disks(machine, is_new_cluster)
+    }
+
+    fn prepare_start(
+        &self,
+        server: &ManagedServer,
+        erases_disk: bool,
+        command: &mut Command,
+    ) -> anyhow::Result<()> {
+        if self.config.drive.is_some() {
+            let drive = self.get_drive(server.replica)?;
+            if erases_disk {
+                drive.apply_fault(DriveFault::Erase)?;
+            }
+            drive.power_on()?;
+            command.arg("--drive-socket");
+            command.arg(drives::get_socket_path(&server.context, server.replica));
+        } else {
+            NoExtension.prepare_start(server, erases_disk, command)?;
+        }
+        command.args(self.config.mutant.map(|mutant| format!("--mutant={mutant}")));
+        command.args(self.config.has_server_streams().then_some("--record-history"));
+        let crash_points = self.initial_crash_points.lock().remove(&server.replica);
+        let faults = [
+            ServerFault::ArmCrashPoints(crash_points.unwrap_or_default()),
+            ServerFault::SetNetworkRules(self.network_rules.lock().clone()),
+        ];
+        command.args(["--allow-faults", "--initial-faults", &serde_json::to_string(&faults)?]);
+        Ok(())
+    }
+
+    /// A load process that is in a call is reaped by that call.
+    fn kill_processes(&self) -> anyhow::Result<()> {
+        for load in std::mem::take(&mut *self.load_processes.lock()).into_values() {
+            kill_process(Pid::from_raw(load.pid as i32).expect("a pid is positive"), Signal::KILL)?;
+        }
+        Ok(())
+    }
+
+    fn finish_deployment(&self, machine: &Machine) -> anyhow::Result<()> {
+        if self.config.has_server_streams() {
+            for server in machine.list_servers() {
+                StreamWriter::open(&self.directory, Source::Server(server.replica))?.finish()?;
+            }
+        }
+        self.stop_drives(&machine.context)
+    }
+
+    fn execute_request(&self, machine: &Machine, request: &[u8]) -> anyhow::Result<Bytes> {
+        let directory = &self.directory;
+        match codec::decode(request)? {
+            TestRequest::ApplyAction(call) => {
+                call.answer_with(|call| self.apply_action(machine, call.action))
+            }
+            TestRequest::WithholdCompletions(call) => call.answer_with(|call| {
+                self.withhold_completions(machine, &call.replicas, call.trigger)
+            }),
+            TestRequest::CutPower(call) => {
+                call.answer_with(|call| self.cut_power(machine, call.targets, call.strategy))
+            }
+            TestRequest::GetNetworkRules(call) => {
+                call.answer_with(|_| Ok(self.network_rules.lock().clone()))
+            }
+            TestRequest::StartLoad(call) => {
+                call.answer_with(|call| self.start_load(machine, &call.config))
+            }
+            TestRequest::CallLoad(call) => call.answer_with(|call| self.call_load(call)),
+            TestRequest::GetLoadStatistics(call) => call.answer_with(|_| {
+                let loads = self.load_processes.lock();
+                loads.values().map(|load| Ok(ProcessStatistics::read(load.pid)?)).collect()
+            }),
+            TestRequest::ScanReplicas(call) => call.answer_with(|_| self.scan_replicas(machine)),
+            TestRequest::StartAudits(call) => call.answer_with(|call| {
+                let open_audit = |(replica, _)| AuditWriter::open(directory, replica, &call.config);
+                let audits = machine.list_addresses().into_iter().map(open_audit);
+                *self.audits.lock() = audits.collect::<Result<_, _>>()?;
+                Ok(())
+            }),
+            TestRequest::ReadHistory(call) => call.answer_with(|call| self.read_history(call)),
+            TestRequest::ListFiles(call) => {
+                call.answer_with(|call| files::list_files(directory, call.group))
+            }
+            TestRequest::ReadFile(call) => call.answer_with(|call| {
+                files::read_file(directory, call.group, &call.name, call.offset)
+            }),
+        }
+    }
+}
+
+impl TestExtension {
+    fn build_dataset(&self, machine: &Machine) -> Dataset {
+        let empty = NamespaceConfig { files: 0, ..Default::default() };
+        let namespace = self.config.namespace.as_ref().unwrap_or(&empty);
+        Dataset::new(namespace, machine.context.config.cluster.shards, self.config.seed)
+    }
+
+    fn read_history(&self, request: ReadHistory) -> anyhow::Result<Vec<HistoryChunk>> {
+        let mut audits = self.audits.lock();
+        if request.is_final {
+            audits.drain(..).try_for_each(AuditWriter::finish)?;
+        }
+        audits.iter_mut().try_for_each(AuditWriter::audit_new_records)?;
+        let is_deferred =
+            |source| !audits.is_empty() && matches!(source, Source::Server(_) | Source::Disk(_));
+        files::read_history(&self.directory, &request.cursors, is_deferred)
+    }
+
+    fn start_load(&self, machine: &Machine, config: &LoadProcessConfig) -> anyhow::Result<()> {
+        let mut load_processes = self.load_processes.lock();
+        ensure!(!machine.context.is_ending.load(Ordering::SeqCst), "the deployment has ended");
+        let process = LoadProcess::spawn(&self.directory, config)?;
+        let load = ManagedLoad { pid: process.pid(), process: Mutex::new(process) };
+        load_processes.insert(config.share.index, Arc::new(load));
+        Ok(())
+    }
+
+    fn call_load(&self, CallLoad { index, request }: CallLoad) -> anyhow::Result<LoadStatus> {
+        let load = self.load_processes.lock().get(&index).cloned();
+        let load = load.ok_or_else(|| reject_request(format!("no load process {index}")))?;
+        Ok(load.process.lock().call(&request)?)
+    }
+}

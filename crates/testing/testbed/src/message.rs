@@ -1,0 +1,78 @@
+//! The requests that the harness adds to those of an agent.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use flushline_agent::{AgentRequest, ProcessStatistics, define_requests};
+use flushline_campaign::{Action, ActionResult, Trigger};
+use flushline_disk::{CrashSummary, Strategy};
+use flushline_history::{Source, StreamCursor};
+use flushline_protocol::{NetworkRule, ReplicaId, Timestamp, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
+
+define_requests! {
+    TestRequest => |request| AgentRequest::Extension(codec::encode(&request).into());
+    /// Applies any action on servers but a power loss. The time precedes its every effect.
+    ApplyAction { action: Action } -> (ActionResult, Timestamp);
+    /// The first phase of a power loss.
+    WithholdCompletions { replicas: Vec<ReplicaId>, trigger: Trigger } -> ActionResult;
+    /// The second phase. Returns the time of the stop and the crashes.
+    CutPower { targets: Vec<CrashTarget>, strategy: Option<Strategy> }
+        -> (Timestamp, Vec<CrashSummary>);
+    GetNetworkRules {} -> Vec<NetworkRule>;
+    StartLoad { config: Box<LoadProcessConfig> } -> ();
+    CallLoad { index: u32, request: LoadRequest } -> LoadStatus;
+    GetLoadStatistics {} -> Vec<ProcessStatistics>;
+    /// Records the final scan of every replica.
+    ScanReplicas {} -> ();
+    /// Makes each later `ReadHistory` audit the new records of the replicas first.
+    StartAudits { config: flushline_checker::Config } -> ();
+    /// Returns one chunk per stream. A missing cursor is the start. Audited streams stay on the
+    /// agent until `is_final`, which means that all processes have stopped.
+    ReadHistory { cursors: BTreeMap<Source, StreamCursor>, is_final: bool } -> Vec<HistoryChunk>;
+    ListFiles { group: FileGroup } -> Vec<String>;
+    /// Skips holes, and returns the next data and its offset. At the end it returns the length of
+    /// the file and no bytes.
+    ReadFile { group: FileGroup, name: String, offset: u64 } -> (u64, Bytes);
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct CrashTarget {
+    pub replica: ReplicaId,
+    pub crash_id: u64,
+    pub seed: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum FileGroup {
+    Logs,
+    Crashes,
+    Images,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct HistoryChunk {
+    pub source: Source,
+    /// The time of each record and the length of its event.
+    pub records: Vec<(Timestamp, usize)>,
+    /// The controller copies the events without decoding them.
+    pub events: Bytes,
+    pub cursor: StreamCursor,
+    pub watermark: Timestamp,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_requests_survive_mutations() {
+        let action = Action::SetNetworkRules(vec![NetworkRule::default()]);
+        let request = codec::encode(&TestRequest::ApplyAction(ApplyAction { action }));
+        flushline_random::fuzz_decoder(&request, |data| {
+            codec::decode::<TestRequest>(&data).is_ok()
+        });
+    }
+}
