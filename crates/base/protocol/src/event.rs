@@ -103,7 +103,7 @@ pub enum ServerEvent {
     Started,
     /// Recorded by the driver for every message to a client or a peer.
     Sent(crate::Sent),
-    /// Recorded by the driver before the replica handles the message.
+    /// `Received::Acknowledgement` without its read round. Only stored histories have it.
     AcknowledgementReceived {
         from: ReplicaIndex,
         term: Term,
@@ -149,6 +149,15 @@ pub enum ServerEvent {
     /// From here on this process counts quorums with this configuration, the last in its log. Until
     /// its first such event, a process uses that of a new shard.
     ConfigurationAdopted(Box<crate::Configuration>),
+    /// Recorded by the driver before the replica handles the input.
+    Received(crate::Received),
+    /// Recorded by the driver for a `Fetched` or `Begin` message: the sender's own unlocked values in
+    /// it. They are audited like a read: `position` is saved, and its state has these values.
+    FactsSent {
+        position: LogPosition,
+        /// With the child of an entry, the parent of a directory or the id of an inode, if it exists.
+        facts: Vec<(crate::RecordKey, Option<InodeId>)>,
+    },
 }
 
 /// What a log entry claims to be. It carries no arguments or results: those come from the clients.
@@ -193,4 +202,14 @@ impl EntryLabel {
     pub fn from_bytes(label: &[u8]) -> Self {
         crate::codec::decode(label).unwrap_or(Self::Internal)
     }
+}
+
+/// The stored records of one replica that exist only for a session or a transaction.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InternalRecordCounts {
+    /// Reply records, including the acknowledged ones that still take space.
+    pub reply_count: u64,
+    pub handle_count: u64,
+    pub prepare_count: u64,
+    pub decision_count: u64,
 }

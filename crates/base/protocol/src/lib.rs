@@ -17,6 +17,7 @@ mod name;
 mod network;
 mod operation;
 mod peer;
+mod received;
 mod sent;
 mod time;
 
@@ -33,5 +34,6 @@ pub use name::*;
 pub use network::*;
 pub use operation::*;
 pub use peer::*;
+pub use received::Received;
 pub use sent::{ReplyClass, Sent};
 pub use time::*;

@@ -1,8 +1,9 @@
 //! Summaries of outgoing messages. Drivers derive them from the messages themselves.
 
 use crate::{
-    ClientId, ConsensusClaim, LogPosition, Outcome, PeerMessage, ReplicaId, ReplicaIndex,
-    RequestId, ServerMessage, ShardId, Success, TransactionMessage,
+    ClientId, ConsensusClaim, ConsensusMessage, LogPosition, Lsn, Outcome, PeerMessage, ReadRound,
+    ReplicaId, ReplicaIndex, RequestId, ServerMessage, ShardId, Success, Term, TransactionId,
+    TransactionMessage,
 };
 use serde::{Deserialize, Serialize};
 
@@ -33,11 +34,28 @@ pub enum Sent {
         request: RequestId,
         position: LogPosition,
     },
+    /// `PreparesResolved` without its bound. Only stored histories have it.
     ResolvedBelow {
         position: LogPosition,
     },
     /// A query or a hint, on which no result depends.
     Advisory,
+    /// Claims leadership of `term`, and asks for the confirmation of `read_round`.
+    Append {
+        to: ReplicaIndex,
+        term: Term,
+        read_round: ReadRound,
+    },
+    /// Every prepare of the sender below `lsn` is resolved, as of `position`.
+    PreparesResolved {
+        lsn: Lsn,
+        position: LogPosition,
+    },
+    /// Every participant has saved the outcome of `transaction`.
+    Retired {
+        to: ShardId,
+        transaction: TransactionId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +90,9 @@ impl Sent {
 
     pub fn from_peer_message(to: ReplicaId, message: &PeerMessage) -> Self {
         match message {
+            PeerMessage::Consensus(ConsensusMessage::Append(append)) => {
+                Self::Append { to: to.index, term: append.term, read_round: append.read_round }
+            }
             PeerMessage::Consensus(message) => {
                 Self::Consensus { to: to.index, claim: message.to_claim() }
             }
@@ -89,13 +110,13 @@ impl Sent {
             TransactionMessage::Decision(decision) => {
                 Self::Decision { to, request: decision.request, position: decision.position }
             }
-            TransactionMessage::ResolvedBelow { position, .. } => {
-                Self::ResolvedBelow { position: *position }
+            &TransactionMessage::ResolvedBelow { lsn, position } => {
+                Self::PreparesResolved { lsn, position }
             }
+            &TransactionMessage::Retired(transaction) => Self::Retired { to, transaction },
             TransactionMessage::Fetch { .. }
             | TransactionMessage::Fetched { .. }
             | TransactionMessage::Begin(_)
-            | TransactionMessage::Retired(_)
             | TransactionMessage::QueryResolved => Self::Advisory,
         }
     }

@@ -60,6 +60,7 @@ impl ScanAudit {
                 ScanEvent::InternalDigest { applied, digest } => {
                     self.internal_digest = Some((applied, digest))
                 }
+                ScanEvent::InternalCounts(_) => {}
                 ScanEvent::Finished { applied, .. } => self.finished_at = Some(applied),
             }
         }

@@ -72,6 +72,17 @@ pub enum DiskEvent {
     Corrupted {
         sector: u64,
     },
+    /// What a successful read returns: computed from the bytes that the server receives, and
+    /// recorded at the moment at which the disk selects them.
+    ReadCompleted {
+        sector: u64,
+        checksums: Vec<u32>,
+    },
+    /// Replaces `Completed` for a flush that fails as on Linux, which marks the pages clean. No later
+    /// flush covers the writes that this one would have covered, and reads may or may not return them.
+    FlushFailedDroppingWrites {
+        id: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,4 +135,6 @@ pub enum ScanEvent {
         #[serde(with = "flushline_protocol::decimal")]
         digest: u64,
     },
+    /// Counts the records of `InternalDigest`. It precedes `Finished`.
+    InternalCounts(flushline_protocol::InternalRecordCounts),
 }

@@ -12,7 +12,7 @@ use crate::{Actor, CrashSummary, Rule, Step};
 
 pub(crate) struct DiskAudit {
     replica: ReplicaId,
-    trace: Trace,
+    pub(super) trace: Trace,
     pub(super) log: FlushedLog,
     /// The checksums that earlier crashes left. 0 stands for an unknown one.
     image_checksums: SectorMap<u32>,
@@ -58,7 +58,7 @@ impl DiskAudit {
             DiskEvent::WriteSubmitted { id, sector, checksums, fua, mark } => {
                 let index = self.trace.submit_checksummed_write(id, sector, checksums, fua)?;
                 if let Some(mark) = mark {
-                    self.log.submit_frame(time, index, mark, findings);
+                    self.log.submit_frame(time, index, mark, &self.trace, findings);
                 }
             }
             DiskEvent::FlushSubmitted { id } => {
@@ -69,6 +69,11 @@ impl DiskAudit {
                 self.trace.complete_command(id, is_success)?;
                 self.log.complete_command(time, id, is_success, &self.trace);
             }
+            DiskEvent::FlushFailedDroppingWrites { id } => {
+                self.trace.fail_flush_dropping_writes(id)?;
+                self.log.complete_command(time, id, false, &self.trace);
+            }
+            DiskEvent::ReadCompleted { .. } => {}
             DiskEvent::PowerLost { crash_id, sectors } => {
                 self.verify_crash(time, crash_id, &sectors, findings);
                 self.log.abandon_pending_frames();

@@ -60,10 +60,18 @@ impl FlushedLog {
         time: Timestamp,
         write_index: WriteIndex,
         mark: LogMark,
+        trace: &Trace,
         findings: &mut Findings,
     ) {
         if self.is_discarded && mark.frame_number == 0 {
             *self = Self { is_damaged: self.is_damaged, ..Self::new(self.replica) };
+        }
+        // A store that is out of space submits the bytes of a failed write again.
+        if let Some(frame) = self.find_pending(&mark)
+            && trace.is_lost(frame.write_index)
+        {
+            frame.write_index = write_index;
+            return;
         }
         let is_same_incarnation = |frame: &Frame| frame.mark.incarnation == mark.incarnation;
         let previous = self.pending.back().copied().or(self.durable).filter(is_same_incarnation);
@@ -76,6 +84,11 @@ impl FlushedLog {
             return;
         }
         self.pending.push_back(Frame { submitted: time, write_index, mark });
+    }
+
+    fn find_pending(&mut self, mark: &LogMark) -> Option<&mut Frame> {
+        let offset = mark.frame_number.checked_sub(self.pending.front()?.mark.frame_number)?;
+        self.pending.get_mut(usize::try_from(offset).ok()?).filter(|frame| frame.mark == *mark)
     }
 
     /// The first frame of an incarnation holds what recovery found. Saved frames must survive,

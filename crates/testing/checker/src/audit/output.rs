@@ -128,14 +128,22 @@ impl OutputAudit {
     ) -> Option<Box<UnverifiedSend>> {
         self.check_barrier(time, sent, findings);
         let position = match sent {
-            Sent::Reply { class: ReplyClass::Provisional, .. } | Sent::Refusal | Sent::Advisory => {
+            Sent::Reply { class: ReplyClass::Provisional, .. }
+            | Sent::Refusal
+            | Sent::Advisory
+            | Sent::Retired { .. } => {
                 return None;
             }
             Sent::Consensus { to, claim } => {
                 self.check_claim(time, to, claim, findings);
                 return None;
             }
+            Sent::Append { to, term, .. } => {
+                self.check_claim(time, to, ConsensusClaim::Leadership { term }, findings);
+                return None;
+            }
             Sent::Reply { position, .. }
+            | Sent::PreparesResolved { position, .. }
             | Sent::Notice { position, .. }
             | Sent::Vote { position, .. }
             | Sent::Decision { position, .. }
@@ -257,7 +265,13 @@ fn explain_message(replica: ReplicaId, time: Timestamp, sent: Sent) -> Step {
         Sent::Decision { to, request, position } => {
             (Some(Actor::Shard(to)), format!("the decision on {request} at {position}"))
         }
-        Sent::ResolvedBelow { position } => {
+        Sent::Append { to, term, .. } => {
+            (Some(to_peer(replica, to)), describe_claim(ConsensusClaim::Leadership { term }))
+        }
+        Sent::Retired { to, transaction } => {
+            (Some(Actor::Shard(to)), format!("the report that {transaction} is retired"))
+        }
+        Sent::ResolvedBelow { position } | Sent::PreparesResolved { position, .. } => {
             (None, format!("a report of the prepares resolved at {position}"))
         }
         Sent::Refusal => (None, "a refusal".into()),

@@ -4,7 +4,7 @@
 //! on several machines it executes on the replica's agent, and its events form the audit stream.
 
 use flushline_history::{DiskEvent, EntryLabel, ReplyClass, Sent, ServerEvent};
-use flushline_protocol::{LogPosition, Lsn, ReplicaId, Term, Timestamp};
+use flushline_protocol::{LogPosition, Lsn, Received, ReplicaId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::DiskAudit;
@@ -38,7 +38,7 @@ pub(crate) enum ShardEvent {
         process_number: u32,
     },
     OutOfSpace(LogPosition),
-    /// The first write beyond `min_full_sector`.
+    /// A failed write, or the first one beyond `min_full_sector`.
     DiskMayBeFull,
 }
 
@@ -127,6 +127,11 @@ impl ReplicaAudit {
                     emit(AuditEvent::Shard(ShardEvent::DiskMayBeFull));
                 }
             }
+            &DiskEvent::Completed { id, is_success: false }
+                if self.output.disk.as_ref().is_some_and(|disk| disk.trace.is_writing(id)) =>
+            {
+                emit(AuditEvent::Shard(ShardEvent::DiskMayBeFull));
+            }
             DiskEvent::Replaced | DiskEvent::Corrupted { .. } => {
                 emit(AuditEvent::Cluster(ClusterEvent::DiskDamaged));
             }
@@ -161,7 +166,8 @@ impl ReplicaAudit {
                     return;
                 }
             }
-            ServerEvent::AcknowledgementReceived { from, term, lsn } => {
+            ServerEvent::AcknowledgementReceived { from, term, lsn }
+            | ServerEvent::Received(Received::Acknowledgement { from, term, lsn, .. }) => {
                 return output.receive_acknowledgement(time, from, term, lsn);
             }
             ServerEvent::Applied { position, entry: label } => {
@@ -169,6 +175,7 @@ impl ReplicaAudit {
                 let is_leading = output.process.is_leading;
                 return emit_to_shard(ShardEvent::Applied { position, label, is_leading });
             }
+            ServerEvent::Received(_) | ServerEvent::FactsSent { .. } => return,
             ServerEvent::Started => {
                 output.process = Default::default();
                 self.process_count += 1;

@@ -35,6 +35,8 @@ pub(super) struct Write {
     checksums: Vec<u32>,
     is_fua: bool,
     pub(super) is_durable: bool,
+    /// It failed or was dropped, so it never becomes durable.
+    is_lost: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +90,7 @@ impl Trace {
             checksums: Vec::new(),
             is_fua: fua,
             is_durable: false,
+            is_lost: false,
         });
         Ok(())
     }
@@ -124,6 +127,7 @@ impl Trace {
                 let write = &mut self.window[index - self.window_start];
                 self.in_flight_ranges.remove(&write.sectors.start);
                 write.is_durable = is_success && write.is_fua;
+                write.is_lost = !is_success;
                 if is_success && !write.is_fua {
                     self.unflushed.push_back((self.completion_count, index));
                 }
@@ -148,8 +152,28 @@ impl Trace {
         Ok(())
     }
 
+    /// Fails the flush `id`. No later flush covers the writes that it would have covered.
+    pub fn fail_flush_dropping_writes(&mut self, id: u64) -> Result<(), TraceError> {
+        let Some(&Command::Flush { completion_count }) = self.in_flight.get(&id) else {
+            return Err(TraceError::UnknownCommand(id));
+        };
+        while let Some((_, index)) = self.unflushed.pop_front_if(|write| write.0 < completion_count)
+        {
+            self.window[index - self.window_start].is_lost = true;
+        }
+        self.complete_command(id, false)
+    }
+
     pub(crate) fn is_durable(&self, index: WriteIndex) -> bool {
         index.checked_sub(self.window_start).is_none_or(|offset| self.window[offset].is_durable)
+    }
+
+    pub(crate) fn is_writing(&self, id: u64) -> bool {
+        matches!(self.in_flight.get(&id), Some(Command::Write(_)))
+    }
+
+    pub(crate) fn is_lost(&self, index: WriteIndex) -> bool {
+        index.checked_sub(self.window_start).is_some_and(|offset| self.window[offset].is_lost)
     }
 
     pub(crate) fn spill_medium(&mut self, context: &SpillContext) {
