@@ -47,6 +47,14 @@ pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
+/// Reports that the calling test cannot run on this machine. In CI, that is a failure.
+#[track_caller]
+pub fn report_skipped_test(reason: &str) {
+    assert!(std::env::var_os("CI").is_none(), "the test cannot be skipped in CI: {reason}");
+    #[expect(clippy::explicit_write, reason = "the runner hides `eprintln!` of a passing test")]
+    writeln!(std::io::stderr(), "SKIPPED: {reason}").unwrap();
+}
+
 pub fn send_signal(pid: u64, signal: Signal) {
     rustix::process::kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
@@ -132,10 +140,15 @@ pub struct TestCluster {
 }
 
 impl TestCluster {
+    /// Creates only the empty directory.
+    pub fn create() -> Self {
+        cores::reserve_cores();
+        Self { directory: TempDir::new().unwrap() }
+    }
+
     /// `options` are those of `cluster up`.
     pub fn start(options: &str) -> Self {
-        cores::reserve_cores();
-        let cluster = Self { directory: TempDir::new().unwrap() };
+        let cluster = Self::create();
         cluster.run(&format!("cluster up {options}"));
         cluster
     }

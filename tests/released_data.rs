@@ -1,0 +1,107 @@
+//! Everything that release 0.1.0 stored opens whole. That release wrote `data/release-0.1.0.tar.gz`,
+//! which must never be regenerated. The archive has no logs and no secrets.
+
+mod common;
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use common::{BackgroundProcess, TestCluster, build_command, run_command};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/release-0.1.0.tar.gz");
+const TOKEN_NAMES: &[&str] = &["admin.token", "client.token", "peer.token"];
+
+fn unpack_archive() -> TempDir {
+    let directory = TempDir::new().unwrap();
+    run_command(Command::new("tar").args(["-xzf", ARCHIVE_PATH]).current_dir(&directory), 0);
+    directory
+}
+
+fn run_in_directory(directory: &Path, arguments: &str) -> String {
+    run_command(build_command(arguments).current_dir(directory), 0)
+}
+
+fn copy_secrets(archive: &Path, names: &[&str], target_directory: &Path) {
+    if !archive.join("secrets").exists() {
+        run_in_directory(archive, "cluster create-secrets --cluster secrets");
+    }
+    for name in names {
+        fs::copy(archive.join("secrets").join(name), target_directory.join(name)).unwrap();
+    }
+}
+
+fn assert_cluster_opens(name: &str) {
+    let (archive, cluster) = (unpack_archive(), TestCluster::create());
+    copy_secrets(archive.path(), TOKEN_NAMES, &archive.path().join(name));
+    fs::rename(archive.path().join(name), cluster.path()).unwrap();
+    let expected_lines = fs::read_to_string(archive.path().join(format!("{name}.jsonl"))).unwrap();
+    // The second start reads what the first one migrated.
+    for _ in 0..2 {
+        cluster.run("cluster up");
+        let lines = cluster.run("fs stat / /a /b /a/linked /b/link /b/moved /b/symlink");
+        assert_eq!(lines.lines().count(), expected_lines.lines().count());
+        for (line, expected_line) in lines.lines().zip(expected_lines.lines()) {
+            let [actual, expected] = [line, expected_line].map(|line| line.parse::<Value>().unwrap());
+            for (key, value) in expected.as_object().unwrap() {
+                // The release printed 64-bit values as numbers.
+                let format_value = |value: &Value| value.to_string().replace('"', "");
+                assert_eq!(format_value(&actual[key]), format_value(value), "{key} in {line}");
+            }
+        }
+        assert_eq!(cluster.run("fs getxattr user.key /b/moved").trim(), "value");
+        assert_eq!(cluster.run("fs readlink /b/symlink").trim(), "../a/linked");
+        cluster.run("cluster down");
+    }
+    cluster.run("cluster up");
+    cluster.run("fs mv /b/moved /a/moved");
+    cluster.run("fs create /b/new");
+    cluster.run("fsck");
+}
+
+#[test]
+fn cluster_on_files_opens() {
+    assert_cluster_opens("file-cluster");
+}
+
+#[test]
+fn cluster_on_simulated_disks_opens() {
+    assert_cluster_opens("simulated-cluster");
+}
+
+#[test]
+fn agent_resumes_its_deployment() {
+    let (archive, cluster) = (unpack_archive(), TestCluster::create());
+    let agent_path = archive.path().join("agent");
+    fs::rename(archive.path().join("agent-cluster"), cluster.path()).unwrap();
+    let deployment = agent_path.join("deployments").read_dir().unwrap().next().unwrap().unwrap();
+    for directory in [&agent_path, &deployment.path(), cluster.path()] {
+        copy_secrets(archive.path(), &[TOKEN_NAMES, &["tls.crt", "tls.key"]].concat(), directory);
+    }
+    let mut command = build_command("agent --listen 127.255.0.1:17400 --directory");
+    let agent = BackgroundProcess::spawn(command.arg(&agent_path));
+    agent.read_line(common::TIMEOUT).expect("the agent did not start");
+    cluster.run("cluster up");
+    assert_eq!(cluster.run("fs ls /"), "resumed\n");
+    cluster.run("cluster down");
+}
+
+#[test]
+fn run_directories_pass_and_replay() {
+    let archive = unpack_archive();
+    for (name, record_count) in [("run", 23439), ("simulation", 10699)] {
+        let run_subcommand = |command| run_in_directory(archive.path(), &format!("{command} {name}"));
+        assert_eq!(run_subcommand("history").lines().count(), record_count);
+        run_subcommand("check");
+        run_subcommand("replay");
+        run_subcommand("explore --states 20");
+    }
+}
+
+#[test]
+fn bundle_reproduces_its_violation() {
+    let arguments = "bundle --verify violation.bundle --output unpacked";
+    assert!(run_in_directory(unpack_archive().path(), arguments).contains("divergent-logs"));
+}
