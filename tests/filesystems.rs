@@ -1,15 +1,19 @@
 //! Real ext4 and XFS on `flushline disk serve`, as witnesses that the crash states are realistic.
 //! ext4 without barriers is the negative control. The atomic unit is 4 KiB, because neither file
-//! system always survives a torn metadata block (`journal/crash-states.md`).
+//! system always survives a torn metadata block.
 //!
 //! Needs root, FUSE, loop devices, e2fsprogs and xfsprogs. `FLUSHLINE_CRASH_COUNT` sets the number of
 //! power losses in each test.
 
+mod common;
+
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, IoSlice, Read, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
+use common::{TestCluster, report_skipped_test};
 use flushline_random::{Random, derive_seed};
 use tempfile::TempDir;
 
@@ -86,9 +90,7 @@ impl Filesystem {
 
     fn create_base(&self) -> Result<TempDir, String> {
         let directory = TempDir::new().unwrap();
-        for name in ["files", "served"] {
-            fs::create_dir(directory.path().join(name)).unwrap();
-        }
+        fs::create_dir(directory.path().join("files")).unwrap();
         File::create(directory.path().join("base")).unwrap().set_len(self.size_mib << 20).unwrap();
         Self::run_tool(directory.path(), self.mkfs_command, "base").map(|()| directory)
     }
@@ -142,8 +144,9 @@ struct Server {
 }
 
 impl Server {
-    fn start(filesystem: &Filesystem, seed: u64) -> Self {
-        let directory = filesystem.create_base().unwrap();
+    /// Serves the image `base` of `directory`.
+    fn start(directory: TempDir, seed: u64) -> Self {
+        fs::create_dir(directory.path().join("served")).unwrap();
         let process = Command::new(FLUSHLINE)
             .args(["disk", "serve", "served", "--base", "base", "--output", "."])
             .args(["--seed", &seed.to_string(), "--atomic-write-bytes", "4096"])
@@ -235,14 +238,14 @@ fn run_crashes(filesystem: &Filesystem, crashes_per_disk: u64) -> Option<Vec<Str
             .unwrap()
     };
     if let Err(reason) = filesystem.check_prerequisites() {
-        report(format!("SKIPPED (needs root, FUSE, loop devices, e2fsprogs, xfsprogs): {reason}"));
+        report_skipped_test(&format!("needs root, FUSE, loop devices, e2fsprogs and xfsprogs: {reason}"));
         return None;
     }
     let crash_count =
         std::env::var("FLUSHLINE_CRASH_COUNT").map_or(10u64, |text| text.parse().unwrap());
     let (mut failures, mut file_count, mut lossy_crash_count) = (Vec::new(), 0, 0);
     for first_seed in (0..crash_count).step_by(crashes_per_disk as usize) {
-        let server = Server::start(filesystem, first_seed);
+        let server = Server::start(filesystem.create_base().unwrap(), first_seed);
         let mut synced_files = Vec::new();
         for (crash_id, seed) in (1..=crashes_per_disk).zip(first_seed..crash_count) {
             synced_files.extend(server.run_until_power_loss(filesystem, seed));
@@ -283,4 +286,73 @@ fn ext4_without_barriers_loses_data() {
         ..EXT4
     };
     assert!(run_crashes(&filesystem, 1).is_none_or(|failures| !failures.is_empty()));
+}
+
+fn has_fuse() -> bool {
+    let result = File::options().write(true).open("/dev/fuse");
+    result.inspect_err(|error| report_skipped_test(&format!("/dev/fuse: {error}"))).is_ok()
+}
+
+/// The kernel splits a call after 256 pages or iovecs, which here is inside a sector.
+#[test]
+fn split_write_calls_never_tear_a_sector() {
+    const CALL_BYTES: usize = 2 << 20;
+    if !has_fuse() {
+        return;
+    }
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join("base"), vec![0; CALL_BYTES]).unwrap();
+    let server = Server::start(directory, 1);
+    let path = server.directory.path().join("served/disk");
+    for value in 1..=48u8 {
+        let is_synchronous = value % 2 == 0;
+        let flags = if is_synchronous { rustix::fs::OFlags::DSYNC.bits() } else { 0 };
+        let mut disk = File::options().write(true).custom_flags(flags as i32).open(&path).unwrap();
+        let buffer = vec![value; CALL_BYTES + 17];
+        let iovec_bytes = [CALL_BYTES, 2049, 3001][value as usize % 3];
+        let iovecs: Vec<_> = buffer[17..].chunks(iovec_bytes).map(IoSlice::new).collect();
+        server.send_request(&format!("power-off strategy=uniform at={}", 2 + value / 12));
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| disk.write_vectored(&iovecs));
+            if value % 5 != 0 {
+                _ = writer.join().unwrap();
+            }
+            server.send_request("power-off strategy=uniform");
+        });
+        server.send_request("power-on");
+        let image = fs::read(&path).unwrap();
+        let is_torn = |sector: &[u8]| sector.iter().any(|byte| *byte != sector[0]);
+        assert_eq!(image.chunks(4096).position(is_torn), None, "value {value}");
+    }
+
+    let flags = rustix::fs::OFlags::DSYNC.bits() as i32;
+    let disk = File::options().write(true).custom_flags(flags).open(&path).unwrap();
+    disk.write_all_at(&[255; 1000], 0).unwrap();
+    server.send_request("power-off strategy=lose-all");
+    server.send_request("power-on");
+    assert_eq!(fs::read(&path).unwrap()[..1000], [255; 1000], "a finished O_DSYNC call is durable");
+}
+
+/// Fails if the file backend omits `fdatasync` for a flush.
+#[test]
+fn file_backend_keeps_acknowledged_creates() {
+    if !has_fuse() {
+        return;
+    }
+    let cluster = TestCluster::start("--shards 1 --replicas 1 --capacity-gib 1");
+    cluster.run("cluster down");
+    let (directory, disk_path) = (TempDir::new().unwrap(), cluster.path().join("disks/s0r0.disk"));
+    fs::rename(&disk_path, directory.path().join("base")).unwrap();
+    let server = Server::start(directory, 1);
+    symlink(server.directory.path().join("served/disk"), disk_path).unwrap();
+    cluster.run("cluster up");
+    for (file_count, strategy) in (1..).zip(["lose-all", "uniform", "keep-few"]) {
+        cluster.run(&format!("fs create /{strategy}"));
+        server.send_request(&format!("power-off strategy={strategy}"));
+        cluster.run("cluster down");
+        server.send_request("power-on");
+        cluster.run("cluster up");
+        assert_eq!(cluster.run("fs ls /").lines().count(), file_count);
+    }
+    cluster.run("cluster down");
 }

@@ -4,8 +4,9 @@
 //! `fdatasync` are a flush, a write under `O_SYNC` or `O_DSYNC` has FUA, and `close` flushes nothing.
 
 use std::ffi::OsStr;
+use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -16,7 +17,7 @@ use fuser::{
     ReplyOpen, ReplyWrite, ReplyXattr, Request, Session, SetAttr, WriteFlags,
 };
 
-use crate::served_disk::{POWER_LOST, PowerCycle, ServedDisk};
+use crate::served_disk::{CallId, POWER_LOST, PowerCycle, ServedDisk};
 
 const DISK_INODE: INodeNo = INodeNo(2);
 const CONTROL_INODE: INodeNo = INodeNo(3);
@@ -25,18 +26,22 @@ const ENTRIES: [(&str, INodeNo); 4] =
 /// Names and attributes never change.
 const ATTRIBUTE_TIMEOUT: Duration = Duration::from_secs(3600);
 
-pub struct DiskFilesystem(Mutex<ServedDisk>);
+pub struct DiskFilesystem {
+ disk: Mutex<ServedDisk>,
+ disk_path: PathBuf,
+}
 
 /// Mounts `disk` on the directory `mountpoint`. [`Session::run`] serves it until it is unmounted.
 pub fn mount_disk(disk: ServedDisk, mountpoint: &Path) -> io::Result<Session<DiskFilesystem>> {
     let mut config = fuser::Config::default();
     config.mount_options.push(MountOption::FSName("flushline-disk".into()));
-    Session::new(DiskFilesystem(Mutex::new(disk)), mountpoint, &config)
+    let disk_path = mountpoint.canonicalize()?.join("disk");
+    Session::new(DiskFilesystem { disk: Mutex::new(disk), disk_path }, mountpoint, &config)
 }
 
 impl DiskFilesystem {
     fn lock_disk(&self) -> MutexGuard<'_, ServedDisk> {
-        self.0.lock().expect("an earlier request panicked")
+        self.disk.lock().expect("an earlier request panicked")
     }
 
     fn get_attributes(&self, ino: INodeNo) -> FileAttr {
@@ -72,6 +77,14 @@ impl DiskFilesystem {
     }
 }
 
+/// Linux counts a thread's write calls as they return. The count is 0 if it is unreadable, and does
+/// not advance for asynchronous I/O.
+fn identify_call(thread_id: u32) -> CallId {
+    let counters = fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/io")).unwrap_or_default();
+    let count = counters.lines().find_map(|line| line.strip_prefix("syscw: ")?.parse().ok());
+    CallId { thread_id, finished_write_count: count.unwrap_or(0) }
+}
+
 /// Logs `error`, because an errno cannot carry its message.
 fn report_error(error: IoError) -> Errno {
     let errno = match &error {
@@ -98,7 +111,8 @@ impl Filesystem for DiskFilesystem {
         reply.attr(&ATTRIBUTE_TIMEOUT, &self.get_attributes(ino));
     }
 
-    /// As on a block device, truncation succeeds and changes nothing.
+    /// As on a block device, truncation succeeds and changes nothing. The kernel holds the inode
+    /// lock for it, so no write call is in progress.
     fn setattr(
         &self,
         _: &Request,
@@ -108,6 +122,11 @@ impl Filesystem for DiskFilesystem {
         _: bool,
         reply: ReplyAttr,
     ) {
+        if ino == DISK_INODE
+            && let Err(error) = self.lock_disk().finish_call()
+        {
+            return reply.error(report_error(error));
+        }
         reply.attr(&ATTRIBUTE_TIMEOUT, &self.get_attributes(ino));
     }
 
@@ -155,7 +174,7 @@ impl Filesystem for DiskFilesystem {
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         ino: INodeNo,
         handle: FileHandle,
         offset: u64,
@@ -169,9 +188,19 @@ impl Filesystem for DiskFilesystem {
             self.write_control(data)
         } else {
             let fua = flags.0 & libc::O_DSYNC != 0;
-            self.lock_disk().write_bytes(PowerCycle(handle.0), offset, data, fua)
+            self.lock_disk().write_bytes(PowerCycle(handle.0), offset, data, fua, || identify_call(request.pid()))
         };
         match result {
+            Ok(length) if ino == CONTROL_INODE && self.lock_disk().has_deferred_power_off() => {
+                // Truncating the disk reaches `setattr` once the current write call has ended.
+                let disk_path = self.disk_path.clone();
+                std::thread::spawn(move || {
+                    match File::options().write(true).open(disk_path).and_then(|disk| disk.set_len(0)) {
+                        Ok(()) => reply.written(length as u32),
+                        Err(error) => reply.error(report_error(error.into())),
+                    }
+                });
+            }
             Ok(length) => reply.written(length as u32),
             Err(error) => reply.error(report_error(error)),
         }

@@ -1,5 +1,11 @@
 //! File reads, writes and `fsync` as commands of a [`DiskModel`], one at a time.
+//!
+//! The kernel splits a system call into requests at the page and iovec boundaries of the caller's
+//! buffer, so a request can end inside a sector that the call covers whole. No power loss may expose
+//! that sector. It stays outside the model, as a [`PartialSector`], until the call is known to have
+//! ended or the next request continues it.
 
+use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::io;
 use std::num::NonZeroU64;
@@ -22,6 +28,23 @@ const MAX_RESIDENT_BYTES: u64 = 256 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PowerCycle(pub u64);
 
+/// Requests with different ids belong to different system calls. Equal ids prove nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CallId {
+    pub thread_id: u32,
+    pub finished_write_count: u64,
+}
+
+/// The last sector of the latest write request, if the request ended inside it.
+struct PartialSector {
+    call: CallId,
+    offset: u64,
+    /// The whole sector, as reads return it.
+    data: Bytes,
+    request_end: u64,
+    fua: bool,
+}
+
 pub struct ServedDisk {
     model: DiskModel,
     seed: u64,
@@ -29,6 +52,9 @@ pub struct ServedDisk {
     spill_file: SpillFile,
     is_powered: bool,
     scheduled_power_off: Option<PowerOff>,
+    /// Takes effect when the system call that wrote `partial_sector` has ended.
+    deferred_power_off: Option<PowerOff>,
+    partial_sector: Option<PartialSector>,
     last_crash: Option<CrashSummary>,
     /// The offsets of the writes that failed for lack of power and have not been retried.
     failed_offsets: HashSet<u64>,
@@ -44,6 +70,8 @@ impl ServedDisk {
             spill_file: SpillFile::create_in(crash_directory)?,
             is_powered: true,
             scheduled_power_off: None,
+            deferred_power_off: None,
+            partial_sector: None,
             last_crash: None,
             failed_offsets: HashSet::new(),
         })
@@ -73,9 +101,25 @@ impl ServedDisk {
             ControlRequest::PowerOff(request) if request.command_number.is_some() => {
                 self.scheduled_power_off = Some(request);
             }
+            ControlRequest::PowerOff(request) if self.partial_sector.is_some() => {
+                self.deferred_power_off = Some(request);
+            }
             ControlRequest::PowerOff(request) => self.power_off(request)?,
         }
         Ok(())
+    }
+
+    /// Returns whether a power loss is waiting for [`Self::finish_call`].
+    pub fn has_deferred_power_off(&self) -> bool {
+        self.deferred_power_off.is_some()
+    }
+
+    /// Call when the system call of the latest write request is known to have ended.
+    pub fn finish_call(&mut self) -> Result<(), IoError> {
+        if let Some(PartialSector { offset, data, fua, .. }) = self.partial_sector.take() {
+            self.model.execute_command(IoCommand::Write { offset, data, fua })?;
+        }
+        Ok(self.deferred_power_off.take().map_or(Ok(()), |request| self.power_off(request))?)
     }
 
     /// Returns fewer than `length` bytes only at the end of the disk.
@@ -93,13 +137,22 @@ impl ServedDisk {
     }
 
     /// Returns the number of bytes written. A partial sector becomes a write of the whole sector.
+    /// `identify_call` is called only for a request that starts or ends inside a sector.
     pub fn write_bytes(
         &mut self,
         cycle: PowerCycle,
         offset: u64,
         data: &[u8],
         fua: bool,
+        identify_call: impl FnOnce() -> CallId,
     ) -> Result<usize, IoError> {
+        let call = LazyCell::new(identify_call);
+        let is_continued =
+            |sector: &PartialSector| (sector.request_end, sector.fua) == (offset, fua) && sector.call == *call;
+        let is_continuation = cycle == self.power_cycle() && self.partial_sector.as_ref().is_some_and(is_continued);
+        if !is_continuation {
+            self.finish_call()?;
+        }
         if let Err(error) = self.check_power(cycle) {
             // During a mount, XFS retries a failed write forever in an unkillable process. So a
             // retry is discarded with success, which promises nothing: every flush still fails.
@@ -112,34 +165,54 @@ impl ServedDisk {
         let (aligned, range) =
             self.align_range(offset, data.len() as u64).ok_or(IoError::NoSpace)?;
         let data = &data[..range.len()];
-        let payload = if aligned.end - aligned.start == data.len() as u64 {
+        let mut payload = Bytes::from(if aligned.end - aligned.start == data.len() as u64 {
             data.to_vec()
         } else {
             let current = self.read_aligned(&aligned)?;
             [&current[..range.start], data, &current[range.end..]].concat()
-        };
-        self.execute_command(IoCommand::Write {
-            offset: aligned.start,
-            data: payload.into(),
+        });
+        let (unit_bytes, request_end) = (self.model.atomic_unit().bytes(), offset + data.len() as u64);
+        self.partial_sector = (request_end < aligned.end).then(|| PartialSector {
+            call: *call,
+            offset: aligned.end - unit_bytes,
+            data: payload.split_off(payload.len() - unit_bytes as usize),
+            request_end,
             fua,
-        })?;
-        Ok(data.len())
+        });
+        let mut offset = aligned.start;
+        if is_continuation && fua {
+            // The previous request may have been a whole call, whose bytes must survive, or a part
+            // of this one, whose bytes must not survive alone. Only the joined sector satisfies both.
+            if payload.is_empty() {
+                return Ok(data.len());
+            }
+            let data = payload.split_to(unit_bytes as usize);
+            self.model.execute_command(IoCommand::Write { offset, data, fua })?;
+            offset += unit_bytes;
+        }
+        let command = (!payload.is_empty()).then_some(IoCommand::Write { offset, data: payload, fua });
+        self.execute_request(command).map(|()| data.len())
     }
 
     pub fn flush_cache(&mut self, cycle: PowerCycle) -> Result<(), IoError> {
+        // The kernel holds the inode lock throughout a write call, and throughout an `fsync`.
+        self.finish_call()?;
         self.check_power(cycle)?;
-        self.execute_command(IoCommand::Flush)
+        self.execute_request(Some(IoCommand::Flush))
     }
 
-    fn execute_command(&mut self, command: IoCommand) -> Result<(), IoError> {
-        let (id, cycle) = (self.model.submit(command)?, self.power_cycle());
-        if let Some(request) = self.scheduled_power_off {
-            let command_number =
+    /// Counts one request towards a scheduled power loss, which leaves `command` in flight.
+    fn execute_request(&mut self, command: Option<IoCommand>) -> Result<(), IoError> {
+        let id = command.map(|command| self.model.submit(command)).transpose()?;
+        if let Some(request) = &mut self.scheduled_power_off {
+            request.command_number =
                 request.command_number.and_then(|number| NonZeroU64::new(number.get() - 1));
-            self.handle_request(ControlRequest::PowerOff(PowerOff { command_number, ..request }))?;
-            self.check_power(cycle)?;
         }
-        self.model.complete(id)?;
+        if let Some(request) = self.scheduled_power_off.take_if(|request| request.command_number.is_none()) {
+            self.power_off(request)?;
+            return Err(IoError::Failed(POWER_LOST.into()));
+        }
+        id.map(|id| self.model.complete(id)).transpose()?;
         Ok(self.model.spill_deltas(&self.spill_file, MAX_RESIDENT_BYTES)?)
     }
 
@@ -147,6 +220,7 @@ impl ServedDisk {
         let crash_id = self.power_cycle().0 + 1;
         let seed = request.seed.unwrap_or(derive_seed(self.seed, crash_id));
         self.is_powered = false;
+        self.partial_sector = None;
         self.failed_offsets.clear();
         let crash = self.model.power_off(crash_id, seed, request.strategy)?;
         let CrashSummary { strategy, pending_write_count, lost_write_count, .. } = crash.summary;
@@ -162,7 +236,11 @@ impl ServedDisk {
 
     fn read_aligned(&mut self, range: &Range<u64>) -> Result<Bytes, IoError> {
         let length = (range.end - range.start) as u32;
-        self.model.execute_command(IoCommand::Read { offset: range.start, length })
+        let data = self.model.execute_command(IoCommand::Read { offset: range.start, length })?;
+        let sector = self.partial_sector.as_ref().filter(|sector| range.contains(&sector.offset));
+        let Some(sector) = sector else { return Ok(data) };
+        let start = (sector.offset - range.start) as usize;
+        Ok([&data[..start], &sector.data, &data[start + sector.data.len()..]].concat().into())
     }
 
     /// Clips a byte range to the disk. Returns the enclosing aligned range and the position of the
@@ -200,11 +278,11 @@ mod tests {
     fn unaligned_writes_keep_their_neighbours_and_stop_at_the_capacity() {
         let (mut disk, _directory) = create_disk();
         let cycle = disk.power_cycle();
-        assert_eq!(disk.write_bytes(cycle, 4094, b"abcd", false), Ok(4));
-        assert_eq!(disk.write_bytes(cycle, 4095, b"X", false), Ok(1));
+        assert_eq!(disk.write_bytes(cycle, 4094, b"abcd", false, CallId::default), Ok(4));
+        assert_eq!(disk.write_bytes(cycle, 4095, b"X", false, CallId::default), Ok(1));
         assert_eq!(disk.read_bytes(cycle, 4093, 6).unwrap(), b"\0aXcd\0"[..]);
-        assert_eq!(disk.write_bytes(cycle, 8190, b"abcd", false), Ok(2));
-        assert_eq!(disk.write_bytes(cycle, 8192, b"cd", false), Err(IoError::NoSpace));
+        assert_eq!(disk.write_bytes(cycle, 8190, b"abcd", false, CallId::default), Ok(2));
+        assert_eq!(disk.write_bytes(cycle, 8192, b"cd", false, CallId::default), Err(IoError::NoSpace));
         assert_eq!(disk.read_bytes(cycle, 8190, 100).unwrap(), b"ab"[..]);
         assert!(disk.read_bytes(cycle, 9000, 100).unwrap().is_empty());
     }
@@ -214,15 +292,52 @@ mod tests {
         let (mut disk, _directory) = create_disk();
         let cycle = disk.power_cycle();
         disk.handle_request("power-off at=3 strategy=lose-all\r\n".parse().unwrap()).unwrap();
-        disk.write_bytes(cycle, 4095, b"v", false).unwrap();
-        disk.write_bytes(cycle, 4096, b"d", true).unwrap();
+        disk.write_bytes(cycle, 4095, b"v", false, CallId::default).unwrap();
+        disk.write_bytes(cycle, 4096, b"d", true, CallId::default).unwrap();
         assert!(disk.flush_cache(cycle).is_err());
         disk.handle_request(ControlRequest::PowerOn).unwrap();
         let results =
-            [false, true, false].map(|fua| disk.write_bytes(cycle, 4095, b"x", fua).is_ok());
+            [false, true, false].map(|fua| disk.write_bytes(cycle, 4095, b"x", fua, CallId::default).is_ok());
         assert_eq!(results, [false, false, true], "only a retry without FUA succeeds");
         assert!(disk.flush_cache(cycle).is_err());
         assert_eq!(disk.read_bytes(disk.power_cycle(), 4095, 2).unwrap(), b"\0d"[..]);
+    }
+
+    /// Writes 8,192 bytes as requests of 1,500, and returns the number of new bytes in each sector
+    /// after a power loss during request `request_number`.
+    fn crash_during_requests(request_number: u64, seed: u64, fua: bool, has_one_call: bool) -> Vec<usize> {
+        let (mut disk, _directory) = create_disk();
+        let cycle = disk.power_cycle();
+        let request = format!("power-off at={request_number} strategy=uniform seed={seed}");
+        disk.handle_request(request.parse().unwrap()).unwrap();
+        let result = (0..).zip([1; 8192].chunks(1500)).try_for_each(|(index, data)| {
+            let finished_write_count = if has_one_call { 0 } else { index };
+            let call = CallId { thread_id: 1, finished_write_count };
+            disk.write_bytes(cycle, index * 1500, data, fua, || call).map(drop)
+        });
+        if result.is_ok() {
+            disk.handle_request("power-off".parse().unwrap()).unwrap();
+        }
+        disk.handle_request(ControlRequest::PowerOn).unwrap();
+        let image = disk.read_bytes(disk.power_cycle(), 0, 8192).unwrap();
+        image.chunks(4096).map(|sector| sector.iter().filter(|byte| **byte == 1).count()).collect()
+    }
+
+    #[test]
+    fn a_split_call_never_tears_a_sector() {
+        for (request_number, fua) in (1..=7).flat_map(|number| [(number, false), (number, true)]) {
+            for seed in 0..8 {
+                let counts = crash_during_requests(request_number, seed, fua, true);
+                assert!(counts.iter().all(|count| [0, 4096].contains(count)), "{counts:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn separate_calls_leave_every_version_of_a_sector() {
+        let counts = (0..40).map(|seed| crash_during_requests(5, seed, false, false)[0]);
+        assert_eq!(HashSet::from_iter(counts), HashSet::from([0, 1500, 3000, 4096]));
+        assert_eq!(crash_during_requests(2, 0, true, false), [1500, 0]);
     }
 
     #[test]
