@@ -53,3 +53,29 @@ Neither does.
    each fsync. If it is not, the file must be intact under one of its two names.
 
 `docs/performance.md` has the final run.
+
+## Write calls that the kernel splits
+
+`disk serve` treated each FUSE request as one disk write. With direct I/O the kernel cuts a call after 256 pages or
+iovecs of the caller's buffer, so a buffer from `malloc` put the cut inside a sector, and the model gave that sector a
+half-written version. A request does not say whether it is the last of its call.
+
+| Option | Result |
+|---|---|
+| A smaller `max_write` | Small iovecs still cut anywhere. |
+| Answer with a short count | The kernel ends the call, and the program sees a short write. Not built. |
+| Use the page cache, which cuts at file pages | `O_DIRECT` still cuts at buffer pages, and cached reads would succeed after a power loss. Not built. |
+| Keep the last partial sector outside the model until its call has ended | Chosen. |
+
+Joining every pair of adjacent requests would be safe, but would hide the states between two small appends. The
+thread's count of finished write calls in `/proc` separates them. For asynchronous I/O that count does not move, so
+adjacent requests are joined, which omits states and invents none. A requested power loss needs proof that the call has
+ended, or a finished `O_DSYNC` write could lose its last sector. The server obtains it by truncating its own file, for
+which the kernel takes the inode lock that a write call holds.
+
+## A power loss during recovery revived a frame
+
+`explore` failed passing runs, because a second power loss gave a longer log than the first recovery. When only the eight
+magic bytes of a frame lay in a lost sector, the opening frame of the next incarnation supplied them, and a crash that
+kept only its first sector completed the old frame. Nothing had been reported yet, so no promise was broken, and the rule
+could have been relaxed. Instead, recovery now erases the following sector in that one alignment, and the rule stays exact.

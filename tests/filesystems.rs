@@ -238,7 +238,9 @@ fn run_crashes(filesystem: &Filesystem, crashes_per_disk: u64) -> Option<Vec<Str
             .unwrap()
     };
     if let Err(reason) = filesystem.check_prerequisites() {
-        report_skipped_test(&format!("needs root, FUSE, loop devices, e2fsprogs and xfsprogs: {reason}"));
+        report_skipped_test(&format!(
+            "needs root, FUSE, loop devices, e2fsprogs and xfsprogs: {reason}"
+        ));
         return None;
     }
     let crash_count =

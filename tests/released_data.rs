@@ -44,7 +44,8 @@ fn assert_cluster_opens(name: &str) {
         let lines = cluster.run("fs stat / /a /b /a/linked /b/link /b/moved /b/symlink");
         assert_eq!(lines.lines().count(), expected_lines.lines().count());
         for (line, expected_line) in lines.lines().zip(expected_lines.lines()) {
-            let [actual, expected] = [line, expected_line].map(|line| line.parse::<Value>().unwrap());
+            let [actual, expected] =
+                [line, expected_line].map(|line| line.parse::<Value>().unwrap());
             for (key, value) in expected.as_object().unwrap() {
                 // The release printed 64-bit values as numbers.
                 let format_value = |value: &Value| value.to_string().replace('"', "");
@@ -92,7 +93,8 @@ fn agent_resumes_its_deployment() {
 fn run_directories_pass_and_replay() {
     let archive = unpack_archive();
     for (name, record_count) in [("run", 23439), ("simulation", 10699)] {
-        let run_subcommand = |command| run_in_directory(archive.path(), &format!("{command} {name}"));
+        let run_subcommand =
+            |command| run_in_directory(archive.path(), &format!("{command} {name}"));
         assert_eq!(run_subcommand("history").lines().count(), record_count);
         run_subcommand("check");
         run_subcommand("replay");

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use flushline_campaign::Verdict;
 use flushline_checker::{Measurements, Violation};
+use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
 
 use crate::exit::{Exit, reject_input};
@@ -50,6 +51,17 @@ impl RecordedReport {
         let path = directory.report_path();
         let parse_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
         parse_file().with_context(|| path.display().to_string()).map_err(reject_input)
+    }
+
+    /// Returns the mutant of the recorded command, or an error if this build lacks it.
+    pub fn parse_mutant(&self) -> anyhow::Result<Option<Mutant>> {
+        let words = self.command.as_deref().and_then(shlex::split).unwrap_or_default();
+        let name = words.iter().skip_while(|word| *word != "--mutant").nth(1);
+        let mutant = name.map(|name| {
+            Mutant::check_available().map_err(reject_input)?;
+            name.parse().map_err(|_| reject_input(format!("this build has no mutant {name}")))
+        });
+        mutant.transpose()
     }
 
     /// Returns the first violation of the promise or rule `name`, or without it the first of all.

@@ -1,13 +1,19 @@
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use flushline_disk::{Crash, RecordError, get_crash_path, list_crash_chains, read_crash};
+use flushline_disk::{
+    Crash, CrashSummary, RecordError, get_crash_path, list_crash_chains, read_crash,
+};
 use flushline_history::RunDirectory;
-use flushline_triage::explore::{Exploration, ExploreOptions, StateViolation, explore_crash};
+use flushline_triage::explore::{
+    Exploration, ExploreOptions, StateViolation, explore_crash, list_corrupted_crashes,
+};
 use rayon::prelude::*;
 
+use super::explain::RecordedReport;
 use crate::exit::{Exit, reject_input};
 
 /// Run recovery on the other states that each recorded crash could have left
@@ -67,10 +73,37 @@ impl Arguments {
     }
 
     fn explore_crashes(&self) -> anyhow::Result<Vec<Exploration>> {
-        let directory = RunDirectory::new(&self.directory).crash_directory();
+        let run = RunDirectory::new(&self.directory);
+        if run.report_path().exists()
+            && let Some(mutant) = RecordedReport::read_file(&run)?.parse_mutant()?
+        {
+            mutant.activate_in_process()?;
+        }
+        let (directory, has_history) = (run.crash_directory(), run.history_directory().exists());
+        let mut corrupted_ids = BTreeSet::new();
+        for path in if has_history { run.list_stream_paths()? } else { Vec::new() } {
+            corrupted_ids.extend(list_corrupted_crashes(&path)?);
+        }
         let options = ExploreOptions { max_state_count: self.states, seed: self.seed };
-        let explore_record =
-            |crash: Result<Crash, RecordError>| Ok(explore_crash(&crash?, options));
+        let explore_record = |crash: Result<Crash, RecordError>| {
+            let crash = crash?;
+            let CrashSummary { id: crash_id, pending_write_count, .. } = crash.summary;
+            if corrupted_ids.contains(&crash_id) {
+                return Ok(Exploration {
+                    crash_id,
+                    pending_write_count,
+                    is_corrupted: true,
+                    ..Exploration::default()
+                });
+            }
+            let exploration = explore_crash(&crash, options);
+            // Only a history shows that a disk without a store belongs to a replica.
+            anyhow::ensure!(
+                has_history || exploration.has_store,
+                "the disk of crash {crash_id} holds no Flushline store, so there is no recovery to explore"
+            );
+            Ok(exploration)
+        };
         if let Some(id) = self.crash {
             return Ok(vec![explore_record(read_crash(&get_crash_path(&directory, id)))?]);
         }
@@ -84,6 +117,12 @@ fn print_exploration(output: &mut impl Write, exploration: &Exploration) -> io::
     let Exploration {
         crash_id, pending_write_count, explored_state_count, violation_count, ..
     } = exploration;
+    if exploration.is_corrupted {
+        return writeln!(
+            output,
+            "crash {crash_id}: not explored, because a fault had corrupted the disk"
+        );
+    }
     writeln!(
         output,
         "crash {crash_id}: pending writes: {pending_write_count}, states: {explored_state_count} ({}), \

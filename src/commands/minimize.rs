@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use flushline_campaign::Campaign;
-use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
 use flushline_triage::minimize::{Minimizer, Reproducer, SeedEvent, scale_down_campaign};
 
@@ -51,7 +50,8 @@ impl Arguments {
         let directory = RunDirectory::new(&self.directory);
         let report = RecordedReport::read_file(&directory)?;
         let rule = report.select_violation(self.violation.as_deref())?.rule;
-        let (subcommand, mutant) = parse_command(report.command.as_deref().unwrap_or_default())?;
+        let subcommand = parse_subcommand(report.command.as_deref().unwrap_or_default())?;
+        let mutant = report.parse_mutant()?;
         let mut campaign =
             Campaign::read_file(&directory.campaign_path(), &[]).map_err(reject_input)?;
         if subcommand == "run" || campaign.namespace.files > MAX_TRANSCRIBED_FILE_COUNT {
@@ -110,17 +110,11 @@ impl Arguments {
     }
 }
 
-/// Returns the subcommand and the mutant of the command line in a report.
-fn parse_command(command: &str) -> anyhow::Result<(String, Option<Mutant>)> {
+/// Returns the subcommand of the command line in a report.
+fn parse_subcommand(command: &str) -> anyhow::Result<String> {
     let words = shlex::split(command).unwrap_or_default();
     let subcommand = words.get(1).filter(|word| ["run", "sim"].contains(&word.as_str()));
-    let subcommand = subcommand.ok_or_else(|| {
+    subcommand.cloned().ok_or_else(|| {
         reject_input(format!("expected the output of `run` or `sim`, found that of `{command}`"))
-    })?;
-    let name = words.iter().skip_while(|word| *word != "--mutant").nth(1);
-    let mutant = name.map(|name| {
-        Mutant::check_available().map_err(reject_input)?;
-        name.parse().map_err(|_| reject_input(format!("this build has no mutant {name}")))
-    });
-    Ok((subcommand.clone(), mutant.transpose()?))
+    })
 }

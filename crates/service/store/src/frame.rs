@@ -13,7 +13,7 @@ use crate::log::LogChange;
 use crate::space::ALIGNMENT_BYTES;
 use crate::{HardState, MAX_ENTRY_BYTES};
 
-const MAGIC: [u8; 8] = *b"\0FLLOG/1";
+pub const MAGIC: [u8; 8] = *b"\0FLLOG/1";
 const HEADER_BYTES: usize = 64;
 /// The predecessor's checksum, the flushed offset and the frame's own checksum.
 const TRAILER_BYTES: usize = 24;

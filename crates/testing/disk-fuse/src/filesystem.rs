@@ -27,8 +27,8 @@ const ENTRIES: [(&str, INodeNo); 4] =
 const ATTRIBUTE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 pub struct DiskFilesystem {
- disk: Mutex<ServedDisk>,
- disk_path: PathBuf,
+    disk: Mutex<ServedDisk>,
+    disk_path: PathBuf,
 }
 
 /// Mounts `disk` on the directory `mountpoint`. [`Session::run`] serves it until it is unmounted.
@@ -80,7 +80,8 @@ impl DiskFilesystem {
 /// Linux counts a thread's write calls as they return. The count is 0 if it is unreadable, and does
 /// not advance for asynchronous I/O.
 fn identify_call(thread_id: u32) -> CallId {
-    let counters = fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/io")).unwrap_or_default();
+    let counters =
+        fs::read_to_string(format!("/proc/{thread_id}/task/{thread_id}/io")).unwrap_or_default();
     let count = counters.lines().find_map(|line| line.strip_prefix("syscw: ")?.parse().ok());
     CallId { thread_id, finished_write_count: count.unwrap_or(0) }
 }
@@ -188,14 +189,20 @@ impl Filesystem for DiskFilesystem {
             self.write_control(data)
         } else {
             let fua = flags.0 & libc::O_DSYNC != 0;
-            self.lock_disk().write_bytes(PowerCycle(handle.0), offset, data, fua, || identify_call(request.pid()))
+            self.lock_disk().write_bytes(PowerCycle(handle.0), offset, data, fua, || {
+                identify_call(request.pid())
+            })
         };
         match result {
             Ok(length) if ino == CONTROL_INODE && self.lock_disk().has_deferred_power_off() => {
                 // Truncating the disk reaches `setattr` once the current write call has ended.
                 let disk_path = self.disk_path.clone();
                 std::thread::spawn(move || {
-                    match File::options().write(true).open(disk_path).and_then(|disk| disk.set_len(0)) {
+                    match File::options()
+                        .write(true)
+                        .open(disk_path)
+                        .and_then(|disk| disk.set_len(0))
+                    {
                         Ok(()) => reply.written(length as u32),
                         Err(error) => reply.error(report_error(error.into())),
                     }

@@ -147,9 +147,11 @@ impl ServedDisk {
         identify_call: impl FnOnce() -> CallId,
     ) -> Result<usize, IoError> {
         let call = LazyCell::new(identify_call);
-        let is_continued =
-            |sector: &PartialSector| (sector.request_end, sector.fua) == (offset, fua) && sector.call == *call;
-        let is_continuation = cycle == self.power_cycle() && self.partial_sector.as_ref().is_some_and(is_continued);
+        let is_continued = |sector: &PartialSector| {
+            (sector.request_end, sector.fua) == (offset, fua) && sector.call == *call
+        };
+        let is_continuation =
+            cycle == self.power_cycle() && self.partial_sector.as_ref().is_some_and(is_continued);
         if !is_continuation {
             self.finish_call()?;
         }
@@ -171,7 +173,8 @@ impl ServedDisk {
             let current = self.read_aligned(&aligned)?;
             [&current[..range.start], data, &current[range.end..]].concat()
         });
-        let (unit_bytes, request_end) = (self.model.atomic_unit().bytes(), offset + data.len() as u64);
+        let (unit_bytes, request_end) =
+            (self.model.atomic_unit().bytes(), offset + data.len() as u64);
         self.partial_sector = (request_end < aligned.end).then(|| PartialSector {
             call: *call,
             offset: aligned.end - unit_bytes,
@@ -190,7 +193,8 @@ impl ServedDisk {
             self.model.execute_command(IoCommand::Write { offset, data, fua })?;
             offset += unit_bytes;
         }
-        let command = (!payload.is_empty()).then_some(IoCommand::Write { offset, data: payload, fua });
+        let command =
+            (!payload.is_empty()).then_some(IoCommand::Write { offset, data: payload, fua });
         self.execute_request(command).map(|()| data.len())
     }
 
@@ -208,7 +212,9 @@ impl ServedDisk {
             request.command_number =
                 request.command_number.and_then(|number| NonZeroU64::new(number.get() - 1));
         }
-        if let Some(request) = self.scheduled_power_off.take_if(|request| request.command_number.is_none()) {
+        if let Some(request) =
+            self.scheduled_power_off.take_if(|request| request.command_number.is_none())
+        {
             self.power_off(request)?;
             return Err(IoError::Failed(POWER_LOST.into()));
         }
@@ -282,7 +288,10 @@ mod tests {
         assert_eq!(disk.write_bytes(cycle, 4095, b"X", false, CallId::default), Ok(1));
         assert_eq!(disk.read_bytes(cycle, 4093, 6).unwrap(), b"\0aXcd\0"[..]);
         assert_eq!(disk.write_bytes(cycle, 8190, b"abcd", false, CallId::default), Ok(2));
-        assert_eq!(disk.write_bytes(cycle, 8192, b"cd", false, CallId::default), Err(IoError::NoSpace));
+        assert_eq!(
+            disk.write_bytes(cycle, 8192, b"cd", false, CallId::default),
+            Err(IoError::NoSpace)
+        );
         assert_eq!(disk.read_bytes(cycle, 8190, 100).unwrap(), b"ab"[..]);
         assert!(disk.read_bytes(cycle, 9000, 100).unwrap().is_empty());
     }
@@ -296,8 +305,8 @@ mod tests {
         disk.write_bytes(cycle, 4096, b"d", true, CallId::default).unwrap();
         assert!(disk.flush_cache(cycle).is_err());
         disk.handle_request(ControlRequest::PowerOn).unwrap();
-        let results =
-            [false, true, false].map(|fua| disk.write_bytes(cycle, 4095, b"x", fua, CallId::default).is_ok());
+        let results = [false, true, false]
+            .map(|fua| disk.write_bytes(cycle, 4095, b"x", fua, CallId::default).is_ok());
         assert_eq!(results, [false, false, true], "only a retry without FUA succeeds");
         assert!(disk.flush_cache(cycle).is_err());
         assert_eq!(disk.read_bytes(disk.power_cycle(), 4095, 2).unwrap(), b"\0d"[..]);
@@ -305,7 +314,12 @@ mod tests {
 
     /// Writes 8,192 bytes as requests of 1,500, and returns the number of new bytes in each sector
     /// after a power loss during request `request_number`.
-    fn crash_during_requests(request_number: u64, seed: u64, fua: bool, has_one_call: bool) -> Vec<usize> {
+    fn crash_during_requests(
+        request_number: u64,
+        seed: u64,
+        fua: bool,
+        has_one_call: bool,
+    ) -> Vec<usize> {
         let (mut disk, _directory) = create_disk();
         let cycle = disk.power_cycle();
         let request = format!("power-off at={request_number} strategy=uniform seed={seed}");

@@ -10,6 +10,13 @@ const LOG_OFFSET: u64 = 4096;
 
 /// Returns a disk with flushed entries and `pending_count` more, each in its own unflushed write.
 fn build_disk(pending_count: u64) -> DiskModel {
+    build_disk_with_payloads(pending_count, |_| 200)
+}
+
+fn build_disk_with_payloads(
+    pending_count: u64,
+    get_payload_bytes: impl Fn(u64) -> usize,
+) -> DiskModel {
     let config = StoreConfig::tiny(CAPACITY_BYTES, 512);
     let mut disk = DiskModel::new(Image::new(CAPACITY_BYTES), AtomicUnit::Bytes512);
     let mut loader = BulkLoader::new(&mut disk, config, 1);
@@ -18,7 +25,9 @@ fn build_disk(pending_count: u64) -> DiskModel {
     let mut blocking = BlockingStore::open(disk, config).unwrap();
     for lsn in 1..=FLUSHED_ENTRY_COUNT + pending_count {
         let position = LogPosition { term: Term(1), lsn: Lsn(lsn) };
-        blocking.store.append(LogEntry { position, payload: vec![lsn as u8; 200].into() });
+        blocking
+            .store
+            .append(LogEntry { position, payload: vec![lsn as u8; get_payload_bytes(lsn)].into() });
         if lsn <= FLUSHED_ENTRY_COUNT {
             blocking.run_until_idle().unwrap();
         }
@@ -55,6 +64,20 @@ fn small_window_is_enumerated_and_recovers_every_prefix() {
     assert_eq!(exploration.recovery_count, 2 + 2 * exploration.explored_state_count);
     let last_lsns = exploration.recovered_states.iter().map(|state| state.last.lsn.0);
     assert!(last_lsns.eq(FLUSHED_ENTRY_COUNT..=FLUSHED_ENTRY_COUNT + 5));
+}
+
+/// One of these lengths leaves only the pending frame's magic in the last flushed sector.
+#[test]
+fn interrupted_recovery_never_revives_a_torn_frame() {
+    for first_payload_bytes in (200..712).step_by(8) {
+        let disk =
+            build_disk_with_payloads(1, |lsn| if lsn == 1 { first_payload_bytes } else { 200 });
+        let crash = disk.sample_crash(1, 1, None).unwrap();
+        for seed in 0..60 {
+            let exploration = explore_crash(&crash, ExploreOptions { max_state_count: 4, seed });
+            assert_eq!(exploration.violation_count, 0, "{exploration:?}");
+        }
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use super::commit::Committer;
 use crate::StoreError;
 use crate::cache::BlockCache;
 use crate::compaction::Compactor;
-use crate::frame::FRAME_OVERHEAD_BYTES;
+use crate::frame::{FRAME_OVERHEAD_BYTES, MAGIC};
 use crate::io::Purpose;
 use crate::log_writer::LogWriter;
 use crate::manifest::Superblock;
@@ -84,6 +84,12 @@ impl Store {
         if !previous_cycle.data.is_empty() {
             let offset = ring.to_disk_offset(previous_cycle.offset);
             io.submit_write(offset, previous_cycle.data, Purpose::OpeningWrite);
+        }
+        // A torn frame that lacks only its magic would be completed by the first sector of the next
+        // frame, and a power loss would then revive it. So the rest of its header is erased first.
+        let header_offset = ring.to_disk_offset(index.end_link().offset) + MAGIC.len() as u64;
+        if io.round_down_to_sector(header_offset) == header_offset {
+            io.submit_write(header_offset, vec![0], Purpose::OpeningWrite);
         }
         superblock.incarnation += 1;
         io.submit_write(0, superblock.encode(), Purpose::OpeningWrite);

@@ -76,6 +76,10 @@ impl<'a> Reference<'a> {
         }
     }
 
+    pub fn has_store(&self) -> bool {
+        self.flushed.is_ok()
+    }
+
     pub fn recovery_count(&self) -> u64 {
         self.recovery_count.load(Ordering::Relaxed)
     }

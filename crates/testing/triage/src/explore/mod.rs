@@ -5,6 +5,7 @@
 //! and the options, not on the number of threads.
 
 mod check;
+mod corruption;
 mod recovery;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ use serde::Serialize;
 
 use crate::explore::check::Reference;
 pub use crate::explore::check::Violation;
+pub use crate::explore::corruption::list_corrupted_crashes;
 pub use crate::explore::recovery::RecoveredState;
 
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +33,10 @@ pub struct Exploration {
     pub pending_write_count: u64,
     pub explored_state_count: u64,
     pub is_exhaustive: bool,
+    /// Whether the disk holds a store that opens if all pending writes are lost.
+    pub has_store: bool,
+    /// The history shows injected corruption on this disk, so no state was explored.
+    pub is_corrupted: bool,
     /// Includes the recoveries after a second power loss.
     pub recovery_count: u64,
     /// The distinct results of the states without a violation.
@@ -81,6 +87,7 @@ pub fn explore_crash(crash: &Crash, options: ExploreOptions) -> Exploration {
         pending_write_count: crash.summary.pending_write_count,
         explored_state_count,
         is_exhaustive,
+        has_store: reference.has_store(),
         recovery_count: reference.recovery_count(),
         ..Exploration::default()
     };
