@@ -404,7 +404,10 @@ fn reduced_rename_storm_campaign_passes() {
 fn reduced_flush_window_campaign_passes_and_replays() {
     let mut campaign = read_reduced_campaign("flush-window");
     campaign.cluster.shards = 3;
-    campaign.faults.iter_mut().for_each(|fault| fault.pending_writes = Some(200));
+    for fault in &mut campaign.faults {
+        let flushline_campaign::Fault::PowerLoss(loss) = &mut fault.kind else { panic!("{fault}") };
+        loss.pending_writes = Some(200);
+    }
     (campaign.require.pending_writes, campaign.require.pending_overwrites) = (Some(200), Some(20));
     let mut run = TestRun::start(Some(&campaign.to_toml()), "");
     let crash_count = run.wait_for_report(0).crashes.len();

@@ -1,9 +1,8 @@
 use std::hash::{BuildHasher, RandomState};
 use std::str::FromStr;
 
-use flushline_campaign::ActionResult;
+use flushline_campaign::{Action, ActionResult, FaultCommand, FaultScope};
 use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId};
-use flushline_scenario::Fault;
 use flushline_testbed::Testbed;
 
 use super::cluster::{OperatorOptions, classify_error};
@@ -30,7 +29,7 @@ pub struct Arguments {
     #[arg(long, value_name = "leader|all|INDEX", global = true)]
     replica: Option<Selector>,
     #[command(subcommand)]
-    fault: Fault,
+    fault: FaultCommand,
 }
 
 #[derive(Clone, Copy)]
@@ -67,17 +66,24 @@ impl Arguments {
         let operator = self.options.create_operator(&deployment);
         let replicas = match selector {
             Selector::Index(index) => vec![ReplicaId { shard, index }],
-            Selector::Leader if !self.fault.is_recovery() => vec![operator.wait_for_leader(shard)?],
+            Selector::Leader if !self.fault.ends_fault() => vec![operator.wait_for_leader(shard)?],
             _ => deployment.config().cluster.list_shard_replicas(shard).collect(),
         };
         replicas.iter().try_for_each(|&replica| deployment.check_replica(replica))?;
+        let cluster = deployment.config().cluster;
+        self.fault.validate(cluster).map_err(reject_input)?;
+        let scope =
+            FaultScope { cluster, targets: &replicas, seed: RandomState::new().hash_one(()) };
         let mut rules = Vec::new();
         let _rules_lock;
-        if self.fault.is_network_fault() {
+        if self.fault.changes_network(scope) {
             _rules_lock = deployment.lock_network_rules()?;
             rules = deployment.fetch_network_rules()?;
         }
-        for action in self.fault.build_actions(&replicas, rules, RandomState::new().hash_one(())) {
+        let mut actions = self.fault.build_actions(scope, rules);
+        // Only the load of a campaign or a scenario has clocks to skew.
+        actions.retain(|action| !matches!(action, Action::SkewClientClocks { .. }));
+        for action in actions {
             let outcome = deployment.apply_action(&action)?;
             let targets = if action.replicas().is_empty() { &replicas } else { action.replicas() };
             let targets = targets.iter().map(ReplicaId::to_string).collect::<Vec<_>>().join(", ");

@@ -87,6 +87,8 @@ impl EndpointSet {
 /// What happens to messages in one direction. The default matches all of them and has no effect.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NetworkRule {
+    /// The same for all rules of one fault, which must be adjacent in a list.
+    pub id: u64,
     pub from: EndpointSet,
     pub to: EndpointSet,
     /// 100 is a partition.
@@ -111,7 +113,8 @@ pub enum Delivery {
 
 #[derive(Debug)]
 pub struct NetworkFilter {
-    rules: Vec<NetworkRule>,
+    /// Each with the number of messages to which it has applied.
+    rules: Vec<(NetworkRule, u64)>,
     random: Random,
     /// The latest requests whose replies some rule selects by operation.
     tracked_requests: VecDeque<(RequestId, &'static str)>,
@@ -122,12 +125,18 @@ impl NetworkFilter {
         Self { rules: Vec::new(), random: Random::new(seed), tracked_requests: VecDeque::new() }
     }
 
+    /// A rule that was already set keeps its count of messages.
     pub fn set_rules(&mut self, rules: Vec<NetworkRule>) {
-        self.rules = rules;
+        let keep_count = |rule| {
+            let previous = self.rules.iter().find(|(previous, _)| *previous == rule);
+            (rule, previous.map_or(0, |&(_, message_count)| message_count))
+        };
+        self.rules = rules.into_iter().map(keep_count).collect();
     }
 
-    /// Applies the first matching rule. A driver calls this once per message: at the sending
-    /// replica, or at the receiving replica for a message from a client.
+    /// Applies the first matching rule of each fault, so that no fault masks another. A driver calls
+    /// this once per message: at the sending replica, or at the receiving replica for a message from
+    /// a client.
     pub fn filter_message(
         &mut self,
         from: Endpoint,
@@ -135,20 +144,30 @@ impl NetworkFilter {
         message: MessageRef<'_>,
     ) -> Delivery {
         self.track_request(message);
-        let is_match = |rule: &NetworkRule| {
-            rule.max_message_count != Some(0)
+        let (mut applied_id, mut is_duplicated, mut max_delay) = (None, false, Duration::ZERO);
+        for index in 0..self.rules.len() {
+            let (rule, message_count) = &self.rules[index];
+            let is_match = applied_id != Some(rule.id)
+                && rule.max_message_count.is_none_or(|limit| *message_count < limit.into())
                 && rule.from.contains(from)
                 && rule.to.contains(to)
-                && rule.message_type.as_ref().is_none_or(|name| self.has_type(message, name))
-        };
-        let Some(index) = self.rules.iter().position(is_match) else { return Delivery::Immediate };
-        let (rule, random) = (&mut self.rules[index], &mut self.random);
-        rule.max_message_count = rule.max_message_count.map(|count| count - 1);
-        if random.sample_below(100) < rule.loss_percent.into() {
-            return Delivery::Dropped;
+                && rule.message_type.as_ref().is_none_or(|name| self.has_type(message, name));
+            if !is_match {
+                continue;
+            }
+            let (rule, message_count) = &mut self.rules[index];
+            *message_count += 1;
+            if self.random.sample_below(100) < rule.loss_percent.into() {
+                return Delivery::Dropped;
+            }
+            is_duplicated |= self.random.sample_below(100) < rule.duplicate_percent.into();
+            max_delay += rule.max_delay;
+            applied_id = Some(rule.id);
         }
-        let is_duplicated = random.sample_below(100) < rule.duplicate_percent.into();
-        let mut sample_delay = || rule.max_delay.mul_f64(random.sample_fraction());
+        if applied_id.is_none() {
+            return Delivery::Immediate;
+        }
+        let mut sample_delay = || max_delay.mul_f64(self.random.sample_fraction());
         match sample_delay() {
             delay if is_duplicated => Delivery::Duplicated(delay, sample_delay()),
             Duration::ZERO => Delivery::Immediate,
@@ -158,7 +177,7 @@ impl NetworkFilter {
 
     fn track_request(&mut self, message: MessageRef<'_>) {
         let MessageRef::Client(ClientMessage::Request(request)) = message else { return };
-        let mut names = self.rules.iter().filter_map(|rule| rule.message_type.as_ref());
+        let mut names = self.rules.iter().filter_map(|(rule, _)| rule.message_type.as_ref());
         if names.any(|name| name.strip_suffix(REPLY_SUFFIX) == Some(message.type_name())) {
             self.tracked_requests.push_front((request.id, message.type_name()));
             self.tracked_requests.truncate(MAX_TRACKED_REQUESTS);

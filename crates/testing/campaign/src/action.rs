@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use flushline_disk::Strategy;
+use flushline_drive::DriveFault;
 use flushline_faults::{ActionKind, CrashPoint};
 use flushline_history::HarnessEvent;
-use flushline_protocol::{NetworkRule, ReplicaId, ReplicaIndex, ReplicaStatus, ShardId};
+use flushline_protocol::{
+    AdminRequest, NetworkRule, ReplicaId, ReplicaIndex, ReplicaStatus, ServerFault, ShardId,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -85,7 +88,96 @@ pub enum Action {
     },
 }
 
+/// What an action needs to know of a replica's machine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProcessState {
+    /// The process executes, although it may be frozen.
+    Running,
+    Paused,
+    /// The machine has power but no process.
+    Stopped,
+    PoweredOff,
+}
+
 impl Action {
+    pub fn build_restart(replica: ReplicaId) -> Self {
+        Self::PowerOn { replica, disk: DiskContent::Same, crash_points: Vec::new() }
+    }
+
+    /// Every driver skips an action on replicas unless this holds for the state of one of them.
+    pub fn is_applicable(&self, state: ProcessState) -> bool {
+        use ProcessState::*;
+        match self {
+            Self::PowerOn { .. } => matches!(state, Stopped | PoweredOff),
+            Self::Kill(_) => matches!(state, Running | Paused),
+            Self::Pause(_) => state == Running,
+            Self::Resume(_) => state == Paused,
+            // These concern the medium, which needs no power.
+            Self::CorruptBlock { .. } | Self::SaveDisk(_) => true,
+            _ if self.to_admin_request().is_some() => state == Running,
+            _ => state != PoweredOff,
+        }
+    }
+
+    /// Returns what to apply to the replica's drive, if the action concerns only the drive.
+    pub fn to_drive_fault(&self) -> Option<DriveFault> {
+        Some(match *self {
+            Self::StallFlush(_) => DriveFault::StallFlushes,
+            Self::ResumeFlush(_) => DriveFault::ResumeFlushes,
+            Self::FailFlush(_) => DriveFault::FailNextFlush,
+            Self::SetDiskFull { is_full, .. } => DriveFault::SetFull(is_full),
+            Self::CorruptBlock { seed, .. } => DriveFault::CorruptSector { seed },
+            Self::SaveDisk(_) => DriveFault::SaveImage,
+            _ => return None,
+        })
+    }
+
+    /// Returns what to send to the replica, if its process executes the action.
+    pub fn to_admin_request(&self) -> Option<AdminRequest> {
+        Some(AdminRequest::InjectFault(match self.clone() {
+            Self::Freeze(_) => ServerFault::Freeze,
+            Self::Thaw(_) => ServerFault::Thaw,
+            Self::ArmCrashPoints { crash_points, participant: None, .. } => {
+                ServerFault::ArmCrashPoints(crash_points)
+            }
+            Self::ArmCrashPoints { crash_points, participant: Some(participant), .. } => {
+                ServerFault::ArmTransactionCrashPoints { crash_points, participant }
+            }
+            Self::JumpClock { forward, .. } => ServerFault::JumpClock(forward),
+            Self::TransferLeadership { to, .. } => {
+                return Some(AdminRequest::TransferLeadership { to });
+            }
+            _ => return None,
+        }))
+    }
+
+    /// Returns the actions that end the effect of this one, in the order in which they must run.
+    pub fn list_undo_actions(&self) -> Vec<Self> {
+        match *self {
+            Self::PowerOff { .. } | Self::Kill(_) => {
+                self.replicas().iter().copied().map(Self::build_restart).collect()
+            }
+            Self::ArmCrashPoints { replica, ref crash_points, .. }
+            | Self::PowerOn { replica, ref crash_points, .. }
+                if !crash_points.is_empty() =>
+            {
+                vec![
+                    Self::ArmCrashPoints { replica, crash_points: Vec::new(), participant: None },
+                    Self::Thaw(replica),
+                ]
+            }
+            Self::Pause(replica) => vec![Self::Resume(replica)],
+            Self::Freeze(replica) => vec![Self::Thaw(replica)],
+            Self::StallFlush(replica) => vec![Self::ResumeFlush(replica)],
+            Self::SetDiskFull { replica, is_full: true } => {
+                vec![Self::SetDiskFull { replica, is_full: false }]
+            }
+            Self::SetNetworkRules(_) => vec![Self::SetNetworkRules(Vec::new())],
+            Self::SkewClientClocks { .. } => vec![Self::SkewClientClocks { offset_ms: 0 }],
+            _ => Vec::new(),
+        }
+    }
+
     /// Returns the history events that record this action.
     pub fn to_events(&self, fault_id: u32) -> impl Iterator<Item = HarnessEvent> {
         let to_event = move |&replica| {
@@ -163,13 +255,13 @@ pub enum Trigger {
 }
 
 /// The disk with which a replica returns.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum DiskContent {
     #[default]
     Same,
     Empty,
-    /// The image at the last `SaveDisk`, or else the one with which the run began.
+    /// The image at the last `save-disk`, or else the initial one
     Old,
 }
 

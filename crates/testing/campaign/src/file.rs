@@ -10,7 +10,7 @@ use serde_path_to_error::Segment;
 use toml::de::{DeTable, DeValue};
 use toml::{Table, Value};
 
-use crate::Campaign;
+use crate::{Campaign, FaultConfig};
 
 /// Invalid input. `location` is `FILE:LINE`, a file name or a `--set` argument.
 #[derive(Debug, thiserror::Error)]
@@ -135,6 +135,12 @@ fn build_campaign(mut root: Value, overrides: &[Override]) -> Result<Campaign, C
 }
 
 fn deserialize_campaign(root: Value) -> Result<Campaign, ConfigError> {
+    let entries = root.get("faults").and_then(Value::as_array).into_iter().flatten();
+    for (index, entry) in entries.enumerate() {
+        if let Some(error) = entry.as_table().and_then(find_invalid_fault_key) {
+            return Err(ConfigError { key: format!("faults.{index}.{}", error.key), ..error });
+        }
+    }
     let campaign: Campaign = serde_path_to_error::deserialize(root).map_err(|error| {
         let segments = error.path().iter().map(|segment| match segment {
             Segment::Seq { index } => index.to_string(),
@@ -145,6 +151,31 @@ fn deserialize_campaign(root: Value) -> Result<Campaign, ConfigError> {
     })?;
     campaign.validate()?;
     Ok(campaign)
+}
+
+/// Serde reports no path inside a flattened enum, so this finds the key without which the error of a
+/// `[[faults]]` entry changes.
+fn find_invalid_fault_key(entry: &Table) -> Option<ConfigError> {
+    let get_error =
+        |entry: Table| Some(entry.try_into::<FaultConfig>().err()?.message().to_owned());
+    let message = get_error(entry.clone())?;
+    let mut remainder = entry.clone();
+    let keys = entry.keys().map(String::as_str).filter(|&key| key != "kind").chain(["kind"]);
+    let key = keys.into_iter().find(|&key| {
+        remainder.remove(key);
+        get_error(remainder.clone()).as_ref() != Some(&message)
+    })?;
+    // Unlike TOML, JSON lists the keys that are not set.
+    let minimal_entry = Table::from_iter([("kind".to_owned(), entry.get("kind")?.clone())]);
+    let fields = minimal_entry.try_into::<FaultConfig>().map(|fault| serde_json::json!(fault));
+    let message = match fields {
+        Ok(serde_json::Value::Object(fields)) if !fields.contains_key(key) => {
+            let accepted: Vec<_> = fields.keys().map(String::as_str).collect();
+            format!("kind {} accepts only {}", entry["kind"], accepted.join(", "))
+        }
+        _ => replace_type_name(&message),
+    };
+    Some(ConfigError { key: key.to_owned(), message })
 }
 
 /// Replaces the Rust type at the end of a serde message with the values that it accepts.

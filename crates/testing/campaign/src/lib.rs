@@ -4,7 +4,7 @@ mod action;
 mod config;
 mod fault;
 mod file;
-mod idle;
+mod health;
 mod report;
 mod scheduler;
 
@@ -12,6 +12,6 @@ pub use action::*;
 pub use config::*;
 pub use fault::*;
 pub use file::{CampaignError, Override};
-pub use idle::*;
+pub use health::*;
 pub use report::*;
 pub use scheduler::*;

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use flushline_campaign::{Campaign, CampaignError, Override, Target};
+use flushline_campaign::{
+    Action, Campaign, CampaignError, FaultCommand, FaultScope, Override, Target,
+};
 
 const NIGHTLY: &str = include_str!("../../../../campaigns/nightly.toml");
 
@@ -58,9 +60,11 @@ fn errors_name_the_line_the_key_and_the_accepted_values() {
 #[test]
 fn fault_errors_point_at_their_own_entry() {
     for (entry, expected_start, expected_part) in [
-        ("kind = 'fire'", "test.toml:4: faults.1.kind:", "`power-loss`, `kill`"),
+        ("kind = 'fire'", "test.toml:4: faults.1.kind:", "`kill`, `pause`"),
         ("count = 1", "test.toml:3: faults.1:", "missing field `kind`"),
         ("kind = 'pause'\nfreeze_s = 1", "test.toml:5: faults.1.freeze_s:", "duration_s"),
+        ("kind = 'lossy-network'\npeers = 'x'", "test.toml:5: faults.1.peers:", "one-replica"),
+        ("kind = 'lossy-network'\nloss = 1", "test.toml:5: faults.1.loss:", "loss_percent"),
         ("kind = 'kill'\nshards = [3]", "test.toml:5: faults.1.shards:", "0 to 2"),
         ("kind = 'kill'\ntarget = 'servers'", "test.toml:3: faults.1.servers_percent", "servers"),
         ("kind = 'power-loss'\ncrash_point = 'x'", "test.toml:5: faults.1.crash", "grant.saved"),
@@ -98,4 +102,43 @@ fn seeds_cover_the_varied_values_unless_overridden() {
     };
     assert_eq!(list_replica_counts(&[]), [1, 3, 5].into());
     assert_eq!(list_replica_counts(&["cluster.replicas=5"]), [5].into());
+}
+
+#[test]
+fn campaign_entry_and_command_line_mean_the_same_fault() {
+    #[derive(clap::Parser)]
+    struct Line {
+        #[command(subcommand)]
+        command: FaultCommand,
+    }
+    let scope = FaultScope { cluster: Default::default(), targets: &[Default::default()], seed: 1 };
+    for (keys, line) in [
+        ("'power-loss', strategy = 'lose-all'", "power-off --strategy lose-all"),
+        ("'power-off', pending_writes = 3", "power-loss --pending-writes 3"),
+        ("'stall-flush'", "flush-stall"),
+        ("'disk-full'", "fill-disk"),
+        ("'fail-flush'", "flush-failure"),
+        ("'freeze', crash_point = 'log.*'", "freeze --at log.*"),
+        ("'clock-jump', jump_s = 2", "clock-jump --jump-s 2"),
+        ("'partition'", "partition"),
+        ("'partition', peers = 'all', direction = 'outbound'", "partition --clients --one-way"),
+        ("'partition', within_shard = true", "partition --peers own-shard"),
+        ("'partition', peers = 'own-shard'", "partition --within-shard"),
+        ("'lossy-network', affects_clients = false", "lossy-network --peers-only"),
+        ("'drop', message_types = ['vote'], message_count = 2", "drop vote --count 2"),
+    ] {
+        let campaign = parse_campaign(&format!("faults = [{{ kind = {keys} }}]"), &[]).unwrap();
+        let parsed =
+            <Line as clap::Parser>::try_parse_from(["fault"].into_iter().chain(line.split(' ')));
+        let commands =
+            [FaultCommand::Start(campaign.faults[0].kind.clone()), parsed.unwrap().command];
+        let [expected, actual] = commands.map(|command| {
+            let mut actions = command.build_actions(scope, Vec::new());
+            if let Action::SetNetworkRules(rules) = &mut actions[0] {
+                rules.iter_mut().for_each(|rule| rule.id = 0);
+            }
+            actions
+        });
+        assert_eq!(actual, expected, "{line}");
+    }
 }

@@ -6,7 +6,6 @@
 mod case;
 mod driver;
 mod expansion;
-mod fault;
 mod interpreter;
 mod outcome;
 mod run;
@@ -14,5 +13,4 @@ mod statement;
 mod target;
 
 pub use case::{Case, ScenarioError, parse_cases, read_cases};
-pub use fault::Fault;
 pub use run::{DriverKind, RunOptions, run_case, simulate_case};

@@ -4,11 +4,10 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::{Command, Subcommand};
-use flushline_campaign::ClusterConfig;
+use flushline_campaign::{ClusterConfig, CrashPointPattern, FaultCommand};
 use flushline_protocol::{Name, parse_mode};
 
 use crate::expansion::is_name_character;
-use crate::fault::{CrashPointPattern, Fault};
 use crate::outcome::Expectation;
 use crate::target::{Target, is_target, parse_targets};
 
@@ -42,7 +41,7 @@ pub enum ClusterCommand {
 #[derive(Subcommand)]
 pub enum ReplicaCommand {
     #[command(flatten)]
-    Fault(Fault),
+    Fault(FaultCommand),
     Lead,
     #[command(subcommand)]
     Wait(Condition),
@@ -239,6 +238,9 @@ impl StatementParser {
         if is_target(subject) {
             let targets = parse_targets(subject, cluster)?;
             let command = parse_command(&mut self.replicas, &words)?;
+            if let ReplicaCommand::Fault(fault) = &command {
+                fault.validate(cluster)?;
+            }
             if is_optional && matches!(command, ReplicaCommand::Wait(_)) {
                 return Err("`try` does not apply to `wait`".to_owned());
             }

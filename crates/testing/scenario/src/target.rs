@@ -24,20 +24,18 @@ pub enum Role {
     Leader,
     Follower,
     Followers,
-    /// The leader and as many followers as make a majority.
+    /// The leader and the most advanced followers that complete a majority.
     Quorum,
 }
 
 impl Role {
-    pub fn select_replicas(self, leader: ReplicaId, cluster: ClusterConfig) -> Vec<ReplicaId> {
-        let followers = cluster.list_shard_replicas(leader.shard).filter(|&it| it != leader);
+    /// `followers` starts with the most advanced one.
+    pub fn select_replicas(self, leader: ReplicaId, followers: &[ReplicaId]) -> Vec<ReplicaId> {
         match self {
             Self::Leader => vec![leader],
-            Self::Follower => followers.take(1).collect(),
-            Self::Followers => followers.collect(),
-            Self::Quorum => {
-                [leader].into_iter().chain(followers.take((cluster.replicas / 2).into())).collect()
-            }
+            Self::Follower => Vec::from_iter(followers.iter().copied().min()),
+            Self::Followers => followers.to_vec(),
+            Self::Quorum => [&[leader], &followers[..followers.len() / 2]].concat(),
         }
     }
 }

@@ -10,7 +10,7 @@ use flushline_random::Random;
 use super::monitor::{ClusterMonitor, ShardMonitor};
 use super::plan::{Step, plan_cancellation};
 use super::{FaultRecord, QueuedFault, SchedulerOutput};
-use crate::{Action, ActionId, ActionResult, DiskContent, Trigger};
+use crate::{Action, ActionId, ActionResult, Trigger};
 
 /// How long a fault waits for a successor, or for the load to cause a mutation or a flush.
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -227,12 +227,11 @@ impl RunningFault {
                 }
             }
             Step::Sleep(duration) => self.wait = Some(Wait::Time(now + duration)),
-            Step::SetNetworkRules(rules) => {
+            Step::SetNetworkRules(mut rules) => {
+                rules.iter_mut().for_each(|rule| rule.id = self.record.id.into());
                 context.network_rules.insert(self.record.id, rules);
                 context.network_rules.retain(|_, rules| !rules.is_empty());
-                let mut rules: Vec<_> = context.network_rules.values().flatten().cloned().collect();
-                // The first matching rule applies, and a lossy link must not bridge a partition.
-                rules.sort_by_key(|rule| std::cmp::Reverse(rule.loss_percent));
+                let rules = context.network_rules.values().flatten().cloned().collect();
                 self.apply_action(Action::SetNetworkRules(rules), context);
             }
             Step::PowerOffSuccessor(shard) => {
@@ -242,7 +241,7 @@ impl RunningFault {
             Step::PowerOnStopped => {
                 let shards = self.terms.keys().map(|&shard| context.monitor.get_shard(shard));
                 let stopped = shards.flat_map(|shard| &shard.replicas).filter(|it| it.is_held_down);
-                let actions = stopped.map(|replica| build_restart(replica.id)).collect();
+                let actions = stopped.map(|replica| Action::build_restart(replica.id)).collect();
                 self.steps.push_front(Step::Apply(actions));
             }
             Step::TransferLeadership(replica) => {
@@ -304,7 +303,7 @@ impl RunningFault {
                     let action = Action::PowerOff {
                         replicas: vec![successor],
                         trigger: Trigger::Now,
-                        strategy: self.queued.config.strategy,
+                        strategy: self.queued.config.get_power_loss().strategy,
                         seed: context.random.next_u64(),
                     };
                     self.apply_action(action, context);
@@ -324,8 +323,4 @@ impl RunningFault {
         let id = context.emit_action(self.record.id, action.clone());
         self.outstanding_actions.insert(id, action);
     }
-}
-
-pub(super) fn build_restart(replica: ReplicaId) -> Action {
-    Action::PowerOn { replica, disk: DiskContent::Same, crash_points: Vec::new() }
 }

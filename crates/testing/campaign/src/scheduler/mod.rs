@@ -22,7 +22,7 @@ use flushline_random::{Random, derive_seed};
 use flushline_workload::sum_phase_durations;
 use serde::{Deserialize, Serialize};
 
-use self::interpreter::{Context, RunningFault, build_restart};
+use self::interpreter::{Context, RunningFault};
 use self::monitor::{ClusterMonitor, ShardMonitor};
 use self::outages::OutageTracker;
 use self::plan::Planner;
@@ -310,7 +310,16 @@ impl Scheduler {
         outputs.push_back(SchedulerOutput::Record(event));
 
         let duration = Duration::from_secs_f64(fault.duration_s.unwrap_or(self.config.power_off_s));
-        let planner = Planner { fault, targets, duration, now, monitor, random, steps: [].into() };
+        let planner = Planner {
+            fault,
+            cluster: self.cluster,
+            targets,
+            duration,
+            now,
+            monitor,
+            random,
+            steps: [].into(),
+        };
         let mut steps = planner.plan_fault();
         if self.config.restore_leaders && !fault.is_background() {
             steps.push_back(plan::Step::RestoreLeaders);
@@ -350,7 +359,7 @@ impl Scheduler {
         for replica in self.cluster.list_replicas() {
             let monitor = self.context.monitor.get_replica(replica);
             if monitor.restart_time.is_some_and(|time| time <= self.now) && !monitor.is_held_down {
-                self.context.emit_action(0, build_restart(replica));
+                self.context.emit_action(0, Action::build_restart(replica));
             }
         }
     }

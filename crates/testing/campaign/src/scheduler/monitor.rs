@@ -4,11 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_faults::CrashPoint;
-use flushline_protocol::{
-    LogPosition, ReplicaId, ReplicaIndex, ReplicaStatus, Role, ShardId, Term, Timestamp,
-};
+use flushline_protocol::{ReplicaId, ReplicaIndex, ReplicaStatus, ShardId, Term, Timestamp};
 
-use crate::Action;
+use crate::{Action, CatchUpTarget, rank_replicas};
 
 /// A crash point is frequent if two separate statuses within this window showed it advancing.
 const FREQUENT_POINT_WINDOW: Duration = Duration::from_secs(1);
@@ -68,9 +66,7 @@ pub(super) struct ShardMonitor {
     pub is_healthy: bool,
     /// When `is_healthy` last changed or a fault last ended.
     pub stable_since: Timestamp,
-    /// The leader's frontier when it was first seen serving after a fault. Statuses of different
-    /// replicas are not simultaneous, so under load a moving target would never be reached.
-    catch_up_target: Option<LogPosition>,
+    catch_up_target: CatchUpTarget,
 }
 
 impl ShardMonitor {
@@ -81,7 +77,7 @@ impl ShardMonitor {
             fault_count: 0,
             is_healthy: false,
             stable_since: now,
-            catch_up_target: None,
+            catch_up_target: CatchUpTarget::default(),
         }
     }
 
@@ -102,7 +98,7 @@ impl ShardMonitor {
     /// Makes the shard unhealthy until every replica has reported again.
     pub fn discard_statuses(&mut self, now: Timestamp) {
         self.replicas.iter_mut().for_each(|replica| replica.status = None);
-        self.catch_up_target = None;
+        self.catch_up_target = CatchUpTarget::default();
         self.update_health(now);
     }
 
@@ -127,10 +123,7 @@ impl ShardMonitor {
 
     /// Returns the replicas of a healthy shard: the leader, then the most advanced follower first.
     pub fn rank_replicas(&self) -> Vec<ReplicaId> {
-        let mut replicas: Vec<_> = self.list_statuses().collect();
-        replicas
-            .sort_by_key(|(_, status)| std::cmp::Reverse((status.is_serving, status.log.flushed)));
-        replicas.into_iter().map(|(id, _)| id).collect()
+        rank_replicas(self.list_statuses())
     }
 
     fn list_statuses(&self) -> impl Iterator<Item = (ReplicaId, &ReplicaStatus)> {
@@ -138,26 +131,11 @@ impl ShardMonitor {
     }
 
     fn update_health(&mut self, now: Timestamp) {
-        let is_healthy = self.check_health();
+        let statuses = self.replicas.iter().map(|replica| replica.status.as_deref());
+        let is_healthy = self.catch_up_target.is_shard_recovered(statuses);
         if is_healthy != self.is_healthy {
             (self.is_healthy, self.stable_since) = (is_healthy, now);
         }
-    }
-
-    fn check_health(&mut self) -> bool {
-        let Some((_, leader)) = self.find_leader() else { return false };
-        let (term, frontier) = (leader.log.term, leader.log.frontier);
-        let target = self.catch_up_target.filter(|target| target.term == term).unwrap_or(frontier);
-        self.catch_up_target = Some(target);
-        self.replicas.iter().all(|replica| {
-            replica.status.as_ref().is_some_and(|status| {
-                matches!(status.log.role, Role::Leader | Role::Follower)
-                    && !status.is_frozen
-                    && status.log.term == term
-                    && status.log.frontier >= target
-                    && status.log.flushed >= target.lsn
-            })
-        })
     }
 }
 

@@ -9,11 +9,13 @@ use flushline_random::Random;
 
 use super::monitor::ClusterMonitor;
 use super::target::{list_shards, select_expendable};
-use crate::{Action, Direction, DiskContent, FaultConfig, FaultKind, Target, Trigger};
+use crate::{
+    Action, ClusterConfig, Direction, DiskContent, Fault, FaultConfig, FaultScope, Target, Trigger,
+    build_link_rules,
+};
 
 /// How long a power loss without a trigger of its own waits for one pending write.
 const FIRST_WRITE_TIMEOUT: Duration = Duration::from_millis(200);
-const PENDING_WRITES_TIMEOUT: Duration = Duration::from_secs(10);
 const FREQUENT_POINT_TIMEOUT: Duration = Duration::from_millis(500);
 const RARE_POINT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -40,6 +42,7 @@ pub(super) enum Step {
 
 pub(super) struct Planner<'a> {
     pub fault: &'a FaultConfig,
+    pub cluster: ClusterConfig,
     pub targets: Vec<ReplicaId>,
     pub duration: Duration,
     pub now: Timestamp,
@@ -51,39 +54,16 @@ pub(super) struct Planner<'a> {
 impl Planner<'_> {
     pub fn plan_fault(mut self) -> VecDeque<Step> {
         match self.fault.kind {
-            FaultKind::PowerLoss | FaultKind::CorruptBlock => self.plan_power_loss(),
-            FaultKind::Kill => {
-                self.stall_flushes();
-                self.apply_to_targets(Action::Kill);
-                self.restart_after(self.duration);
-                self.resume_flushes();
+            Fault::PowerLoss(_) | Fault::CorruptBlock {} => self.plan_power_loss(),
+            Fault::DeposedLeader { affects_clients } => {
+                self.plan_deposed_leader(affects_clients == Some(true));
             }
-            FaultKind::Pause => self.plan_interval(Action::Pause, Action::Resume),
-            FaultKind::Freeze => {
-                self.stall_flushes();
-                self.freeze_targets();
-                self.sleep_and_kill_clients(self.duration);
-                self.apply_to_targets(Action::Thaw);
-                self.resume_flushes();
-            }
-            FaultKind::FlushStall => self.plan_interval(Action::StallFlush, Action::ResumeFlush),
-            FaultKind::FlushFailure => {
-                self.apply_to_targets(Action::FailFlush);
-                self.steps.push_back(Step::WaitForFlushFailures);
-                self.add_sleep(self.duration);
-            }
-            FaultKind::DiskFull => self.plan_interval(
-                |replica| Action::SetDiskFull { replica, is_full: true },
-                |replica| Action::SetDiskFull { replica, is_full: false },
-            ),
-            FaultKind::Partition | FaultKind::LossyNetwork => self.plan_network_fault(),
-            FaultKind::DeposedLeader => self.plan_deposed_leader(),
-            FaultKind::ClockJump => self.plan_clock_jump(),
-            FaultKind::ClientDeath => self.kill_clients(self.fault.killed_clients.or(Some(1))),
-            FaultKind::TransferLeadership => {
+            Fault::ClientDeath {} => self.kill_clients(self.fault.killed_clients.or(Some(1))),
+            Fault::TransferLeadership {} => {
                 self.steps.extend(self.targets.iter().copied().map(Step::TransferLeadership));
             }
-            FaultKind::RollingRestart | FaultKind::ReplaceReplica => self.plan_restarts(),
+            Fault::RollingRestart {} | Fault::ReplaceReplica {} => self.plan_restarts(),
+            _ => self.plan_interval(),
         }
         self.steps.push_back(Step::WaitForRecovery);
         self.steps
@@ -91,7 +71,7 @@ impl Planner<'_> {
 
     fn plan_restarts(&mut self) {
         for replica in self.targets.clone() {
-            let is_erased = self.fault.kind == FaultKind::ReplaceReplica
+            let is_erased = self.fault.kind == Fault::ReplaceReplica {}
                 && !select_expendable(&[replica], self.monitor).is_empty();
             let disk = if is_erased { DiskContent::Empty } else { DiskContent::Same };
             self.steps.push_back(Step::TransferLeadership(replica));
@@ -102,42 +82,35 @@ impl Planner<'_> {
         }
     }
 
-    fn plan_interval(&mut self, start: fn(ReplicaId) -> Action, end: fn(ReplicaId) -> Action) {
-        self.apply_to_targets(start);
-        self.sleep_and_kill_clients(self.duration);
-        self.apply_to_targets(end);
-    }
+    /// Starts the fault, and ends it after its duration.
+    fn plan_interval(&mut self) {
+        let (cluster, seed) = (self.cluster, self.random.next_u64());
+        let scope = FaultScope { cluster, targets: &self.targets, seed };
+        let (actions, rules) =
+            (self.fault.kind.build_actions(scope), self.fault.kind.build_rules(scope));
+        let undo_actions: Vec<_> = actions.iter().map(Action::list_undo_actions).collect();
 
-    fn plan_network_fault(&mut self) {
-        let fault = self.fault;
-        // The targets of a partition still reach each other.
-        let (default_loss_percent, unaffected) = match fault.kind {
-            FaultKind::Partition => (100, self.targets.clone()),
-            _ => (5, Vec::new()),
-        };
-        let effect = NetworkRule {
-            loss_percent: fault.loss_percent.unwrap_or(default_loss_percent),
-            duplicate_percent: fault.duplicate_percent.unwrap_or(0),
-            max_delay: Duration::from_secs_f64(fault.max_delay_ms.unwrap_or(0.0) / 1000.0),
-            ..NetworkRule::default()
-        };
-        let peers = if fault.within_shard == Some(true) {
-            vec![EndpointSet::ShardPeers(unaffected)]
-        } else if fault.affects_clients == Some(false) {
-            vec![EndpointSet::ReplicasExcept(unaffected)]
-        } else {
-            vec![EndpointSet::ReplicasExcept(unaffected), EndpointSet::Clients]
-        };
-        let rules =
-            build_rules(&self.targets, &peers, fault.direction.unwrap_or_default(), &effect);
-        self.steps.push_back(Step::SetNetworkRules(rules));
-        self.add_sleep(self.duration);
-        self.steps.push_back(Step::SetNetworkRules(Vec::new()));
+        self.stall_flushes();
+        self.steps.push_back(Step::Apply(actions));
+        self.steps.extend(rules.clone().map(Step::SetNetworkRules));
+        self.apply_to_stalled_peers(Action::ResumeFlush);
+        if matches!(self.fault.kind, Fault::FlushFailure { .. }) {
+            self.steps.push_back(Step::WaitForFlushFailures);
+        }
+        self.sleep_and_kill_clients(self.duration);
+        self.steps.extend(rules.map(|_| Step::SetNetworkRules(Vec::new())));
+        for index in 0..undo_actions.iter().map(Vec::len).max().unwrap_or(0) {
+            let actions = undo_actions.iter().filter_map(|sequence| sequence.get(index).cloned());
+            self.steps.push_back(Step::Apply(actions.collect()));
+        }
+        if self.fault.flush_stall_s.is_some() {
+            self.apply_to_targets(Action::ResumeFlush);
+        }
     }
 
     /// The hardest case for a deciding shard: its previous leader still acts as one, when a
     /// participant that missed the successor's decisions repeats its votes to every replica.
-    fn plan_deposed_leader(&mut self) {
+    fn plan_deposed_leader(&mut self, affects_clients: bool) {
         let mut leaders = [self.targets[0], self.targets[self.targets.len() / 2]];
         leaders.sort_unstable();
         let [participant, decider] = leaders;
@@ -152,10 +125,10 @@ impl Planner<'_> {
             message_type: None,
             ..lost_decisions.clone()
         };
-        let lost_client_messages = (self.fault.affects_clients == Some(true))
+        let lost_client_messages = affects_clients
             .then(|| NetworkRule { to: EndpointSet::Clients, ..lost_successor_messages.clone() });
         let isolate_decider = |peers, other_rule| {
-            let mut rules = build_rules(&[decider], &[peers], Direction::Both, &partition);
+            let mut rules = build_link_rules(&[decider], &[peers], Direction::Both, &partition);
             rules.push(other_rule);
             rules.extend(lost_client_messages.clone());
             Step::SetNetworkRules(rules)
@@ -176,22 +149,11 @@ impl Planner<'_> {
         self.steps.push_back(Step::SetNetworkRules(Vec::new()));
     }
 
-    fn plan_clock_jump(&mut self) {
-        let forward = Duration::from_secs_f64(self.fault.jump_s.unwrap_or(10.0));
-        let sign = if self.random.sample_bool(0.5) { 1 } else { -1 };
-        self.apply_to_targets(|replica| Action::JumpClock { replica, forward });
-        self.apply_action(Action::SkewClientClocks {
-            offset_ms: sign * forward.as_millis() as i64,
-        });
-        self.add_sleep(self.duration);
-        self.apply_action(Action::SkewClientClocks { offset_ms: 0 });
-    }
-
     fn plan_power_loss(&mut self) {
         if self.fault.leader_down == Some(true) {
             return self.plan_return_without_leader();
         }
-        if self.fault.disk == Some(DiskContent::Old) {
+        if self.fault.get_power_loss().disk == Some(DiskContent::Old) {
             self.apply_to_targets(Action::SaveDisk);
             self.add_sleep(self.duration);
         }
@@ -219,7 +181,7 @@ impl Planner<'_> {
         let partition = NetworkRule { loss_percent: 100, ..NetworkRule::default() };
 
         self.apply_to_targets(Action::SaveDisk);
-        let rules = build_rules(&minority, &peers, Direction::Both, &partition);
+        let rules = build_link_rules(&minority, &peers, Direction::Both, &partition);
         self.steps.push_back(Step::SetNetworkRules(rules));
         self.add_sleep(self.duration);
         self.plan_cut();
@@ -232,7 +194,7 @@ impl Planner<'_> {
     /// Powers the targets on, and destroys the data of as many as the replication tolerates.
     fn plan_damaged_return(&mut self) {
         let expendable = select_expendable(&self.targets, self.monitor);
-        let damaged_disk = self.fault.disk;
+        let damaged_disk = self.fault.get_power_loss().disk;
         self.apply_to_targets(|replica| {
             let disk = damaged_disk.filter(|_| expendable.contains(&replica)).unwrap_or_default();
             Action::PowerOn { replica, disk, crash_points: Vec::new() }
@@ -241,7 +203,8 @@ impl Planner<'_> {
 
     /// Plans everything up to and including the power loss of the targets.
     fn plan_cut(&mut self) {
-        if self.fault.kind == FaultKind::CorruptBlock {
+        let loss = self.fault.get_power_loss();
+        if matches!(self.fault.kind, Fault::CorruptBlock { .. }) {
             // Before the cut, because a drive chooses among the sectors written since power-on.
             for replica in select_expendable(&self.targets, self.monitor) {
                 let seed = self.random.next_u64();
@@ -249,23 +212,23 @@ impl Planner<'_> {
             }
         }
         self.stall_flushes();
-        if let Some(kill_s) = self.fault.kill_s {
+        if let Some(kill_s) = loss.kill_s {
             self.apply_to_targets(Action::Kill);
             self.steps.push_back(Step::PowerOnStopped);
             self.add_sleep(Duration::from_secs_f64(kill_s));
         }
-        if let Some(pattern) = &self.fault.crash_point {
-            return self.plan_cut_at_crash_point(CrashPoint::find_matches(pattern));
+        if let Some(pattern) = &loss.crash_point {
+            return self.plan_cut_at_crash_point(pattern.list_points());
         }
-        if self.fault.freeze_s.is_some() {
-            self.freeze_targets();
+        if loss.freeze_s.is_some() {
+            self.apply_to_targets(Action::Freeze);
+            self.apply_to_stalled_peers(Action::ResumeFlush);
         }
-        self.sleep_and_kill_clients(Duration::from_secs_f64(self.fault.freeze_s.unwrap_or(0.0)));
-        let trigger = match self.fault.pending_writes {
-            Some(count) => Trigger::PendingWrites { count, timeout: PENDING_WRITES_TIMEOUT },
-            None if self.fault.freeze_s.or(self.fault.kill_s).is_some() => Trigger::Now,
+        self.sleep_and_kill_clients(Duration::from_secs_f64(loss.freeze_s.unwrap_or(0.0)));
+        let trigger = loss.get_write_trigger().unwrap_or(match loss.freeze_s.or(loss.kill_s) {
+            Some(_) => Trigger::Now,
             None => Trigger::PendingWrites { count: 1, timeout: FIRST_WRITE_TIMEOUT },
-        };
+        });
         self.power_off(self.targets.clone(), trigger);
     }
 
@@ -338,7 +301,7 @@ impl Planner<'_> {
     }
 
     fn power_off(&mut self, replicas: Vec<ReplicaId>, trigger: Trigger) {
-        let (strategy, seed) = (self.fault.strategy, self.random.next_u64());
+        let (strategy, seed) = (self.fault.get_power_loss().strategy, self.random.next_u64());
         self.apply_action(Action::PowerOff { replicas, trigger, strategy, seed });
     }
 
@@ -350,23 +313,12 @@ impl Planner<'_> {
         }
     }
 
-    fn freeze_targets(&mut self) {
-        self.apply_to_targets(Action::Freeze);
-        self.apply_to_stalled_peers(Action::ResumeFlush);
-    }
-
     fn apply_to_stalled_peers(&mut self, build_action: fn(ReplicaId) -> Action) {
         if self.fault.stall_peers == Some(true) {
             let shards = list_shards(&self.targets).into_iter();
             let replicas = shards.flat_map(|shard| self.monitor.get_shard(shard).rank_replicas());
             let peers = replicas.filter(|replica| !self.targets.contains(replica));
             self.steps.push_back(Step::Apply(peers.map(build_action).collect()));
-        }
-    }
-
-    fn resume_flushes(&mut self) {
-        if self.fault.flush_stall_s.is_some() {
-            self.apply_to_targets(Action::ResumeFlush);
         }
     }
 
@@ -417,24 +369,4 @@ fn is_decision(point: CrashPoint) -> bool {
         point,
         TransactionDecisionExecuted | TransactionDecisionSaved | TransactionDecisionSent
     )
-}
-
-/// Applies `effect` to the messages between `targets` and each of `peers`.
-fn build_rules(
-    targets: &[ReplicaId],
-    peers: &[EndpointSet],
-    direction: Direction,
-    effect: &NetworkRule,
-) -> Vec<NetworkRule> {
-    let targets = EndpointSet::Replicas(targets.to_vec());
-    let mut rules = Vec::new();
-    for peer in peers {
-        if direction != Direction::Inbound {
-            rules.push(NetworkRule { from: targets.clone(), to: peer.clone(), ..effect.clone() });
-        }
-        if direction != Direction::Outbound {
-            rules.push(NetworkRule { from: peer.clone(), to: targets.clone(), ..effect.clone() });
-        }
-    }
-    rules
 }

@@ -5,12 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use flushline_campaign::{Action, ActionResult, DiskContent, is_shard_idle};
+use flushline_campaign::{
+    Action, ActionResult, CatchUpTarget, FaultScope, is_shard_idle, rank_replicas,
+};
 use flushline_checker::Rule;
 use flushline_history::HarnessEvent;
-use flushline_protocol::{
-    AdminRequest, LogPosition, NetworkRule, ReplicaId, ReplicaStatus, Role, ShardId,
-};
+use flushline_protocol::{AdminRequest, NetworkRule, ReplicaId, Role, ShardId};
 
 use super::{Interpreter, LineResult, Stop};
 use crate::driver::Driver;
@@ -28,6 +28,8 @@ pub struct Faults {
     /// The replicas with a disk fault, which explains an exit.
     damaged: BTreeSet<ReplicaId>,
     exited: BTreeSet<ReplicaId>,
+    /// By leader.
+    ranked_followers: BTreeMap<ReplicaId, Vec<ReplicaId>>,
 }
 
 impl Faults {
@@ -42,29 +44,7 @@ impl Faults {
     }
 
     fn track_action(&mut self, action: &Action) {
-        let disarm = |replica| Action::ArmCrashPoints {
-            replica,
-            crash_points: Vec::new(),
-            participant: None,
-        };
-        let undo_actions = match *action {
-            Action::PowerOff { .. } | Action::Kill(_) => {
-                action.replicas().iter().copied().map(build_restart).collect()
-            }
-            Action::ArmCrashPoints { replica, .. } => vec![disarm(replica), Action::Thaw(replica)],
-            Action::PowerOn { replica, ref crash_points, .. } if !crash_points.is_empty() => {
-                vec![disarm(replica), Action::Thaw(replica)]
-            }
-            Action::Pause(replica) => vec![Action::Resume(replica)],
-            Action::Freeze(replica) => vec![Action::Thaw(replica)],
-            Action::StallFlush(replica) => vec![Action::ResumeFlush(replica)],
-            Action::SetDiskFull { replica, is_full: true } => {
-                vec![Action::SetDiskFull { replica, is_full: false }]
-            }
-            Action::SetNetworkRules(_) => vec![Action::SetNetworkRules(Vec::new())],
-            _ => Vec::new(),
-        };
-        self.undo_actions.extend(undo_actions);
+        self.undo_actions.extend(action.list_undo_actions());
         match action {
             Action::SetNetworkRules(rules) => self.network_rules.clone_from(rules),
             Action::PowerOn { replica, .. } => _ = self.exited.remove(replica),
@@ -85,7 +65,7 @@ impl<D: Driver> Interpreter<'_, D> {
         description: String,
     ) -> LineResult {
         // The leader may have changed since the start of the fault that this line ends.
-        let ignores_roles = matches!(command, ReplicaCommand::Fault(fault) if fault.is_recovery());
+        let ignores_roles = matches!(command, ReplicaCommand::Fault(fault) if fault.ends_fault());
         let replicas = self.select_replicas(targets, ignores_roles)?;
         match command {
             ReplicaCommand::Wait(condition) => self.wait_for_condition(&replicas, condition),
@@ -99,7 +79,10 @@ impl<D: Driver> Interpreter<'_, D> {
                 self.start_fault(targets, description)?;
                 let rules = self.faults.network_rules.clone();
                 let mut is_applied = false;
-                for action in fault.build_actions(&replicas, rules, self.random.next_u64()) {
+                let (cluster, seed) = (self.campaign.cluster, self.random.next_u64());
+                for action in
+                    fault.build_actions(FaultScope { cluster, targets: &replicas, seed }, rules)
+                {
                     is_applied |= self.apply_action(action)? == ActionResult::Applied;
                 }
                 (is_applied || is_optional).then_some(()).ok_or_else(|| {
@@ -119,13 +102,14 @@ impl<D: Driver> Interpreter<'_, D> {
             self.apply_action(action)?;
         }
         self.faults.undo_actions.clear();
+        self.faults.ranked_followers.clear();
         let mut restarted = BTreeSet::new();
         while let Some(replica) = self.wait_for_recovery_or_exit()? {
             // The first exit may precede this line, and an armed flush failure causes one more.
             if !restarted.insert(replica) {
                 self.faults.damaged.remove(&replica);
             }
-            self.apply_action(build_restart(replica))?;
+            self.apply_action(Action::build_restart(replica))?;
         }
         while self.faults.ended_count < self.faults.started_count {
             self.faults.ended_count += 1;
@@ -159,37 +143,35 @@ impl<D: Driver> Interpreter<'_, D> {
 
     /// Returns a replica that has exited, if there is one.
     fn wait_for_recovery_or_exit(&mut self) -> LineResult<Option<ReplicaId>> {
-        let mut frontiers = BTreeMap::new();
+        let cluster = self.campaign.cluster;
+        let mut targets = vec![CatchUpTarget::default(); cluster.shards.into()];
         self.driver.discard_statuses();
         self.wait_until("every replica follows a serving leader", |this| {
             if let Some(&replica) = this.faults.exited.first() {
                 return Ok(Some(replica));
             }
-            for shard in this.campaign.cluster.list_shards() {
-                this.check_recovery(shard, frontiers.entry(shard).or_default())?;
+            for (shard, target) in cluster.list_shards().zip(&mut targets) {
+                let replicas = cluster.list_shard_replicas(shard);
+                let statuses: Vec<_> = replicas.map(|id| this.driver.get_status(id)).collect();
+                if !target.is_shard_recovered(statuses.iter().map(Option::as_ref)) {
+                    return Err(this.describe_shard(shard));
+                }
             }
             Ok(None)
         })
     }
 
-    /// Under load the frontier keeps moving, so replicas must reach `required`, which is its first
-    /// observed value in the leader's term.
-    fn check_recovery(&self, shard: ShardId, required: &mut LogPosition) -> Result<(), String> {
-        let leader = self.driver.get_status(self.find_leader(shard)?).filter(|it| it.is_serving);
-        let frontier = leader.ok_or_else(|| self.describe_shard(shard))?.log.frontier;
-        if required.term != frontier.term {
-            *required = frontier;
-        }
-        let has_caught_up = |ReplicaStatus { log, is_frozen, .. }| {
-            matches!(log.role, Role::Leader | Role::Follower)
-                && !is_frozen
-                && log.term == required.term
-                && log.frontier >= *required
-                && log.flushed >= required.lsn
-        };
-        let mut replicas = self.campaign.cluster.list_shard_replicas(shard);
-        let is_recovered = replicas.all(|it| self.driver.get_status(it).is_some_and(has_caught_up));
-        if is_recovered { Ok(()) } else { Err(self.describe_shard(shard)) }
+    /// A later line gets the same order until the next `recover`, so that it can end or continue a
+    /// fault of `quorum`.
+    fn rank_followers(&mut self, leader: ReplicaId) -> &[ReplicaId] {
+        self.faults.ranked_followers.entry(leader).or_insert_with(|| {
+            let followers = self.campaign.cluster.list_shard_replicas(leader.shard);
+            let statuses: Vec<_> = followers
+                .filter(|&replica| replica != leader)
+                .map(|replica| (replica, self.driver.get_status(replica).unwrap_or_default()))
+                .collect();
+            rank_replicas(statuses.iter().map(|(replica, status)| (*replica, status)))
+        })
     }
 
     /// Waits until one of `replicas` meets `condition`.
@@ -207,9 +189,10 @@ impl<D: Driver> Interpreter<'_, D> {
             Condition::Frozen => status.is_frozen,
             Condition::Serving => status.is_serving && !status.is_frozen,
             Condition::Exited => self.faults.exited.contains(&replica),
-            Condition::Reached { crash_point } => {
-                status.crash_point_counts.iter().any(|(point, _)| crash_point.0.contains(point))
-            }
+            Condition::Reached { crash_point } => status
+                .crash_point_counts
+                .iter()
+                .any(|(point, _)| crash_point.list_points().contains(point)),
             Condition::Waiters { count } => status.waiter_count >= *count,
             Condition::ParkedFsyncs { count } => status.parked_fsync_count >= *count,
             Condition::InDoubt { count } => status.in_doubt_count >= *count,
@@ -247,7 +230,7 @@ impl<D: Driver> Interpreter<'_, D> {
                 Selector::Role(role) if !ignores_roles => {
                     let expected = format!("s{shard} has a leader");
                     let leader = self.wait_until(expected, |this| this.find_leader(shard))?;
-                    replicas.extend(role.select_replicas(leader, cluster));
+                    replicas.extend(role.select_replicas(leader, self.rank_followers(leader)));
                 }
                 _ => replicas.extend(cluster.list_shard_replicas(shard)),
             }
@@ -295,8 +278,4 @@ impl<D: Driver> Interpreter<'_, D> {
             replicas.into_iter().map(describe_replica).collect::<String>()
         )
     }
-}
-
-fn build_restart(replica: ReplicaId) -> Action {
-    Action::PowerOn { replica, disk: DiskContent::Same, crash_points: Vec::new() }
 }

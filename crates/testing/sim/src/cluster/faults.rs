@@ -1,6 +1,8 @@
 //! Applies the scheduler's actions to simulated machines.
 
-use flushline_campaign::{Action, ActionId, ActionResult, DiskContent, Observation, Trigger};
+use flushline_campaign::{
+    Action, ActionId, ActionResult, DiskContent, Observation, ProcessState, Trigger,
+};
 use flushline_disk::Strategy;
 use flushline_drive::DriveFault;
 use flushline_faults::CrashPoint;
@@ -8,7 +10,7 @@ use flushline_protocol::{AdminRequest, ReplicaId, ServerFault};
 use flushline_random::derive_seed;
 use flushline_replica::{Input, ServerInput};
 
-use super::machine::Process;
+use super::machine::{Machine, Process};
 use super::network::Packet;
 use super::{Cluster, ClusterEvent, Event};
 
@@ -94,25 +96,14 @@ impl<T> Cluster<T> {
     }
 
     fn is_applicable(&self, action: &Action) -> bool {
-        let mut machines = action.replicas().iter().map(|&replica| self.get_machine(replica));
-        match action {
-            Action::PowerOff { .. } => {
-                machines.any(|machine| machine.drive.get_status().is_powered)
-            }
-            Action::PowerOn { .. } => machines.all(|machine| machine.process.is_none()),
-            Action::Kill(_)
-            | Action::Pause(_)
-            | Action::Resume(_)
-            | Action::Freeze(_)
-            | Action::Thaw(_)
-            | Action::ArmCrashPoints { .. }
-            | Action::JumpClock { .. }
-            | Action::TransferLeadership { .. } => {
-                machines.all(|machine| machine.process.is_some())
-            }
-            Action::KillClients { .. } | Action::SkewClientClocks { .. } => false,
-            _ => true,
-        }
+        let get_state = |&replica| match self.get_machine(replica) {
+            Machine { process: Some(process), .. } if process.is_paused => ProcessState::Paused,
+            Machine { process: Some(_), .. } => ProcessState::Running,
+            machine if machine.drive.get_status().is_powered => ProcessState::Stopped,
+            _ => ProcessState::PoweredOff,
+        };
+        matches!(action, Action::SetNetworkRules(_))
+            || action.replicas().iter().map(get_state).any(|state| action.is_applicable(state))
     }
 
     fn execute_action(&mut self, id: ActionId, fault_id: u32, action: Action) {
@@ -140,32 +131,12 @@ impl<T> Cluster<T> {
             Action::JumpClock { replica, forward } => {
                 self.inject_server_fault(replica, ServerFault::JumpClock(forward));
             }
-            Action::Freeze(replica) => self.inject_server_fault(replica, ServerFault::Freeze),
-            Action::Thaw(replica) => self.inject_server_fault(replica, ServerFault::Thaw),
-            Action::ArmCrashPoints { replica, crash_points, participant } => {
-                let fault = match participant {
-                    Some(participant) => {
-                        ServerFault::ArmTransactionCrashPoints { crash_points, participant }
-                    }
-                    None => ServerFault::ArmCrashPoints(crash_points),
-                };
-                self.inject_server_fault(replica, fault);
-            }
-            Action::TransferLeadership { leader, to } => {
-                self.send_admin_request(leader, AdminRequest::TransferLeadership { to });
-            }
-            Action::StallFlush(id) => self.inject_drive_fault(id, DriveFault::StallFlushes),
-            Action::ResumeFlush(id) => self.inject_drive_fault(id, DriveFault::ResumeFlushes),
-            Action::FailFlush(id) => self.inject_drive_fault(id, DriveFault::FailNextFlush),
-            Action::SaveDisk(id) => self.inject_drive_fault(id, DriveFault::SaveImage),
-            Action::SetDiskFull { replica, is_full } => {
-                self.inject_drive_fault(replica, DriveFault::SetFull(is_full));
-            }
-            Action::CorruptBlock { replica, seed } => {
-                self.inject_drive_fault(replica, DriveFault::CorruptSector { seed });
-            }
             Action::SetNetworkRules(rules) => self.network.filter.set_rules(rules),
-            Action::KillClients { .. } | Action::SkewClientClocks { .. } => {}
+            _ => match (action.replicas(), action.to_drive_fault(), action.to_admin_request()) {
+                (&[replica], Some(fault), _) => self.inject_drive_fault(replica, fault),
+                (&[replica], _, Some(request)) => _ = self.send_admin_request(replica, request),
+                _ => unreachable!("{action:?} is never applicable"),
+            },
         }
         self.finish_action(id, ActionResult::Applied);
     }

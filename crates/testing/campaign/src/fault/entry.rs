@@ -1,0 +1,216 @@
+//! One `[[faults]]` entry of a campaign: a [`Fault`], and where and when it occurs.
+
+use std::fmt;
+
+use flushline_dataset::{ConfigError, check_range};
+use flushline_protocol::ShardId;
+use serde::{Deserialize, Serialize};
+
+use super::{Fault, PowerLoss, check_seconds, reject_key};
+use crate::Campaign;
+use crate::config::PERCENT;
+
+const MAX_FAULT_COUNT: u32 = 1_000_000;
+/// The keys that the description of one occurrence does not list as parameters.
+const SCHEDULING_KEYS: &[&str] =
+    &["kind", "name", "target", "count", "shards", "servers_percent", "at_s", "every_s"];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "kebab-case")]
+#[strum(serialize_all = "kebab-case")]
+pub enum Target {
+    #[default]
+    Leader,
+    /// A follower; in a shard of one replica, that replica.
+    Follower,
+    /// The leader and the most advanced followers that complete a majority.
+    Quorum,
+    Shard,
+    /// All replicas of two participants of a transaction.
+    Transaction,
+    /// The leader, and its successor once that has saved a mutation.
+    LeaderThenSuccessor,
+    Cluster,
+    /// A seeded sample of `servers_percent` of all replicas.
+    Servers,
+    Machine,
+    Domain,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FaultConfig {
+    /// Takes all keys that are not listed here, and rejects the unknown ones.
+    #[serde(flatten)]
+    pub kind: Fault,
+    /// How `[require.faults]` refers to this entry.
+    pub name: Option<String>,
+    #[serde(default)]
+    pub target: Target,
+    pub count: Option<u32>,
+    /// The shards among which the target is chosen.
+    pub shards: Option<Vec<u16>>,
+    pub servers_percent: Option<f64>,
+    /// When the first occurrence is due, counted from the start of the load.
+    pub at_s: Option<f64>,
+    pub every_s: Option<f64>,
+    /// How long the fault lasts; by default `schedule.power_off_s`.
+    pub duration_s: Option<f64>,
+    /// Other faults may hit the same shards meanwhile.
+    pub background: Option<bool>,
+    /// The targets complete no flush from this long before the fault.
+    pub flush_stall_s: Option<f64>,
+    /// The targets' peers stall their flushes too, until the targets are frozen.
+    pub stall_peers: Option<bool>,
+    /// The leader is powered off when the targets return.
+    pub leader_down: Option<bool>,
+    pub killed_clients: Option<u32>,
+}
+
+impl FaultConfig {
+    pub fn occurrence_count(&self) -> u32 {
+        self.count.unwrap_or(1)
+    }
+
+    pub(crate) fn is_background(&self) -> bool {
+        self.background == Some(true)
+    }
+
+    pub(crate) fn is_candidate(&self, shard: ShardId) -> bool {
+        self.shards.as_ref().is_none_or(|shards| shards.contains(&shard.0))
+    }
+
+    /// Whether it transfers the leadership instead of making a leader fail.
+    fn is_maintenance(&self) -> bool {
+        use Fault::*;
+        matches!(self.kind, TransferLeadership {} | RollingRestart {} | ReplaceReplica {})
+    }
+
+    /// A planned transfer is no failover, and a background fault would count those of others.
+    pub(crate) fn can_cause_failover(&self) -> bool {
+        !self.is_background() && !self.is_maintenance() && self.kind != Fault::ClientDeath {}
+    }
+
+    /// The failovers without which an attempt that hits a leader is ineffective.
+    pub(crate) fn count_failovers_per_leader(&self) -> u64 {
+        match (&self.kind, self.target) {
+            (_, Target::LeaderThenSuccessor) => 2,
+            (Fault::PowerLoss(_) | Fault::Kill {}, _) => 1,
+            _ => 0,
+        }
+    }
+
+    /// Returns the parameters of the power losses that are steps of this fault.
+    pub(crate) fn get_power_loss(&self) -> PowerLoss {
+        match &self.kind {
+            Fault::PowerLoss(loss) => loss.clone(),
+            _ => PowerLoss::default(),
+        }
+    }
+
+    pub(crate) fn validate(&self, section: &str, campaign: &Campaign) -> Result<(), ConfigError> {
+        let qualify_key =
+            |error: ConfigError| ConfigError { key: format!("{section}.{}", error.key), ..error };
+        (self.kind.validate(campaign.cluster))
+            .and_then(|()| self.check_combination())
+            .and_then(|()| self.check_values(campaign))
+            .map_err(qualify_key)
+    }
+
+    /// Rejects every key that would have no effect.
+    fn check_combination(&self) -> Result<(), ConfigError> {
+        use Fault::*;
+        let Self { kind, target, .. } = self;
+        let loss = self.get_power_loss();
+        let is_sequence = self.is_maintenance() || matches!(kind, DeposedLeader { .. });
+        let is_instant = matches!(kind, ClientDeath {} | TransferLeadership {});
+        let is_freeze = matches!(kind, Freeze { .. }) || loss.freeze_s.is_some();
+        let cuts_power = matches!(kind, PowerLoss(_) | CorruptBlock {});
+        let keeps_state = matches!(
+            kind,
+            Pause {}
+                | FlushStall {}
+                | Partition(_)
+                | LossyNetwork(_)
+                | DegradeNetwork(_)
+                | Drop(_)
+                | Duplicate(_)
+                | JumpClock { .. }
+                | ClockJump { .. }
+                | ClientDeath {}
+        );
+        let other_kind = &*format!("another kind than \"{kind}\"");
+        // Each row has a key, whether it is invalid here, and what it needs.
+        let rules = [
+            ("every_s", self.every_s.is_some() && self.at_s.is_none(), "at_s"),
+            ("duration_s", self.duration_s.is_some() && is_instant, other_kind),
+            ("background", self.background.is_some() && !keeps_state, other_kind),
+            ("killed_clients", self.killed_clients.is_some() && is_sequence, other_kind),
+            (
+                "flush_stall_s",
+                self.flush_stall_s.is_some() && (is_sequence || is_instant),
+                other_kind,
+            ),
+            (
+                "stall_peers",
+                self.stall_peers.is_some() && !(is_freeze && self.flush_stall_s.is_some()),
+                "flush_stall_s before a freeze",
+            ),
+            ("leader_down", self.leader_down.is_some() && !cuts_power, other_kind),
+            (
+                "leader_down",
+                self.leader_down == Some(true)
+                    && (*target != Target::Follower || loss.crash_point.is_some()),
+                "target \"follower\" and without crash_point",
+            ),
+            (
+                "target",
+                *target == Target::LeaderThenSuccessor && !matches!(kind, PowerLoss(_)),
+                "kind \"power-loss\"",
+            ),
+            (
+                "kind",
+                matches!(kind, DeposedLeader { .. }) && *target != Target::Transaction,
+                "target \"transaction\"",
+            ),
+        ];
+        match rules.into_iter().find(|(_, is_invalid, _)| *is_invalid) {
+            Some((key, _, needed)) => reject_key(key, format!("expected only with {needed}")),
+            None => Ok(()),
+        }
+    }
+
+    fn check_values(&self, campaign: &Campaign) -> Result<(), ConfigError> {
+        check_range("count", self.occurrence_count(), 0..=MAX_FAULT_COUNT)?;
+        if self.shards.as_ref().is_some_and(Vec::is_empty) {
+            return reject_key("shards", "expected at least one shard, found an empty list");
+        }
+        for &shard in self.shards.iter().flatten() {
+            check_range("shards", shard, 0..=campaign.cluster.shards - 1)?;
+        }
+        let candidates = campaign.cluster.list_shards().filter(|&shard| self.is_candidate(shard));
+        if self.target == Target::Transaction && candidates.count() < 2 {
+            return reject_key("target", "\"transaction\" needs at least 2 shards to choose from");
+        }
+        if self.servers_percent.is_some() != (self.target == Target::Servers) {
+            return reject_key("servers_percent", "expected if and only if target is \"servers\"");
+        }
+        check_range("servers_percent", self.servers_percent.unwrap_or(0.0), PERCENT)?;
+        check_seconds("at_s", self.at_s)?;
+        check_seconds("every_s", self.every_s)?;
+        check_seconds("duration_s", self.duration_s)?;
+        check_seconds("flush_stall_s", self.flush_stall_s)?;
+        check_range("killed_clients", self.killed_clients.unwrap_or(0), 0..=campaign.load.clients)
+    }
+}
+
+impl fmt::Display for FaultConfig {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} target={}", self.kind, self.target)?;
+        let mut parameters = toml::Table::try_from(self).expect("a fault is a TOML table");
+        parameters.retain(|key, _| !SCHEDULING_KEYS.contains(&key));
+        parameters.iter().try_for_each(|(key, value)| match value.as_str() {
+            Some(text) => write!(formatter, " {key}={text}"),
+            None => write!(formatter, " {key}={value}"),
+        })
+    }
+}

@@ -1,0 +1,61 @@
+//! What the statuses of a shard's replicas say about the shard.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use flushline_protocol::{LogPosition, ReplicaId, ReplicaStatus, Role};
+
+/// Longer than any deadline of a waiter, so whatever remains afterwards has leaked.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
+
+/// Whether a shard has a leader, equal and flushed logs, and no lock or waiter. `statuses` has one
+/// element for each replica, which is `None` if the replica has not answered.
+pub fn is_shard_idle(statuses: impl Iterator<Item = Option<ReplicaStatus>>) -> bool {
+    let Some(statuses) = statuses.collect::<Option<Vec<_>>>() else { return false };
+    statuses.iter().any(|status| status.is_serving)
+        && statuses.iter().all(|status| {
+            matches!(status.log.role, Role::Leader | Role::Follower)
+                && status.log.frontier == statuses[0].log.frontier
+                && status.log.appended == status.log.frontier.lsn
+                && status.log.flushed == status.log.appended
+                && status.waiter_count + status.lock_count + status.in_doubt_count == 0
+        })
+}
+
+/// The leader's frontier when it was first seen serving in its term. Statuses of different replicas
+/// are not simultaneous, so under load they would never show that all have reached the current one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CatchUpTarget(Option<LogPosition>);
+
+impl CatchUpTarget {
+    /// Whether the shard has a serving leader with which every replica has caught up. `statuses` is
+    /// as for [`is_shard_idle`].
+    pub fn is_shard_recovered<'a>(
+        &mut self,
+        mut statuses: impl Iterator<Item = Option<&'a ReplicaStatus>> + Clone,
+    ) -> bool {
+        let leaders = statuses.clone().flatten().filter(|status| status.is_serving);
+        let Some(leader) = leaders.max_by_key(|status| status.log.term) else { return false };
+        let term = leader.log.term;
+        let target = self.0.filter(|target| target.term == term).unwrap_or(leader.log.frontier);
+        self.0 = Some(target);
+        statuses.all(|status| {
+            status.is_some_and(|status| {
+                matches!(status.log.role, Role::Leader | Role::Follower)
+                    && !status.is_frozen
+                    && status.log.term == term
+                    && status.log.frontier >= target
+                    && status.log.flushed >= target.lsn
+            })
+        })
+    }
+}
+
+/// Orders the replicas of a shard: the leader, then the followers from the most advanced one.
+pub fn rank_replicas<'a>(
+    statuses: impl Iterator<Item = (ReplicaId, &'a ReplicaStatus)>,
+) -> Vec<ReplicaId> {
+    let mut statuses: Vec<_> = statuses.collect();
+    statuses.sort_by_key(|(_, status)| Reverse((status.is_serving, status.log.flushed)));
+    statuses.into_iter().map(|(replica, _)| replica).collect()
+}
