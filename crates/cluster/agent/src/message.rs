@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flushline_faults::ProcessExit;
 use flushline_protocol::{ReplicaId, ReplicaStatus, ShardId, Timestamp, codec};
 use flushline_transport::{FileError, Topology};
 use serde::de::DeserializeOwned;
@@ -131,7 +132,7 @@ pub enum ServerObservation {
     /// The process ended by itself, or by a signal from outside.
     Exited {
         replica: ReplicaId,
-        reason: String,
+        exit: ProcessExit,
     },
 }
 

@@ -16,6 +16,7 @@ use std::sync::mpsc::{self, Sender};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use flushline_faults::{ExitCause, ProcessExit};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
@@ -136,21 +137,20 @@ impl ChildProcess {
     }
 
     /// Reaps the process if it has ended, and returns the reason.
-    pub fn poll_exit(&mut self) -> Option<String> {
+    pub fn poll_exit(&mut self) -> Option<ProcessExit> {
         let status = self.child.try_wait().expect("only this handle reaps the process")?;
         Some(self.describe_exit(status))
     }
 
-    /// The description of a panic starts with `panic`.
-    pub fn describe_exit(&self, status: ExitStatus) -> String {
+    pub fn describe_exit(&self, status: ExitStatus) -> ProcessExit {
         let log = fs::read(&self.log_path).unwrap_or_default();
         // A log that was rotated may be shorter than `log_offset`.
         let log = String::from_utf8_lossy(log.get(self.log_offset..).unwrap_or(&log));
         let is_cause = |line: &str| line.starts_with("error: ") || line.contains("panicked at");
         let lines = log.lines().skip_while(|line| !is_cause(line)).take(2);
-        let cause: String = lines.flat_map(|line| [line, " "]).collect();
-        let prefix = if is_panic(status) { "panic: " } else { "" };
-        format!("{prefix}{cause}({status}; see {})", self.log_path.display())
+        let excerpt: String = lines.flat_map(|line| [line, " "]).collect();
+        let message = format!("{excerpt}({status}; see {})", self.log_path.display());
+        ProcessExit { cause: classify_exit(status), message }
     }
 }
 
@@ -171,8 +171,18 @@ impl ExitWatch {
     }
 }
 
-pub(crate) fn is_panic(status: ExitStatus) -> bool {
-    status.code() == Some(PANIC_EXIT_CODE) || status.signal() == Some(Signal::ABORT.as_raw())
+pub(crate) fn classify_exit(status: ExitStatus) -> ExitCause {
+    let is_signal =
+        |signals: &[Signal]| signals.iter().any(|signal| status.signal() == Some(signal.as_raw()));
+    if status.code() == Some(PANIC_EXIT_CODE)
+        || is_signal(&[Signal::ABORT, Signal::SEGV, Signal::BUS, Signal::ILL])
+    {
+        ExitCause::Panic
+    } else if is_signal(&[Signal::KILL]) {
+        ExitCause::Killed
+    } else {
+        ExitCause::Error
+    }
 }
 
 /// The kernel sends the parent-death signal when the spawning thread ends, not its process.

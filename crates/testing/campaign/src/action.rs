@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flushline_disk::Strategy;
 use flushline_drive::DriveFault;
-use flushline_faults::{ActionKind, CrashPoint};
+use flushline_faults::{ActionKind, CrashPoint, ProcessExit};
 use flushline_history::HarnessEvent;
 use flushline_protocol::{
     AdminRequest, NetworkRule, ReplicaId, ReplicaIndex, ReplicaStatus, ServerFault, ShardId,
@@ -279,9 +279,8 @@ pub enum Observation {
     /// Once for each action. Actions whose results are outstanding may run concurrently.
     ActionFinished { id: ActionId, result: ActionResult },
     /// The process ended by itself, as it does after an I/O error. The scheduler restarts it if a
-    /// disk fault explains the exit, and reports a violation otherwise. Nothing explains a
-    /// `reason` that starts with `panic`.
-    Exited { replica: ReplicaId, reason: String },
+    /// disk fault explains the exit, and reports a violation otherwise.
+    Exited { replica: ReplicaId, exit: ProcessExit },
     /// With external faults only: the replica did not answer a poll.
     Unreachable { replica: ReplicaId },
     /// With external faults only: another process than before answered.

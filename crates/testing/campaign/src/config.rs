@@ -264,7 +264,8 @@ impl Campaign {
         let capacity_bytes = self.disk.capacity_bytes.unwrap_or(default_capacity);
         let preset = build_preset(capacity_bytes, self.disk.atomic_write_bytes);
         // With larger batches, the speed of the machine would decide how many writes are pending.
-        let awaits_writes = self.faults.iter().any(|fault| fault.get_power_loss().pending_writes.is_some());
+        let awaits_writes =
+            self.faults.iter().any(|fault| fault.get_power_loss().pending_writes.is_some());
         let batch_mutations = if awaits_writes { NonZeroU32::MIN } else { preset.batch_mutations };
         StoreConfig {
             log_bytes: geometry.log_bytes.unwrap_or(preset.log_bytes),

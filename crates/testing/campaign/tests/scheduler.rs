@@ -6,6 +6,7 @@ use flushline_campaign::{
     Action, ActionResult, Campaign, Observation, ScheduleReport, Scheduler, SchedulerOutput,
 };
 use flushline_checker::Rule;
+use flushline_faults::{ExitCause, ProcessExit};
 use flushline_protocol::{LogPosition, Lsn, ReplicaId, ReplicaStatus, Role, Term, Timestamp};
 
 const CAMPAIGN: &str = "
@@ -95,8 +96,8 @@ fn follower_that_never_catches_up_violates_liveness() {
 
 #[test]
 fn exit_without_a_disk_fault_violates_liveness() {
-    let report =
-        run_schedule(|replica, _| Observation::Exited { replica, reason: "exit code 4".into() });
+    let exit = ProcessExit { cause: ExitCause::Error, message: "exit code 4".into() };
+    let report = run_schedule(|replica, _| Observation::Exited { replica, exit: exit.clone() });
     let [violation] = &report.violations[..] else { panic!("{report:?}") };
     assert_eq!(violation.rule, Rule::ServerExit);
     assert_eq!(violation.message, "s0r0 exited unexpectedly: exit code 4");

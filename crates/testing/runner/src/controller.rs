@@ -324,8 +324,8 @@ impl Controller<'_, '_> {
             (Some(scheduler), observation) => {
                 scheduler.handle_observation(read_clock(), observation)
             }
-            (None, Observation::Exited { replica, reason }) => {
-                bail!("{replica} exited before the load started: {reason}")
+            (None, Observation::Exited { replica, exit }) => {
+                bail!("{replica} exited before the load started: {exit}")
             }
             (None, _) => {}
         }

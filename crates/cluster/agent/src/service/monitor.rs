@@ -66,15 +66,15 @@ impl Monitor {
         let is_expected_to_live =
             matches!(slot.status.state, ServerState::Running | ServerState::Paused);
         if is_expected_to_live
-            && let Some(reason) = slot.process.as_mut().and_then(|process| process.poll_exit())
+            && let Some(exit) = slot.process.as_mut().and_then(|process| process.poll_exit())
         {
             slot.process = None;
-            self.record_exit(&mut slot, reason.clone());
-            observe(ServerObservation::Exited { replica, reason });
+            self.record_exit(&mut slot, exit.to_string());
+            observe(ServerObservation::Exited { replica, exit });
         }
-        if let Some(reason) = slot.unreported_panic.take() {
-            slot.status.last_exit = Some(reason.clone());
-            observe(ServerObservation::Exited { replica, reason });
+        if let Some(exit) = slot.unreported_panic.take() {
+            slot.status.last_exit = Some(exit.to_string());
+            observe(ServerObservation::Exited { replica, exit });
         }
         let is_detached = context.is_detached.load(Ordering::Relaxed);
         match slot.status.state {

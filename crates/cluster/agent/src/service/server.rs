@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use flushline_faults::{ExitCause, ProcessExit};
 use flushline_protocol::ReplicaId;
 use flushline_transport::{BlockingConnection, PortReservation};
 use parking_lot::{Condvar, Mutex};
@@ -15,7 +16,7 @@ use rustix::process::Signal;
 
 use super::machine::MachineContext;
 use super::monitor::start_monitor;
-use crate::process::{ChildProcess, is_panic};
+use crate::process::{ChildProcess, classify_exit};
 use crate::{ProcessStatistics, RestartMode, ServerProcessStatus, ServerState, build_command};
 
 const DEFAULT_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,7 +37,7 @@ pub struct ProcessSlot {
     /// Changes with each action, so that a status which was read before one is not reported after it.
     pub epoch: u64,
     /// A panic that came too shortly before a kill or a power loss for the monitor to see it.
-    pub unreported_panic: Option<String>,
+    pub unreported_panic: Option<ProcessExit>,
     /// Of the processes before the current one.
     earlier_cpu_time: Duration,
 }
@@ -64,7 +65,7 @@ impl ProcessSlot {
         self.send_signal(Signal::KILL)?;
         let Some(mut process) = self.process.take() else { return Ok(()) };
         let status = process.wait()?;
-        if is_panic(status) {
+        if classify_exit(status) == ExitCause::Panic {
             self.unreported_panic = Some(process.describe_exit(status));
         }
         Ok(())

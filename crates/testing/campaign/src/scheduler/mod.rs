@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_checker::{Actor, Rule, Step, Violation};
+use flushline_faults::ExitCause;
 use flushline_history::HarnessEvent;
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use flushline_random::{Random, derive_seed};
@@ -146,24 +147,24 @@ impl Scheduler {
             Observation::Unreachable { replica } => self.handle_unreachable(now, replica),
             Observation::Restarted { replica } => self.handle_restart(now, replica),
             // A kill is an external fault, after which the agent starts the server again.
-            Observation::Exited { reason, .. }
-                if self.config.external_faults && reason.contains("SIGKILL") => {}
+            Observation::Exited { exit, .. }
+                if self.config.external_faults && exit.cause == ExitCause::Killed => {}
             Observation::ActionFinished { id, result } => {
                 for fault in &mut self.running {
                     fault.handle_result(id, result, &mut self.context);
                 }
             }
-            Observation::Exited { replica, reason } => {
+            Observation::Exited { replica, exit } => {
                 for record in self.running.iter_mut().map(|fault| &mut fault.record) {
                     record.exit_count += u64::from(record.targets.contains(&replica));
                 }
                 let monitor = self.context.monitor.get_replica_mut(replica);
-                if monitor.has_reason_to_exit() && !reason.starts_with("panic") {
+                if monitor.has_reason_to_exit() && exit.cause == ExitCause::Error {
                     monitor.has_pending_flush_failure = false;
                     monitor.restart_time = Some(now + RESTART_DELAY);
                 } else {
                     monitor.status = None;
-                    let message = format!("{replica} exited unexpectedly: {reason}");
+                    let message = format!("{replica} exited unexpectedly: {exit}");
                     self.report_violation(now, replica.shard, Rule::ServerExit, message);
                 }
                 self.context.monitor.get_shard_mut(replica.shard).discard_statuses(now);

@@ -9,6 +9,7 @@ use flushline_campaign::{
     Action, ActionResult, CatchUpTarget, FaultScope, is_shard_idle, rank_replicas,
 };
 use flushline_checker::Rule;
+use flushline_faults::{ExitCause, ProcessExit};
 use flushline_history::HarnessEvent;
 use flushline_protocol::{AdminRequest, NetworkRule, ReplicaId, Role, ShardId};
 
@@ -33,13 +34,12 @@ pub struct Faults {
 }
 
 impl Faults {
-    pub(super) fn handle_exit(&mut self, replica: ReplicaId, reason: String) -> LineResult {
+    pub(super) fn handle_exit(&mut self, replica: ReplicaId, exit: ProcessExit) -> LineResult {
         self.exited.insert(replica);
-        if self.damaged.contains(&replica) && !reason.starts_with("panic") {
+        if self.damaged.contains(&replica) && exit.cause == ExitCause::Error {
             return Ok(());
         }
-        let (expected, actual) =
-            (format!("{replica} keeps running"), format!("it exited: {reason}"));
+        let (expected, actual) = (format!("{replica} keeps running"), format!("it exited: {exit}"));
         Err(Stop::Mismatch { rule: Rule::ServerExit, expected, actual })
     }
 

@@ -235,9 +235,7 @@ impl<'a, D: Driver> Interpreter<'a, D> {
             },
             Some(Event::Observation(observation)) => match observation {
                 Observation::ActionFinished { result, .. } => self.action_result = Some(result),
-                Observation::Exited { replica, reason } => {
-                    self.faults.handle_exit(replica, reason)?
-                }
+                Observation::Exited { replica, exit } => self.faults.handle_exit(replica, exit)?,
                 _ => {}
             },
         }

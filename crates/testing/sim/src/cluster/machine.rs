@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use flushline_campaign::Observation;
 use flushline_drive::Drive;
+use flushline_faults::{ExitCause, ProcessExit};
 use flushline_history::{Event as HistoryEvent, Source};
 use flushline_protocol::{ConnectionId, InputDelay, ReplicaId, Timestamp};
 use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
@@ -105,10 +106,11 @@ impl<T> Cluster<T> {
         let completions = std::iter::from_fn(|| drive.poll_completion());
         process.inbox.extend(completions.map(|completion| (now, Input::Disk(completion).into())));
         if process.next_deadline().is_some_and(|deadline| deadline <= now) {
-            let result = catch_panic(|| process.run_iteration(now));
-            if let Err(reason) = result.and_then(|()| self.drain_outputs(replica)) {
+            let result = catch_panic(|| process.run_iteration(now))
+                .map_err(|message| ProcessExit { cause: ExitCause::Panic, message });
+            if let Err(exit) = result.and_then(|()| self.drain_outputs(replica)) {
                 self.kill_process(replica);
-                let observation = Observation::Exited { replica, reason };
+                let observation = Observation::Exited { replica, exit };
                 return self.events.push_back(ClusterEvent::Observation(observation));
             }
             self.fire_triggers(replica);
@@ -127,7 +129,7 @@ impl<T> Cluster<T> {
     }
 
     /// Ends an iteration. The error is the reason for which the process exits.
-    fn drain_outputs(&mut self, replica: ReplicaId) -> Result<(), String> {
+    fn drain_outputs(&mut self, replica: ReplicaId) -> Result<(), ProcessExit> {
         let now = self.now();
         let is_busy = self.random.sample_bool(BUSY_PROBABILITY);
         let busy_fraction = if is_busy { self.random.sample_fraction() } else { 0.0 };
@@ -159,7 +161,12 @@ impl<T> Cluster<T> {
                         HistoryEvent::Server(event),
                     );
                 }
-                Some(Output::Fatal(error)) => return Err(error.to_string()),
+                Some(Output::Fatal(error)) => {
+                    return Err(ProcessExit {
+                        cause: ExitCause::Error,
+                        message: error.to_string(),
+                    });
+                }
             }
         }
     }

@@ -134,8 +134,8 @@ impl Testbed {
                 ServerObservation::Status { replica, status } => {
                     Observation::Status { replica, status }
                 }
-                ServerObservation::Exited { replica, reason } => {
-                    Observation::Exited { replica, reason }
+                ServerObservation::Exited { replica, exit } => {
+                    Observation::Exited { replica, exit }
                 }
             });
         })?;

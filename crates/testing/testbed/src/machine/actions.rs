@@ -8,11 +8,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use flushline_agent::{
     Machine, ManagedServer, ProcessSlot, RestartMode, ServerState, fetch_status, run_in_parallel,
 };
-use flushline_campaign::{Action, ActionResult, DiskContent, Trigger};
+use flushline_campaign::{Action, ActionResult, DiskContent, ProcessState, Trigger};
 use flushline_disk::{CrashSummary, Strategy};
 use flushline_drive::DriveFault;
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, ServerFault, Timestamp};
@@ -37,7 +37,8 @@ impl TestExtension {
             (Action::SetNetworkRules(rules), _) => {
                 self.network_rules.lock().clone_from(rules);
                 run_in_parallel(machine.list_servers(), |server| {
-                    FaultTarget { extension: self, server }.send_network_rules()
+                    let target = FaultTarget { extension: self, server };
+                    target.send_network_rules(&mut target.server.slot.lock())
                 })?;
                 ActionResult::Applied
             }
@@ -59,8 +60,7 @@ impl TestExtension {
             return Ok(ActionResult::Skipped);
         }
         for &replica in replicas {
-            let fault = DriveFault::WithholdCompletions { min_pending_write_count: 0 };
-            self.get_target(machine, replica)?.apply_drive_fault(fault)?;
+            self.get_target(machine, replica)?.withhold_completions(0)?;
         }
         Ok(ActionResult::Applied)
     }
@@ -106,48 +106,21 @@ struct FaultTarget<'a> {
 
 impl FaultTarget<'_> {
     fn apply_action(&self, action: Action) -> anyhow::Result<ActionResult> {
-        match action {
-            Action::Freeze(_) => self.inject_fault(ServerFault::Freeze),
-            Action::Thaw(_) => self.inject_fault(ServerFault::Thaw),
-            Action::ArmCrashPoints { crash_points, participant: None, .. } => {
-                self.inject_fault(ServerFault::ArmCrashPoints(crash_points))
-            }
-            Action::ArmCrashPoints { crash_points, participant: Some(participant), .. } => self
-                .inject_fault(ServerFault::ArmTransactionCrashPoints { crash_points, participant }),
-            Action::JumpClock { forward, .. } => self.inject_fault(ServerFault::JumpClock(forward)),
-            Action::TransferLeadership { to, .. } => {
-                self.call_server(&AdminRequest::TransferLeadership { to })
-            }
-            Action::StallFlush(_) => self.apply_drive_fault(DriveFault::StallFlushes),
-            Action::ResumeFlush(_) => self.apply_drive_fault(DriveFault::ResumeFlushes),
-            Action::FailFlush(_) => self.apply_drive_fault(DriveFault::FailNextFlush),
-            Action::SetDiskFull { is_full, .. } => {
-                self.apply_drive_fault(DriveFault::SetFull(is_full))
-            }
-            Action::CorruptBlock { seed, .. } => {
-                self.apply_drive_fault(DriveFault::CorruptSector { seed })
-            }
-            Action::SaveDisk(_) => self.apply_drive_fault(DriveFault::SaveImage),
-            Action::PowerOn { .. } | Action::Kill(_) | Action::Pause(_) => {
-                self.apply_process_action(action)
-            }
-            Action::Resume(_) => {
-                let result = self.apply_process_action(action)?;
-                self.send_network_rules().map(|_| result)
-            }
-            Action::PowerOff { .. }
-            | Action::SetNetworkRules(_)
-            | Action::SkewClientClocks { .. }
-            | Action::KillClients { .. } => bail!("{action:?} has its own request"),
+        let (replica, slot) = (self.server.replica, &mut self.server.slot.lock());
+        let state = match slot.status.state {
+            ServerState::Running => ProcessState::Running,
+            ServerState::Paused => ProcessState::Paused,
+            ServerState::Stopped | ServerState::Exited => ProcessState::Stopped,
+            ServerState::PoweredOff => ProcessState::PoweredOff,
+        };
+        if !action.is_applicable(state) {
+            return Ok(ActionResult::Skipped);
         }
-    }
-
-    fn apply_process_action(&self, action: Action) -> anyhow::Result<ActionResult> {
-        use ServerState::{Exited, Paused, PoweredOff, Running, Stopped};
-        let mut slot = self.server.slot.lock();
-        match (action, slot.status.state) {
-            (Action::PowerOn { disk, crash_points, .. }, Stopped | PoweredOff | Exited) => {
-                let replica = self.server.replica;
+        if let Some(request) = action.to_admin_request() {
+            return self.call_server(slot, &request);
+        }
+        match action {
+            Action::PowerOn { disk, crash_points, .. } => {
                 if disk == DiskContent::Old {
                     slot.kill_process()?;
                     self.extension
@@ -157,50 +130,42 @@ impl FaultTarget<'_> {
                 self.extension.initial_crash_points.lock().insert(replica, crash_points);
                 let is_empty = disk == DiskContent::Empty;
                 let mode = if is_empty { RestartMode::EraseDisk } else { RestartMode::KeepDisk };
-                self.server.start_process(&mut slot, mode)?;
+                self.server.start_process(slot, mode)?;
             }
-            (Action::Kill(_), Running | Paused) => slot.kill_process()?,
-            (Action::Pause(_), Running) => slot.stop_process(Paused)?,
-            (Action::Resume(_), Paused) => {
+            Action::Kill(_) => slot.kill_process()?,
+            Action::Pause(_) => slot.stop_process(ServerState::Paused)?,
+            Action::Resume(_) => {
                 slot.send_signal(Signal::CONT)?;
-                slot.set_state(Running);
+                slot.set_state(ServerState::Running);
+                self.send_network_rules(slot)?;
             }
-            _ => return Ok(ActionResult::Skipped),
+            _ => {
+                let fault = action.to_drive_fault();
+                let fault = fault.with_context(|| format!("{action:?} has its own request"))?;
+                self.extension.get_drive(replica)?.apply_fault(fault)?;
+            }
         }
         Ok(ActionResult::Applied)
     }
 
-    fn apply_drive_fault(&self, fault: DriveFault) -> anyhow::Result<ActionResult> {
+    /// Returns false if the drive has no power.
+    fn withhold_completions(&self, min_pending_write_count: u64) -> anyhow::Result<bool> {
         let drive = self.extension.get_drive(self.server.replica)?;
-        let is_on_medium =
-            matches!(fault, DriveFault::CorruptSector { .. } | DriveFault::SaveImage);
-        if !is_on_medium && !drive.get_status()?.is_powered {
-            return Ok(ActionResult::Skipped);
+        let is_powered = drive.get_status()?.is_powered;
+        if is_powered {
+            drive.apply_fault(DriveFault::WithholdCompletions { min_pending_write_count })?;
         }
-        drive.apply_fault(fault)?;
-        Ok(ActionResult::Applied)
+        Ok(is_powered)
     }
 
-    fn send_network_rules(&self) -> anyhow::Result<ActionResult> {
+    fn send_network_rules(&self, slot: &mut ProcessSlot) -> anyhow::Result<ActionResult> {
         // The rules are read under the slot's lock, so that a concurrent call cannot send older ones last.
-        let slot = &mut self.server.slot.lock();
         let rules = self.extension.network_rules.lock().clone();
-        self.call_locked_server(
-            slot,
-            &AdminRequest::InjectFault(ServerFault::SetNetworkRules(rules)),
-        )
-    }
-
-    fn inject_fault(&self, fault: ServerFault) -> anyhow::Result<ActionResult> {
-        self.call_server(&AdminRequest::InjectFault(fault))
-    }
-
-    fn call_server(&self, request: &AdminRequest) -> anyhow::Result<ActionResult> {
-        self.call_locked_server(&mut self.server.slot.lock(), request)
+        self.call_server(slot, &AdminRequest::InjectFault(ServerFault::SetNetworkRules(rules)))
     }
 
     /// The lock keeps a concurrent action from stopping the process before it has answered.
-    fn call_locked_server(
+    fn call_server(
         &self,
         slot: &mut ProcessSlot,
         request: &AdminRequest,
@@ -221,8 +186,7 @@ impl FaultTarget<'_> {
         match trigger {
             Trigger::Now => {}
             Trigger::PendingWrites { count, timeout } => {
-                let fault = DriveFault::WithholdCompletions { min_pending_write_count: count };
-                if self.apply_drive_fault(fault)? == ActionResult::Applied {
+                if self.withhold_completions(count)? {
                     self.extension
                         .get_drive(self.server.replica)?
                         .wait_until_withholding(timeout)?;
