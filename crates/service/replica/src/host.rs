@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use flushline_consensus::{Node, NodeConfig};
+use flushline_faults::CrashPoint;
 use flushline_namespace::{can_grow_shard, needs_space};
 use flushline_protocol::{LeaderHint, Operation, ServerEvent, ShardId, Timestamp};
 
-use crate::gate::Gate;
+use crate::gate::{CrashScope, Dependency, Gate, Message};
 use crate::leader::DraftBuffers;
 
 /// How much of the store's reserve the calls that add only a few bytes may use.
@@ -40,6 +41,15 @@ impl Host {
         if self.config.is_test {
             self.gate.record_event(event);
         }
+    }
+
+    pub fn reach_crash_point(&mut self, after: Dependency, point: CrashPoint, scope: CrashScope) {
+        self.gate.send_when_saved(after, Message::CrashPoint(point, scope));
+    }
+
+    /// Sends `message` once every entry of this serving leader is saved.
+    pub fn send_when_all_saved(&mut self, message: Message) {
+        self.gate.send_when_saved(self.node.executed_position().into(), message);
     }
 
     /// Whether this shard is too low on space for `operation`.

@@ -11,8 +11,8 @@ use flushline_protocol::{Child, ClientId, Effect, EntryLabel, InodeId, LogPositi
 use flushline_store::WriteBatchBuilder;
 use serde::Serialize;
 
-use super::Leader;
 use super::overlay::{ObjectHash, ObjectHashes};
+use super::state::ExecutedState;
 use super::tasks::{Stop, TaskResult, Wait};
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
@@ -70,13 +70,9 @@ impl DraftEntry {
     }
 }
 
-impl Leader {
+impl ExecutedState {
     /// Drafts an entry with those of `effects` that belong to this shard.
-    pub(super) fn draft_entry(
-        &self,
-        host: &mut Host,
-        effects: &[Effect],
-    ) -> TaskResult<DraftEntry> {
+    pub fn draft_entry(&self, host: &mut Host, effects: &[Effect]) -> TaskResult<DraftEntry> {
         if !host.node.has_capacity() {
             return Err(Stop::Wait(Wait::LogSpace));
         }
@@ -126,7 +122,7 @@ impl Leader {
     }
 
     /// Appends `draft` to the log and makes it part of the executed state.
-    pub(super) fn append_entry(
+    pub fn append_entry(
         &mut self,
         host: &mut Host,
         label: &EntryLabel,

@@ -4,15 +4,14 @@
 use flushline_namespace::list_named_objects;
 use flushline_protocol::{Fact, Object, Proposal, Refusal, RequestId, TransactionMessage};
 
-use super::Leader;
 use super::participant::list_local_locks;
-use super::requests::{RequestTask, build_reply_lock};
-use super::router::Exchange;
+use super::requests::{Origin, RequestTask, build_reply_lock};
+use super::router::{Exchange, Router};
+use super::scheduler::Scheduler;
+use super::state::Evaluation;
 use super::tasks::{Stop, TaskResult, Wait};
 use super::transactions::list_participants;
-use super::view::Evaluation;
 use crate::gate::Dependency;
-use crate::host::Host;
 
 #[derive(Default)]
 pub struct Prediction {
@@ -44,24 +43,23 @@ impl Prediction {
     }
 }
 
-impl Leader {
+impl Origin<'_> {
     /// Fetches the fact that `evaluation` lacks, or else proposes the transaction. `predecessor` is
     /// the entry of the client's previous mutation, which must be saved first.
-    pub(super) fn start_transaction(
+    pub fn start_transaction(
         &mut self,
-        host: &mut Host,
         task: &mut RequestTask,
         evaluation: Evaluation,
         predecessor: Dependency,
     ) -> TaskResult {
         let Evaluation { mut locks, execution, .. } = evaluation;
-        let dependency = self.overlay.find_dependency(&locks).max(predecessor);
+        let dependency = self.state.overlay.find_dependency(&locks).max(predecessor);
         let request = &task.request;
         let exchange = Exchange::Request(request.id);
         if let Err(missing) = execution {
             let shard = missing.shard();
-            if shard.0 >= host.config.shard_count {
-                host.gate.send_refusal(task.requester(), Refusal::WrongShard);
+            if shard.0 >= self.host.config.shard_count {
+                self.host.gate.send_refusal(task.requester(), Refusal::WrongShard);
                 return Ok(());
             }
             let mut objects = list_named_objects(&request.call.operation);
@@ -70,7 +68,7 @@ impl Leader {
             }
             task.prediction.phase = Phase::Fetching(missing);
             let fetch = TransactionMessage::Fetch { request: request.id, objects };
-            self.router.send_until_answered(host, exchange, shard, dependency, fetch);
+            self.router.send_until_answered(self.host, exchange, shard, dependency, fetch);
             return Err(Stop::Wait(Wait::Message));
         }
 
@@ -85,42 +83,43 @@ impl Leader {
             lacks_space: false,
         };
         let first_shard = list_participants(&proposal)[0];
-        if first_shard == host.config.shard {
-            self.admit_proposal(host, proposal);
+        if first_shard == self.host.config.shard {
+            self.scheduler.admit_proposal(self.host, proposal);
         } else {
-            let local_locks = list_local_locks(host, &proposal.locks);
-            proposal.facts.extend(self.read_facts(host, &local_locks)?);
-            self.router.send_until_answered(
-                host,
-                exchange,
-                first_shard,
-                dependency,
-                TransactionMessage::Begin(proposal),
-            );
+            let local_locks = list_local_locks(self.host, &proposal.locks);
+            proposal.facts.extend(self.state.read_facts(self.host, &local_locks)?);
+            let begin = TransactionMessage::Begin(proposal);
+            self.router.send_until_answered(self.host, exchange, first_shard, dependency, begin);
         }
         task.prediction.phase = Phase::Proposed;
         Err(Stop::Wait(Wait::Message))
     }
+}
 
-    pub(super) fn handle_fetched(&mut self, request: RequestId, facts: Vec<Fact>) {
-        if let Some((task_id, RequestTask { prediction, .. })) = self.find_parked_request(request)
-            && let Phase::Fetching(missing) = &prediction.phase
-            && facts.iter().any(|fact| fact.object == *missing)
-        {
-            prediction.facts.extend(facts);
-            prediction.phase = Phase::Evaluating;
-            self.router.end_exchange(Exchange::Request(request));
-            self.tasks.wake_task(task_id);
-        }
+pub fn handle_fetched(
+    scheduler: &mut Scheduler,
+    router: &mut Router,
+    request: RequestId,
+    facts: Vec<Fact>,
+) {
+    if let Some((task_id, RequestTask { prediction, .. })) = scheduler.find_parked_request(request)
+        && let Phase::Fetching(missing) = &prediction.phase
+        && facts.iter().any(|fact| fact.object == *missing)
+    {
+        prediction.facts.extend(facts);
+        prediction.phase = Phase::Evaluating;
+        router.end_exchange(Exchange::Request(request));
+        scheduler.wake_task(task_id);
     }
+}
 
-    /// Runs `request` again, now that a transaction for it has ended on this shard. It finds its
-    /// reply record, or predicts a new lock set.
-    pub(super) fn resume_request(&mut self, request: RequestId) {
-        if let Some((task_id, RequestTask { prediction, .. })) = self.find_parked_request(request) {
-            *prediction = Prediction { attempt: prediction.attempt + 1, ..Prediction::default() };
-            self.router.end_exchange(Exchange::Request(request));
-            self.tasks.wake_task(task_id);
-        }
+/// Runs `request` again, now that a transaction for it has ended on this shard. It finds its
+/// reply record, or predicts a new lock set.
+pub fn resume_request(scheduler: &mut Scheduler, router: &mut Router, request: RequestId) {
+    if let Some((task_id, RequestTask { prediction, .. })) = scheduler.find_parked_request(request)
+    {
+        *prediction = Prediction { attempt: prediction.attempt + 1, ..Prediction::default() };
+        router.end_exchange(Exchange::Request(request));
+        scheduler.wake_task(task_id);
     }
 }

@@ -6,6 +6,8 @@
 //!   as retired.
 //! - An operation executes only on values that are locked on their shard, or read in the same step.
 
+use std::ops::ControlFlow;
+
 use bytes::Bytes;
 use flushline_faults::CrashPoint::{
     TransactionApplyExecuted, TransactionApplySaved, TransactionDecisionExecuted,
@@ -14,20 +16,24 @@ use flushline_faults::CrashPoint::{
 };
 use flushline_faults::Mutant;
 use flushline_namespace::Execution;
+use flushline_namespace::key::Key;
 use flushline_protocol::{
-    Decision, EntryLabel, Fact, Lock, Object, Prepare, Proposal, ServerEvent, TransactionId,
-    TransactionMessage,
+    Decision, EntryLabel, Fact, Lock, Object, Prepare, Proposal, RequestId, ServerEvent,
+    TransactionId, TransactionMessage,
 };
 
-use super::Leader;
-use super::locks::{LockDuration, LockSet, is_covered, merge_lock};
+use super::locks::LockDuration::{Instant, UntilResolved};
+use super::locks::{LockSet, is_covered, merge_lock};
+use super::origin::resume_request;
 use super::requests::{build_reply_lock, is_for_other_term};
-use super::router::Exchange;
+use super::router::{Exchange, Router};
+use super::scheduler::Scheduler;
+use super::state::ExecutedState;
 use super::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use super::transactions::{
-    ProposalKey, find_deciding_shard, get_transaction_id, list_participants,
+    ProposalKey, Transactions, find_deciding_shard, get_transaction_id, list_participants,
 };
-use crate::gate::{Dependency, Message};
+use crate::gate::Dependency;
 use crate::host::Host;
 
 /// A shard that is low on space starts no transaction while it has this many prepares with the same
@@ -45,61 +51,53 @@ fn is_origin(host: &Host, proposal: &Proposal) -> bool {
     proposal.request.call.operation.origin_shard() == host.config.shard
 }
 
-impl Leader {
-    /// Starts work on `proposal`, unless this shard is already working on a copy of it.
-    pub(super) fn admit_proposal(&mut self, host: &mut Host, proposal: Proposal) {
-        let key = ProposalKey::new(&proposal, host.config.shard);
-        if self.active_proposals.insert(key, host.now).is_none() {
-            self.spawn_task(host, Task::Participate(proposal));
-        }
-    }
+/// A shard's role in the transactions that lock its objects.
+pub struct Participant<'a> {
+    pub host: &'a mut Host,
+    pub state: &'a mut ExecutedState,
+    pub scheduler: &'a mut Scheduler,
+    pub router: &'a mut Router,
+    pub transactions: &'a mut Transactions,
+}
 
-    pub(super) fn run_participant(
-        &mut self,
-        host: &mut Host,
-        task_id: TaskId,
-        proposal: &mut Proposal,
-    ) -> TaskResult {
-        let shard = host.config.shard;
+impl Participant<'_> {
+    pub fn run_participant(&mut self, task_id: TaskId, proposal: &mut Proposal) -> TaskResult {
+        let shard = self.host.config.shard;
         let participants = list_participants(proposal);
         let is_last = participants.last() == Some(&shard);
         let id = get_transaction_id(proposal);
-        let request = &proposal.request;
-        let is_settled = is_origin(host, proposal)
-            && (is_for_other_term(host, request)
-                || self
-                    .sessions
-                    .load(host, &mut self.overlay, request.id.client)?
-                    .is_settled(request.id.sequence));
+        let (request, RequestId { client, sequence }) = (&proposal.request, proposal.request.id);
+        let is_settled = is_origin(self.host, proposal)
+            && (is_for_other_term(self.host, request)
+                || self.state.load_session(self.host, client)?.is_settled(sequence));
         match id {
-            Some(id) if is_last => self.decide_transaction(host, task_id, id, proposal, is_settled),
+            Some(id) if is_last => self.decide_transaction(task_id, id, proposal, is_settled),
             None if is_settled => {
-                self.resume_request(request.id);
+                resume_request(self.scheduler, self.router, request.id);
                 Ok(())
             }
-            None if self.lacks_prepare_space(host, task_id, proposal) => {
-                Err(Stop::Wait(Wait::Tick))
-            }
+            None if self.lacks_prepare_space(task_id, proposal) => Err(Stop::Wait(Wait::Tick)),
             _ => {
                 // The state may have changed since the prediction. Correcting the lock set here
                 // saves an abort, unless the correction concerns an earlier or a new shard.
+                let (call, facts) = (&request.call, &proposal.facts);
                 for lock in
-                    self.evaluate_call(host, request.id, &request.call, &proposal.facts)?.locks
+                    self.state.evaluate_call(self.host, request.id, call, facts, true)?.locks
                 {
                     if participants[proposal.prepares.len()..].contains(&lock.object.shard()) {
                         merge_lock(&mut proposal.locks, lock);
                     }
                 }
-                self.prepare_transaction(host, task_id, proposal, is_settled)
+                self.prepare_transaction(task_id, proposal, is_settled)
             }
         }
     }
 
-    fn lacks_prepare_space(&self, host: &Host, task_id: TaskId, proposal: &Proposal) -> bool {
-        if !host.node.store().is_low_on_space() {
+    fn lacks_prepare_space(&self, task_id: TaskId, proposal: &Proposal) -> bool {
+        if !self.host.node.store().is_low_on_space() {
             return false;
         }
-        let is_young = task_id.compute_age_ms(host.now) < MIN_PRIORITY_AGE_MS;
+        let is_young = task_id.compute_age_ms(self.host.now) < MIN_PRIORITY_AGE_MS;
         let limit = MAX_PREPARES_ON_FULL_SHARD / if is_young { 2 } else { 1 };
         let deciding_shard = find_deciding_shard(proposal);
         let prepares = self.transactions.prepared.values();
@@ -111,109 +109,100 @@ impl Leader {
 
     fn prepare_transaction(
         &mut self,
-        host: &mut Host,
         task_id: TaskId,
         proposal: &Proposal,
         is_settled: bool,
     ) -> TaskResult {
-        let (shard, request) = (host.config.shard, proposal.request.id);
-        let locks = list_local_locks(host, &proposal.locks);
-        self.acquire_locks(
-            host,
-            task_id,
-            request,
-            LockSet::new(&locks),
-            LockDuration::UntilResolved,
-        )?;
-        let facts = self.read_facts(host, &locks)?;
-        let mut draft = self.draft_entry(host, &[])?;
+        let (shard, request) = (self.host.config.shard, proposal.request.id);
+        let locks = list_local_locks(self.host, &proposal.locks);
+        let lock_set = LockSet::new(&locks);
+        self.scheduler.acquire_locks(self.host, task_id, request, lock_set, UntilResolved)?;
+        let facts = self.state.read_facts(self.host, &locks)?;
+        let mut draft = self.state.draft_entry(self.host, &[])?;
 
         let mut vote = proposal.clone();
-        vote.request.age_ms = task_id.compute_age_ms(host.now);
+        vote.request.age_ms = task_id.compute_age_ms(self.host.now);
         vote.facts.retain(|fact| fact.object.shard() != shard);
         vote.facts.extend(facts);
         if is_settled {
             vote.facts
                 .push(Fact { object: Object::Reply(shard, request), value: Some(Bytes::new()) });
         }
-        vote.lacks_space |= host.lacks_space(&proposal.request.call.operation);
+        vote.lacks_space |= self.host.lacks_space(&proposal.request.call.operation);
         vote.prepares.push(Prepare { shard, position: draft.position });
         let transaction = get_transaction_id(&vote).expect("the vote has a prepare");
-        self.transactions.record_prepare(&mut draft, transaction, vote, task_id, host.now);
-        self.append_entry(host, &EntryLabel::Prepared { transaction, request }, draft);
-        self.hold_locks_and_vote(host, transaction);
-        let scope = host.gate.outbox.get_crash_scope(proposal);
-        host.gate.outbox.reach_crash_point(TransactionPrepareExecuted, scope);
+        self.transactions.record_prepare(&mut draft, transaction, vote, task_id, self.host.now);
+        self.state.append_entry(self.host, &EntryLabel::Prepared { transaction, request }, draft);
+        self.hold_locks_and_vote(transaction);
+        let scope = self.host.gate.outbox.get_crash_scope(proposal);
+        self.host.reach_crash_point(Dependency::None, TransactionPrepareExecuted, scope);
         Ok(())
     }
 
     /// Activates a prepare that this leader has appended or has found in the store.
-    pub(super) fn hold_locks_and_vote(&mut self, host: &mut Host, id: TransactionId) {
-        let prepared = &self.transactions.prepared[&id];
+    pub fn hold_locks_and_vote(&mut self, id: TransactionId) {
+        let (shard, prepared) = (self.host.config.shard, &self.transactions.prepared[&id]);
         let proposal = &prepared.proposal;
         let entry = Dependency::Entry(prepared.own_prepare().position.lsn);
-        if self.locks.hold(
-            prepared.task,
-            proposal.request.id,
-            &list_local_locks(host, &proposal.locks),
-        ) {
-            host.record_event(ServerEvent::LockWaitEnded { waiter: proposal.request.id });
+        let locks = list_local_locks(self.host, &proposal.locks);
+        if self.scheduler.locks.hold(prepared.task, proposal.request.id, &locks) {
+            self.host.record_event(ServerEvent::LockWaitEnded { waiter: proposal.request.id });
         }
-        self.active_proposals.insert(ProposalKey::new(proposal, host.config.shard), host.now);
+        self.scheduler.active_proposals.insert(ProposalKey::new(proposal, shard), self.host.now);
 
         let next_shard = list_participants(proposal)[proposal.prepares.len()];
-        let mutant = if proposal.prepares.len() == 1 {
-            Mutant::EarlyVote
-        } else {
-            Mutant::HopChecksExecutedLsn
-        };
+        let is_first = proposal.prepares.len() == 1;
+        let mutant = if is_first { Mutant::EarlyVote } else { Mutant::HopChecksExecutedLsn };
         let dependency = entry.drop_if_active(mutant);
-        let scope = host.gate.outbox.get_crash_scope(proposal);
-        host.gate.send_when_saved(entry, Message::CrashPoint(TransactionPrepareSaved, scope));
+        let scope = self.host.gate.outbox.get_crash_scope(proposal);
+        self.host.reach_crash_point(entry, TransactionPrepareSaved, scope);
+        let vote = TransactionMessage::Vote(proposal.clone());
         self.router.send_until_answered(
-            host,
+            self.host,
             Exchange::Vote(id),
             next_shard,
             dependency,
-            TransactionMessage::Vote(proposal.clone()),
+            vote,
         );
-        host.gate.send_when_saved(dependency, Message::CrashPoint(TransactionVoteSent, scope));
+        self.host.reach_crash_point(dependency, TransactionVoteSent, scope);
     }
 
     fn decide_transaction(
         &mut self,
-        host: &mut Host,
         task_id: TaskId,
         transaction: TransactionId,
         proposal: &Proposal,
         is_settled: bool,
     ) -> TaskResult {
         let Proposal { request, prepares, facts, .. } = proposal;
-        if self.answer_repeated_vote(host, transaction, prepares) {
+        if self.answer_repeated_vote(transaction, prepares) {
             return Ok(());
         }
-        let mut evaluation = self.evaluate_call(host, request.id, &request.call, facts)?;
+        let mut evaluation =
+            self.state.evaluate_call(self.host, request.id, &request.call, facts, true)?;
         evaluation.locks.push(build_reply_lock(request));
+        let shard = self.host.config.shard;
         let (local_locks, remote_locks): (Vec<_>, Vec<_>) =
-            evaluation.locks.into_iter().partition(|lock| lock.object.shard() == host.config.shard);
+            evaluation.locks.into_iter().partition(|lock| lock.object.shard() == shard);
         let local_locks = LockSet::new(&local_locks);
-        self.acquire_locks(host, task_id, request.id, local_locks, LockDuration::Instant)?;
+        self.scheduler.acquire_locks(self.host, task_id, request.id, local_locks, Instant)?;
 
         let may_execute = !is_settled
             && !facts.iter().any(|fact| matches!(fact.object, Object::Reply(..)))
             && remote_locks.iter().all(|lock| is_covered(&proposal.locks, lock));
         let mut execution = evaluation.execution.ok().filter(|_| may_execute);
-        let is_out_of_space = (proposal.lacks_space || host.lacks_space(&request.call.operation))
+        let is_out_of_space = (proposal.lacks_space
+            || self.host.lacks_space(&request.call.operation))
             && execution.as_mut().is_some_and(Execution::fail_for_space);
         let (outcome, mut effects) = match execution {
             Some(execution) => (Some(execution.result.into()), execution.effects),
             None => (None, Vec::new()),
         };
-        let mut draft = self.draft_entry(host, &effects)?;
+        let mut draft = self.state.draft_entry(self.host, &effects)?;
         if is_out_of_space {
-            host.record_event(ServerEvent::OutOfSpace { position: draft.position });
+            self.host.record_event(ServerEvent::OutOfSpace { position: draft.position });
         }
-        effects.retain(|effect| effect.to_object().shard() != host.config.shard);
+        effects.retain(|effect| effect.to_object().shard() != shard);
         let decision = Decision {
             transaction,
             request: request.id,
@@ -222,44 +211,32 @@ impl Leader {
             outcome,
             effects,
         };
-        if let Some(outcome) = decision.outcome.as_ref().filter(|_| is_origin(host, proposal)) {
-            self.sessions.record_reply(host, &mut draft, request.id, outcome.clone());
+        if let Some(outcome) = decision.outcome.as_ref().filter(|_| is_origin(self.host, proposal))
+        {
+            self.state.sessions.record_reply(self.host, &mut draft, request.id, outcome.clone());
         }
-        self.transactions.record_decision(&mut draft, decision.clone(), host.now);
+        self.transactions.record_decision(&mut draft, decision.clone(), self.host.now);
         let is_executed = decision.outcome.is_some();
-        let label = EntryLabel::Decided {
-            transaction,
-            request: request.id,
-            prepares: prepares.clone(),
-            is_executed,
-        };
-        let entry = Dependency::from(self.append_entry(host, &label, draft));
+        let request = request.id;
+        let label =
+            EntryLabel::Decided { transaction, request, prepares: prepares.clone(), is_executed };
+        let entry = Dependency::from(self.state.append_entry(self.host, &label, draft));
 
-        let scope = host.gate.outbox.get_crash_scope(proposal);
-        host.gate.send_when_saved(entry, Message::CrashPoint(TransactionDecisionSaved, scope));
+        let scope = self.host.gate.outbox.get_crash_scope(proposal);
+        self.host.reach_crash_point(entry, TransactionDecisionSaved, scope);
         let dependency = entry.drop_if_active(Mutant::EarlyDecision);
         for prepare in prepares {
-            self.router.send_once(
-                host,
-                prepare.shard,
-                dependency,
-                TransactionMessage::Decision(decision.clone()),
-            );
-            host.gate
-                .send_when_saved(dependency, Message::CrashPoint(TransactionDecisionSent, scope));
+            let message = TransactionMessage::Decision(decision.clone());
+            self.router.send_once(self.host, prepare.shard, dependency, message);
+            self.host.reach_crash_point(dependency, TransactionDecisionSent, scope);
         }
-        host.gate.outbox.reach_crash_point(TransactionDecisionExecuted, scope);
-        self.resume_request(request.id);
+        self.host.reach_crash_point(Dependency::None, TransactionDecisionExecuted, scope);
+        resume_request(self.scheduler, self.router, request);
         Ok(())
     }
 
     /// Returns false if the transaction `id` has never been decided.
-    fn answer_repeated_vote(
-        &mut self,
-        host: &mut Host,
-        id: TransactionId,
-        prepares: &[Prepare],
-    ) -> bool {
+    fn answer_repeated_vote(&mut self, id: TransactionId, prepares: &[Prepare]) -> bool {
         let (dependency, answer) = match self.transactions.decided.get(&id) {
             Some(decided) => (
                 Dependency::Entry(decided.decision.position.lsn),
@@ -273,65 +250,81 @@ impl Leader {
             // A deposed leader lacks its successor's decisions. Only a saved bound proves that this
             // log held the decision: it was appended after the decision was saved.
             None if self.transactions.is_retired(id) => {
-                (host.node.executed_position().into(), TransactionMessage::Retired(id))
+                (self.host.node.executed_position().into(), TransactionMessage::Retired(id))
             }
             None => return false,
         };
         for prepare in prepares {
-            self.router.send_once(host, prepare.shard, dependency, answer.clone());
+            self.router.send_once(self.host, prepare.shard, dependency, answer.clone());
             // The last answer may have gone to a dead replica. An early participant never writes
             // to this shard, so nothing else would reveal its leader.
-            self.router.probe_shard(host, prepare.shard);
+            self.router.probe_shard(self.host, prepare.shard);
         }
         true
     }
 
     /// Starts to resolve this shard's prepare of `id`, if it has one.
-    pub(super) fn handle_decision(
-        &mut self,
-        host: &mut Host,
-        id: TransactionId,
-        decision: Option<Decision>,
-    ) {
+    pub fn handle_decision(&mut self, id: TransactionId, decision: Option<Decision>) {
         if let Some(prepared) = self.transactions.prepared.get_mut(&id)
             && !std::mem::replace(&mut prepared.is_resolving, true)
         {
             let decision =
                 decision.filter(|decision| decision.prepares.contains(&prepared.own_prepare()));
-            self.spawn_task(host, Task::Resolve(id, decision));
+            self.scheduler.spawn_task(Task::Resolve(id, decision));
         }
     }
 
-    pub(super) fn resolve_transaction(
+    pub fn resolve_transaction(
         &mut self,
-        host: &mut Host,
         transaction: TransactionId,
         decision: Option<&Decision>,
     ) -> TaskResult {
         let proposal = &self.transactions.prepared[&transaction].proposal;
-        let (request, is_origin) = (proposal.request.id, is_origin(host, proposal));
-        let scope = host.gate.outbox.get_crash_scope(proposal);
+        let (request, is_origin) = (proposal.request.id, is_origin(self.host, proposal));
+        let scope = self.host.gate.outbox.get_crash_scope(proposal);
         let outcome = decision.and_then(|decision| decision.outcome.as_ref());
-        let mut draft =
-            self.draft_entry(host, decision.map_or(&[], |decision| &decision.effects))?;
+        let effects = decision.map_or(&[][..], |decision| &decision.effects);
+        let mut draft = self.state.draft_entry(self.host, effects)?;
         if let Some(outcome) = outcome.filter(|_| is_origin) {
-            self.sessions.load(host, &mut self.overlay, request.client)?;
-            self.sessions.record_reply(host, &mut draft, request, outcome.clone());
+            self.state.load_session(self.host, request.client)?;
+            self.state.sessions.record_reply(self.host, &mut draft, request, outcome.clone());
         }
         let prepared = self.transactions.record_resolution(&mut draft, transaction);
         let label = EntryLabel::Resolved { transaction, is_executed: outcome.is_some() };
-        let entry = Dependency::from(self.append_entry(host, &label, draft));
-        host.gate.outbox.reach_crash_point(TransactionApplyExecuted, scope);
+        let entry = Dependency::from(self.state.append_entry(self.host, &label, draft));
+        self.host.reach_crash_point(Dependency::None, TransactionApplyExecuted, scope);
 
         // The locks are free at once. Whatever observes the effects depends on this entry, so the
         // gate holds back its reply or vote.
-        self.locks.release(prepared.task);
-        self.tasks.wake_waiters(Wait::LockRelease(prepared.task));
+        self.scheduler.locks.release(prepared.task);
+        self.scheduler.wake_waiters(Wait::LockRelease(prepared.task));
         self.router.end_exchange(Exchange::Vote(transaction));
-        self.active_proposals.remove(&ProposalKey::new(&prepared.proposal, host.config.shard));
+        let key = ProposalKey::new(&prepared.proposal, self.host.config.shard);
+        self.scheduler.active_proposals.remove(&key);
         if is_origin {
-            host.gate.send_when_saved(entry, Message::CrashPoint(TransactionApplySaved, scope));
-            self.resume_request(request);
+            self.host.reach_crash_point(entry, TransactionApplySaved, scope);
+            resume_request(self.scheduler, self.router, request);
+        }
+        Ok(())
+    }
+
+    pub fn load_transactions(&mut self, cursor: &mut Key) -> TaskResult {
+        let mut result = Ok(());
+        self.host.node.store_mut().scan(&cursor.clone(), None, |key, value| {
+            *cursor = Key::from(key).into_successor();
+            let task_id = self.scheduler.allocate_id();
+            result = self.transactions.load_record(key, value, task_id, self.host.now);
+            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        result?;
+        if Mutant::PrepareLostAtTruncation.is_active() {
+            let truncated = self.host.node.store().log().base_position().lsn;
+            self.transactions
+                .prepared
+                .retain(|_, prepared| prepared.own_prepare().position.lsn > truncated);
+        }
+        for id in self.transactions.prepared.keys().copied().collect::<Vec<_>>() {
+            self.hold_locks_and_vote(id);
         }
         Ok(())
     }

@@ -11,6 +11,8 @@ use flushline_protocol::{
 
 use super::Leader;
 use super::locks::Lateness;
+use super::origin::handle_fetched;
+use super::participant::Participant;
 use super::requests::build_reply_lock;
 use super::tasks::{Task, TaskResult, Wait};
 use super::transactions::list_participants;
@@ -49,124 +51,99 @@ impl Leader {
             TransactionMessage::Fetch { .. } | TransactionMessage::Begin(_)
                 if self.is_overloaded(host) => {}
             TransactionMessage::Fetch { request, objects } => {
-                self.spawn_task(host, Task::Fetch { from, request, objects })
+                self.scheduler.spawn_task(Task::Fetch { from, request, objects })
             }
-            TransactionMessage::Fetched { request, facts } => self.handle_fetched(request, facts),
+            TransactionMessage::Fetched { request, facts } => {
+                handle_fetched(&mut self.scheduler, &mut self.router, request, facts)
+            }
             TransactionMessage::Begin(proposal) | TransactionMessage::Vote(proposal) => {
                 if is_valid_proposal(host, &proposal) {
-                    self.admit_proposal(host, proposal);
+                    self.scheduler.admit_proposal(host, proposal);
                 } else {
                     tracing::warn!(%from, request = %proposal.request.id, "dropped an invalid proposal");
                 }
             }
             TransactionMessage::Decision(decision) => {
-                self.handle_decision(host, decision.transaction, Some(decision))
+                self.as_participant(host).handle_decision(decision.transaction, Some(decision))
             }
-            TransactionMessage::Retired(id) => self.handle_decision(host, id, None),
+            TransactionMessage::Retired(id) => self.as_participant(host).handle_decision(id, None),
             TransactionMessage::QueryResolved => {
-                let position = host.node.executed_position();
-                let lsn = self
-                    .transactions
-                    .find_oldest_prepare()
-                    .unwrap_or(host.node.next_position().lsn);
-                let answer =
-                    Box::new(TransactionMessage::ResolvedBelow { lsn, position: *position });
-                host.gate.send_when_saved(position.into(), Message::Transaction(from, answer));
+                let (position, next) = (*host.node.executed_position(), host.node.next_position());
+                let lsn = self.transactions.find_oldest_prepare().unwrap_or(next.lsn);
+                let answer = Box::new(TransactionMessage::ResolvedBelow { lsn, position });
+                host.send_when_all_saved(Message::Transaction(from, answer));
             }
             TransactionMessage::ResolvedBelow { lsn, .. } => {
                 self.transactions.advance_resolved(from.shard, lsn)
             }
         }
+        self.run_spawned_tasks(host);
     }
 
     pub fn handle_leader_hint(&mut self, host: &mut Host, shard: ShardId, hint: LeaderHint) {
         if self.router.update_hint(host, shard, hint) {
             for decision in self.transactions.decided.values().map(|decided| &decided.decision) {
-                if self
-                    .transactions
-                    .iter_unresolved(decision)
-                    .any(|participant| participant == shard)
-                {
-                    self.router.send_once(
-                        host,
-                        shard,
-                        Dependency::Entry(decision.position.lsn),
-                        TransactionMessage::Decision(decision.clone()),
-                    );
+                if self.transactions.iter_unresolved(decision).any(|other| other == shard) {
+                    self.router.send_decision(host, shard, decision);
                 }
             }
         }
     }
+}
 
-    pub fn handle_peer_reset(&mut self, peer: ReplicaId) {
-        self.router.handle_peer_reset(peer);
-    }
-
-    pub(super) fn run_fetch(
-        &self,
-        host: &mut Host,
-        from: ReplicaId,
-        request: RequestId,
-        objects: &[Object],
-    ) -> TaskResult {
+impl Participant<'_> {
+    pub fn run_fetch(&mut self, from: ReplicaId, id: RequestId, objects: &[Object]) -> TaskResult {
         let reads: Vec<_> = objects
             .iter()
             .map(|object| Lock { object: object.clone(), mode: LockMode::Shared })
             .collect();
-        let answer = Box::new(TransactionMessage::Fetched {
-            request,
-            facts: self.read_facts(host, &reads)?,
-        });
-        host.gate.send_when_saved(
-            self.overlay.find_dependency(&reads),
-            Message::Transaction(from, answer),
-        );
+        let facts = self.state.read_facts(self.host, &reads)?;
+        let answer = Box::new(TransactionMessage::Fetched { request: id, facts });
+        let dependency = self.state.overlay.find_dependency(&reads);
+        self.host.gate.send_when_saved(dependency, Message::Transaction(from, answer));
         Ok(())
     }
 
     /// Lets the tasks that wait for an overdue transaction give up their other queue positions.
-    pub(super) fn mark_overdue_prepares(&mut self, host: &mut Host) {
-        let overdue_age = DECISION_OVERDUE_AGE + host.config.batching_delay;
-        let overdue = self
-            .transactions
-            .prepared
-            .iter()
-            .filter(|(_, prepared)| host.now - prepared.prepared_at >= overdue_age);
-        let overdue = overdue.map(|(id, it)| (*id, it.task, host.now - it.prepared_at));
-        for (id, task, age) in overdue.collect::<Vec<_>>() {
+    pub fn mark_overdue_prepares(&mut self) {
+        let overdue_age = DECISION_OVERDUE_AGE + self.host.config.batching_delay;
+        let prepares = self.transactions.prepared.iter();
+        let ages = prepares.map(|(id, it)| (*id, it.task, self.host.now - it.prepared_at));
+        for (id, task, age) in ages.filter(|(.., age)| *age >= overdue_age).collect::<Vec<_>>() {
             let lateness = if age < DECISION_LONG_OVERDUE_AGE {
                 Lateness::Overdue
             } else {
                 Lateness::LongOverdue
             };
             if Mutant::AbortOnTimeout.is_active() {
-                self.handle_decision(host, id, None);
-            } else if self.locks.set_lateness(task, lateness) {
-                self.tasks.wake_waiters(Wait::LockRelease(task));
+                self.handle_decision(id, None);
+            } else if self.scheduler.locks.set_lateness(task, lateness) {
+                self.scheduler.wake_waiters(Wait::LockRelease(task));
             }
         }
     }
 
     /// Deletes the decisions that all participants have saved, and asks about the others.
-    pub(super) fn retire_decisions(&mut self, host: &mut Host) {
+    pub fn retire_decisions(&mut self) {
         while let ids = self.transactions.list_retirable()
             && !ids.is_empty()
-            && let Ok(mut draft) = self.draft_entry(host, &[])
+            && let Ok(mut draft) = self.state.draft_entry(self.host, &[])
         {
             self.transactions.record_retirement(&mut draft, &ids);
-            self.append_entry(host, &EntryLabel::Internal, draft);
+            self.state.append_entry(self.host, &EntryLabel::Internal, draft);
         }
         let mut is_overdue_by_shard = BTreeMap::<ShardId, bool>::new();
         for decided in self.transactions.decided.values() {
             for shard in self.transactions.iter_unresolved(&decided.decision) {
                 *is_overdue_by_shard.entry(shard).or_default() |=
-                    host.now - decided.decided_at >= RETIREMENT_OVERDUE_AGE;
+                    self.host.now - decided.decided_at >= RETIREMENT_OVERDUE_AGE;
             }
         }
         for (shard, is_overdue) in is_overdue_by_shard {
-            self.router.send_once(host, shard, Dependency::None, TransactionMessage::QueryResolved);
+            let query = TransactionMessage::QueryResolved;
+            self.router.send_once(self.host, shard, Dependency::None, query);
             if is_overdue {
-                self.router.probe_shard(host, shard);
+                self.router.probe_shard(self.host, shard);
             }
         }
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flushline_protocol::{
-    LeaderHint, ReplicaId, ReplicaIndex, RequestId, ShardId, Timestamp, TransactionId,
+    Decision, LeaderHint, ReplicaId, ReplicaIndex, RequestId, ShardId, Timestamp, TransactionId,
     TransactionMessage,
 };
 
@@ -80,6 +80,11 @@ impl Router {
         message: TransactionMessage,
     ) {
         send_to_leader(host, &self.hints, shard, dependency, Box::new(message));
+    }
+
+    pub fn send_decision(&self, host: &mut Host, shard: ShardId, decision: &Decision) {
+        let dependency = Dependency::Entry(decision.position.lsn);
+        self.send_once(host, shard, dependency, TransactionMessage::Decision(decision.clone()));
     }
 
     /// Like [`Self::send_once`], and repeats the message until [`Self::end_exchange`].

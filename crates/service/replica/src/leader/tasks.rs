@@ -1,7 +1,5 @@
 //! Parked work. A task that cannot finish changes nothing, parks, and later runs from the start.
 
-use std::collections::VecDeque;
-
 use flushline_namespace::key::Key;
 use flushline_namespace::value::MalformedRecord;
 use flushline_protocol::codec::DecodeError;
@@ -10,11 +8,10 @@ use flushline_protocol::{
     TransactionId,
 };
 use flushline_store::{CacheMiss, ReadToken};
-use rustc_hash::FxHashMap;
 
 use super::requests::RequestTask;
 
-const NANOS_PER_MILLI: u64 = 1_000_000;
+pub const NANOS_PER_MILLI: u64 = 1_000_000;
 
 /// Orders tasks in the lock queues: by the invocation of their call, in nanoseconds of the local
 /// clock, then by arrival.
@@ -96,74 +93,5 @@ impl From<MalformedRecord> for Stop {
 impl From<DecodeError> for Stop {
     fn from(_: DecodeError) -> Self {
         Self::Malformed
-    }
-}
-
-#[derive(Default)]
-pub struct Tasks {
-    id_count: u64,
-    parked: FxHashMap<TaskId, Task>,
-    waiting: FxHashMap<Wait, Vec<TaskId>>,
-    /// May name tasks that have since finished.
-    woken: VecDeque<TaskId>,
-}
-
-impl Tasks {
-    pub fn allocate_id(&mut self) -> TaskId {
-        self.id_count += 1;
-        TaskId(i64::MIN, self.id_count)
-    }
-
-    pub fn allocate_id_for(&mut self, task: &Task, now: Timestamp) -> TaskId {
-        let id = self.allocate_id();
-        match task {
-            Task::Request(RequestTask { request, .. })
-            | Task::Participate(Proposal { request, .. }) => {
-                let age_ns = request.age_ms.saturating_mul(NANOS_PER_MILLI);
-                TaskId((now.0 as i64).saturating_sub_unsigned(age_ns), id.1)
-            }
-            _ => id,
-        }
-    }
-
-    pub fn park(&mut self, id: TaskId, task: Task, wait: Wait) {
-        self.parked.insert(id, task);
-        if wait != Wait::Message {
-            self.waiting.entry(wait).or_default().push(id);
-        }
-    }
-
-    pub fn wake_task(&mut self, id: TaskId) {
-        self.woken.push_back(id);
-    }
-
-    pub fn wake_waiters(&mut self, wait: Wait) {
-        if let Some(mut ids) = self.waiting.remove(&wait) {
-            if wait == Wait::LogSpace {
-                // The space may not suffice for all, so the oldest calls go first.
-                ids.sort_unstable();
-            }
-            self.woken.extend(ids);
-        }
-    }
-
-    pub fn has_woken(&self) -> bool {
-        !self.woken.is_empty()
-    }
-
-    pub fn take_woken(&mut self) -> Option<(TaskId, Task)> {
-        std::iter::from_fn(|| self.woken.pop_front()).find_map(|id| self.parked.remove_entry(&id))
-    }
-
-    pub fn take_if(&mut self, predicate: impl Fn(&Task) -> bool) -> Vec<(TaskId, Task)> {
-        self.parked.extract_if(|_, task| predicate(task)).collect()
-    }
-
-    pub fn get_mut(&mut self, id: TaskId) -> Option<&mut Task> {
-        self.parked.get_mut(&id)
-    }
-
-    pub fn parked_count(&self) -> usize {
-        self.parked.len()
     }
 }

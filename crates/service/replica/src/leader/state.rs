@@ -1,4 +1,4 @@
-//! Executes a call on this shard's executed state and on facts about other shards.
+//! The executed state of a shard, and the evaluation of a call on it and on facts about others.
 
 use std::ops::ControlFlow;
 
@@ -7,20 +7,21 @@ use flushline_namespace::key::Key;
 use flushline_namespace::value::{MalformedRecord, decode_entry};
 use flushline_namespace::{Execution, View, execute_call};
 use flushline_protocol::{
-    Call, DirectoryEntry, Fact, InodeId, Lock, LockMode, Name, Object, RequestId, ShardId,
+    Call, ClientId, DirectoryEntry, Fact, InodeId, Lock, LockMode, Lsn, Name, Object, RequestId,
+    ShardId,
 };
 use flushline_store::Store;
 
-use super::Leader;
 use super::locks::{NameRange, merge_lock};
 use super::overlay::Overlay;
+use super::sessions::{Session, Sessions};
 use super::tasks::{Stop, TaskResult};
+use super::watches::Watches;
 use crate::host::Host;
 
 /// An execution that has changed nothing yet.
 pub struct Evaluation {
-    /// Everything that the call observed or would change, on any shard. A read leaves it empty if
-    /// nothing is locked or unsaved, because it can then neither conflict nor depend on anything.
+    /// Everything that the call observed or would change, on any shard. Requires `needs_locks`.
     pub locks: Vec<Lock>,
     /// The part of a directory's contents that the call listed.
     pub range: Option<NameRange>,
@@ -28,18 +29,30 @@ pub struct Evaluation {
     pub execution: Result<Execution, Object>,
 }
 
-impl Leader {
-    pub(super) fn evaluate_call(
+/// The store as it will be once every appended entry is saved.
+#[derive(Default)]
+pub struct ExecutedState {
+    pub overlay: Overlay,
+    pub sessions: Sessions,
+    pub watches: Watches,
+    /// The first entry in which this leader executed a client's mutation.
+    pub first_mutation: Option<Lsn>,
+}
+
+impl ExecutedState {
+    pub fn load_session(&mut self, host: &mut Host, client: ClientId) -> TaskResult<&mut Session> {
+        self.sessions.load(host, &mut self.overlay, client)
+    }
+
+    pub fn evaluate_call(
         &mut self,
         host: &mut Host,
         id: RequestId,
         call: &Call,
         facts: &[Fact],
+        needs_locks: bool,
     ) -> TaskResult<Evaluation> {
         let (shard, store) = (host.config.shard, host.node.store_mut());
-        let needs_locks = call.operation.is_mutation()
-            || !self.overlay.is_empty()
-            || self.locks.object_count() > 0;
         let mut view = ShardView {
             shard,
             overlay: &mut self.overlay,
@@ -57,7 +70,7 @@ impl Leader {
     }
 
     /// Returns the values of those objects of `locks` that are stored under a key.
-    pub(super) fn read_facts(&self, host: &mut Host, locks: &[Lock]) -> TaskResult<Vec<Fact>> {
+    pub fn read_facts(&self, host: &mut Host, locks: &[Lock]) -> TaskResult<Vec<Fact>> {
         let keys = locks
             .iter()
             .filter_map(|lock| Some((lock.object.clone(), Key::for_object(&lock.object)?)));

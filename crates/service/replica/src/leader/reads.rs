@@ -1,0 +1,79 @@
+//! Requests that take no log entry.
+
+use flushline_faults::Mutant;
+use flushline_namespace::key::{Key, Table};
+use flushline_namespace::value::decode_counter;
+use flushline_protocol::{Lock, LockMode, Object, Operation, Refusal, Request, Success};
+
+use super::locks::LockDuration::Instant;
+use super::locks::LockSet;
+use super::overlay::Overlay;
+use super::requests::RequestTask;
+use super::scheduler::Scheduler;
+use super::state::{Evaluation, ExecutedState};
+use super::tasks::{TaskId, TaskResult};
+use crate::gate::Dependency;
+use crate::host::Host;
+
+pub fn run_read(
+    host: &mut Host,
+    state: &mut ExecutedState,
+    scheduler: &mut Scheduler,
+    task_id: TaskId,
+    task: &RequestTask,
+    dependency: Dependency,
+) -> TaskResult {
+    let Request { id, ref call, .. } = task.request;
+    if let Operation::Readdir { directory, .. } = call.operation
+        && let Some(range) = scheduler.locks.get_range(task_id).cloned()
+    {
+        // A waiter runs again at each release, and must not scan its page each time.
+        let locks = [Object::Inode(directory), Object::Contents(directory)]
+            .map(|object| Lock { object, mode: LockMode::Shared });
+        let set = LockSet { locks: &locks, range: Some(&range) };
+        scheduler.acquire_locks(host, task_id, id, set, Instant)?;
+    }
+    // Without locks and unsaved entries, a read can neither conflict nor depend on anything.
+    let needs_locks = !state.overlay.is_empty() || scheduler.locks.object_count() > 0;
+    let Evaluation { locks, range, execution } =
+        state.evaluate_call(host, id, call, &[], needs_locks)?;
+    let set = LockSet { locks: &locks, range: range.as_ref() };
+    scheduler.acquire_locks(host, task_id, id, set, Instant)?;
+    let mut result = execution.expect("a read stays on its origin shard").result;
+    let mut position = *host.node.frontier();
+    if let Dependency::Entry(lsn) = dependency.max(state.overlay.find_dependency(&locks)) {
+        position.lsn = position.lsn.max(lsn);
+    }
+    match call.operation {
+        _ if result.is_err() => {}
+        Operation::Statfs { .. } => {
+            position = *host.node.executed_position();
+            result = Ok(read_usage(host, &state.overlay)?);
+        }
+        Operation::Unwatch { directory } => state.watches.unsubscribe(directory, id.client),
+        Operation::Watch { directory } => {
+            // The reply follows every notice that it counts.
+            position = *host.node.executed_position();
+            match state.watches.subscribe(directory, task.requester(), position) {
+                Some(success) => result = Ok(success),
+                None => return task.refuse(host, Refusal::Overloaded),
+            }
+        }
+        _ => {}
+    }
+    let reply = task.build_reply(position, result.into());
+    let dependency = Dependency::Entry(position.lsn);
+    if Mutant::StaleRead.is_active() {
+        host.gate.send_when_saved(dependency, reply);
+    } else {
+        host.gate.send_when_confirmed_and_saved(host.node.request_read_round(), dependency, reply);
+    }
+    Ok(())
+}
+
+fn read_usage(host: &mut Host, overlay: &Overlay) -> TaskResult<Success> {
+    let store = host.node.store_mut();
+    let inode_count = decode_counter(overlay.get(store, &Key::new(Table::InodeCount))?)?;
+    let capacity_bytes = host.config.node.store.capacity_bytes;
+    Ok(Success::Usage { inode_count, capacity_bytes, used_bytes: store.used_bytes() })
+}

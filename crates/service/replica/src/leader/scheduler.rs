@@ -1,0 +1,169 @@
+//! The queues in which tasks wait, and the indexes that keep a repeated message from adding one.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use flushline_namespace::key::{Key, Table};
+use flushline_protocol::{ConnectionId, Proposal, RequestId, ServerEvent, Timestamp};
+use rustc_hash::FxHashMap;
+
+use super::locks::{LockDuration, LockSet, LockTable};
+use super::requests::RequestTask;
+use super::tasks::{NANOS_PER_MILLI, Stop, Task, TaskId, TaskResult, Wait};
+use super::transactions::ProposalKey;
+use crate::host::Host;
+
+/// An origin repeats its begin at least once a second, for as long as its client waits.
+const BEGIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Scheduler {
+    pub locks: LockTable,
+    pub parked_requests: FxHashMap<RequestId, TaskId>,
+    /// The proposals that are parked or prepared here, and when their last copy arrived.
+    pub active_proposals: FxHashMap<ProposalKey, Timestamp>,
+    pub is_reclaiming: bool,
+    id_count: u64,
+    /// They run as soon as the current input or task has been handled.
+    spawned: VecDeque<Task>,
+    parked: FxHashMap<TaskId, Task>,
+    waiting: FxHashMap<Wait, Vec<TaskId>>,
+    /// May name tasks that have since finished.
+    woken: VecDeque<TaskId>,
+}
+
+impl Scheduler {
+    pub fn allocate_id(&mut self) -> TaskId {
+        self.id_count += 1;
+        TaskId(i64::MIN, self.id_count)
+    }
+
+    pub fn spawn_task(&mut self, task: Task) {
+        self.spawned.push_back(task);
+    }
+
+    pub fn take_spawned(&mut self, now: Timestamp) -> Option<(TaskId, Task)> {
+        let (task, id) = (self.spawned.pop_front()?, self.allocate_id());
+        match &task {
+            Task::Request(RequestTask { request, .. })
+            | Task::Participate(Proposal { request, .. }) => {
+                let age_ns = request.age_ms.saturating_mul(NANOS_PER_MILLI);
+                Some((TaskId((now.0 as i64).saturating_sub_unsigned(age_ns), id.1), task))
+            }
+            _ => Some((id, task)),
+        }
+    }
+
+    pub fn park(&mut self, id: TaskId, task: Task, wait: Wait) {
+        if let Task::Request(task) = &task {
+            self.parked_requests.insert(task.request.id, id);
+        }
+        self.parked.insert(id, task);
+        if wait != Wait::Message {
+            self.waiting.entry(wait).or_default().push(id);
+        }
+    }
+
+    pub fn wake_task(&mut self, id: TaskId) {
+        self.woken.push_back(id);
+    }
+
+    pub fn wake_waiters(&mut self, wait: Wait) {
+        if let Some(mut ids) = self.waiting.remove(&wait) {
+            if wait == Wait::LogSpace {
+                // The space may not suffice for all, so the oldest calls go first.
+                ids.sort_unstable();
+            }
+            self.woken.extend(ids);
+        }
+    }
+
+    pub fn has_runnable(&self) -> bool {
+        !self.woken.is_empty() || !self.spawned.is_empty()
+    }
+
+    pub fn take_woken(&mut self) -> Option<(TaskId, Task)> {
+        std::iter::from_fn(|| self.woken.pop_front()).find_map(|id| self.parked.remove_entry(&id))
+    }
+
+    pub fn into_parked(self) -> impl Iterator<Item = Task> {
+        self.parked.into_values()
+    }
+
+    pub fn take_abandoned(
+        &mut self,
+        host: &Host,
+        is_closed: impl Fn(ConnectionId) -> bool,
+    ) -> Vec<(TaskId, Task)> {
+        let is_abandoned = |task: &Task| match task {
+            Task::Request(task) => is_closed(task.connection) || host.now >= task.deadline,
+            Task::Participate(proposal) if proposal.prepares.is_empty() => {
+                let key = ProposalKey::new(proposal, host.config.shard);
+                let repeated_at = self.active_proposals.get(&key);
+                !self.parked_requests.contains_key(&proposal.request.id)
+                    && repeated_at.is_none_or(|time| host.now - *time >= BEGIN_TIMEOUT)
+            }
+            _ => false,
+        };
+
+        self.parked.extract_if(|_, task| is_abandoned(task)).collect()
+    }
+
+    pub fn parked_count(&self) -> usize {
+        self.parked.len()
+    }
+
+    pub fn find_parked_request(&mut self, id: RequestId) -> Option<(TaskId, &mut RequestTask)> {
+        let task_id = *self.parked_requests.get(&id)?;
+        match self.parked.get_mut(&task_id)? {
+            Task::Request(task) => Some((task_id, task)),
+            _ => unreachable!("parked_requests names only request tasks"),
+        }
+    }
+
+    /// Starts work on `proposal`, unless this shard is already working on a copy of it.
+    pub fn admit_proposal(&mut self, host: &Host, proposal: Proposal) {
+        let key = ProposalKey::new(&proposal, host.config.shard);
+        if self.active_proposals.insert(key, host.now).is_none() {
+            self.spawn_task(Task::Participate(proposal));
+        }
+    }
+
+    pub fn start_reclaiming(&mut self) {
+        if !std::mem::replace(&mut self.is_reclaiming, true) {
+            self.spawn_task(Task::ReclaimHandles { cursor: Key::new(Table::Handle) });
+        }
+    }
+
+    /// Succeeds if the task may use `locks` now, and otherwise queues it.
+    pub fn acquire_locks(
+        &mut self,
+        host: &mut Host,
+        task_id: TaskId,
+        request: RequestId,
+        locks: LockSet,
+        duration: LockDuration,
+    ) -> TaskResult {
+        let Some(blocker) = self.locks.find_blocker(task_id, locks, duration) else {
+            return Ok(());
+        };
+        host.record_event(ServerEvent::LockWaitStarted {
+            waiter: request,
+            blocker: blocker.request,
+        });
+        let wait = Wait::LockRelease(blocker.task);
+        if self.locks.enqueue(task_id, request, locks, blocker) {
+            self.wake_waiters(Wait::LockRelease(task_id));
+        }
+        Err(Stop::Wait(wait))
+    }
+
+    pub fn leave_lock_queues(&mut self, host: &mut Host, task_id: TaskId) {
+        if !self.locks.is_holding(task_id)
+            && let Some(waiter) = self.locks.release(task_id)
+        {
+            host.record_event(ServerEvent::LockWaitEnded { waiter });
+            self.wake_waiters(Wait::LockRelease(task_id));
+        }
+    }
+}
