@@ -73,6 +73,8 @@ pub enum Mutant {
     LateCopyExecutes,
     /// A leader, even a deposed one, rejects a vote as retired from a report that it has not saved.
     UnsavedRetirement,
+    /// A replica uses a disk that has another identity.
+    ForeignDiskAccepted,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -123,6 +125,7 @@ impl Mutant {
             | Self::ManifestBeforeData
             | Self::StaleLogTail
             | Self::FailedFlushCounts
+            | Self::ForeignDiskAccepted
             | Self::OldDiskVotes => Promise::Durability,
             Self::EarlyLockRelease
             | Self::EarlyNotice

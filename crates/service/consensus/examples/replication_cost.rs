@@ -23,7 +23,7 @@ impl Shard {
     fn start() -> Self {
         let (store, mut image) =
             (StoreConfig::new(CAPACITY_BYTES, 512), Image::new(CAPACITY_BYTES));
-        let mut loader = BulkLoader::new(&mut image, store, 1);
+        let mut loader = BulkLoader::new(&mut image, store, Default::default(), Default::default());
         loader.add_record(b"key", b"value").unwrap();
         loader.finish().unwrap();
         let create_replica = |index| {

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use flushline_protocol::ReplicaIndex;
-use flushline_store::StoreConfig;
+use flushline_protocol::{ClusterId, ReplicaIndex, ShardId};
+use flushline_store::{DiskIdentity, StoreConfig};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NodeConfig {
+    pub cluster: ClusterId,
+    pub shard: ShardId,
     pub index: ReplicaIndex,
     /// The number of replicas of the shard, normally 1, 3 or 5.
     pub replica_count: u8,
@@ -23,9 +25,11 @@ pub struct NodeConfig {
 }
 
 impl NodeConfig {
-    /// Returns the production settings, with replica 0 as the preferred leader.
+    /// Returns the production settings for shard 0 of cluster 0, in which replica 0 is preferred.
     pub fn new(index: ReplicaIndex, replica_count: u8, seed: u64, store: StoreConfig) -> Self {
         Self {
+            cluster: ClusterId(0),
+            shard: ShardId(0),
             index,
             replica_count,
             preferred_leader: ReplicaIndex(0),
@@ -34,6 +38,10 @@ impl NodeConfig {
             timeouts: Timeouts::default(),
             override_restart_rule: false,
         }
+    }
+
+    pub(crate) fn to_disk_identity(self) -> DiskIdentity {
+        DiskIdentity { cluster: self.cluster, shard: self.shard, member: Some(self.index) }
     }
 
     pub(crate) fn quorum_size(&self) -> usize {

@@ -40,6 +40,8 @@ enum State {
     Damaged(RestartQuery),
     Restarting(RestartQuery),
     Joined(Box<Member>),
+    /// The disk is not this replica's. It only answers restart queries, as a member without data.
+    Foreign,
     Failed,
 }
 
@@ -140,7 +142,7 @@ impl Node {
     /// At or before the last `now` if `advance` has work to do.
     pub fn next_deadline(&self) -> Timestamp {
         let deadline = match &self.state {
-            State::Failed => None,
+            State::Foreign | State::Failed => None,
             _ if self.store().has_pending_work() => Some(self.context.now()),
             State::Opening => None,
             State::Damaged(query) | State::Restarting(query) => Some(query.next_deadline()),
@@ -265,6 +267,7 @@ impl Node {
     pub fn get_status(&self) -> LogStatus {
         let (role, awaited_replicas) = match &self.state {
             State::Opening | State::Failed => (Role::Recovering, Vec::new()),
+            State::Foreign => (Role::Foreign, Vec::new()),
             State::Damaged(query) => (Role::Learner, query.iter_awaited_peers().collect()),
             State::Restarting(query) => (Role::Restarting, query.iter_awaited_peers().collect()),
             State::Joined(member) => {
@@ -290,17 +293,19 @@ impl Node {
     }
 
     fn answer_restart_query(&mut self, from: ReplicaIndex, nonce: Nonce) {
-        if !self.is_store_open() {
+        if matches!(self.state, State::Opening | State::Failed) {
             return;
         }
+        let has_data = self.has_data();
+        let flushed = self.is_store_open().then(|| self.store().flushed_state());
         let context = &mut self.context;
         let is_new = self.query_nonces[usize::from(from.0)].replace(nonce) != Some(nonce);
-        let flushed = context.raft.store().flushed_state();
+        let flushed = flushed.unwrap_or_default();
         let response = RestartResponse {
             nonce,
             term: flushed.hard_state.term,
             position: flushed.last,
-            has_data: context.has_data,
+            has_data,
             acknowledged: self.state.as_leader().map(|_| context.raft.get_acknowledged_lsn(from)),
         };
         if is_new {
@@ -369,6 +374,10 @@ impl Node {
         match error {
             StoreError::Unformatted if has_peers => self.format_store(),
             StoreError::Corrupt { .. } if has_peers => self.start_rebuild(&error),
+            _ if has_peers && error.forbids_format() => {
+                tracing::error!(%error, "leaving the disk untouched; restart on a blank or own disk");
+                self.state = State::Foreign;
+            }
             _ => self.report_fatal_error(error.into()),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flushline_consensus::{Node, NodeOutput};
+use flushline_consensus::{Node, NodeConfig, NodeOutput};
 use flushline_namespace::key::Key;
 use flushline_protocol::{
     ClientMessage, ConnectionId, EntryLabel, PeerMessage, Refusal, ReplicaId, ReplicaStatus,
@@ -57,7 +57,7 @@ impl Replica {
             host: Host {
                 config,
                 now,
-                node: Node::new(config.node, now),
+                node: Node::new(NodeConfig { shard: config.shard, ..config.node }, now),
                 gate: Gate::default(),
                 draft_buffers: Default::default(),
             },

@@ -14,7 +14,7 @@ pub struct BlockingStore<D> {
 impl<D: BlockDevice> BlockingStore<D> {
     /// Starts recovery; `run_until_idle` completes it.
     pub fn new(device: D, config: StoreConfig) -> Self {
-        Self { store: Store::open(config), device }
+        Self { store: Store::open(config, None), device }
     }
 
     /// Runs recovery, which writes to `device`.

@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use flushline_device::{BlockDevice, IoCommand};
+use flushline_protocol::{ClusterId, ShardId};
 
 use crate::manifest::{Manifest, Superblock};
 use crate::space::Allocator;
 use crate::table::{Run, TableBuilder};
-use crate::{StoreConfig, StoreError};
+use crate::{DiskIdentity, StoreConfig, StoreError};
 
 /// Formats a device with sorted records, an empty log and applied position 0:0.
 pub struct BulkLoader<'a> {
     device: &'a mut dyn BlockDevice,
-    sector_bytes: usize,
+    config: StoreConfig,
     superblock: Superblock,
     allocator: Allocator,
     builder: TableBuilder,
@@ -20,13 +21,19 @@ pub struct BulkLoader<'a> {
 }
 
 impl<'a> BulkLoader<'a> {
-    /// `nonce` must differ from that of any earlier store on `device`.
-    pub fn new(device: &'a mut dyn BlockDevice, config: StoreConfig, nonce: u64) -> Self {
-        let superblock = Superblock::new(&config, nonce, 0);
+    /// `cluster` must differ from that of any earlier store on `device`. Each copy of the result
+    /// belongs to the first member of `shard` that opens it.
+    pub fn new(
+        device: &'a mut dyn BlockDevice,
+        config: StoreConfig,
+        cluster: ClusterId,
+        shard: ShardId,
+    ) -> Self {
+        let identity = Some(DiskIdentity { cluster, shard, member: None });
+        let superblock = Superblock { identity, ..Superblock::new(&config, cluster.0, 0) };
         let mut allocator = superblock.build_allocator(&Manifest::default(), &config);
         let builder = TableBuilder::new(config, &mut allocator, true);
-        let sector_bytes = config.sector_bytes as usize;
-        Self { device, sector_bytes, superblock, allocator, builder, run: Run::default() }
+        Self { device, config, superblock, allocator, builder, run: Run::default() }
     }
 
     /// Panics unless `key` is greater than the previous key.
@@ -44,26 +51,48 @@ impl<'a> BulkLoader<'a> {
         self.write_table()?;
         let runs = vec![Arc::new(std::mem::take(&mut self.run))];
         let manifest = Manifest { runs, ..Manifest::default() };
-        let (extent, data) = manifest.encode(&mut self.allocator)?;
-        self.write_padded(extent.offset, data)?;
-        self.device.execute_command(IoCommand::Flush)?;
-        self.superblock.manifest = Some(extent);
-        self.write_padded(0, self.superblock.encode())?;
-        self.device.execute_command(IoCommand::Flush)?;
-        Ok(self.allocator.used_bytes() - self.superblock.ring.size_bytes)
+        let Self { device, config, superblock, mut allocator, .. } = self;
+        let superblock = commit_manifest(device, config, &mut allocator, superblock, &manifest)?;
+        Ok(allocator.used_bytes() - superblock.ring.size_bytes)
     }
 
     fn write_table(&mut self) -> Result<(), StoreError> {
         if let Some(built) = self.builder.finish_table(&mut self.allocator)? {
-            self.write_padded(built.table.extent.offset, built.data)?;
+            write_padded(self.device, self.config, built.table.extent.offset, built.data)?;
             self.run.tables.push(built.table);
         }
         Ok(())
     }
+}
 
-    fn write_padded(&mut self, offset: u64, mut data: Vec<u8>) -> Result<(), StoreError> {
-        data.resize(data.len().next_multiple_of(self.sector_bytes), 0);
-        self.device.execute_command(IoCommand::Write { offset, data: data.into(), fua: false })?;
-        Ok(())
+/// Writes `manifest`, the superblock that names it and the copy of the identity, with a flush after
+/// each. Returns that superblock.
+pub(crate) fn commit_manifest(
+    device: &mut dyn BlockDevice,
+    config: StoreConfig,
+    allocator: &mut Allocator,
+    superblock: Superblock,
+    manifest: &Manifest,
+) -> Result<Superblock, StoreError> {
+    let (extent, data) = manifest.encode(allocator)?;
+    let superblock = Superblock { manifest: Some(extent.clone()), ..superblock };
+    let copy_offset = superblock.ring.end_disk_offset();
+    let copy = superblock.identity.map(|identity| (copy_offset, identity.encode_copy()));
+    for (offset, data) in [(extent.offset, data), (0, superblock.encode())].into_iter().chain(copy)
+    {
+        write_padded(device, config, offset, data)?;
+        device.execute_command(IoCommand::Flush)?;
     }
+    Ok(superblock)
+}
+
+pub(crate) fn write_padded(
+    device: &mut dyn BlockDevice,
+    config: StoreConfig,
+    offset: u64,
+    mut data: Vec<u8>,
+) -> Result<(), StoreError> {
+    data.resize(data.len().next_multiple_of(config.sector_bytes as usize), 0);
+    device.execute_command(IoCommand::Write { offset, data: data.into(), fua: false })?;
+    Ok(())
 }

@@ -8,7 +8,7 @@ use crate::encoding::{CHECKSUM_BYTES, append_checksum};
 use crate::filter::{KeyHash, append_filter, may_contain};
 use crate::frame::{Frame, FrameHeader, FrameLink, Ring, append_frame};
 use crate::log::{Log, LogChange};
-use crate::manifest::{Manifest, SUPERBLOCK_BYTES, Superblock};
+use crate::manifest::{Manifest, Superblock};
 use crate::space::Extent;
 use crate::{LogEntry, StoreConfig, WriteBatch, WriteBatchBuilder};
 
@@ -53,10 +53,13 @@ fn frame_decoder_survives_mutations() {
 #[test]
 fn superblock_and_manifest_decoders_survive_mutations() {
     let superblock = Superblock::new(&StoreConfig::tiny(4 << 20, 512), 1, 1).encode();
-    fuzz_decoder(&superblock[..SUPERBLOCK_BYTES - CHECKSUM_BYTES], |mut data| {
-        append_checksum(&mut data, 0, 0);
-        Superblock::decode(&data).is_ok()
-    });
+    fuzz_decoder(
+        &superblock[..crate::identity::SECTOR_RECORD_BYTES - CHECKSUM_BYTES],
+        |mut data| {
+            append_checksum(&mut data, 0, 0);
+            Superblock::decode(&data).is_ok()
+        },
+    );
     let manifest = Manifest { runs: vec![Default::default(); 3], ..Manifest::default() };
     fuzz_decoder(&postcard::to_stdvec(&manifest).unwrap(), |mut data| {
         append_checksum(&mut data, 0, 0);

@@ -20,6 +20,7 @@ pub enum Purpose {
     /// A write that precedes the first flush of an incarnation.
     OpeningWrite,
     SuperblockWrite,
+    IdentityWrite,
     Flush,
 }
 
@@ -89,7 +90,7 @@ impl IoQueue {
     /// Pads `data` with zeros to whole sectors.
     pub fn submit_write(&mut self, offset: u64, mut data: Vec<u8>, purpose: Purpose) -> IoId {
         data.resize(data.len().next_multiple_of(self.sector_bytes as usize), 0);
-        let fua = matches!(purpose, Purpose::SuperblockWrite);
+        let fua = matches!(purpose, Purpose::SuperblockWrite | Purpose::IdentityWrite);
         self.submit_command(IoCommand::Write { offset, data: Bytes::from(data), fua }, purpose)
     }
 

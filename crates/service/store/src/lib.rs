@@ -17,6 +17,7 @@ mod filter;
 mod frame;
 #[cfg(test)]
 mod fuzz_tests;
+mod identity;
 mod io;
 mod key;
 mod log;
@@ -32,12 +33,14 @@ mod store;
 mod table;
 mod tree;
 mod types;
+pub mod upgrade;
 mod volume;
 
 pub use batch::{WriteBatch, WriteBatchBuilder};
 pub use blocking::BlockingStore;
 pub use bulk::BulkLoader;
 pub use config::{MAX_ENTRY_BYTES, StoreConfig};
+pub use identity::{DiskIdentity, ForeignContent};
 pub use log::Log;
 pub use store::{Snapshot, SnapshotChunk, Store};
 pub use types::{

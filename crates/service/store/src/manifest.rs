@@ -5,20 +5,23 @@
 
 use std::sync::Arc;
 
-use flushline_protocol::LogPosition;
+use flushline_protocol::{Configuration, LogPosition};
 use flushline_random::derive_seed;
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{CHECKSUM_BYTES, append_checksum, verify_checksum};
+use crate::encoding::{append_checksum, verify_checksum};
 use crate::frame::{FrameLink, Ring};
-use crate::space::{Allocator, Extent};
+use crate::identity::{decode_sector, encode_sector};
+use crate::space::{ALIGNMENT_BYTES, Allocator, Extent};
 use crate::table::Run;
-use crate::{HardState, StoreConfig, StoreError};
+use crate::{DiskIdentity, HardState, StoreConfig, StoreError};
 
 const MAGIC: [u8; 8] = *b"FLSTORE\0";
-const FORMAT_VERSION: u32 = 2;
-/// This size, the magic, the version field and the checksum are the same in every format version.
-pub const SUPERBLOCK_BYTES: usize = 512;
+const FORMAT_VERSION: u32 = 3;
+/// Only offline tools open a disk of this version. It lacks the identity and the configuration.
+const VERSION_WITHOUT_IDENTITY: u32 = 2;
+/// A manifest of an earlier version ends before the newer fields, which are decoded from these.
+const ABSENT_FIELDS: [u8; 16] = [0; 16];
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Superblock {
@@ -26,37 +29,33 @@ pub struct Superblock {
     pub incarnation: u64,
     /// `None` stands for the empty manifest, so that formatting takes a single write.
     pub manifest: Option<Arc<Extent>>,
+    /// `None` in format version 2, whose padding starts here.
+    pub identity: Option<DiskIdentity>,
 }
 
 impl Superblock {
+    pub const CORRUPT: StoreError = StoreError::Corrupt { structure: "superblock", offset: 0 };
+
     pub fn new(config: &StoreConfig, nonce: u64, incarnation: u64) -> Self {
         let ring = Ring { size_bytes: config.log_bytes, nonce: derive_seed(nonce, incarnation) };
         assert!(ring.has_valid_size(), "log_bytes must be a multiple of 4 KiB from 2 MiB to 1 GiB");
-        Self { ring, incarnation, manifest: None }
+        Self { ring, incarnation, manifest: None, identity: None }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut data = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
-        postcard::to_io(self, &mut data).expect("writing to a vector cannot fail");
-        data.resize(SUPERBLOCK_BYTES - CHECKSUM_BYTES, 0);
-        append_checksum(&mut data, 0, 0);
-        data
+        let version = self.identity.map_or(VERSION_WITHOUT_IDENTITY, |_| FORMAT_VERSION);
+        encode_sector(&[&MAGIC[..], &version.to_le_bytes()].concat(), self)
     }
 
     pub fn decode(sector: &[u8]) -> Result<Self, StoreError> {
-        const CORRUPT: StoreError = StoreError::Corrupt { structure: "superblock", offset: 0 };
-        let data = sector.get(..SUPERBLOCK_BYTES).ok_or(CORRUPT)?;
-        if data.iter().all(|byte| *byte == 0) {
-            return Err(StoreError::Unformatted);
-        }
-        let content = verify_checksum(data, 0).and_then(|content| content.strip_prefix(&MAGIC));
-        let (version, fields) = content.and_then(<[u8]>::split_first_chunk).ok_or(CORRUPT)?;
+        let content = decode_sector(&MAGIC, sector);
+        let (version, fields) = content.and_then(<[u8]>::split_first_chunk).ok_or(Self::CORRUPT)?;
         let found = u32::from_le_bytes(*version);
-        if found != FORMAT_VERSION {
+        if found != FORMAT_VERSION && found != VERSION_WITHOUT_IDENTITY {
             return Err(StoreError::UnsupportedVersion { found, supported: FORMAT_VERSION });
         }
         let superblock = postcard::from_bytes::<Self>(fields).ok();
-        superblock.filter(|superblock| superblock.ring.has_valid_size()).ok_or(CORRUPT)
+        superblock.filter(|superblock| superblock.ring.has_valid_size()).ok_or(Self::CORRUPT)
     }
 
     /// Returns an allocator in which exactly `manifest` and its tables are in use.
@@ -64,8 +63,9 @@ impl Superblock {
         let tables = manifest.runs.iter().flat_map(|run| &run.tables);
         let extents = tables.map(|table| &table.extent).chain(&self.manifest).cloned().collect();
         let seed = derive_seed(self.ring.nonce, self.incarnation);
+        let identity_bytes = self.identity.map_or(0, |_| ALIGNMENT_BYTES);
         Allocator::new(
-            self.ring.end_disk_offset()..config.capacity_bytes,
+            self.ring.end_disk_offset() + identity_bytes..config.capacity_bytes,
             config.table_bytes,
             seed,
             extents,
@@ -90,6 +90,8 @@ pub struct Manifest {
     /// The applied position of `runs`.
     pub checkpoint: LogPosition,
     pub runs: Vec<Arc<Run>>,
+    /// As of `checkpoint`. `None` while the shard has the members with which it was created.
+    pub configuration: Option<Configuration>,
 }
 
 impl Manifest {
@@ -104,7 +106,9 @@ impl Manifest {
     pub fn decode(data: &[u8], extent: &Extent) -> Result<Self, StoreError> {
         data.get(..extent.length as usize)
             .and_then(|data| verify_checksum(data, extent.id))
-            .and_then(|content| postcard::from_bytes::<Self>(content).ok())
+            .and_then(|content| {
+                postcard::from_bytes::<Self>(&[content, &ABSENT_FIELDS].concat()).ok()
+            })
             .filter(|manifest| {
                 let mut runs = manifest.runs.iter().rev().enumerate();
                 runs.all(|(older_count, run)| run.input_count <= older_count)

@@ -8,21 +8,30 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use flushline_device::IoError;
 use flushline_faults::Mutant;
 use flushline_protocol::LogPosition;
 
-use crate::frame::{FRAME_ALIGNMENT_BYTES, Frame, FrameLink};
+use crate::frame::{FRAME_ALIGNMENT_BYTES, Frame, FrameLink, Ring};
+use crate::identity::{BLANK_PREFIX_BYTES, SECTOR_RECORD_BYTES, is_zeroed};
 use crate::io::{IoQueue, Purpose};
 use crate::log::{Log, LogChange};
 use crate::log_writer::FrameIndex;
-use crate::manifest::{Manifest, SUPERBLOCK_BYTES, Superblock};
+use crate::manifest::{Manifest, Superblock};
 use crate::space::Extent;
-use crate::{StoreConfig, StoreError};
+use crate::{DiskIdentity, ForeignContent, StoreConfig, StoreError};
+
+const UNKNOWN_DISK: StoreError = StoreError::Foreign(ForeignContent::Unknown);
 
 #[derive(Default)]
 enum Stage {
     #[default]
     Superblock,
+    /// The superblock is unusable.
+    IdentityCopy,
+    /// The copy of the identity is zero as well.
+    BlankPrefix,
     Manifest,
     Log,
 }
@@ -58,6 +67,7 @@ impl LogBuffer {
 #[derive(Default)]
 pub struct Recovery {
     stage: Stage,
+    owner: Option<DiskIdentity>,
     pub superblock: Superblock,
     pub manifest: Manifest,
     /// The manifest of a snapshot that the log names and the superblock does not yet.
@@ -74,28 +84,58 @@ pub struct Recovery {
 }
 
 impl Recovery {
-    pub fn start(io: &mut IoQueue) -> Self {
-        io.submit_read(0..SUPERBLOCK_BYTES as u64, Purpose::RecoveryRead);
-        Self::default()
+    pub fn start(io: &mut IoQueue, owner: Option<DiskIdentity>) -> Self {
+        io.submit_read(0..SECTOR_RECORD_BYTES as u64, Purpose::RecoveryRead);
+        Self { owner, ..Self::default() }
     }
 
     pub fn from_superblock(superblock: Superblock) -> Self {
         Self { superblock, ..Self::default() }
     }
 
-    /// Consumes the data of the last read. Submits the next one, or returns true when finished.
+    /// Consumes the result of the last read. Submits the next one, or returns true when finished.
     pub fn handle_read(
         &mut self,
         config: &StoreConfig,
         io: &mut IoQueue,
-        data: &[u8],
+        result: Result<Bytes, IoError>,
     ) -> Result<bool, StoreError> {
+        // An unreadable superblock counts as a damaged one.
+        let data = &match self.stage {
+            Stage::Superblock => result.unwrap_or_default(),
+            Stage::IdentityCopy | Stage::BlankPrefix => {
+                result.or(Err(StoreError::Foreign(ForeignContent::Unreadable)))?
+            }
+            Stage::Manifest | Stage::Log => result?,
+        };
         match (&self.stage, &self.superblock.manifest) {
             (Stage::Superblock, _) => {
-                self.superblock = Superblock::decode(data)?;
+                self.superblock = match Superblock::decode(data) {
+                    Err(StoreError::Corrupt { .. }) => {
+                        let offset =
+                            Ring { size_bytes: config.log_bytes, nonce: 0 }.end_disk_offset();
+                        self.stage = Stage::IdentityCopy;
+                        io.submit_read(offset..offset + 1, Purpose::RecoveryRead);
+                        return Ok(false);
+                    }
+                    result => result?,
+                };
+                self.check_ownership(self.superblock.identity)?;
                 if self.read_manifest(io) {
                     return Ok(false);
                 }
+            }
+            (Stage::IdentityCopy, _) if is_zeroed(data) => {
+                self.stage = Stage::BlankPrefix;
+                io.submit_read(0..BLANK_PREFIX_BYTES, Purpose::RecoveryRead);
+                return Ok(false);
+            }
+            (Stage::IdentityCopy, _) => {
+                self.check_ownership(Some(DiskIdentity::decode_copy(data).ok_or(UNKNOWN_DISK)?))?;
+                return Err(Superblock::CORRUPT);
+            }
+            (Stage::BlankPrefix, _) => {
+                return Err(if is_zeroed(data) { StoreError::Unformatted } else { UNKNOWN_DISK });
             }
             (Stage::Manifest, Some(extent)) => {
                 self.manifest = Manifest::decode(data, extent)?;
@@ -109,6 +149,10 @@ impl Recovery {
         }
         self.stage = Stage::Log;
         self.replay_log(config, io)
+    }
+
+    fn check_ownership(&self, found: Option<DiskIdentity>) -> Result<(), StoreError> {
+        self.owner.map_or(Ok(()), |owner| owner.check_ownership(found))
     }
 
     /// Returns false if the superblock has no manifest.

@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use flushline_device::IoCompletion;
 use flushline_faults::Mutant;
-use flushline_protocol::LogPosition;
+use flushline_protocol::{Configuration, LogPosition};
 
 use self::commit::Committer;
 use self::fullness::Fullness;
@@ -28,14 +28,15 @@ use crate::space::Allocator;
 use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{
-    CacheMiss, FlushedState, HardState, LogEntry, LogVersion, ReadToken, StoreConfig, StoreError,
-    StoreOutput, WriteBatch,
+    CacheMiss, DiskIdentity, FlushedState, HardState, LogEntry, LogVersion, ReadToken, StoreConfig,
+    StoreError, StoreOutput, WriteBatch,
 };
 
 /// Call order: any inputs, then `advance`, then `poll_output` until `None`. Reading the tree and
 /// changing anything require an earlier [`StoreOutput::Opened`].
 pub struct Store {
     config: StoreConfig,
+    owner: Option<DiskIdentity>,
     phase: Phase,
     volume: Volume,
     log: Log,
@@ -45,6 +46,8 @@ pub struct Store {
     committer: Committer,
     fullness: Fullness,
     install: Option<Install>,
+    /// The configuration of the last manifest, and those applied since.
+    configurations: Vec<Configuration>,
     /// The log offset of the memtable's first entry.
     memtable_offset: u64,
     /// The log offset of the first unapplied entry, as of the last `advance`.
@@ -52,13 +55,15 @@ pub struct Store {
 }
 
 impl Store {
-    /// Starts recovery, which ends with `Opened` or `Failed`.
-    pub fn open(config: StoreConfig) -> Self {
+    /// Starts recovery, which ends with `Opened` or `Failed`. An offline tool passes no `owner`, and
+    /// then opens any member's disk.
+    pub fn open(config: StoreConfig, owner: Option<DiskIdentity>) -> Self {
         assert!(matches!(config.sector_bytes, 512 | 4096), "sector_bytes must be 512 or 4096");
         let mut io = IoQueue::new(config.sector_bytes);
         Self {
             config,
-            phase: Phase::Reading(Box::new(Recovery::start(&mut io))),
+            owner,
+            phase: Phase::Reading(Box::new(Recovery::start(&mut io, owner))),
             volume: Volume { io, cache: BlockCache::default(), allocator: Allocator::default() },
             log: Log::default(),
             log_writer: LogWriter::default(),
@@ -67,6 +72,7 @@ impl Store {
             committer: Committer::default(),
             fullness: Fullness::default(),
             install: None,
+            configurations: Vec::new(),
             memtable_offset: 0,
             unapplied_offset: 0,
         }
@@ -91,14 +97,15 @@ impl Store {
         if Mutant::FailedFlushCounts.is_active() && matches!(purpose, Purpose::Flush) {
             result = Ok(Bytes::new());
         }
-        let data = result?;
-        match purpose {
-            Purpose::RecoveryRead => self.handle_recovery_read(&data)?,
-            Purpose::OpeningWrite => self.complete_opening_write(),
-            Purpose::LogWrite => self.log_writer.complete_write(),
-            Purpose::Flush => self.complete_flush(),
-            Purpose::SuperblockWrite => self.complete_commit(),
-            Purpose::BlockRead | Purpose::ExtentWrite(_) => {
+        match (purpose, result) {
+            (Purpose::RecoveryRead, result) => self.handle_recovery_read(result)?,
+            (_, Err(error)) => return Err(error.into()),
+            (Purpose::OpeningWrite, _) => self.complete_opening_write(),
+            (Purpose::IdentityWrite, _) => {}
+            (Purpose::LogWrite, _) => self.log_writer.complete_write(),
+            (Purpose::Flush, _) => self.complete_flush(),
+            (Purpose::SuperblockWrite, _) => self.complete_commit(),
+            (Purpose::BlockRead | Purpose::ExtentWrite(_), Ok(data)) => {
                 self.volume.cache.handle_completion(&mut self.volume.io, id, &data)?;
                 self.compactor.handle_read_ready(ReadToken(id.0));
             }
@@ -243,6 +250,17 @@ impl Store {
         {
             self.rotate_memtable();
         }
+    }
+
+    /// Stores `configuration` with the first checkpoint that covers its position. Call it with the
+    /// `apply` of its entry, or with the `finish_install` of a snapshot.
+    pub fn apply_configuration(&mut self, configuration: Configuration) {
+        self.configurations.push(configuration);
+    }
+
+    /// The configuration as of `applied_position`, if one was ever applied.
+    pub fn applied_configuration(&self) -> Option<&Configuration> {
+        self.configurations.last()
     }
 
     fn rotate_memtable(&mut self) {

@@ -58,6 +58,8 @@ pub enum StoreOutput {
 pub enum StoreError {
     #[error("the disk is not formatted")]
     Unformatted,
+    #[error("the disk is not this replica's: {0}")]
+    Foreign(crate::ForeignContent),
     #[error("the {structure} at byte offset {offset} is corrupt")]
     Corrupt { structure: &'static str, offset: u64 },
     #[error("the disk has format version {found}; this build supports version {supported}")]
@@ -66,6 +68,13 @@ pub enum StoreError {
     NoSpace { required_bytes: u64 },
     #[error(transparent)]
     Io(#[from] IoError),
+}
+
+impl StoreError {
+    /// Whether the disk may hold somebody else's data, so that the store never writes to it.
+    pub fn forbids_format(&self) -> bool {
+        matches!(self, Self::Foreign(_) | Self::UnsupportedVersion { .. })
+    }
 }
 
 /// Bytes from a peer or a caller do not have the required format. The store remains usable.

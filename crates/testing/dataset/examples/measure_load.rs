@@ -38,7 +38,8 @@ fn main() {
     let config = StoreConfig::new(1 << 36, 512);
     let mut image = Image::new(config.capacity_bytes);
     measure_rate("loaded files", file_count, || {
-        let byte_count = load_shard(&dataset, shard, &mut image, config, 1).unwrap();
+        let byte_count =
+            load_shard(&dataset, shard, &mut image, config, Default::default()).unwrap();
         println!("{:.1} bytes per file", byte_count as f64 / file_count as f64);
     });
 }

@@ -4,19 +4,19 @@ use crate::Dataset;
 use flushline_device::BlockDevice;
 use flushline_history::InitialNamespace;
 use flushline_namespace::value::{encode_counters, encode_record};
-use flushline_protocol::ShardId;
+use flushline_protocol::{ClusterId, ShardId};
 use flushline_store::{BulkLoader, StoreConfig, StoreError};
 
 /// Formats `device` with the initial records of `shard`, flushes it, and returns the bytes written.
-/// `nonce` is as for [`BulkLoader::new`].
+/// `cluster` is as for [`BulkLoader::new`].
 pub fn load_shard(
     dataset: &Dataset,
     shard: ShardId,
     device: &mut dyn BlockDevice,
     config: StoreConfig,
-    nonce: u64,
+    cluster: ClusterId,
 ) -> Result<u64, StoreError> {
-    let mut loader = BulkLoader::new(device, config, nonce);
+    let mut loader = BulkLoader::new(device, config, cluster, shard);
     let mut value = Vec::new();
     dataset.stream_records(shard).try_for_each(|record| {
         value.clear();

@@ -19,7 +19,7 @@ fn build_disk_with_payloads(
 ) -> DiskModel {
     let config = StoreConfig::tiny(CAPACITY_BYTES, 512);
     let mut disk = DiskModel::new(Image::new(CAPACITY_BYTES), AtomicUnit::Bytes512);
-    let mut loader = BulkLoader::new(&mut disk, config, 1);
+    let mut loader = BulkLoader::new(&mut disk, config, Default::default(), Default::default());
     loader.add_record(b"key", b"value").unwrap();
     loader.finish().unwrap();
     let mut blocking = BlockingStore::open(disk, config).unwrap();

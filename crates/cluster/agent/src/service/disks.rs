@@ -56,7 +56,7 @@ fn write_empty_namespace(
     store: StoreConfig,
     shard: ShardId,
 ) -> anyhow::Result<()> {
-    let mut loader = BulkLoader::new(file, store, 0);
+    let mut loader = BulkLoader::new(file, store, Default::default(), shard);
     let inode_count = u64::from(shard == InodeId::ROOT.shard());
     if inode_count > 0 {
         let mut value = Vec::new();

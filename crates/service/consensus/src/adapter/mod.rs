@@ -63,7 +63,8 @@ impl RaftAdapter {
             max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
             ..raft::Config::new(to_raft_id(config.index))
         };
-        let storage = LogStorage::new(Store::open(config.store), config.replica_count);
+        let store = Store::open(config.store, Some(config.to_disk_identity()));
+        let storage = LogStorage::new(store, config.replica_count);
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         Self { raft: Raft::new(&raft_config, storage, &logger).expect("the settings are valid") }
     }

@@ -73,7 +73,7 @@ impl Cluster {
         oracle.records = keys.map(|key| (key, vec![7; 40])).collect();
         let mut image = Image::new(CAPACITY_BYTES);
 
-        let mut loader = BulkLoader::new(&mut image, store, seed);
+        let mut loader = BulkLoader::new(&mut image, store, Default::default(), Default::default());
         oracle.records.iter().for_each(|(key, value)| loader.add_record(key, value).unwrap());
         loader.finish().unwrap();
         let mut random = Random::new(seed);

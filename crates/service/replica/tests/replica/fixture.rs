@@ -76,7 +76,8 @@ impl Cluster {
         let dataset = Dataset::new(&NamespaceConfig::with_files(0), shard_count, 1);
         let start_shard = |shard| {
             let mut disk = DiskModel::new(Image::new(store.capacity_bytes), AtomicUnit::Bytes512);
-            flushline_dataset::load_shard(&dataset, shard, &mut disk, store, 1).unwrap();
+            flushline_dataset::load_shard(&dataset, shard, &mut disk, store, Default::default())
+                .unwrap();
             let node = NodeConfig::new(ReplicaIndex(0), 1, 1, store);
             let config = ReplicaConfig { shard, shard_count, batching_delay, is_test: true, node };
             Shard { replica: Replica::new(config, Timestamp(0)), disk, stalled_flushes: None }

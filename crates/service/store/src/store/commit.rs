@@ -88,7 +88,7 @@ impl Store {
     pub(super) fn complete_flush(&mut self) {
         if matches!(self.phase, Phase::WritingIncarnation) {
             self.phase = Phase::WritingFrame;
-            return;
+            return self.write_identity_copy();
         }
         let flush = self.committer.flush.take().expect("no flush is in flight");
         if let Some(mut log_prefix) = flush.log_prefix {
@@ -116,7 +116,12 @@ impl Store {
             checkpoint.lsn,
             self.config.retained_log_bytes,
         );
-        let manifest = Manifest { log_start, checkpoint, runs: self.tree.runs.clone() };
+        let covered_count =
+            self.configurations.partition_point(|applied| applied.position.lsn <= checkpoint.lsn);
+        let configuration = self.configurations[..covered_count].last().cloned();
+        self.configurations.drain(..covered_count.saturating_sub(1));
+        let manifest =
+            Manifest { log_start, checkpoint, runs: self.tree.runs.clone(), configuration };
         let (extent, data) = manifest.encode(&mut self.volume.allocator)?;
         let superblock = Superblock { manifest: Some(extent.clone()), ..self.committer.superblock };
         let id = self.volume.io.submit_write(extent.offset, data, Purpose::ExtentWrite(extent));

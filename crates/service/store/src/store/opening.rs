@@ -3,12 +3,13 @@
 //! What recovery read may exist only in the disk's cache. So it writes the next incarnation number,
 //! flushes, writes a frame that states the log's end, and flushes again before it reports anything.
 
+use bytes::Bytes;
+use flushline_device::IoError;
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_random::derive_seed;
 
 use super::Store;
 use super::commit::Committer;
-use crate::StoreError;
 use crate::cache::BlockCache;
 use crate::compaction::Compactor;
 use crate::frame::{FRAME_OVERHEAD_BYTES, MAGIC};
@@ -17,6 +18,7 @@ use crate::log_writer::LogWriter;
 use crate::manifest::Superblock;
 use crate::recovery::Recovery;
 use crate::tree::Tree;
+use crate::{DiskIdentity, StoreError};
 
 pub enum Phase {
     Reading(Box<Recovery>),
@@ -31,11 +33,11 @@ pub enum Phase {
 
 impl Store {
     /// Discards all content, at any time after `Opened` or `Failed`; ends with `Opened`. `nonce` is
-    /// a fresh random number. A disk with a newer format version fails again instead. Earlier read
-    /// tokens and snapshots become invalid.
+    /// a fresh random number. A foreign disk, or one with a newer format version, fails again
+    /// instead. Earlier read tokens and snapshots become invalid.
     pub fn format(&mut self, nonce: u64) {
         match self.volume.io.take_error() {
-            Some(error @ StoreError::UnsupportedVersion { .. }) => {
+            Some(error) if error.forbids_format() => {
                 return self.volume.io.report_error(error);
             }
             Some(_) => {}
@@ -59,9 +61,12 @@ impl Store {
         }
     }
 
-    pub(super) fn handle_recovery_read(&mut self, data: &[u8]) -> Result<(), StoreError> {
+    pub(super) fn handle_recovery_read(
+        &mut self,
+        result: Result<Bytes, IoError>,
+    ) -> Result<(), StoreError> {
         if let Phase::Reading(recovery) = &mut self.phase
-            && recovery.handle_read(&self.config, &mut self.volume.io, data)?
+            && recovery.handle_read(&self.config, &mut self.volume.io, result)?
         {
             let recovery = std::mem::take(&mut **recovery);
             self.volume.io.mark_crash_point(CrashPoint::RecoveryLogRead);
@@ -75,7 +80,7 @@ impl Store {
             recovery;
         let (ring, io) = (superblock.ring, &mut self.volume.io);
         self.phase = Phase::WritingIncarnation;
-        if ring.end_disk_offset() > self.config.capacity_bytes {
+        if ring.end_disk_offset() >= self.config.capacity_bytes {
             return io.report_error(StoreError::NoSpace { required_bytes: ring.end_disk_offset() });
         }
         // After a failed write or flush, data can be readable although no later flush covers it.
@@ -92,6 +97,7 @@ impl Store {
             io.submit_write(header_offset, vec![0], Purpose::OpeningWrite);
         }
         superblock.incarnation += 1;
+        superblock.identity = self.owner.or(superblock.identity);
         io.submit_write(0, superblock.encode(), Purpose::OpeningWrite);
         io.mark_crash_point(CrashPoint::RecoveryIncarnationWritten);
 
@@ -111,12 +117,21 @@ impl Store {
         self.memtable_offset = self.log_writer.find_replay_offset(manifest.checkpoint.lsn);
         self.unapplied_offset = self.memtable_offset;
         self.compactor = Compactor::default();
+        self.configurations = Vec::from_iter(manifest.configuration.clone());
         self.committer = Committer::new(superblock, manifest);
         self.measure_space();
         self.install = None;
         if !self.log_writer.has_space() {
             let required_bytes = FRAME_OVERHEAD_BYTES as u64;
             self.volume.io.report_error(StoreError::NoSpace { required_bytes });
+        }
+    }
+
+    /// Requires a durable superblock, so that a crash cannot leave a blank disk with only the copy.
+    pub(super) fn write_identity_copy(&mut self) {
+        let Superblock { ring, identity, .. } = self.committer.superblock;
+        if let Some(data) = identity.map(DiskIdentity::encode_copy) {
+            self.volume.io.submit_write(ring.end_disk_offset(), data, Purpose::IdentityWrite);
         }
     }
 

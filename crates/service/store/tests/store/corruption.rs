@@ -1,7 +1,8 @@
 //! Damaged, empty and foreign disks.
 
 use flushline_disk::Image;
-use flushline_store::{BlockingStore, StoreError};
+use flushline_protocol::{ClusterId, ReplicaIndex, ShardId};
+use flushline_store::{BlockingStore, DiskIdentity, ForeignContent, Store, StoreError};
 
 use crate::fixture::{build_config, list_keys, load_store, put_record};
 
@@ -54,11 +55,11 @@ fn flipped_bit_in_any_sector_is_reported_or_harmless() {
 #[test]
 fn format_after_an_empty_or_corrupt_superblock_restores_no_old_data() {
     let corrupt = StoreError::Corrupt { structure: "superblock", offset: 0 };
-    for (byte, expected) in [(0, StoreError::Unformatted), (1, corrupt)] {
+    for byte in [0, 1] {
         let mut image = build_used_image();
         edit_sector(&mut image, 0, |data| data.fill(byte));
         let mut store = BlockingStore::new(image, build_config());
-        assert_eq!(store.run_until_idle(), Err(expected));
+        assert_eq!(store.run_until_idle(), Err(corrupt.clone()));
         store.store.format(2);
         store.run_until_idle().unwrap();
         let mut store = BlockingStore::open(store.device, build_config()).unwrap();
@@ -89,14 +90,61 @@ fn format_waits_for_the_commands_in_flight() {
 fn newer_format_version_is_refused_and_never_formatted() {
     let mut image = build_used_image();
     edit_sector(&mut image, 0, |data| {
-        data[8] = 3;
+        data[8] = 4;
         let checksum = xxhash_rust::xxh3::xxh3_64(&data[..508]) as u32;
         data[508..].copy_from_slice(&checksum.to_le_bytes());
     });
-    let expected = Err(StoreError::UnsupportedVersion { found: 3, supported: 2 });
+    let expected = Err(StoreError::UnsupportedVersion { found: 4, supported: 3 });
     let mut store = BlockingStore::new(image.clone(), build_config());
     assert_eq!(store.run_until_idle(), expected);
     store.store.format(2);
     assert_eq!(store.run_until_idle(), expected);
     assert_eq!(store.device.compute_digest().unwrap(), image.compute_digest().unwrap());
+}
+
+const OWNER: DiskIdentity =
+    DiskIdentity { cluster: ClusterId(0), shard: ShardId(0), member: Some(ReplicaIndex(1)) };
+
+fn open_as(owner: DiskIdentity, device: Image) -> (BlockingStore<Image>, Result<(), StoreError>) {
+    let mut store = BlockingStore { store: Store::open(build_config(), Some(owner)), device };
+    let result = store.run_until_idle();
+    (store, result)
+}
+
+fn check_left_untouched(opener: DiskIdentity, image: &Image, content: ForeignContent) {
+    let (mut store, result) = open_as(opener, image.clone());
+    assert_eq!(result, Err(StoreError::Foreign(content)));
+    store.store.format(2);
+    assert_eq!(store.run_until_idle(), result);
+    assert_eq!(store.device.compute_digest().unwrap(), image.compute_digest().unwrap());
+}
+
+#[test]
+fn either_identity_sector_keeps_others_off_the_disk() {
+    let mut image = open_as(OWNER, build_used_image()).0.device;
+    for expected in [Ok(()), Err(StoreError::Corrupt { structure: "superblock", offset: 0 })] {
+        for opener in [
+            DiskIdentity { cluster: ClusterId(7), ..OWNER },
+            DiskIdentity { shard: ShardId(1), ..OWNER },
+            DiskIdentity { member: Some(ReplicaIndex(2)), ..OWNER },
+        ] {
+            check_left_untouched(opener, &image, ForeignContent::OtherOwner(OWNER));
+        }
+        assert_eq!(open_as(OWNER, image.clone()).1, expected);
+        edit_sector(&mut image, 0, |data| data[0] = 1);
+    }
+    edit_sector(&mut image, 8 + build_config().log_bytes / 512, |data| data[20] ^= 1);
+    check_left_untouched(OWNER, &image, ForeignContent::Unknown);
+}
+
+#[test]
+fn disk_with_a_zero_first_sector_is_not_blank_if_it_holds_a_filesystem() {
+    let blank = Image::new(build_config().capacity_bytes);
+    assert_eq!(open_as(OWNER, blank.clone()).1, Err(StoreError::Unformatted));
+    // The superblocks of ext4 and btrfs.
+    for sector in [2, 128] {
+        let mut image = blank.clone();
+        edit_sector(&mut image, sector, |data| data[56] = 0x53);
+        check_left_untouched(OWNER, &image, ForeignContent::Unknown);
+    }
 }

@@ -320,7 +320,7 @@ fn build_machines(
     let mut machines = Vec::new();
     for shard in campaign.cluster.list_shards() {
         let mut image = Image::new(store.capacity_bytes);
-        load_shard(dataset, shard, &mut image, store, random.next_u64())?;
+        load_shard(dataset, shard, &mut image, store, Default::default())?;
         let preferred_leader = shard.get_preferred_leader(replica_count);
         for replica in campaign.cluster.list_shard_replicas(shard) {
             let drive = DriveConfig {

@@ -76,7 +76,7 @@ impl TestExtension {
         let store = context.config.store;
         create_disk_file(path, store.capacity_bytes, |file| {
             let device = &mut ProgressDevice { file, context };
-            flushline_dataset::load_shard(dataset, shard, device, store, self.config.seed)?;
+            flushline_dataset::load_shard(dataset, shard, device, store, Default::default())?;
             Ok(())
         })
     }

@@ -12,7 +12,7 @@ use flushline_disk::{
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_history::LogMark;
 use flushline_random::Random;
-use flushline_store::{HardState, Store, StoreConfig, StoreError, StoreOutput};
+use flushline_store::{ForeignContent, HardState, Store, StoreConfig, StoreError, StoreOutput};
 
 use self::oracle::Oracle;
 use self::workload::Workload;
@@ -48,6 +48,8 @@ pub struct Simulation {
     submitted_marks: Vec<LogMark>,
     has_opened: bool,
     is_recovering: bool,
+    /// Whether an injected fault hit the first command of this process, which reads the superblock.
+    is_superblock_unreadable: bool,
     pub power_loss_count: u64,
     pub fired_crash_points: BTreeSet<CrashPoint>,
 }
@@ -71,12 +73,13 @@ impl Simulation {
             in_flight: Vec::new(),
             is_flush_stalled: false,
             fault_probability: [0.0005, 0.002, 0.005][random.sample_index(3)],
-            store: Store::open(config),
+            store: Store::open(config, Some(Default::default())),
             workload: Workload::new(random.next_u64(), max_value_bytes),
             oracle: Oracle::new(),
             submitted_marks: Vec::new(),
             has_opened: false,
             is_recovering: true,
+            is_superblock_unreadable: false,
             power_loss_count: 0,
             fired_crash_points: BTreeSet::new(),
             random,
@@ -146,7 +149,15 @@ impl Simulation {
             StoreOutput::Failed(StoreError::Unformatted) if !self.has_opened => {
                 self.store.format(self.random.next_u64());
             }
-            StoreOutput::Failed(StoreError::Io(IoError::Failed(_))) => self.crash_store(),
+            StoreOutput::Failed(
+                StoreError::Io(IoError::Failed(_))
+                | StoreError::Foreign(ForeignContent::Unreadable),
+            ) => self.crash_store(),
+            StoreOutput::Failed(StoreError::Corrupt { offset: 0, .. })
+                if self.is_superblock_unreadable =>
+            {
+                self.crash_store()
+            }
             StoreOutput::Failed(error) => return Err(error.to_string()),
         }
         Ok(())
@@ -187,6 +198,7 @@ impl Simulation {
             self.crash_store();
         } else if let Some(command) = self.take_random_command() {
             self.disk.fail(command.id);
+            self.is_superblock_unreadable |= command.io_id == IoId(1);
             let result = Err(IoError::Failed("injected fault".to_owned()));
             self.store.handle_completion(IoCompletion { id: command.io_id, result });
             // A failing disk tends to stay unhealthy, so that no later flush hides the failure.
@@ -209,7 +221,7 @@ impl Simulation {
                 self.disk.fail(command.id);
             }
         }
-        self.store = Store::open(self.config);
-        self.is_recovering = true;
+        self.store = Store::open(self.config, Some(Default::default()));
+        (self.is_recovering, self.is_superblock_unreadable) = (true, false);
     }
 }

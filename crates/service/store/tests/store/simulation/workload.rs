@@ -204,7 +204,7 @@ impl Workload {
 
 fn load_store(records: &Records) -> BlockingStore<Image> {
     let (mut image, config) = (Image::new(CAPACITY_BYTES), StoreConfig::tiny(CAPACITY_BYTES, 512));
-    let mut loader = BulkLoader::new(&mut image, config, 1);
+    let mut loader = BulkLoader::new(&mut image, config, Default::default(), Default::default());
     records.iter().for_each(|(key, value)| loader.add_record(key, value).unwrap());
     loader.finish().unwrap();
     BlockingStore::open(image, config).unwrap()
