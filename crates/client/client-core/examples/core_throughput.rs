@@ -1,5 +1,7 @@
 //! Measures the core alone, against a server that answers in the same thread and encodes nothing.
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "a benchmark does I/O")]
+
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
@@ -18,7 +20,6 @@ const SHARD_COUNT: u16 = 16;
 fn main() {
     for session_count in [1, 4000] {
         for durability in [Durability::Sync, Durability::Async] {
-            #[expect(clippy::disallowed_methods, reason = "the benchmark times the core")]
             let start = Instant::now();
             run_mutations(session_count, durability);
             let nanoseconds = start.elapsed().as_nanos() / u128::from(OPERATION_COUNT);

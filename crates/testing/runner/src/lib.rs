@@ -22,4 +22,4 @@ pub use run::{RunOptions, run_campaign};
 pub use watchdog::RunLimits;
 
 /// The campaign that `flushline run` runs without a file.
-pub const EMBEDDED_CAMPAIGN: &str = include_str!("../../../../campaigns/smoke.toml");
+pub const EMBEDDED_CAMPAIGN: &str = include_str!("../smoke.toml");

@@ -19,7 +19,7 @@ use crate::watchdog::run_with_watchdog;
 use crate::{Cluster, ClusterEvent, InputTrace, SimulationError};
 
 /// The campaign that `flushline sim` runs without a file.
-pub const EMBEDDED_CAMPAIGN: &str = include_str!("../../../../campaigns/simulation.toml");
+pub const EMBEDDED_CAMPAIGN: &str = include_str!("../simulation.toml");
 
 /// Several, so that one client can still trust a leader that another has seen replaced.
 const MAX_CLIENT_CORE_COUNT: u32 = 3;

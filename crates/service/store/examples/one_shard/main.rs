@@ -3,6 +3,8 @@
 //!
 //! `cargo run --release -p flushline-store --example one_shard -- --files 187500000`
 
+#![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "a benchmark does I/O")]
+
 mod mutations;
 
 use std::path::{Path, PathBuf};
@@ -68,7 +70,6 @@ impl<D: BlockDevice> BlockDevice for MeteredDevice<D> {
 
 type MeteredStore<D = FileDevice> = BlockingStore<MeteredDevice<D>>;
 
-#[expect(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 fn measure_into<T>(duration: &mut Duration, function: impl FnOnce() -> T) -> T {
     let start = Instant::now();
     let result = function();
