@@ -26,7 +26,7 @@ impl Serialize for RawPayload {
 
 fn connect_with(cluster: &TestCluster, connector: &Connector) -> BlockingConnection {
     let topology = ClusterDirectory::new(cluster.path()).load_topology().unwrap();
-    BlockingConnection::new(topology.shards[0][0], connector).unwrap()
+    BlockingConnection::new(topology.get_address(Default::default()).unwrap(), connector).unwrap()
 }
 
 fn connect_as(cluster: &TestCluster, identity: Identity) -> BlockingConnection {

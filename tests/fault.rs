@@ -55,7 +55,7 @@ fn power_loss_is_silent_until_power_on() {
     let (cluster, _) = start_cluster(1);
     let directory = ClusterDirectory::new(cluster.path());
     let connector = directory.load_connector(Identity::Admin).unwrap();
-    let address = directory.load_topology().unwrap().shards[0][0];
+    let address = directory.load_topology().unwrap().get_address(Default::default()).unwrap();
     let [mut first, mut second] = [(); 2].map(|()| {
         let mut connection = BlockingConnection::new(address, &connector).unwrap();
         connection.call::<AdminReply>(&AdminRequest::GetCounters, common::TIMEOUT).unwrap();

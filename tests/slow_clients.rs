@@ -20,7 +20,7 @@ fn subscriber_that_never_reads_is_disconnected_and_blocks_nobody() {
     (0..200).for_each(|_| create_file());
 
     let directory = ClusterDirectory::new(cluster.path());
-    let address = directory.load_topology().unwrap().shards[0][0];
+    let address = directory.load_topology().unwrap().get_address(Default::default()).unwrap();
     let mut endpoint = Endpoint::new().unwrap();
     let connection =
         endpoint.connect(address, &directory.load_connector(Identity::Client).unwrap());

@@ -91,11 +91,27 @@ impl ClusterMap {
 
     /// Returns the number of changes since the cluster was created that this copy contains.
     pub fn get_epoch(&self) -> u64 {
-        let count_changes = |(replica, record): (ReplicaId, MemberRecord)| {
-            let is_added = replica.index.0 >= self.config.replicas;
-            u64::from(is_added) + u64::from(record.version) + u64::from(record.is_removed)
-        };
-        self.list_records().map(count_changes).sum()
+        self.list_records().map(|(replica, record)| self.count_changes(replica, record)).sum()
+    }
+
+    pub fn count_changes(&self, replica: ReplicaId, record: MemberRecord) -> u64 {
+        let is_added = replica.index.0 >= self.config.replicas;
+        u64::from(is_added) + u64::from(record.version) + u64::from(record.is_removed)
+    }
+
+    /// Returns the records of `shard` that differ from those with which it was created.
+    pub fn list_changes(&self, shard: ShardId) -> Vec<(ReplicaId, MemberRecord)> {
+        let records = self.list_shard_records(shard);
+        records.filter(|&(replica, record)| self.count_changes(replica, record) > 0).collect()
+    }
+
+    fn list_shard_records(
+        &self,
+        shard: ShardId,
+    ) -> impl Iterator<Item = (ReplicaId, MemberRecord)> + Clone {
+        let [first, last] =
+            [0, u8::MAX].map(|index| ReplicaId { shard, index: ReplicaIndex(index) });
+        self.records.range(first..=last).map(|(&replica, &record)| (replica, record))
     }
 
     /// Returns `None` for a member that is unknown or removed.
@@ -109,10 +125,8 @@ impl ClusterMap {
 
     /// Lists the current members of `shard` in ascending order, voters and learners alike.
     pub fn list_members(&self, shard: ShardId) -> impl Iterator<Item = ReplicaId> + Clone {
-        let [first, last] =
-            [0, u8::MAX].map(|index| ReplicaId { shard, index: ReplicaIndex(index) });
-        let records = self.records.range(first..=last);
-        records.filter(|(_, record)| !record.is_removed).map(|(&replica, _)| replica)
+        let records = self.list_shard_records(shard);
+        records.filter(|(_, record)| !record.is_removed).map(|(replica, _)| replica)
     }
 
     /// Returns the member after `replica` in its shard, or the first one after the last.

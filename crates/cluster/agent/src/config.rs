@@ -1,10 +1,14 @@
-use flushline_protocol::ClusterConfig;
+use std::hash::{BuildHasher, RandomState};
+
+use flushline_protocol::{ClusterConfig, ClusterId};
 use flushline_store::StoreConfig;
 use serde::{Deserialize, Serialize};
 
 /// What a cluster consists of, on whichever machines it runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DeploymentConfig {
+    /// `None` in a directory of release 0.1.0.
+    pub cluster_id: Option<ClusterId>,
     pub cluster: ClusterConfig,
     pub store: StoreConfig,
     /// All other keys. The [`Extension`](crate::Extension) validates them.
@@ -14,6 +18,7 @@ pub struct DeploymentConfig {
 
 impl DeploymentConfig {
     pub fn new(cluster: ClusterConfig, store: StoreConfig) -> Self {
-        Self { cluster, store, extension: Default::default() }
+        let cluster_id = Some(ClusterId(RandomState::new().hash_one(())));
+        Self { cluster_id, cluster, store, extension: Default::default() }
     }
 }

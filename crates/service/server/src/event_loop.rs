@@ -50,7 +50,7 @@ impl Server {
         let batching_delay = topology.linger.compute_transaction_delay();
         let seed = RandomState::new().hash_one(replica);
         // The port is exclusive, so a second process of this replica fails before it has any effect.
-        let network = Network::open(replica, topology, &cluster.load_secrets()?, seed)?;
+        let network = Network::open(replica, topology, &cluster, seed)?;
         let disk = open_disk()?;
         network.endpoint.register_descriptor(disk.as_fd())?;
 

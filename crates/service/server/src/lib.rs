@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 pub use event_loop::Server;
 use flushline_consensus::NodeError;
 use flushline_protocol::{ReplicaId, ServerEvent, ServerFault, Timestamp};
-use flushline_transport::{FileError, TlsError};
+use flushline_transport::FileError;
 
 /// The file in a cluster directory that holds its [`StoreConfig`](flushline_store::StoreConfig).
 pub fn get_store_config_path(cluster_directory: &Path) -> PathBuf {
@@ -40,8 +40,6 @@ pub trait EventSink {
 pub enum ServerError {
     #[error(transparent)]
     File(#[from] FileError),
-    #[error(transparent)]
-    Tls(#[from] TlsError),
     #[error("the topology has no replica {0}")]
     UnknownReplica(ReplicaId),
     #[error("cannot listen on {address}: {error}")]

@@ -6,11 +6,12 @@ use std::time::Duration;
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
     ClientMessage, ConnectionId, Delivery, Endpoint as Party, InputDelay, MessageRef,
-    NetworkFilter, NetworkRule, PeerMessage, ReplicaId, ServerEvent, ServerMessage, Timestamp,
+    MonitorRequest, NetworkFilter, NetworkRule, PeerMessage, ReplicaId, ServerEvent, ServerMessage,
+    Timestamp,
 };
 use flushline_replica::{Input, ServerInput};
 use flushline_transport::{
-    CloseReason, Connector, Endpoint, Event, Identity, Secrets, Topology, read_clock,
+    CloseReason, ClusterDirectory, Connector, Endpoint, Event, Identity, Topology, read_clock,
 };
 use rustc_hash::FxHashMap;
 
@@ -59,21 +60,21 @@ impl Network {
     pub fn open(
         replica: ReplicaId,
         topology: Topology,
-        secrets: &Secrets,
+        directory: &ClusterDirectory,
         seed: u64,
     ) -> Result<Self, ServerError> {
         let address = topology.get_address(replica).ok_or(ServerError::UnknownReplica(replica))?;
         let mut endpoint = Endpoint::new()?;
         endpoint.set_linger(topology.linger);
         endpoint
-            .listen(address, secrets.create_acceptor()?)
+            .listen(address, directory.load_acceptor()?)
             .map_err(|error| ServerError::Listen { address, error })?;
         Ok(Self {
             endpoint,
             filter: NetworkFilter::new(seed),
             replica,
             topology,
-            connector: secrets.create_connector(Identity::Peer(replica))?,
+            connector: directory.load_connector(Identity::Peer(replica))?,
             peer_links: FxHashMap::default(),
             outgoing_peers: FxHashMap::default(),
             delayed_transfers: BTreeMap::new(),
@@ -271,6 +272,10 @@ fn decode_input(
         },
         Identity::Admin => {
             ServerInput::Local(Input::Admin { connection, request: codec::decode(payload)? })
+        }
+        Identity::Monitor => {
+            let request = codec::decode::<MonitorRequest>(payload)?.into();
+            ServerInput::Local(Input::Admin { connection, request })
         }
         Identity::Peer(from) => ServerInput::Peer { from, message: codec::decode(payload)? },
     })

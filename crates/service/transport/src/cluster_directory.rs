@@ -3,24 +3,20 @@
 //! A client needs only `topology.toml`, `client.token` and, with TLS, `tls.crt`.
 
 use std::fmt::Display;
-use std::fs;
+use std::fs::{self, File};
 use std::io::Write;
-use std::net::SocketAddr;
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
-use flushline_protocol::{MAX_SHARD_COUNT, ReplicaId, ReplicaIndex, ShardId};
+use flushline_protocol::{ClusterMap, ReplicaId};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use crate::{Connector, Identity, Linger, Secrets, TlsIdentity, Token};
+use crate::Topology;
+use crate::topology::TopologyFile;
 
 const TOPOLOGY_FILE: &str = "topology.toml";
-const CLIENT_TOKEN_FILE: &str = "client.token";
-const PEER_TOKEN_FILE: &str = "peer.token";
-const ADMIN_TOKEN_FILE: &str = "admin.token";
-const CERTIFICATE_FILE: &str = "tls.crt";
-const PRIVATE_KEY_FILE: &str = "tls.key";
 
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {message}", path.display())]
@@ -32,45 +28,6 @@ pub struct FileError {
 impl FileError {
     pub fn new(path: &Path, message: impl Display) -> Self {
         Self { path: path.to_owned(), message: message.to_string() }
-    }
-}
-
-/// The address of every replica. All shards have the same number of replicas.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Topology {
-    /// Indexed by shard, then by replica.
-    pub shards: Vec<Vec<SocketAddr>>,
-    #[serde(default)]
-    pub linger: Linger,
-}
-
-impl Topology {
-    pub fn shard_count(&self) -> u16 {
-        self.shards.len() as u16
-    }
-
-    pub fn replica_count(&self) -> u8 {
-        self.shards.first().map_or(0, Vec::len) as u8
-    }
-
-    pub fn get_address(&self, replica: ReplicaId) -> Option<SocketAddr> {
-        self.shards.get(usize::from(replica.shard.0))?.get(usize::from(replica.index.0)).copied()
-    }
-
-    pub fn list_replicas(&self) -> impl Iterator<Item = (ReplicaId, SocketAddr)> {
-        self.shards.iter().zip(0..).flat_map(|(addresses, shard)| {
-            addresses.iter().zip(0..).map(move |(&address, index)| {
-                (ReplicaId { shard: ShardId(shard), index: ReplicaIndex(index) }, address)
-            })
-        })
-    }
-
-    fn is_valid(&self) -> bool {
-        let replica_count = usize::from(self.replica_count());
-        replica_count > 0
-            && self.shards.len() <= usize::from(MAX_SHARD_COUNT)
-            && self.shards.iter().all(|addresses| addresses.len() == replica_count)
     }
 }
 
@@ -103,83 +60,32 @@ impl ClusterDirectory {
         if !path.exists() {
             return Err(FileError::new(&path, "no such file; `flushline cluster up` creates it"));
         }
-        Some(read_toml(&path)?).filter(Topology::is_valid).ok_or_else(|| {
-            let expected = "non-empty address lists of equal length";
-            FileError::new(&path, format!("`shards` must hold 1 to {MAX_SHARD_COUNT} {expected}"))
-        })
+        read_toml::<TopologyFile>(&path)?
+            .into_topology()
+            .map_err(|error| FileError::new(&path, error))
     }
 
     pub fn store_topology(&self, topology: &Topology) -> Result<(), FileError> {
-        write_toml(&self.0.join(TOPOLOGY_FILE), topology)
+        write_toml(&self.0.join(TOPOLOGY_FILE), &TopologyFile::new(topology))
     }
 
-    /// Reads only the token of `identity` and the certificate.
-    pub fn load_connector(&self, identity: Identity) -> Result<Connector, FileError> {
-        let token = self.load_token(match identity {
-            Identity::Client => CLIENT_TOKEN_FILE,
-            Identity::Peer(_) => PEER_TOKEN_FILE,
-            Identity::Admin => ADMIN_TOKEN_FILE,
-        })?;
-        Connector::new(identity, token, self.load_certificate()?.as_deref())
-            .map_err(|error| FileError::new(&self.0.join(CERTIFICATE_FILE), error))
+    /// Merges `map` into the stored topology. Several processes may do so at once.
+    pub fn update_topology(&self, map: &ClusterMap) -> Result<(), FileError> {
+        let path = self.0.join(TOPOLOGY_FILE);
+        let _lock = lock_replaceable_file(&path).map_err(|error| FileError::new(&path, error))?;
+        let mut topology = self.load_topology()?;
+        if topology.map.merge(map) { self.store_topology(&topology) } else { Ok(()) }
     }
+}
 
-    pub fn has_secrets(&self) -> bool {
-        self.0.join(ADMIN_TOKEN_FILE).exists()
-    }
-
-    pub fn load_secrets(&self) -> Result<Secrets, FileError> {
-        let load_identity = |certificate| {
-            Ok(TlsIdentity { certificate, private_key: read_text(&self.0.join(PRIVATE_KEY_FILE))? })
-        };
-        Ok(Secrets {
-            client_token: self.load_token(CLIENT_TOKEN_FILE)?,
-            peer_token: self.load_token(PEER_TOKEN_FILE)?,
-            admin_token: self.load_token(ADMIN_TOKEN_FILE)?,
-            tls: self.load_certificate()?.map(load_identity).transpose()?,
-        })
-    }
-
-    pub fn store_secrets(&self, secrets: &Secrets) -> Result<(), FileError> {
-        if let Some(tls) = &secrets.tls {
-            write_text(&self.0.join(CERTIFICATE_FILE), &tls.certificate)?;
-            write_text(&self.0.join(PRIVATE_KEY_FILE), &tls.private_key)?;
+/// The previous holder of the lock may have replaced the file, whose successor is then locked.
+fn lock_replaceable_file(path: &Path) -> std::io::Result<File> {
+    loop {
+        let file = File::open(path)?;
+        file.lock()?;
+        if file.metadata()?.ino() == path.metadata()?.ino() {
+            return Ok(file);
         }
-        // The admin token is last, because `has_secrets` tests for it.
-        for (file_name, token) in [
-            (CLIENT_TOKEN_FILE, &secrets.client_token),
-            (PEER_TOKEN_FILE, &secrets.peer_token),
-            (ADMIN_TOKEN_FILE, &secrets.admin_token),
-        ] {
-            write_text(&self.0.join(file_name), &(hex::encode(token.0) + "\n"))?;
-        }
-        Ok(())
-    }
-
-    pub fn remove_secrets(&self) -> Result<(), FileError> {
-        let names = [
-            ADMIN_TOKEN_FILE,
-            PEER_TOKEN_FILE,
-            CLIENT_TOKEN_FILE,
-            PRIVATE_KEY_FILE,
-            CERTIFICATE_FILE,
-        ];
-        let mut paths =
-            names.into_iter().map(|name| self.0.join(name)).filter(|path| path.exists());
-        paths.try_for_each(|path| {
-            fs::remove_file(&path).map_err(|error| FileError::new(&path, error))
-        })
-    }
-
-    fn load_token(&self, file_name: &str) -> Result<Token, FileError> {
-        let path = self.0.join(file_name);
-        Token::parse_hex(&read_text(&path)?)
-            .ok_or_else(|| FileError::new(&path, "expected 64 hexadecimal digits"))
-    }
-
-    fn load_certificate(&self) -> Result<Option<String>, FileError> {
-        let path = self.0.join(CERTIFICATE_FILE);
-        path.exists().then(|| read_text(&path)).transpose()
     }
 }
 
@@ -188,22 +94,26 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     toml::from_str(&read_text(path)?).map_err(|error| FileError::new(path, error))
 }
 
-/// Replaces `path` atomically and durably with a file of mode 0600, creating its directory.
+/// Replaces `path` atomically and durably, and keeps its mode and owner. A new file has mode 0600.
 pub fn write_toml(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
     write_text(path, &toml::to_string_pretty(value).map_err(|error| FileError::new(path, error))?)
 }
 
-fn read_text(path: &Path) -> Result<String, FileError> {
+pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
     let text = fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
-fn write_text(path: &Path, text: &str) -> Result<(), FileError> {
+pub(crate) fn write_text(path: &Path, text: &str) -> Result<(), FileError> {
     let replace_file = || {
         let path = std::path::absolute(path)?;
         let directory = path.parent().expect("an absolute file path has a parent");
         fs::create_dir_all(directory)?;
         let mut file = NamedTempFile::new_in(directory)?;
+        if let Ok(previous) = path.metadata() {
+            fchown(&file, Some(previous.uid()), Some(previous.gid()))?;
+            file.as_file().set_permissions(previous.permissions())?;
+        }
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(&path)?;

@@ -49,7 +49,7 @@ impl Origin {
     pub fn get_frame_limit(self) -> usize {
         match self {
             Self::Unauthenticated => MAX_HELLO_BYTES,
-            Self::Accepted(Identity::Client) => MAX_CLIENT_FRAME_BYTES,
+            Self::Accepted(Identity::Client | Identity::Monitor) => MAX_CLIENT_FRAME_BYTES,
             Self::Accepted(_) | Self::Outgoing => MAX_FRAME_BYTES,
         }
     }

@@ -1,6 +1,6 @@
 //! The first frame of a connection. Success has no answer, so requests follow it without waiting.
 
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use flushline_protocol::ReplicaId;
@@ -20,6 +20,8 @@ pub enum Identity {
     Client,
     Peer(ReplicaId),
     Admin,
+    /// May read statuses and counters, and nothing of the namespace.
+    Monitor,
 }
 
 /// What is needed to open connections. Cheap to clone.
@@ -46,11 +48,17 @@ impl Connector {
     }
 }
 
-/// What is needed to accept connections. See [`Secrets::create_acceptor`].
+/// What is needed to accept connections. Clones share their secrets.
 #[derive(Clone)]
 pub struct Acceptor {
-    pub(crate) secrets: Secrets,
-    pub(crate) tls: Option<Arc<rustls::ServerConfig>>,
+    keys: Arc<RwLock<AcceptorKeys>>,
+}
+
+#[derive(Clone)]
+struct AcceptorKeys {
+    /// Two during a rotation.
+    generations: Vec<Secrets>,
+    tls: Option<Arc<rustls::ServerConfig>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -64,6 +72,28 @@ pub(crate) enum HandshakeError {
 }
 
 impl Acceptor {
+    pub(crate) fn new(generations: Vec<Secrets>) -> Result<Self, TlsError> {
+        let identities: Vec<_> =
+            generations.iter().filter_map(|secrets| secrets.tls.as_ref()).collect();
+        let tls =
+            (!identities.is_empty()).then(|| tls::create_server_config(&identities)).transpose()?;
+        Ok(Self { keys: Arc::new(RwLock::new(AcceptorKeys { generations, tls })) })
+    }
+
+    /// Applies the secrets of `other` to later handshakes.
+    pub fn replace_secrets(&self, other: &Self) {
+        let keys = other.read_keys().clone();
+        *self.keys.write().expect("no holder of the lock panics") = keys;
+    }
+
+    pub(crate) fn get_tls_config(&self) -> Option<Arc<rustls::ServerConfig>> {
+        self.read_keys().tls.clone()
+    }
+
+    fn read_keys(&self) -> std::sync::RwLockReadGuard<'_, AcceptorKeys> {
+        self.keys.read().expect("no holder of the lock panics")
+    }
+
     pub(crate) fn verify_hello(&self, payload: &[u8]) -> Result<Identity, HandshakeError> {
         let fields = payload.strip_prefix(&MAGIC).and_then(<[u8]>::split_first_chunk);
         let (version, fields) = fields.ok_or(HandshakeError::Malformed)?;
@@ -73,7 +103,8 @@ impl Acceptor {
         }
         let (identity, token): (Identity, Token) =
             codec::decode(fields).map_err(|_| HandshakeError::Malformed)?;
-        let is_valid = token == *self.secrets.get_token(identity);
+        let is_valid =
+            self.read_keys().generations.iter().any(|secrets| token == secrets.get_token(identity));
         is_valid.then_some(identity).ok_or(HandshakeError::InvalidToken(identity))
     }
 }

@@ -30,14 +30,27 @@ impl PartialEq for Token {
 }
 
 /// A self-signed certificate that all listeners of a cluster present, and its key, both in PEM.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct TlsIdentity {
     pub certificate: String,
     pub private_key: String,
 }
 
+/// What one role needs to open connections.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Credentials {
+    pub token: Token,
+    pub certificate: Option<String>,
+}
+
+impl Credentials {
+    pub fn create_connector(&self, identity: Identity) -> Result<Connector, TlsError> {
+        Connector::new(identity, self.token.clone(), self.certificate.as_deref())
+    }
+}
+
 /// Everything that a listener needs to authenticate connections.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Secrets {
     pub client_token: Token,
     pub peer_token: Token,
@@ -53,20 +66,27 @@ impl Secrets {
     }
 
     pub fn create_connector(&self, identity: Identity) -> Result<Connector, TlsError> {
-        let certificate = self.tls.as_ref().map(|tls| tls.certificate.as_str());
-        Connector::new(identity, self.get_token(identity).clone(), certificate)
+        self.get_credentials(identity).create_connector(identity)
     }
 
     pub fn create_acceptor(&self) -> Result<Acceptor, TlsError> {
-        let tls = self.tls.as_ref().map(crate::tls::create_server_config).transpose()?;
-        Ok(Acceptor { secrets: self.clone(), tls })
+        Acceptor::new(vec![self.clone()])
     }
 
-    pub(crate) fn get_token(&self, identity: Identity) -> &Token {
+    pub fn get_credentials(&self, identity: Identity) -> Credentials {
+        let certificate = self.tls.as_ref().map(|tls| tls.certificate.clone());
+        Credentials { token: self.get_token(identity), certificate }
+    }
+
+    pub fn get_token(&self, identity: Identity) -> Token {
         match identity {
-            Identity::Client => &self.client_token,
-            Identity::Peer(_) => &self.peer_token,
-            Identity::Admin => &self.admin_token,
+            Identity::Client => self.client_token.clone(),
+            Identity::Peer(_) => self.peer_token.clone(),
+            Identity::Admin => self.admin_token.clone(),
+            // Derived one-way, so that secrets from before this role existed need no new file.
+            Identity::Monitor => {
+                Token(blake3::derive_key("flushline monitor token", &self.admin_token.0))
+            }
         }
     }
 }

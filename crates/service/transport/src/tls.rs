@@ -1,5 +1,6 @@
 //! TLS 1.3 with one pinned certificate per cluster. It authenticates the listener; the role token
-//! authenticates the opener.
+//! authenticates the opener. During a rotation a listener has two certificates, so the opener names
+//! its pinned one by a fingerprint in the ALPN extension.
 //!
 //! A failover causes thousands of handshakes at once, so they use Ed25519 and X25519 and
 //! not the libraries' much slower default, P-384. See `journal/transport.md`.
@@ -10,6 +11,8 @@ use std::sync::Arc;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 
 use crate::{CloseReason, TlsIdentity};
@@ -44,18 +47,42 @@ fn create_provider() -> Arc<CryptoProvider> {
 
 pub(crate) fn create_client_config(certificate: &str) -> Result<Arc<ClientConfig>, TlsError> {
     let mut roots = RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_slice(certificate.as_bytes())?)?;
+    let certificate = CertificateDer::from_pem_slice(certificate.as_bytes())?;
+    let fingerprint = blake3::hash(&certificate);
+    roots.add(certificate)?;
     let builder = ClientConfig::builder_with_provider(create_provider());
     let builder = builder.with_safe_default_protocol_versions()?;
-    Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()))
+    let mut config = builder.with_root_certificates(roots).with_no_client_auth();
+    config.alpn_protocols = vec![fingerprint.as_bytes().into()];
+    Ok(Arc::new(config))
 }
 
-pub(crate) fn create_server_config(identity: &TlsIdentity) -> Result<Arc<ServerConfig>, TlsError> {
-    let chain = vec![CertificateDer::from_pem_slice(identity.certificate.as_bytes())?];
-    let key = PrivateKeyDer::from_pem_slice(identity.private_key.as_bytes())?;
+/// Certificates and their fingerprints. The first is the default.
+#[derive(Debug)]
+struct CertificateResolver(Vec<(blake3::Hash, Arc<CertifiedKey>)>);
+
+impl ResolvesServerCert for CertificateResolver {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let pinned = hello.alpn().and_then(|mut protocols| protocols.next()).unwrap_or_default();
+        let entry = self.0.iter().find(|(fingerprint, _)| fingerprint == pinned);
+        entry.or(self.0.first()).map(|(_, key)| Arc::clone(key))
+    }
+}
+
+pub(crate) fn create_server_config(
+    identities: &[&TlsIdentity],
+) -> Result<Arc<ServerConfig>, TlsError> {
+    let mut resolver = CertificateResolver(Vec::new());
+    for identity in identities {
+        let certificate = CertificateDer::from_pem_slice(identity.certificate.as_bytes())?;
+        let key = PrivateKeyDer::from_pem_slice(identity.private_key.as_bytes())?;
+        let fingerprint = blake3::hash(&certificate);
+        let key = CertifiedKey::from_der(vec![certificate], key, &create_provider())?;
+        resolver.0.push((fingerprint, Arc::new(key)));
+    }
     let builder = ServerConfig::builder_with_provider(create_provider());
     let builder = builder.with_safe_default_protocol_versions()?;
-    let mut config = builder.with_no_client_auth().with_single_cert(chain, key)?;
+    let mut config = builder.with_no_client_auth().with_cert_resolver(Arc::new(resolver));
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config))
 }

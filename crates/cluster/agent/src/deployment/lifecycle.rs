@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 
+use flushline_protocol::ClusterMap;
 use flushline_transport::{ClusterDirectory, FileError, Identity, Secrets, Topology};
 
 use super::Deployment;
@@ -208,9 +209,8 @@ impl Deployment {
         let build_request = |replicas| Open { config_json: config_json.clone(), replicas };
         let replies = self.call_many(requested.into_iter().map(build_request).enumerate())?;
         let addresses: BTreeMap<_, _> = replies.into_iter().flatten().collect();
-        let addresses: Vec<_> = addresses.into_values().collect();
-        let shards = addresses.chunks(cluster.replicas.into()).map(Vec::from).collect();
-        Ok(Topology { shards, linger: self.manifest.linger })
+        let map = ClusterMap::new(cluster, |replica| addresses[&replica]);
+        Ok(Topology { cluster_id: self.config().cluster_id, map, linger: self.manifest.linger })
     }
 }
 

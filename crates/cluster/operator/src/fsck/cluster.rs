@@ -72,7 +72,7 @@ fn find_leader(
     shard: ShardId,
 ) -> Result<Leader, ClusterError> {
     let mut replicas = Vec::new();
-    for &address in &topology.shards[usize::from(shard.0)] {
+    for address in topology.list_members(shard).filter_map(|member| topology.get_address(member)) {
         let mut connection = BlockingConnection::new(address, connector)?;
         match connection.call(&AdminRequest::GetStatus { with_details: false }, STATUS_TIMEOUT) {
             Ok(AdminReply::Status(status)) => replicas.push((status, connection)),

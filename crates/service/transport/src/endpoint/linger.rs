@@ -75,7 +75,7 @@ impl LingerQueue {
             Origin::Outgoing if !is_server => self.config.request_ms,
             Origin::Outgoing | Origin::Accepted(Identity::Peer(_)) => self.config.peer_ms,
             Origin::Accepted(Identity::Client) => self.config.reply_ms,
-            Origin::Accepted(Identity::Admin) | Origin::Unauthenticated => 0,
+            Origin::Accepted(Identity::Admin | Identity::Monitor) | Origin::Unauthenticated => 0,
         };
         Duration::from_millis(delay_ms.into())
     }

@@ -55,10 +55,10 @@ impl Endpoint {
     /// Accepts connections on `address`, and returns it with port 0 resolved.
     pub fn listen(&mut self, address: SocketAddr, acceptor: Acceptor) -> io::Result<SocketAddr> {
         assert!(self.listener.is_none(), "an endpoint has at most one listener");
-        let socket = socket::open_listener(address, acceptor.tls.is_some())?;
+        let socket = socket::open_listener(address, acceptor.get_tls_config().is_some())?;
         let address = socket.local_addr()?;
         let mut listener = Listener::new(socket, acceptor, MAX_PENDING_HANDSHAKES);
-        if listener.acceptor.tls.is_some() {
+        if listener.acceptor.get_tls_config().is_some() {
             let pool = HandshakePool::start(&listener.socket, &listener.acceptor, &self.waker)?;
             listener.handshake_pool = Some(pool);
             self.listener = Some(listener);
@@ -131,7 +131,7 @@ impl Endpoint {
         stream: TcpStream,
         acceptor: &Acceptor,
     ) -> Result<ConnectionId, CloseReason> {
-        let tls = acceptor.tls.clone().map(TlsSession::start_server).transpose()?;
+        let tls = acceptor.get_tls_config().map(TlsSession::start_server).transpose()?;
         let id = self.allocate_id();
         self.insert_connection(id, Connection::new(stream, tls, Origin::Unauthenticated))?;
         Ok(id)

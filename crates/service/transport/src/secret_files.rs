@@ -1,0 +1,158 @@
+//! The tokens and the TLS key in a cluster directory.
+//!
+//! Each has its own file, so that a machine can be given only some. Those files cannot be replaced
+//! atomically, so during a rotation `rotation.toml` overrides them.
+
+use std::fs::{self, File};
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster_directory::{read_text, write_text};
+use crate::{
+    Acceptor, ClusterDirectory, Connector, Credentials, FileError, Identity, Secrets, TlsIdentity,
+    Token, read_toml, write_toml,
+};
+
+const CERTIFICATE_FILE: &str = "tls.crt";
+const PRIVATE_KEY_FILE: &str = "tls.key";
+const ROTATION_FILE: &str = "rotation.toml";
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RotationFile {
+    /// Opens connections.
+    primary: Secrets,
+    /// Listeners accept it too.
+    secondary: Secrets,
+}
+
+fn get_token_file_name(identity: Identity) -> &'static str {
+    match identity {
+        Identity::Client => "client.token",
+        Identity::Peer(_) => "peer.token",
+        Identity::Admin => "admin.token",
+        Identity::Monitor => "monitor.token",
+    }
+}
+
+/// The admin is last, because `has_secrets` tests for its token.
+fn list_identities() -> [Identity; 4] {
+    [Identity::Client, Identity::Monitor, Identity::Peer(Default::default()), Identity::Admin]
+}
+
+impl ClusterDirectory {
+    pub fn has_secrets(&self) -> bool {
+        self.path().join(get_token_file_name(Identity::Admin)).exists()
+    }
+
+    /// Needs only the token of `identity` and the certificate.
+    pub fn load_credentials(&self, identity: Identity) -> Result<Credentials, FileError> {
+        // A client that shares the directory may lack the permission to read it.
+        if let Ok(Some(rotation)) = self.load_rotation() {
+            return Ok(rotation.primary.get_credentials(identity));
+        }
+        Ok(Credentials { token: self.load_token(identity)?, certificate: self.load_certificate()? })
+    }
+
+    pub fn store_credentials(
+        &self,
+        identity: Identity,
+        credentials: &Credentials,
+    ) -> Result<(), FileError> {
+        if let Some(certificate) = &credentials.certificate {
+            self.update_file(CERTIFICATE_FILE, certificate)?;
+        }
+        self.update_file(get_token_file_name(identity), &(hex::encode(credentials.token.0) + "\n"))
+    }
+
+    pub fn load_connector(&self, identity: Identity) -> Result<Connector, FileError> {
+        let result = self.load_credentials(identity)?.create_connector(identity);
+        result.map_err(|error| FileError::new(&self.path().join(CERTIFICATE_FILE), error))
+    }
+
+    /// During a rotation, the acceptor admits the old and the new secrets.
+    pub fn load_acceptor(&self) -> Result<Acceptor, FileError> {
+        let generations = [self.load_secrets()?].into_iter().chain(self.load_secondary_secrets()?);
+        Acceptor::new(generations.collect())
+            .map_err(|error| FileError::new(&self.path().join(PRIVATE_KEY_FILE), error))
+    }
+
+    pub fn load_secrets(&self) -> Result<Secrets, FileError> {
+        if let Some(rotation) = self.load_rotation()? {
+            return Ok(rotation.primary);
+        }
+        let load_identity = |certificate| {
+            let private_key = read_text(&self.path().join(PRIVATE_KEY_FILE))?;
+            Ok(TlsIdentity { certificate, private_key })
+        };
+        Ok(Secrets {
+            client_token: self.load_token(Identity::Client)?,
+            peer_token: self.load_token(Identity::Peer(Default::default()))?,
+            admin_token: self.load_token(Identity::Admin)?,
+            tls: self.load_certificate()?.map(load_identity).transpose()?,
+        })
+    }
+
+    /// Returns the other secrets of a rotation, if one is under way.
+    pub fn load_secondary_secrets(&self) -> Result<Option<Secrets>, FileError> {
+        Ok(self.load_rotation()?.map(|rotation| rotation.secondary))
+    }
+
+    /// Ends a rotation.
+    pub fn store_secrets(&self, secrets: &Secrets) -> Result<(), FileError> {
+        self.write_secret_files(secrets).and_then(|()| self.remove_file(ROTATION_FILE))
+    }
+
+    pub fn store_rotation(&self, primary: &Secrets, secondary: &Secrets) -> Result<(), FileError> {
+        let rotation = RotationFile { primary: primary.clone(), secondary: secondary.clone() };
+        write_toml(&self.path().join(ROTATION_FILE), &rotation)?;
+        self.write_secret_files(primary)
+    }
+
+    pub fn remove_secrets(&self) -> Result<(), FileError> {
+        let token_files = list_identities().into_iter().rev().map(get_token_file_name);
+        let mut names = token_files.chain([ROTATION_FILE, PRIVATE_KEY_FILE, CERTIFICATE_FILE]);
+        names.try_for_each(|name| self.remove_file(name))
+    }
+
+    fn write_secret_files(&self, secrets: &Secrets) -> Result<(), FileError> {
+        if let Some(tls) = &secrets.tls {
+            self.update_file(PRIVATE_KEY_FILE, &tls.private_key)?;
+        }
+        let store = |identity| self.store_credentials(identity, &secrets.get_credentials(identity));
+        list_identities().into_iter().try_for_each(store)
+    }
+
+    fn update_file(&self, name: &str, text: &str) -> Result<(), FileError> {
+        let path = self.path().join(name);
+        let is_current = read_text(&path).is_ok_and(|stored| stored == text);
+        if is_current { Ok(()) } else { write_text(&path, text) }
+    }
+
+    fn remove_file(&self, name: &str) -> Result<(), FileError> {
+        let path = self.path().join(name);
+        if !path.exists() {
+            return Ok(());
+        }
+        let result = fs::remove_file(&path).and_then(|()| File::open(self.path())?.sync_all());
+        result.map_err(|error| FileError::new(&path, error))
+    }
+
+    fn load_rotation(&self) -> Result<Option<RotationFile>, FileError> {
+        let path = self.path().join(ROTATION_FILE);
+        // The parser's message would quote a line of the file.
+        let hide_content = |_| FileError::new(&path, "the file is unreadable or malformed");
+        path.exists().then(|| read_toml(&path).map_err(hide_content)).transpose()
+    }
+
+    fn load_token(&self, identity: Identity) -> Result<Token, FileError> {
+        let path = self.path().join(get_token_file_name(identity));
+        Token::parse_hex(&read_text(&path)?)
+            .ok_or_else(|| FileError::new(&path, "expected 64 hexadecimal digits"))
+    }
+
+    fn load_certificate(&self) -> Result<Option<String>, FileError> {
+        let path = self.path().join(CERTIFICATE_FILE);
+        path.exists().then(|| read_text(&path)).transpose()
+    }
+}

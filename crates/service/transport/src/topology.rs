@@ -1,0 +1,94 @@
+//! What every process needs to know to reach a cluster, and its stored form, `topology.toml`.
+
+use std::net::SocketAddr;
+
+use flushline_protocol::{
+    ClusterConfig, ClusterId, ClusterMap, MAX_SHARD_COUNT, MemberRecord, ReplicaId, ReplicaIndex,
+    ShardId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::Linger;
+
+/// Dereferences to its map.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    /// `None` in a file of release 0.1.0.
+    pub cluster_id: Option<ClusterId>,
+    pub map: ClusterMap,
+    pub linger: Linger,
+}
+
+impl std::ops::Deref for Topology {
+    type Target = ClusterMap;
+
+    fn deref(&self) -> &ClusterMap {
+        &self.map
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct TopologyFile {
+    cluster_id: Option<ClusterId>,
+    /// The members with which the cluster was created, by shard and then by index.
+    shards: Vec<Vec<SocketAddr>>,
+    #[serde(default)]
+    linger: Linger,
+    /// The members that have since been added, moved or removed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    changes: Vec<MemberChange>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MemberChange {
+    shard: ShardId,
+    replica: ReplicaIndex,
+    address: SocketAddr,
+    version: u32,
+    is_removed: bool,
+}
+
+impl TopologyFile {
+    pub fn new(topology: &Topology) -> Self {
+        let mut shards = vec![Vec::new(); topology.shard_count().into()];
+        let mut changes = Vec::new();
+        for (replica @ ReplicaId { shard, index }, record) in topology.list_records() {
+            let MemberRecord { is_removed, version, address } = record;
+            if index.0 < topology.replica_count() {
+                shards[usize::from(shard.0)].push(address);
+            }
+            if topology.count_changes(replica, record) > 0 {
+                changes.push(MemberChange { shard, replica: index, address, version, is_removed });
+            }
+        }
+        Self { cluster_id: topology.cluster_id, shards, linger: topology.linger, changes }
+    }
+
+    pub fn into_topology(self) -> Result<Topology, String> {
+        let replica_count = self.shards.first().map_or(0, Vec::len);
+        if !(1..=usize::from(u8::MAX)).contains(&replica_count)
+            || self.shards.len() > usize::from(MAX_SHARD_COUNT)
+            || self.shards.iter().any(|addresses| addresses.len() != replica_count)
+        {
+            let expected = "non-empty address lists of equal length";
+            return Err(format!("`shards` must hold 1 to {MAX_SHARD_COUNT} {expected}"));
+        }
+        let config =
+            ClusterConfig { shards: self.shards.len() as u16, replicas: replica_count as u8 };
+        let mut map = ClusterMap::new(config, |ReplicaId { shard, index }| {
+            self.shards[usize::from(shard.0)][usize::from(index.0)]
+        });
+        for MemberChange { shard, replica: index, address, version, is_removed } in self.changes {
+            if shard.0 >= config.shards {
+                return Err(format!("`changes` names shard {shard}, which `shards` does not have"));
+            }
+            map.merge_record(
+                ReplicaId { shard, index },
+                MemberRecord { is_removed, version, address },
+            );
+        }
+        Ok(Topology { cluster_id: self.cluster_id, map, linger: self.linger })
+    }
+}
