@@ -75,6 +75,12 @@ pub enum Mutant {
     UnsavedRetirement,
     /// A replica uses a disk that has another identity.
     ForeignDiskAccepted,
+    /// The client sends a sync mutation as an async one.
+    SyncDowngraded,
+    /// The client's fsync succeeds although mutations that it covers are unsaved.
+    FsyncHidesLoss,
+    /// The client does not tell a subscriber that it may have missed notices.
+    HiddenWatchGap,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -121,6 +127,8 @@ impl Mutant {
             | Self::FrontierAtFlushCompletion
             | Self::AcknowledgeBeforeFlush
             | Self::UnflushedVote
+            | Self::SyncDowngraded
+            | Self::FsyncHidesLoss
             | Self::NoFlushAfterRecovery
             | Self::ManifestBeforeData
             | Self::StaleLogTail
@@ -138,7 +146,7 @@ impl Mutant {
             }
             Self::ReplyNotPersisted | Self::LateCopyExecutes => Promise::ExactlyOnce,
             Self::NoCycleCheck => Promise::Namespace,
-            Self::StaleRead => Promise::Linearizability,
+            Self::StaleRead | Self::HiddenWatchGap => Promise::Linearizability,
             Self::SuccessWhileFrozen => Promise::Barrier,
             Self::WaiterLeaksLock => Promise::Liveness,
             Self::ReorderedOverwrite => Promise::Reachability,

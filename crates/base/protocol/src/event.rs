@@ -11,8 +11,8 @@ use crate::{
     Prepare, ReplicaIndex, RequestId, Sequence, Success, Term, TransactionId,
 };
 
-/// What an application asked of its client, and what the client reported. Id grants, which the
-/// client issues by itself, are operations too.
+/// What an application asked of its client, and what the client returned. The requests that a client
+/// issues by itself, such as id grants, are operations too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientEvent {
     /// Recorded once, before the first attempt is sent.
@@ -49,6 +49,25 @@ pub enum ClientEvent {
     NoticeReceived(Notice),
     /// The client stopped without resolving its operations. Each may still execute.
     Died(ClientId),
+    /// Precedes every other event of an application's session. Histories without it also lack the
+    /// following variants.
+    SessionOpened(ClientId),
+    /// The first attempt of `id` has `inode` instead of the placeholder in its call.
+    IdAssigned {
+        id: RequestId,
+        inode: InodeId,
+    },
+    /// The application was told that it may have missed notices.
+    WatchGap {
+        client: ClientId,
+        directory: InodeId,
+    },
+    WatchEnded {
+        client: ClientId,
+        directory: InodeId,
+    },
+    /// The process of the stream's clients did not run for this long before the record.
+    Stalled(Duration),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,10 +89,17 @@ pub enum Completion {
 impl Completion {
     pub fn from_result(position: LogPosition, result: &OperationResult) -> Self {
         match result {
-            Ok(Success::Page { entries, is_last }) => {
+            Ok(success) => Self::from_success(position, success),
+            Err(_) => Self::Finished { position, result: result.clone() },
+        }
+    }
+
+    pub fn from_success(position: LogPosition, success: &Success) -> Self {
+        match success {
+            Success::Page { entries, is_last } => {
                 Self::Listed { position, page: PageDigest::new(entries, *is_last) }
             }
-            _ => Self::Finished { position, result: result.clone() },
+            _ => Self::Finished { position, result: Ok(success.clone()) },
         }
     }
 }

@@ -166,6 +166,14 @@ impl Operation {
         }
     }
 
+    /// The `id` of a create, mkdir or symlink.
+    pub fn new_id_mut(&mut self) -> Option<&mut InodeId> {
+        match self {
+            Self::Create { id, .. } | Self::Mkdir { id, .. } | Self::Symlink { id, .. } => Some(id),
+            _ => None,
+        }
+    }
+
     /// The shard that receives the request, keeps its reply record and replies.
     pub fn origin_shard(&self) -> ShardId {
         match self {

@@ -37,7 +37,7 @@ pub struct Config {
     pub sheds_load: bool,
     /// The number of inode ids per grant. The next grant is requested when half are left.
     pub ids_per_grant: u32,
-    /// Whether to emit [`Output::Record`].
+    /// Whether to emit [`Output::Record`] and [`Output::ErrorPosition`].
     pub is_recording: bool,
 }
 
@@ -78,8 +78,11 @@ pub enum Output<T> {
         route: Route,
         message: ClientMessage,
     },
-    /// To be recorded before any later output takes effect.
+    /// To be recorded before any later output takes effect. The core emits it only for the requests
+    /// that it issues by itself.
     Record(ClientEvent),
+    /// The position of the reply whose [`Failure::Errno`] is returned next.
+    ErrorPosition(LogPosition),
     /// An operation returns to the application, exactly once.
     Returned {
         id: RequestId,

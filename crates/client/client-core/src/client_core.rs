@@ -29,6 +29,27 @@ pub struct ClientCore<T> {
     group_members: BTreeSet<(ConnectionGroup, ClientId)>,
 }
 
+/// What a driver runs: a [`ClientCore`], or a wrapper that observes its outputs.
+pub trait CoreHost<T> {
+    fn from_config(config: Config) -> Self;
+
+    fn core_mut(&mut self) -> &mut ClientCore<T>;
+
+    fn poll_output(&mut self) -> Option<Output<T>> {
+        self.core_mut().poll_output()
+    }
+}
+
+impl<T> CoreHost<T> for ClientCore<T> {
+    fn from_config(config: Config) -> Self {
+        Self::new(config)
+    }
+
+    fn core_mut(&mut self) -> &mut Self {
+        self
+    }
+}
+
 impl<T> ClientCore<T> {
     pub fn new(config: Config) -> Self {
         assert!(config.shard_count > 0 && config.ids_per_grant > 0, "invalid {config:?}");
@@ -49,7 +70,7 @@ impl<T> ClientCore<T> {
         self.group_members.insert((group, client));
     }
 
-    /// Drops the session and its operations without output, other than the record `Died`.
+    /// Drops the session and its operations without output.
     pub fn abandon_session(&mut self, client: ClientId) {
         if let Some(session) = self.sessions.remove(&client) {
             self.group_members.remove(&(session.group(), client));
@@ -72,7 +93,7 @@ impl<T> ClientCore<T> {
         self.process_grant_events();
     }
 
-    /// Sets the `schedule_delay` that is recorded for the following submissions: how far an
+    /// Sets the age with which the following submissions start: how far an
     /// open-loop generator is behind its schedule.
     pub fn set_schedule_delay(&mut self, schedule_delay: Duration) {
         self.shared.schedule_delay = schedule_delay;

@@ -54,10 +54,5 @@ pub(crate) fn choose_shard(operation: &mut Operation, shard_count: u16) {
 
 /// Returns the `id` of `operation` if it names only a shard.
 pub(crate) fn find_unassigned_id(operation: &mut Operation) -> Option<&mut InodeId> {
-    match operation {
-        Operation::Create { id, .. }
-        | Operation::Symlink { id, .. }
-        | Operation::Mkdir { id, .. } => (id.number() == 0).then_some(id),
-        _ => None,
-    }
+    operation.new_id_mut().filter(|id| id.number() == 0)
 }

@@ -14,4 +14,4 @@ mod shared;
 mod subscription;
 
 pub use api::*;
-pub use client_core::ClientCore;
+pub use client_core::{ClientCore, CoreHost};

@@ -16,6 +16,7 @@ mod transmit;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use flushline_faults::Mutant;
 use flushline_protocol::{
     Call, ClientEvent, ClientId, Credentials, Durability, FileTime, LogPosition, Operation,
     OperationResult, Outcome, Reply, RequestId, Sequence, ShardId, Success, Term, Timestamp,
@@ -80,7 +81,7 @@ struct PendingOperation<T> {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
-    /// The call may lack its inode id, so the invocation is not recorded yet.
+    /// The call may lack its inode id.
     Incomplete,
     AwaitingOtherShards,
     /// Waits only for a leader, or for room in the window.
@@ -107,7 +108,15 @@ impl<T> PendingOperation<T> {
         matches!(self.stage, Stage::Sent(_))
     }
 
+    /// Whether the core issued it by itself.
+    fn is_internal(&self) -> bool {
+        self.context.is_none() && self.provisional.is_none()
+    }
+
     fn record_invocation(&self, shared: &mut Shared<T>, id: RequestId) {
+        if !self.is_internal() {
+            return;
+        }
         let (durability, schedule_delay) = (self.durability, shared.now - self.scheduled_time);
         let call = &self.call;
         shared.record_event(|| ClientEvent::Invoked {
@@ -159,6 +168,8 @@ impl<T> Session<T> {
         let rejection = self.find_rejection(shared, &mut call.operation, context.is_some());
         let (shard, is_mutation) = (call.operation.origin_shard(), call.operation.is_mutation());
         let delay = if context.is_some() { shared.schedule_delay } else { Duration::ZERO };
+        let durability =
+            if Mutant::SyncDowngraded.is_active() { Durability::Async } else { durability };
         let deadline = shared.now + shared.config.operation_timeout;
         let operation = Box::new(PendingOperation {
             call,
@@ -201,8 +212,7 @@ impl<T> Session<T> {
     }
 
     pub(crate) fn submit_fsync(&mut self, shared: &mut Shared<T>, context: T) -> RequestId {
-        let (id, schedule_delay) = (self.allocate_id(), shared.schedule_delay);
-        shared.record_event(|| ClientEvent::FsyncInvoked { id, schedule_delay });
+        let id = self.allocate_id();
         shared.pending_count += 1;
         self.pending_fsync = Some(id.sequence);
         let waiter = OrderWaiter::Fsync(id.sequence, context);
@@ -274,7 +284,6 @@ impl<T> Session<T> {
         }
         let is_fsync = |(_, waiter): &&_| matches!(waiter, OrderWaiter::Fsync(..));
         shared.pending_count -= self.order_waiters.iter().filter(is_fsync).count();
-        shared.record_event(|| ClientEvent::Died(self.client));
     }
 
     fn allocate_id(&mut self) -> RequestId {
@@ -358,7 +367,6 @@ impl<T> Session<T> {
         window.unsettled_count += 1;
         let reply = ProvisionalReply { ordinal, position, success: success.clone() };
         operation.provisional = Some(Box::new(reply));
-        shared.record_event(|| ClientEvent::Provisional { id, position, success: success.clone() });
         let result = Ok(Response { success, position, is_saved: false });
         shared.outputs.push_back(Output::Returned { id, context, result });
     }

@@ -2,10 +2,11 @@
 
 use std::collections::hash_map::Entry;
 use std::io;
+use std::marker::PhantomData;
 use std::path::Path;
 use std::time::Duration;
 
-use flushline_client_core::{ClientCore, Config, ConnectionGroup, Output, Route};
+use flushline_client_core::{ClientCore, Config, ConnectionGroup, CoreHost, Output, Route};
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
     ClientId, ClientMessage, ConnectionId, ReplicaId, ServerMessage, Timestamp,
@@ -60,8 +61,9 @@ pub enum DriverError {
 /// The event loop under [`Client`](crate::Client), for programs that generate load on their own
 /// thread. Submit operations through [`core_mut`](Self::core_mut) and call [`poll`](Self::poll) in
 /// a loop.
-pub struct Driver<T> {
-    core: ClientCore<T>,
+pub struct Driver<T, C = ClientCore<T>> {
+    context: PhantomData<T>,
+    core: C,
     cluster: Cluster,
     endpoint: Endpoint,
     connections: FxHashMap<Route, ConnectionId>,
@@ -70,7 +72,14 @@ pub struct Driver<T> {
 
 impl<T> Driver<T> {
     /// Sets [`Config::batching_delay`] from the topology.
-    pub fn new(mut config: Config, cluster: Cluster) -> io::Result<Self> {
+    pub fn new(config: Config, cluster: Cluster) -> io::Result<Self> {
+        Self::with_host(config, cluster)
+    }
+}
+
+impl<T, C: CoreHost<T>> Driver<T, C> {
+    /// Like [`Driver::new`], for a wrapped core.
+    pub fn with_host(mut config: Config, cluster: Cluster) -> io::Result<Self> {
         let topology = &cluster.topology;
         assert_eq!(
             (config.shard_count, config.replica_count),
@@ -81,7 +90,8 @@ impl<T> Driver<T> {
         endpoint.set_linger(topology.linger);
         config.batching_delay = topology.linger.compute_operation_delay();
         Ok(Self {
-            core: ClientCore::new(config),
+            context: PhantomData,
+            core: C::from_config(config),
             cluster,
             endpoint,
             connections: FxHashMap::default(),
@@ -89,11 +99,11 @@ impl<T> Driver<T> {
         })
     }
 
-    pub fn core(&self) -> &ClientCore<T> {
+    pub fn core(&self) -> &C {
         &self.core
     }
 
-    pub fn core_mut(&mut self) -> &mut ClientCore<T> {
+    pub fn core_mut(&mut self) -> &mut C {
         &mut self.core
     }
 
@@ -110,12 +120,13 @@ impl<T> Driver<T> {
     pub fn poll(
         &mut self,
         timeout: Option<Duration>,
-        mut handler: impl FnMut(&mut ClientCore<T>, Timestamp, Output<T>),
+        mut handler: impl FnMut(&mut C, Timestamp, Output<T>),
     ) -> Result<(), DriverError> {
         // A timer that falls due after this time waits for the next batch of input.
         let start_time = read_clock();
         let has_results = self.dispatch_outputs(&mut handler);
-        let core_timeout = self.core.next_deadline().map(|deadline| deadline - start_time);
+        let core_timeout =
+            self.core.core_mut().next_deadline().map(|deadline| deadline - start_time);
         let timeouts = [timeout, core_timeout, has_results.then_some(Duration::ZERO)];
         self.endpoint.wait(timeouts.into_iter().flatten().min())?;
         self.receive_messages()?;
@@ -144,12 +155,12 @@ impl<T> Driver<T> {
                     if let ServerMessage::Reply(reply) = &message {
                         self.endpoint.record_session_input(connection, reply.id.client);
                     }
-                    self.core.handle_message(now, route, message);
+                    self.core.core_mut().handle_message(now, route, message);
                 }
                 Event::Closed { connection, reason, .. } => {
                     let route = self.routes.remove(&connection).expect("a connection has a route");
                     self.connections.remove(&route);
-                    self.core.handle_disconnect(now, route);
+                    self.core.core_mut().handle_disconnect(now, route);
                     tracing::debug!(replica = %route.replica, %reason, "connection closed");
                     if matches!(reason, CloseReason::Rejected(_) | CloseReason::Tls(_)) {
                         return Err(DriverError::Rejected { replica: route.replica, reason });
@@ -162,12 +173,9 @@ impl<T> Driver<T> {
     }
 
     /// Returns whether `handler` got anything but records.
-    fn dispatch_outputs(
-        &mut self,
-        handler: &mut impl FnMut(&mut ClientCore<T>, Timestamp, Output<T>),
-    ) -> bool {
+    fn dispatch_outputs(&mut self, handler: &mut impl FnMut(&mut C, Timestamp, Output<T>)) -> bool {
         let now = read_clock();
-        self.core.advance(now);
+        self.core.core_mut().advance(now);
         let mut has_results = false;
         while let Some(output) = self.core.poll_output() {
             if let Output::Send { route, message } = output {

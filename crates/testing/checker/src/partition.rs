@@ -11,6 +11,7 @@ use crate::Config;
 use crate::audit::{AuditEvent, ClusterEvent, ReplicaAudit};
 use crate::clients::ClientInput;
 use crate::merge::Batch;
+use crate::request::HistoryVersion;
 use crate::router::RouterInput;
 use crate::shard::ShardInput;
 use crate::spill::{SpillConfig, SpillContext};
@@ -83,6 +84,7 @@ pub(crate) struct Decoder {
     /// Of the current window, without those that `audit` counts.
     pub record_count: u64,
     last_time: Timestamp,
+    version: HistoryVersion,
     pub outputs: Outputs,
 }
 
@@ -127,6 +129,7 @@ impl Partition {
             audit: audit.map(|replica| Box::new(ReplicaAudit::new(replica, config, spill.clone()))),
             record_count: 0,
             last_time: Timestamp(0),
+            version: HistoryVersion::First,
             outputs: Outputs::default(),
         };
         Self { key, streams: Streams::default(), decoder }
@@ -157,7 +160,10 @@ impl Decoder {
                 return audit.handle_disk_event(time, event, emit);
             }
             (Source::Clients(_), _, _, Event::Client(event)) => {
-                outputs.router.push((time, RouterInput::Client(ClientInput::new(time, event))));
+                outputs.router.extend(
+                    ClientInput::new(time, event, &mut self.version)
+                        .map(|input| (time, RouterInput::Client(input))),
+                );
             }
             (Source::Scan(_), Some(replica), _, Event::Scan(event)) => {
                 outputs.shard.push((time, ShardInput::Scan(replica.index, Box::new(event))));

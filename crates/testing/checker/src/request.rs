@@ -6,8 +6,18 @@ use flushline_protocol::{Call, LogPosition, OperationResult, RequestId, Timestam
 use crate::describe::{describe_completion, describe_operation, describe_result};
 use crate::{Actor, Step};
 
+/// Selects the semantics that a history's service promised.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum HistoryVersion {
+    /// Its client streams have no `SessionOpened`.
+    #[default]
+    First,
+    Current,
+}
+
 #[derive(Clone)]
 pub(crate) struct Request {
+    pub version: HistoryVersion,
     pub id: RequestId,
     pub call: Call,
     pub invoked: Timestamp,

@@ -12,7 +12,7 @@ use crate::{Step, Violation};
 /// The most reasons for incompleteness that a report lists.
 const MAX_GAP_COUNT: usize = 16;
 
-/// One check. `docs/checker.md` states each.
+/// One check. `docs/checker.md` states each. Audit streams store the index, so add rules at the end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 #[derive(strum::Display, strum::EnumIter)]
@@ -69,6 +69,9 @@ pub enum Rule {
     /// Reported by the scenario interpreter, as is the next.
     ScenarioResult,
     ScenarioTimeout,
+
+    HiddenGap,
+    ReusedId,
 }
 
 impl Rule {
@@ -95,11 +98,11 @@ impl Rule {
             }
             UnreachableState | InvalidTrace => Promise::Reachability,
             OutputWhileFrozen => Promise::Barrier,
-            WrongResult | StaleRead | RealTimeOrder | WrongNotice | SkippedNotice => {
+            WrongResult | StaleRead | RealTimeOrder | WrongNotice | SkippedNotice | HiddenGap => {
                 Promise::Linearizability
             }
             RepeatedExecution | UnexpectedExecution => Promise::ExactlyOnce,
-            EarlyGrant | WrongGrant => Promise::UniqueIds,
+            EarlyGrant | WrongGrant | ReusedId => Promise::UniqueIds,
             TreeShape | LinkCount => Promise::Namespace,
             ScenarioResult => Promise::Linearizability,
             ScenarioTimeout => Promise::Liveness,

@@ -1,11 +1,13 @@
 //! Everything that is checked within one shard. Shards share no state, so they run in parallel.
 
 use flushline_history::{Completion, ScanEvent};
-use flushline_protocol::{Notice, ReplicaId, ReplicaIndex, RequestId, Term, Timestamp};
+use flushline_protocol::{
+    ClientId, InodeId, Notice, ReplicaId, ReplicaIndex, RequestId, Term, Timestamp,
+};
 use rustc_hash::FxHashMap;
 
 use crate::audit::{CommittedLog, Entry, ProvisionalSend, ShardEvent, TransactionAudit};
-use crate::execution::Executor;
+use crate::execution::{Executor, WatchInterruption};
 use crate::merge::{Batch, merge_batches};
 use crate::model::ShardState;
 use crate::request::{ProvisionalResult, Request};
@@ -19,7 +21,9 @@ pub(crate) enum ShardInput {
     Invoked(Box<Request>),
     Provisional(RequestId, Box<ProvisionalResult>),
     Completed(RequestId, Box<Completion>),
+    IdAssigned(RequestId, InodeId),
     Notice(Box<Notice>),
+    Watch(ClientId, InodeId, WatchInterruption),
     Replica(ReplicaId, ShardEvent),
     Scan(ReplicaIndex, Box<ScanEvent>),
 }
@@ -70,7 +74,13 @@ impl ShardChecker {
             ShardInput::Completed(id, completion) => {
                 self.executor.add_completion(time, id, *completion)
             }
-            ShardInput::Notice(notice) => self.executor.add_notice(time, *notice),
+            ShardInput::IdAssigned(id, inode) => self.executor.assign_id(id, inode),
+            ShardInput::Notice(notice) => self.executor.notices.add_notice(time, *notice),
+            ShardInput::Watch(client, directory, interruption) => self
+                .executor
+                .notices
+                .subscriptions
+                .interrupt_watch(time, client, directory, interruption),
             ShardInput::Replica(replica, event) => self.handle_replica_event(time, replica, event),
             ShardInput::Scan(index, event) => {
                 self.scans[usize::from(index.0)].add_event(time, *event)

@@ -1,13 +1,14 @@
 //! The operations and faults of one run, from which a reproducer is built.
 
 use flushline_campaign::Action;
+use flushline_client_core::{AUTOMATIC_ID, select_shard};
 use flushline_history::{ClientEvent, Event, ServerEvent, Source};
-use flushline_protocol::{ClientId, Durability, Operation, Timestamp};
+use flushline_protocol::{ClientId, Durability, Operation, RequestId, Timestamp};
 
 #[derive(Clone, Debug)]
 pub enum RunInput {
     Operation {
-        client: ClientId,
+        id: RequestId,
         operation: Operation,
         durability: Durability,
     },
@@ -35,13 +36,23 @@ impl InputTrace {
     pub(crate) fn add_event(&mut self, time: Timestamp, source: Source, event: &Event) {
         let input = match *event {
             Event::Client(ClientEvent::Invoked { id, ref call, durability, .. }) => {
-                RunInput::Operation {
-                    client: id.client,
-                    operation: call.operation.clone(),
-                    durability,
+                let mut operation = call.operation.clone();
+                if let Some(inode) = operation.new_id_mut().filter(|inode| **inode == AUTOMATIC_ID)
+                {
+                    *inode = select_shard(call.operation.origin_shard());
                 }
+                RunInput::Operation { id, operation, durability }
             }
             Event::Client(ClientEvent::FsyncInvoked { id, .. }) => RunInput::Fsync(id.client),
+            Event::Client(ClientEvent::IdAssigned { id, inode }) => {
+                let placeholder = self.0.iter_mut().rev().find_map(|(_, input)| match input {
+                    RunInput::Operation { id: other, operation, .. } if *other == id => {
+                        operation.new_id_mut()
+                    }
+                    _ => None,
+                });
+                return *placeholder.expect("the call was recorded") = inode;
+            }
             Event::Client(ClientEvent::Died(client)) => RunInput::ClientDeath(client),
             Event::Server(ServerEvent::Frozen { crash_point: Some(point) }) => {
                 let armed_points = self.0.iter_mut().rev().find_map(|(_, input)| match input {

@@ -8,10 +8,12 @@ mod config;
 mod generator;
 mod patterns;
 mod pool;
+mod recorded_core;
 mod sampling;
 mod schedule;
 mod targets;
 mod workload;
 
 pub use config::*;
+pub use recorded_core::RecordedCore;
 pub use workload::{Context, LoadCounts, LoadShare, Workload};

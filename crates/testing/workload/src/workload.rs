@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_client_core::{ClientCore, Config, ConnectionGroup, Failure, Output, WatchEvent};
+use flushline_client_core::{Config, ConnectionGroup, Failure, Output, WatchEvent};
 use flushline_dataset::Dataset;
 use flushline_protocol::{
     Call, ClientId, Durability, FileKind, FileTime, Operation, ShardId, Timestamp,
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::generator::{Effect, Generator, Submission, build_fsync};
 use crate::schedule::{Schedule, Step};
 use crate::targets::Targets;
-use crate::{ConnectionMode, LoadConfig, PatternCounts, PhaseConfig};
+use crate::{ConnectionMode, LoadConfig, PatternCounts, PhaseConfig, RecordedCore};
 
 /// While the client core has this many unresolved operations, arrivals are dropped and counted.
 const MAX_PENDING_OPERATIONS: usize = 1 << 18;
@@ -133,13 +133,12 @@ impl Workload {
             operation_timeout: Duration::from_secs_f64(self.config().operation_deadline_s),
             // The margin is for the core's own id grants.
             max_pending_operations: 2 * MAX_PENDING_OPERATIONS,
-            is_recording: true,
             sheds_load: true,
             ..Config::new(shard_count, replica_count, self.get_client_id(0))
         }
     }
 
-    pub fn open_sessions(&mut self, now: Timestamp, core: &mut ClientCore<Context>) {
+    pub fn open_sessions(&mut self, now: Timestamp, core: &mut RecordedCore<Context>) {
         let client_count = self.share.divide_total(self.config().clients) as usize;
         self.clients = (0..client_count).map(|index| self.open_session(index, core)).collect();
         core.prefetch_ids(now);
@@ -163,7 +162,7 @@ impl Workload {
         &mut self,
         count: u32,
         seed: u64,
-        core: &mut ClientCore<Context>,
+        core: &mut RecordedCore<Context>,
     ) -> Vec<ConnectionGroup> {
         let mut indexes: Vec<_> = (0..self.clients.len()).collect();
         Random::new(seed).shuffle(&mut indexes);
@@ -192,7 +191,7 @@ impl Workload {
     }
 
     /// Submits the operations that are due.
-    pub fn advance(&mut self, now: Timestamp, core: &mut ClientCore<Context>) {
+    pub fn advance(&mut self, now: Timestamp, core: &mut RecordedCore<Context>) {
         if self.start_time.is_none() {
             return;
         }
@@ -302,7 +301,7 @@ impl Workload {
         client: ClientId,
         Submission { caller, operation, effect, .. }: Submission,
         durability: Durability,
-        core: &mut ClientCore<Context>,
+        core: &mut RecordedCore<Context>,
     ) {
         self.counts.scheduled += 1;
         if core.pending_count() >= MAX_PENDING_OPERATIONS {
@@ -339,7 +338,7 @@ impl Workload {
         is_private.then_some(ConnectionGroup(index as u32 + 1))
     }
 
-    fn open_session(&mut self, index: usize, core: &mut ClientCore<Context>) -> ClientId {
+    fn open_session(&mut self, index: usize, core: &mut RecordedCore<Context>) -> ClientId {
         self.session_count += 1;
         let client = self.get_client_id(self.session_count);
         core.open_session(client, self.get_private_group(index).unwrap_or_default());
@@ -349,7 +348,7 @@ impl Workload {
         client
     }
 
-    fn replace_client(&mut self, client: ClientId, core: &mut ClientCore<Context>) {
+    fn replace_client(&mut self, client: ClientId, core: &mut RecordedCore<Context>) {
         let Some(index) = self.clients.iter().position(|&live| live == client) else { return };
         core.abandon_session(client);
         self.generator.remove_handles(client);

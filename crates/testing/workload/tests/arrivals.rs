@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_client_core::ClientCore;
 use flushline_dataset::{Dataset, NamespaceConfig};
 use flushline_protocol::{FileTime, Timestamp};
 use flushline_workload::*;
 
 struct Fixture {
     workload: Workload,
-    core: ClientCore<Context>,
+    core: RecordedCore<Context>,
 }
 
 impl Fixture {
@@ -18,7 +17,7 @@ impl Fixture {
         config.validate(phases, 2).unwrap();
         let dataset = Arc::new(Dataset::new(&NamespaceConfig::with_files(100), 2, 1));
         let mut workload = Workload::new(config, phases, dataset, share, 1);
-        let mut core = ClientCore::new(workload.build_client_config(3));
+        let mut core = RecordedCore::new(workload.build_client_config(3));
         workload.open_sessions(Timestamp(0), &mut core);
         workload.start_load(Timestamp(0), FileTime(0));
         Self { workload, core }

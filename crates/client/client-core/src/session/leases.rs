@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use flushline_faults::Mutant;
 use flushline_protocol::{
-    Call, ClientEvent, Credentials, InodeId, Notice, Operation, SESSION_TIMEOUT, Sequence, ShardId,
-    Success, Timestamp,
+    Call, Credentials, InodeId, Notice, Operation, SESSION_TIMEOUT, Sequence, ShardId, Success,
+    Timestamp,
 };
 
 use super::Session;
@@ -50,7 +51,6 @@ impl<T> Session<T> {
             NoticeOrder::AfterGap => self.emit_watch_event(shared, directory, WatchEvent::Gap),
             NoticeOrder::Next => {}
         }
-        shared.record_event(|| ClientEvent::NoticeReceived(notice.clone()));
         self.emit_watch_event(shared, directory, WatchEvent::Changed(notice));
     }
 
@@ -169,6 +169,9 @@ impl<T> Session<T> {
     }
 
     fn emit_watch_event(&self, shared: &mut Shared<T>, directory: InodeId, event: WatchEvent) {
+        if event == WatchEvent::Gap && Mutant::HiddenWatchGap.is_active() {
+            return;
+        }
         shared.outputs.push_back(Output::Watch { client: self.client, directory, event });
     }
 }

@@ -1,5 +1,6 @@
 //! Final results and timeouts, and their effect on the operations that wait for them.
 
+use flushline_faults::Mutant;
 use flushline_protocol::{
     ClientEvent, Completion, Operation, RequestId, Sequence, ShardId, Success,
 };
@@ -100,10 +101,14 @@ impl<T> Session<T> {
         if pending.stage == Stage::Incomplete {
             pending.record_invocation(shared, id);
         }
-        shared.record_event(|| ClientEvent::Completed {
-            id,
-            completion: pending.to_completion(&resolution),
-        });
+        if pending.is_internal() {
+            let completion = pending.to_completion(&resolution);
+            shared.record_event(|| ClientEvent::Completed { id, completion });
+        } else if let Resolution::Finished(position, Err(_)) = resolution
+            && shared.config.is_recording
+        {
+            shared.outputs.push_back(Output::ErrorPosition(position));
+        }
         let result = match resolution {
             Resolution::Finished(position, Ok(success)) => {
                 Ok(Response { success, position, is_saved: true })
@@ -186,10 +191,8 @@ impl<T> Session<T> {
                     let unsaved = self.take_unsaved(sequence);
                     self.pending_fsync.take_if(|latest| *latest == sequence);
                     shared.pending_count -= 1;
-                    shared.record_event(|| {
-                        let unsaved = unsaved.iter().map(|operation| operation.sequence).collect();
-                        ClientEvent::FsyncCompleted { id, unsaved }
-                    });
+                    let unsaved =
+                        if Mutant::FsyncHidesLoss.is_active() { Vec::new() } else { unsaved };
                     shared.outputs.push_back(Output::FsyncReturned { id, context, unsaved });
                 }
             }

@@ -200,6 +200,7 @@ impl Fixture {
                     self.requests.push(request)
                 }
                 Output::Record(event) => self.history.push(event),
+                Output::ErrorPosition(_) => {}
                 Output::Returned { id, result, .. } => self.observed.push(match result {
                     Ok(response) if response.is_saved => Observed::Saved(id.sequence),
                     Ok(_) => Observed::Provisional(id.sequence),

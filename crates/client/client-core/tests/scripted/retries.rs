@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use flushline_client_core::{AUTOMATIC_ID, ConnectionGroup, Failure, Route, select_shard};
 use flushline_protocol::{
-    ClientEvent, ClientId, Completion, Durability, Errno, InodeId, MAX_UNACKNOWLEDGED_MUTATIONS,
-    Operation, Outcome, Refusal, Request, ShardId, Success,
+    ClientEvent, ClientId, Durability, Errno, InodeId, MAX_UNACKNOWLEDGED_MUTATIONS, Operation,
+    Outcome, Refusal, Request, ShardId, Success,
 };
 
 use crate::fixture::*;
@@ -126,13 +126,6 @@ fn timeout_distinguishes_unknown_outcome_from_not_sent() {
         fixture.take_observed(),
         [Observed::Failed(sent, Failure::TimedOut), Observed::Failed(unsent, Failure::Unavailable)]
     );
-    assert!(matches!(
-        fixture.history[2..],
-        [
-            ClientEvent::Completed { completion: Completion::TimedOut, .. },
-            ClientEvent::Completed { completion: Completion::NotSent, .. }
-        ]
-    ));
     fixture.advance_ms(1000);
     assert_eq!((fixture.core.pending_count(), fixture.core.next_deadline()), (0, None));
 }
@@ -223,7 +216,6 @@ fn abandoned_session_gives_no_output() {
     fixture.advance_ms(TIMEOUT_MS);
     let [] = fixture.take_requests();
     assert_eq!((fixture.take_observed(), fixture.core.pending_count()), (vec![], 0));
-    assert_eq!(fixture.history.last(), Some(&ClientEvent::Died(CLIENT)));
 }
 
 fn build_mkdir(id: InodeId) -> Operation {
@@ -244,7 +236,7 @@ fn inode_ids_come_from_grants_that_are_requested_ahead() {
     let [request] = fixture.take_requests();
     assert_eq!(request.call.operation, build_mkdir(first));
     assert!(
-        matches!(fixture.history.last(), Some(ClientEvent::Invoked { call, .. }) if *call == request.call)
+        matches!(fixture.history.last(), Some(ClientEvent::Completed { id, .. }) if *id == grant.id)
     );
 
     fixture.submit_sync(build_mkdir(select_shard(shard)));

@@ -2,11 +2,12 @@ use std::time::Duration;
 
 use flushline_history::{ClientEvent, Completion};
 use flushline_protocol::{
-    ClientId, Durability, Errno, LogPosition, Notice, Operation, OperationKind, RequestId,
+    ClientId, Durability, Errno, InodeId, LogPosition, Notice, Operation, OperationKind, RequestId,
     Sequence, ShardId, Timestamp,
 };
 
-use crate::request::{ProvisionalResult, Request};
+use crate::execution::WatchInterruption;
+use crate::request::{HistoryVersion, ProvisionalResult, Request};
 
 /// What the client checks need of a call.
 #[derive(Clone, Copy)]
@@ -81,17 +82,26 @@ pub(crate) enum ClientInput {
     FsyncCompleted { id: RequestId, unsaved: Vec<Sequence> },
     NoticeReceived(Box<Notice>),
     Died(ClientId),
+    IdAssigned(RequestId, InodeId),
+    Watch(ClientId, InodeId, WatchInterruption),
+    Stalled(Duration),
 }
 
 impl ClientInput {
     #[inline]
-    pub fn new(time: Timestamp, event: ClientEvent) -> Self {
-        match event {
+    pub fn new(time: Timestamp, event: ClientEvent, version: &mut HistoryVersion) -> Option<Self> {
+        Some(match event {
             ClientEvent::Invoked { id, call, durability, schedule_delay } => {
                 let mut invocation = Invocation::new(id, &call.operation, time, schedule_delay);
                 invocation.is_async = durability == Durability::Async;
-                let request =
-                    Request { id, call, invoked: time, provisional: None, completion: None };
+                let request = Request {
+                    version: *version,
+                    id,
+                    call,
+                    invoked: time,
+                    provisional: None,
+                    completion: None,
+                };
                 Self::Invoked { invocation, request: request.into() }
             }
             ClientEvent::Provisional { id, position, success } => {
@@ -110,6 +120,18 @@ impl ClientInput {
             ClientEvent::FsyncCompleted { id, unsaved } => Self::FsyncCompleted { id, unsaved },
             ClientEvent::NoticeReceived(notice) => Self::NoticeReceived(notice.into()),
             ClientEvent::Died(client) => Self::Died(client),
-        }
+            ClientEvent::IdAssigned { id, inode } => Self::IdAssigned(id, inode),
+            ClientEvent::WatchGap { client, directory } => {
+                Self::Watch(client, directory, WatchInterruption::Gap)
+            }
+            ClientEvent::WatchEnded { client, directory } => {
+                Self::Watch(client, directory, WatchInterruption::End)
+            }
+            ClientEvent::Stalled(duration) => Self::Stalled(duration),
+            ClientEvent::SessionOpened(_) => {
+                *version = HistoryVersion::Current;
+                return None;
+            }
+        })
     }
 }

@@ -2,6 +2,7 @@
 
 mod faulted_mutations;
 mod fsync;
+mod ids;
 mod input;
 mod operation;
 mod order;
@@ -12,17 +13,20 @@ use std::time::Duration;
 
 use flushline_history::Completion;
 use flushline_protocol::{
-    ClientId, LogPosition, OperationKind, RequestId, Sequence, ShardId, Term, Timestamp,
+    ClientId, InodeId, LogPosition, OperationKind, RequestId, Sequence, ShardId, Success, Term,
+    Timestamp,
 };
 use rustc_hash::FxHashMap;
 
 use self::faulted_mutations::FaultedMutations;
 use self::fsync::FsyncAudit;
+use self::ids::FreeIds;
 pub(crate) use self::input::ClientInput;
 use self::input::{CompletionSummary, Invocation};
 use self::operation::{Moment, PendingOperation};
 use self::order::OrderAudit;
 use self::overload::Backlog;
+use crate::describe::describe_inode;
 use crate::faults::FaultTimeline;
 use crate::measure::LatencyRecorder;
 use crate::rule::Findings;
@@ -92,6 +96,7 @@ pub(crate) struct Clients {
     /// Not part of `sessions`, so that a read touches one small table.
     pending: FxHashMap<RequestId, PendingOperation>,
     sessions: FxHashMap<ClientId, Session>,
+    free_ids: FreeIds,
     event_count: u64,
     last_starved: Option<Timestamp>,
     backlog: Backlog,
@@ -132,6 +137,14 @@ impl Clients {
             }
             ClientInput::Completed { id, summary, completion } => {
                 if let Some(operation) = self.complete_operation(now, id, summary, faults) {
+                    if operation.invocation.kind == OperationKind::GrantIds
+                        && let Completion::Finished {
+                            result: Ok(Success::Granted { first, count }),
+                            ..
+                        } = *completion
+                    {
+                        self.free_ids.add_range(first, count);
+                    }
                     let position =
                         summary.get_position().filter(|_| operation.invocation.is_mutation);
                     route(operation.invocation.shard, ShardInput::Completed(id, completion));
@@ -149,6 +162,18 @@ impl Clients {
             }
             ClientInput::NoticeReceived(notice) => {
                 route(notice.directory.shard(), ShardInput::Notice(notice))
+            }
+            ClientInput::IdAssigned(id, inode) => match self.assign_id(time, id, inode) {
+                Some(shard) => route(shard, ShardInput::IdAssigned(id, inode)),
+                None => self.report_unmatched(id),
+            },
+            ClientInput::Watch(client, directory, interruption) => {
+                route(directory.shard(), ShardInput::Watch(client, directory, interruption))
+            }
+            ClientInput::Stalled(duration) => {
+                if duration > MAX_SCHEDULE_DELAY {
+                    self.last_starved = Some(time);
+                }
             }
             ClientInput::Died(client) => {
                 self.counts.dead_clients += 1;
@@ -188,6 +213,23 @@ impl Clients {
         if let Some(repeated) = self.pending.insert(operation.invocation.id, operation) {
             self.report_unmatched(repeated.invocation.id);
         }
+    }
+
+    /// Returns the origin shard of the operation.
+    fn assign_id(&mut self, time: Timestamp, id: RequestId, inode: InodeId) -> Option<ShardId> {
+        let operation = self.pending.get_mut(&id)?;
+        operation.invocation.other_shard = inode.shard();
+        if !self.free_ids.take_id(inode) {
+            self.findings.report_violation(Rule::ReusedId, time, inode.shard(), || {
+                let text = format!("is sent with the id {}", describe_inode(inode));
+                let message = format!("{operation} {text}, which is not granted or already used");
+                (
+                    message,
+                    vec![operation.explain_invocation(), operation.explain_event(time, &text)],
+                )
+            });
+        }
+        Some(operation.invocation.shard)
     }
 
     fn accept_provisional(

@@ -1,6 +1,6 @@
 //! Every change of the watched directories of one shard.
 
-use flushline_protocol::{InodeId, LogPosition, Lsn};
+use flushline_protocol::{InodeId, LogPosition, Lsn, Timestamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -9,6 +9,8 @@ use crate::spill::{ColdKey, ColdTable, Row, SpillContext};
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Change {
     pub position: LogPosition,
+    /// When its mutation was invoked.
+    pub invoked: Timestamp,
     /// Counts the changes of its directory from 1.
     number: u64,
     /// Keeping the name itself would retain the names of deleted files.
@@ -30,11 +32,17 @@ impl ChangeLog {
         Self { hot: FxHashMap::default(), cold: ColdTable::new(spill) }
     }
 
-    pub fn add_change(&mut self, directory: InodeId, position: LogPosition, digest: u64) {
+    pub fn add_change(
+        &mut self,
+        directory: InodeId,
+        position: LogPosition,
+        invoked: Timestamp,
+        digest: u64,
+    ) {
         let last = self.hot.get(&directory).and_then(|changes| changes.last());
         let count_cold = || self.count_changes(directory, position.lsn);
         let number = last.map_or_else(count_cold, |change| change.number) + 1;
-        self.hot.entry(directory).or_default().push(Change { position, number, digest });
+        self.hot.entry(directory).or_default().push(Change { position, invoked, number, digest });
     }
 
     /// Yields the changes up to `end`, the latest first.

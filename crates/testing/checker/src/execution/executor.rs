@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use flushline_history::{Completion, EntryLabel};
 use flushline_protocol::{
-    Call, ClientId, InodeId, LogPosition, Lsn, Notice, Operation, OperationKind, RequestId,
-    Timestamp, TransactionId,
+    Call, ClientId, InodeId, LogPosition, Lsn, Operation, OperationKind, RequestId, Timestamp,
+    TransactionId,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -63,7 +63,7 @@ pub(crate) struct Executor {
     provisional_sends: BTreeMap<LogPosition, ProvisionalSend>,
     pub(super) prepares: FxHashMap<TransactionId, OpenPrepare>,
     pub(super) accesses: AccessTable,
-    notices: NoticeAudit,
+    pub notices: NoticeAudit,
     own_writes: OwnWriteAudit,
     evicted_clients: FxHashSet<ClientId>,
     /// Up to `executed`. Reads at one position are unordered, so this leaves them out.
@@ -95,7 +95,7 @@ impl Executor {
             provisional_sends: BTreeMap::new(),
             prepares: FxHashMap::default(),
             accesses: AccessTable::default(),
-            notices: NoticeAudit::new(spill.clone()),
+            notices: NoticeAudit::new(spill.clone(), clock_uncertainty),
             own_writes: OwnWriteAudit::default(),
             evicted_clients: FxHashSet::default(),
             latest_entry_invocation: LatestInvocation::default(),
@@ -154,8 +154,11 @@ impl Executor {
         }
     }
 
-    pub fn add_notice(&mut self, time: Timestamp, notice: Notice) {
-        self.notices.add_notice(time, notice);
+    pub fn assign_id(&mut self, id: RequestId, inode: InodeId) {
+        let request = self.mutations.get_mut(&id);
+        if let Some(placeholder) = request.and_then(|request| request.call.operation.new_id_mut()) {
+            *placeholder = inode;
+        }
     }
 
     pub fn find_request(&self, id: RequestId) -> Option<&Request> {
@@ -330,8 +333,14 @@ impl Executor {
             self.is_stopped = true;
             return self.report_mismatch(Mismatch { rule: Rule::LinkCount, message, evidence });
         }
-        let request =
-            Request { id, call, invoked: entry.time, provisional: None, completion: None };
+        let request = Request {
+            version: Default::default(),
+            id,
+            call,
+            invoked: entry.time,
+            provisional: None,
+            completion: None,
+        };
         self.apply_footprint(entry, Box::new(request), footprint);
     }
 
@@ -359,7 +368,7 @@ impl Executor {
         }
         for effect in footprint.effects.drain(..) {
             if let Effect::SetEntry { parent, name, child } = &effect {
-                self.notices.add_change(entry.position, *parent, name, *child);
+                self.notices.add_change(entry.position, request.invoked, *parent, name, *child);
             }
             self.state.apply_effect(effect);
         }
@@ -455,7 +464,8 @@ impl Executor {
         self.entries.clear();
         self.provisional_sends.clear();
         self.mutations.retain(|_, request| request.completion.is_none());
-        self.notices = NoticeAudit::new(self.state.get_spill_context().clone());
+        self.notices =
+            NoticeAudit::new(self.state.get_spill_context().clone(), self.clock_uncertainty);
         self.own_writes = OwnWriteAudit::default();
         while self.reads.take_completed(Lsn(u64::MAX)).is_some() {}
     }

@@ -17,6 +17,8 @@ mod own_writes;
 mod reads;
 mod results;
 mod schedule;
+mod subscriptions;
 
 pub(crate) use self::executor::Executor;
 pub(crate) use self::join::advance_executors;
+pub(crate) use self::subscriptions::WatchInterruption;

@@ -1,38 +1,44 @@
 //! Checks that change notices are true, saved, and complete within a subscription.
 //!
-//! A notice may be lost in transit, which its client detects by the numbers. What a client cannot
-//! detect is a change that got no number, so the numbers are what is verified here.
+//! A notice may be lost in transit, which its client detects by the numbers. So the server must
+//! number every change, and the client must report a gap wherever it does not deliver one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::time::Duration;
 
 use flushline_history::Completion;
 use flushline_protocol::{
     Child, ClientId, InodeId, LogPosition, Lsn, Name, Notice, Operation, Success, Timestamp,
 };
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::change_log::ChangeLog;
-use crate::describe::{describe_child, describe_entry};
-use crate::request::Request;
+use super::subscriptions::{Coverage, Subscriptions, WatchInterruption};
+use crate::describe::{describe_child, describe_entry, describe_inode};
+use crate::request::{HistoryVersion, Request};
 use crate::rule::Findings;
 use crate::spill::SpillContext;
 use crate::{Actor, Rule, Step};
+
+/// How many of the latest undelivered changes are searched for one that a listing cannot have shown.
+const EXAMINED_CHANGE_COUNT: usize = 8;
 
 fn hash_change(name: &Name, child: Option<Child>) -> u64 {
     xxh3_64_with_seed(name.as_bytes(), FxBuildHasher.hash_one(child))
 }
 
 enum Observation {
-    Notice(Timestamp, Notice),
+    Notice(Timestamp, Notice, Option<Coverage>),
+    Renewal { time: Timestamp, client: ClientId, directory: InodeId, coverage: Coverage },
     Count { request: Box<Request>, directory: InodeId, since: Lsn, notice_count: u64 },
 }
 
-pub(super) struct NoticeAudit {
-    /// The clients that ever watched each directory.
-    watchers: FxHashMap<InodeId, BTreeSet<ClientId>>,
+pub(crate) struct NoticeAudit {
+    pub subscriptions: Subscriptions,
+    clock_uncertainty: Duration,
     /// Of each directory from its first watch on.
     changes: ChangeLog,
     /// By the LSN that the model must reach first.
@@ -40,46 +46,78 @@ pub(super) struct NoticeAudit {
 }
 
 impl NoticeAudit {
-    pub fn new(spill: SpillContext) -> Self {
+    pub fn new(spill: SpillContext, clock_uncertainty: Duration) -> Self {
         let changes = ChangeLog::new(spill);
-        Self { watchers: FxHashMap::default(), changes, observations: BTreeMap::new() }
+        Self {
+            subscriptions: Subscriptions::default(),
+            clock_uncertainty,
+            changes,
+            observations: BTreeMap::new(),
+        }
     }
 
     pub fn add_invocation(&mut self, request: &Request) {
-        if let Operation::Watch { directory } = request.call.operation {
-            self.watchers.entry(directory).or_default().insert(request.id.client);
+        let (client, time) = (request.id.client, request.invoked);
+        match request.call.operation {
+            Operation::Watch { directory } => {
+                if let Some((coverage, due)) = self.subscriptions.start_watch(client, directory) {
+                    self.add_observation(
+                        due,
+                        Observation::Renewal { time, client, directory, coverage },
+                    );
+                }
+            }
+            Operation::Unwatch { directory } => {
+                self.subscriptions.interrupt_watch(time, client, directory, WatchInterruption::End);
+            }
+            _ => {}
         }
     }
 
     /// `bound` was saved before `request` was invoked.
     pub fn add_completion(&mut self, request: &Request, bound: Lsn) {
         let Operation::Watch { directory } = request.call.operation else { return };
-        let Some((
-            _,
-            Completion::Finished { result: Ok(Success::Watching { since, notice_count }), .. },
-        )) = request.completion
-        else {
-            return;
-        };
-        let (request, since) = (Box::new(request.clone()), since.lsn);
-        let observation = Observation::Count { request, directory, since, notice_count };
-        self.observations.entry(bound).or_default().push(observation);
+        let Some((time, ref completion)) = request.completion else { return };
+        let mut established_bound = None;
+        if let Completion::Finished {
+            result: Ok(Success::Watching { since, notice_count }), ..
+        } = *completion
+        {
+            // The first version has no record of gaps.
+            established_bound = (request.version > HistoryVersion::First).then_some(bound);
+            let (request, since) = (Box::new(request.clone()), since.lsn);
+            self.add_observation(
+                bound,
+                Observation::Count { request, directory, since, notice_count },
+            );
+        }
+        self.subscriptions.complete_watch(
+            request.id.client,
+            directory,
+            (request.invoked, time),
+            established_bound,
+        );
     }
 
     pub fn add_notice(&mut self, time: Timestamp, notice: Notice) {
-        let observations = self.observations.entry(notice.position.lsn).or_default();
-        observations.push(Observation::Notice(time, notice));
+        let coverage = self.subscriptions.add_notice(&notice);
+        self.add_observation(notice.position.lsn, Observation::Notice(time, notice, coverage));
+    }
+
+    fn add_observation(&mut self, lsn: Lsn, observation: Observation) {
+        self.observations.entry(lsn).or_default().push(observation);
     }
 
     pub fn add_change(
         &mut self,
         position: LogPosition,
+        invoked: Timestamp,
         parent: InodeId,
         name: &Name,
         child: Option<Child>,
     ) {
-        if self.watchers.contains_key(&parent) {
-            self.changes.add_change(parent, position, hash_change(name, child));
+        if self.subscriptions.was_watched(parent) {
+            self.changes.add_change(parent, position, invoked, hash_change(name, child));
         }
     }
 
@@ -100,7 +138,24 @@ impl NoticeAudit {
             let (lsn, observations) = first.remove_entry();
             for observation in observations {
                 match observation {
-                    Observation::Notice(time, notice) => self.check_notice(time, &notice, findings),
+                    Observation::Notice(time, notice, coverage) => {
+                        self.check_notice(time, &notice, coverage, findings)
+                    }
+                    Observation::Renewal { time, client, directory, coverage } => {
+                        let Some(reason) = self.find_missed_change(directory, coverage, lsn) else {
+                            continue;
+                        };
+                        findings.report_violation(Rule::HiddenGap, time, directory.shard(), || {
+                            let text = format!(
+                                "has renewed its watch of {} twice since LSN {lsn} was saved",
+                                describe_inode(directory)
+                            );
+                            (
+                                format!("c{client} {text}, but {reason}"),
+                                vec![Step::new(time, Actor::Client(client), text)],
+                            )
+                        });
+                    }
                     Observation::Count { request, directory, since, notice_count } => {
                         let expected = self.count_changes(directory, since, lsn);
                         if expected > notice_count && !self.changes.cold.context.has_error() {
@@ -112,8 +167,17 @@ impl NoticeAudit {
         }
     }
 
-    fn check_notice(&self, time: Timestamp, notice: &Notice, findings: &mut Findings) {
-        let Err((rule, reason)) = self.verify_notice(notice) else { return };
+    fn check_notice(
+        &self,
+        time: Timestamp,
+        notice: &Notice,
+        coverage: Option<Coverage>,
+        findings: &mut Findings,
+    ) {
+        let find_gap = || Some((Rule::HiddenGap, self.find_gap(notice, coverage?)?));
+        let Some((rule, reason)) = self.verify_notice(notice).err().or_else(find_gap) else {
+            return;
+        };
         if self.changes.cold.context.has_error() {
             return;
         }
@@ -127,9 +191,35 @@ impl NoticeAudit {
         });
     }
 
+    /// Describes what is missing or repeated between `coverage` and `notice`.
+    fn find_gap(&self, notice: &Notice, coverage: Coverage) -> Option<String> {
+        match coverage.last_notice {
+            Some((since, number, _)) if since == notice.since => (number + 1 != notice.number)
+                .then(|| format!("the previous one was notice {number}, and no gap was reported")),
+            _ => {
+                self.find_missed_change(notice.directory, coverage, Lsn(notice.position.lsn.0 - 1))
+            }
+        }
+    }
+
+    /// Describes a change up to `end` of which the application has not learned.
+    fn find_missed_change(
+        &self,
+        directory: InodeId,
+        coverage: Coverage,
+        end: Lsn,
+    ) -> Option<String> {
+        let delivered = coverage.last_notice.unwrap_or_default().2;
+        let changes = self.changes.iterate_changes(directory, end).take(EXAMINED_CHANGE_COUNT);
+        let mut changes = changes.take_while(|change| change.position.lsn > delivered);
+        let missed =
+            changes.find(|change| change.invoked > coverage.listed + self.clock_uncertainty)?;
+        Some(format!("neither the change at {} nor a gap was reported", missed.position))
+    }
+
     fn verify_notice(&self, notice: &Notice) -> Result<(), (Rule, String)> {
         let (directory, lsn) = (notice.directory, notice.position.lsn);
-        if self.watchers.get(&directory).is_none_or(|clients| !clients.contains(&notice.client)) {
+        if !self.subscriptions.has_watched(notice.client, directory) {
             return Err((Rule::WrongNotice, "it never watched that directory".into()));
         }
         let changes = self.changes.iterate_changes(directory, lsn);

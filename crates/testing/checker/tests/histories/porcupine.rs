@@ -95,6 +95,7 @@ fn is_accepted(order: &[&Operation<FileModel>]) -> bool {
             history.run_transaction(operation, to_result(result));
         }
     }
+    history.records.remove(0); // The opening of the session.
     // These times precede every server record, so the servers contribute only their order.
     let mut times = order.iter().flat_map(|operation| [operation.call_time, operation.return_time]);
     for (source, record) in &mut history.records {

@@ -132,6 +132,7 @@ fn read_failure_in_the_change_log_is_no_skipped_notice() {
     let failure_time = history.drain_pipeline();
     for (index, since) in (0..).zip(positions) {
         watch_directory(&mut history, since, FILE_COUNT - 1 - index);
+        history.record_client(ClientEvent::WatchGap { client: ClientId(1), directory: A });
     }
     end_run(&mut history);
     assert_incomplete_after_failure(history, failure_time);

@@ -4,14 +4,14 @@ mod process;
 mod simulator;
 
 use flushline_campaign::{Action, RunResults};
-use flushline_client_core::{ClientCore, Config};
+use flushline_client_core::Config;
 use flushline_history::HarnessEvent;
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, ReplicaStatus, Timestamp};
-use flushline_workload::Context;
+use flushline_workload::{Context, RecordedCore};
 pub use process::ProcessDriver;
 
 /// Scripted operations are identified by request id, so their cores can have the load's context.
-pub type Core = ClientCore<Context>;
+pub type Core = RecordedCore<Context>;
 pub type Event = flushline_sim::ClusterEvent<Context>;
 
 pub trait Driver {

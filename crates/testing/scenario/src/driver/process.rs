@@ -31,7 +31,7 @@ pub struct ProcessDriver<'a> {
     observations: Receiver<Observation>,
     statuses: BTreeMap<ReplicaId, ReplicaStatus>,
     cluster: flushline_client::Cluster,
-    clients: Vec<flushline_client::Driver<Context>>,
+    clients: Vec<flushline_client::Driver<Context, Core>>,
     client_stream: StreamWriter,
     harness_stream: StreamWriter,
     running_action: Option<RunningAction>,
@@ -130,8 +130,7 @@ impl Driver for ProcessDriver<'_> {
     }
 
     fn add_core(&mut self, config: Config) -> anyhow::Result<usize> {
-        let config = Config { is_recording: true, ..config };
-        self.clients.push(flushline_client::Driver::new(config, self.cluster.clone())?);
+        self.clients.push(flushline_client::Driver::with_host(config, self.cluster.clone())?);
         Ok(self.clients.len() - 1)
     }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 use flushline_campaign::{
     ActionId, Campaign, ClusterConfig, LatencyConfig, Observation, RunResults,
 };
-use flushline_client_core::{ClientCore, Config as ClientConfig, Output as ClientOutput};
+use flushline_client_core::{Config as ClientConfig, Output as ClientOutput};
 use flushline_consensus::NodeConfig;
 use flushline_dataset::Dataset;
 use flushline_dataset::load_shard;
@@ -27,6 +27,7 @@ use flushline_protocol::{
 };
 use flushline_random::{Random, derive_seed};
 use flushline_replica::{Input, ReplicaConfig};
+use flushline_workload::RecordedCore;
 
 use self::faults::PendingPowerLoss;
 use self::machine::{Machine, Process};
@@ -67,7 +68,7 @@ pub struct Cluster<T> {
     network: Network,
     machines: Vec<Machine>,
     /// Each core stands for a client process, with its own knowledge of the leaders.
-    client_cores: Vec<(ClientCore<T>, Timer)>,
+    client_cores: Vec<(RecordedCore<T>, Timer)>,
     are_clients_stopped: bool,
     pending_power_losses: Vec<PendingPowerLoss>,
     /// Each admin request has its own connection. Their ids count down from the maximum.
@@ -114,7 +115,7 @@ impl<T> Cluster<T> {
 
     /// Adds a client process that records its operations, and returns its index.
     pub fn add_client_core(&mut self, config: ClientConfig) -> usize {
-        let core = ClientCore::new(ClientConfig { is_recording: true, ..config });
+        let core = RecordedCore::new(config);
         self.client_cores.push((core, Timer::default()));
         self.client_cores.len() - 1
     }
@@ -123,7 +124,7 @@ impl<T> Cluster<T> {
     pub fn call_client_core<R>(
         &mut self,
         core_index: usize,
-        function: impl FnOnce(Timestamp, &mut ClientCore<T>) -> R,
+        function: impl FnOnce(Timestamp, &mut RecordedCore<T>) -> R,
     ) -> R {
         let now = self.now();
         let result = function(now, &mut self.client_cores[core_index].0);

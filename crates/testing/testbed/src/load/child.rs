@@ -10,14 +10,16 @@ use flushline_client::{Cluster, Driver};
 use flushline_client_core::Output;
 use flushline_dataset::Dataset;
 use flushline_history::{Event, RunDirectory, Source, StreamWriter};
-use flushline_protocol::FileTime;
+use flushline_protocol::{ClientEvent, FileTime, Timestamp};
 use flushline_transport::{raise_descriptor_limit, read_clock};
-use flushline_workload::{Context, Workload};
+use flushline_workload::{Context, RecordedCore, Workload};
 
 use super::{LoadProcessConfig, LoadRequest, LoadStatus};
 
 /// Bounds the delay of a request from the parent, and the lag of the history's watermark.
 const MAX_POLL_TIMEOUT: Duration = Duration::from_millis(10);
+/// An iteration of the event loop that takes this long is recorded as a stall of the process.
+const MIN_STALL: Duration = Duration::from_millis(250);
 
 /// Runs until [`LoadRequest::Finish`], or until standard input closes.
 pub fn run_load_process(directory: &RunDirectory) -> anyhow::Result<()> {
@@ -48,8 +50,9 @@ fn spawn_input_reader() -> Receiver<String> {
 
 struct LoadRunner {
     workload: Workload,
-    driver: Driver<Context>,
+    driver: Driver<Context, RecordedCore<Context>>,
     history: StreamWriter,
+    iteration_start: Timestamp,
 }
 
 impl LoadRunner {
@@ -62,14 +65,18 @@ impl LoadRunner {
         let dataset = Arc::new(Dataset::new(&namespace, topology.shard_count(), seed));
         let mut workload = Workload::new(&load, &phases, dataset, share, seed);
         let client_config = workload.build_client_config(topology.replica_count());
-        let mut driver = Driver::new(client_config, cluster)?;
+        let mut driver = Driver::with_host(client_config, cluster)?;
         workload.open_sessions(read_clock(), driver.core_mut());
         let history = StreamWriter::open(directory, Source::Clients(share.index))?;
-        Ok(Self { workload, driver, history })
+        Ok(Self { workload, driver, history, iteration_start: read_clock() })
     }
 
     fn run_iteration(&mut self) -> anyhow::Result<()> {
         let now = read_clock();
+        let duration = now - std::mem::replace(&mut self.iteration_start, now);
+        if duration >= MIN_STALL {
+            self.history.append(now, &Event::Client(ClientEvent::Stalled(duration)))?;
+        }
         self.history.advance_watermark(now);
         self.workload.advance(now, self.driver.core_mut());
         let timeout =

@@ -9,7 +9,7 @@ use flushline_campaign::{Action, Campaign, DiskContent};
 use flushline_dataset::Dataset;
 use flushline_protocol::{
     Durability, EndpointSet, FileKind, InodeId, NamespaceRecord, NetworkRule, Operation, ReplicaId,
-    Timestamp,
+    RequestId, Timestamp,
 };
 use flushline_sim::{InputTrace, RunInput};
 
@@ -92,7 +92,7 @@ impl Transcriber {
 
     fn add_input(&mut self, input: RunInput) {
         match input {
-            RunInput::Operation { client, operation, durability } => {
+            RunInput::Operation { id: RequestId { client, .. }, operation, durability } => {
                 let mut words = vec![to_word("try")];
                 words.extend(self.translate_operation(operation));
                 words.extend((durability == Durability::Async).then(|| to_word("--async")));

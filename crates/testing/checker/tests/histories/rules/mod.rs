@@ -2,6 +2,7 @@
 
 mod client_order;
 mod disks;
+mod notices;
 mod output;
 mod results;
 mod transactions;
@@ -55,6 +56,7 @@ fn every_rule_has_a_scenario() {
     let covered = [
         client_order::RULES,
         disks::RULES,
+        notices::RULES,
         output::RULES,
         results::RULES,
         transactions::RULES,

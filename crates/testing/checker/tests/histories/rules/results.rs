@@ -6,8 +6,8 @@ use flushline_history::{
     ClientEvent, Completion, EntryLabel, Event, ScanEvent, ServerEvent, Source,
 };
 use flushline_protocol::{
-    Attributes, ClientId, DirectoryEntry, Errno, InodeId, LogPosition, NamespaceRecord, Notice,
-    Operation, RecordKey, Success,
+    Attributes, ClientId, DirectoryEntry, Errno, InodeId, NamespaceRecord, Operation, RecordKey,
+    Success,
 };
 
 use crate::builder::{FOLLOWER, History, LEADER, MIN_FULL_SECTOR, to_position};
@@ -28,11 +28,9 @@ super::define_scenarios! {
     UnexpectedExecution: execute_unsent_mutation,
     UnexpectedExecution: execute_after_eviction,
     WrongGrant: grant_overlapping_ranges,
+    ReusedId: assign_id_twice,
     LinkCount: link_without_counting,
     LinkCount: reclaim_handle_of_live_client,
-    WrongNotice: announce_other_name,
-    SkippedNotice: number_second_change_first,
-    SkippedNotice: count_too_few_notices,
     WrongScan: keep_removed_entry,
     WrongScan: lose_untouched_inode,
     WrongScan: differ_in_internal_records,
@@ -152,6 +150,17 @@ fn grant_overlapping_ranges(history: &mut History, is_faulty: bool) {
     }
 }
 
+fn assign_id_twice(history: &mut History, is_faulty: bool) {
+    history.grant_ids(3);
+    for offset in [1, 0, 2 - u64::from(is_faulty)] {
+        let (id, position) = history.execute_mutation(build_create("f", 0).0);
+        let inode = InodeId::new(S0, FIRST_FREE_NUMBER + offset);
+        history.record_client(ClientEvent::IdAssigned { id, inode });
+        history.commit_log(S0);
+        history.send_reply(id, position, Err(Errno::EEXIST));
+    }
+}
+
 fn link_without_counting(history: &mut History, is_faulty: bool) {
     let attributes =
         Attributes { link_count: 2 - u32::from(is_faulty), ..get_initial_attributes(F) };
@@ -170,45 +179,6 @@ fn reclaim_handle_of_live_client(history: &mut History, is_faulty: bool) {
         EntryLabel::HandleReclaimed { inode: F, client: id.client, handle: id.sequence },
     );
     history.run_read(Operation::Getattr { inode: F }, Err(Errno::ENOENT));
-}
-
-fn watch_directory(history: &mut History, notice_count: u64) {
-    let result = Ok(Success::Watching { since: to_position(1, 1), notice_count });
-    history.run_read(Operation::Watch { directory: A }, result);
-}
-
-fn receive_removal(history: &mut History, number: u64, position: LogPosition, name: &str) {
-    let (client, name) = (ClientId(1), to_name(name));
-    let notice = Notice {
-        client,
-        since: to_position(1, 1),
-        number,
-        position,
-        directory: A,
-        name,
-        child: None,
-    };
-    history.record_client(ClientEvent::NoticeReceived(notice));
-}
-
-fn announce_other_name(history: &mut History, is_faulty: bool) {
-    watch_directory(history, 0);
-    let (_, position) = history.run_mutation(build_unlink(A, "f"), REMOVED);
-    receive_removal(history, 1, position, if is_faulty { "g" } else { "f" });
-}
-
-/// The first notice may be lost in transit, since the number of the second reveals that.
-fn number_second_change_first(history: &mut History, is_faulty: bool) {
-    watch_directory(history, 0);
-    history.execute_mutation(build_create("g", 5).0);
-    let (_, position) = history.run_mutation(build_unlink(A, "f"), REMOVED);
-    receive_removal(history, 2 - u64::from(is_faulty), position, "f");
-}
-
-fn count_too_few_notices(history: &mut History, is_faulty: bool) {
-    watch_directory(history, 0);
-    history.run_mutation(build_unlink(A, "f"), REMOVED);
-    watch_directory(history, (!is_faulty).into());
 }
 
 fn keep_removed_entry(history: &mut History, is_faulty: bool) {

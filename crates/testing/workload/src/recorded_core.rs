@@ -1,0 +1,189 @@
+//! Records a history at the public API of a client core, outside the code under test.
+//!
+//! Calls are recorded as the application made them, and results as it received them. The core
+//! contributes only witnesses that the checker verifies: log positions, the inode ids that it sends,
+//! and the requests that it issues by itself.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::{Deref, DerefMut};
+use std::time::Duration;
+
+use flushline_client_core::{
+    AUTOMATIC_ID, ClientCore, Config, ConnectionGroup, CoreHost, Failure, Output, Response,
+    WatchEvent,
+};
+use flushline_protocol::{
+    Call, ClientEvent, ClientId, ClientMessage, Completion, Durability, LogPosition, RequestId,
+    Success, Timestamp,
+};
+use rustc_hash::FxHashMap;
+
+/// A [`ClientCore`] that emits [`Output::Record`] for every call and result.
+pub struct RecordedCore<T> {
+    core: ClientCore<T>,
+    outputs: VecDeque<Output<T>>,
+    schedule_delay: Duration,
+    /// The calls with a placeholder for their inode id that have not been sent.
+    unassigned_calls: BTreeSet<RequestId>,
+    /// What the application was told of each unsettled mutation.
+    provisional_results: FxHashMap<RequestId, Success>,
+    error_position: LogPosition,
+}
+
+impl<T> RecordedCore<T> {
+    pub fn new(config: Config) -> Self {
+        Self {
+            core: ClientCore::new(Config { is_recording: true, ..config }),
+            outputs: VecDeque::new(),
+            schedule_delay: Duration::ZERO,
+            unassigned_calls: BTreeSet::new(),
+            provisional_results: FxHashMap::default(),
+            error_position: LogPosition::default(),
+        }
+    }
+
+    pub fn open_session(&mut self, client: ClientId, group: ConnectionGroup) {
+        self.record_event(ClientEvent::SessionOpened(client));
+        self.core.open_session(client, group);
+    }
+
+    pub fn abandon_session(&mut self, client: ClientId) {
+        self.core.abandon_session(client);
+        self.drain_core();
+        self.unassigned_calls.retain(|id| id.client != client);
+        self.provisional_results.retain(|id, _| id.client != client);
+        self.record_event(ClientEvent::Died(client));
+    }
+
+    pub fn set_schedule_delay(&mut self, schedule_delay: Duration) {
+        self.schedule_delay = schedule_delay;
+        self.core.set_schedule_delay(schedule_delay);
+    }
+
+    pub fn submit(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        mut call: Call,
+        durability: Durability,
+        context: T,
+    ) -> RequestId {
+        self.drain_core();
+        let id = self.core.submit(now, client, call.clone(), durability, context);
+        let inode = call.operation.new_id_mut();
+        if inode.is_some_and(|inode| *inode == AUTOMATIC_ID || inode.number() == 0) {
+            self.unassigned_calls.insert(id);
+        }
+        let schedule_delay = self.schedule_delay;
+        self.record_event(ClientEvent::Invoked { id, call, durability, schedule_delay });
+        id
+    }
+
+    pub fn submit_fsync(&mut self, now: Timestamp, client: ClientId, context: T) -> RequestId {
+        self.drain_core();
+        let id = self.core.submit_fsync(now, client, context);
+        self.record_event(ClientEvent::FsyncInvoked { id, schedule_delay: self.schedule_delay });
+        id
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output<T>> {
+        self.drain_core();
+        self.outputs.pop_front()
+    }
+
+    fn record_event(&mut self, event: ClientEvent) {
+        self.outputs.push_back(Output::Record(event));
+    }
+
+    fn drain_core(&mut self) {
+        while let Some(mut output) = self.core.poll_output() {
+            if let Output::ErrorPosition(position) = output {
+                self.error_position = position;
+                continue;
+            }
+            if let Some(event) = self.derive_event(&mut output) {
+                self.record_event(event);
+            }
+            self.outputs.push_back(output);
+        }
+    }
+
+    fn derive_event(&mut self, output: &mut Output<T>) -> Option<ClientEvent> {
+        Some(match output {
+            Output::Send { message: ClientMessage::Request(request), .. } => {
+                let inode = *request.call.operation.new_id_mut()?;
+                ClientEvent::IdAssigned { id: self.unassigned_calls.take(&request.id)?, inode }
+            }
+            &mut Output::Returned { id, result: Ok(ref response), .. } => {
+                let Response { ref success, position, is_saved } = *response;
+                if is_saved {
+                    let completion = Completion::from_success(position, success);
+                    return Some(ClientEvent::Completed { id, completion });
+                }
+                self.provisional_results.insert(id, success.clone());
+                ClientEvent::Provisional { id, position, success: success.clone() }
+            }
+            &mut Output::Settled { id, result: Ok(position), .. } => {
+                // Without a provisional result, the checker reports a second completion.
+                let result = Ok(self.provisional_results.remove(&id).unwrap_or(Success::Done));
+                ClientEvent::Completed { id, completion: Completion::Finished { position, result } }
+            }
+            &mut (Output::Returned { id, result: Err(failure), .. }
+            | Output::Settled { id, result: Err(failure), .. }) => {
+                self.unassigned_calls.remove(&id);
+                ClientEvent::Completed { id, completion: self.convert_failure(failure) }
+            }
+            Output::FsyncReturned { id, unsaved, .. } => {
+                let unsaved = unsaved.iter().map(|operation| operation.sequence).collect();
+                ClientEvent::FsyncCompleted { id: *id, unsaved }
+            }
+            &mut Output::Watch { client, directory, ref event } => match event {
+                WatchEvent::Changed(notice) => ClientEvent::NoticeReceived(notice.clone()),
+                WatchEvent::Gap => ClientEvent::WatchGap { client, directory },
+                WatchEvent::Ended(_) => ClientEvent::WatchEnded { client, directory },
+            },
+            _ => return None,
+        })
+    }
+
+    fn convert_failure(&self, failure: Failure) -> Completion {
+        match failure {
+            Failure::Errno(errno) => {
+                Completion::Finished { position: self.error_position, result: Err(errno) }
+            }
+            Failure::Lost => Completion::Lost,
+            Failure::TimedOut => Completion::TimedOut,
+            Failure::Evicted => Completion::Evicted,
+            Failure::QueueFull | Failure::Unavailable | Failure::NoSuchShard => Completion::NotSent,
+        }
+    }
+}
+
+impl<T> CoreHost<T> for RecordedCore<T> {
+    fn from_config(config: Config) -> Self {
+        Self::new(config)
+    }
+
+    fn core_mut(&mut self) -> &mut ClientCore<T> {
+        &mut self.core
+    }
+
+    fn poll_output(&mut self) -> Option<Output<T>> {
+        self.poll_output()
+    }
+}
+
+/// Gives a driver the methods that need no record.
+impl<T> Deref for RecordedCore<T> {
+    type Target = ClientCore<T>;
+
+    fn deref(&self) -> &ClientCore<T> {
+        &self.core
+    }
+}
+
+impl<T> DerefMut for RecordedCore<T> {
+    fn deref_mut(&mut self) -> &mut ClientCore<T> {
+        &mut self.core
+    }
+}
