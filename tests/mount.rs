@@ -2,6 +2,10 @@
 //! they were skipped.
 
 mod common;
+#[path = "mount/races.rs"]
+mod races;
+#[path = "mount/two_mounts.rs"]
+mod two_mounts;
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -9,7 +13,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::{Child, Command};
 
-use common::{TestCluster, run_command, send_signal, wait_until};
+use common::{TestCluster, report_skipped_test, run_command, send_signal, wait_until};
 use rustix::process::{Signal, geteuid};
 use tempfile::TempDir;
 
@@ -23,15 +27,18 @@ struct Mounts {
 impl Mounts {
     /// Returns `None` if this machine lacks root, FUSE or one of `programs`.
     fn start(cluster_options: &str, programs: &[&str]) -> Option<Self> {
+        Self::start_with_options(cluster_options, "", programs)
+    }
+
+    fn start_with_options(
+        cluster_options: &str,
+        mount_options: &str,
+        programs: &[&str],
+    ) -> Option<Self> {
         let has_programs =
             programs.iter().all(|program| Command::new(program).arg("-h").output().is_ok());
         if !geteuid().is_root() || File::open("/dev/fuse").is_err() || !has_programs {
-            #[expect(
-                clippy::explicit_write,
-                reason = "the runner hides `eprintln!` of a passing test"
-            )]
-            writeln!(io::stderr(), "SKIPPED (needs root, FUSE and the programs {programs:?})")
-                .unwrap();
+            report_skipped_test(&format!("needs root, FUSE and the programs {programs:?}"));
             return None;
         }
         let (directory, cluster) = (TempDir::new().unwrap(), TestCluster::start(cluster_options));
@@ -39,9 +46,8 @@ impl Mounts {
         let mut mounts = Self { processes: Vec::new(), directory, cluster };
         for mountpoint in ["a", "b"].map(|name| mounts.path().join(name)) {
             fs::create_dir(&mountpoint).unwrap();
-            mounts
-                .processes
-                .push(mounts.cluster.build_command("mount").arg(&mountpoint).spawn().unwrap());
+            let mut command = mounts.cluster.build_command(&format!("mount {mount_options}"));
+            mounts.processes.push(command.arg(&mountpoint).spawn().unwrap());
             let get_device = |path: &Path| path.metadata().unwrap().dev();
             wait_until("the mount is ready", || {
                 get_device(&mountpoint) != get_device(mounts.path())
@@ -191,4 +197,33 @@ fn second_mount_sees_each_rename_at_once_and_lists_across_pages() {
     let listing =
         mounts.run_script("ls -f b/bench-*/source-0 > names; wc -l < names; sort -u names | wc -l");
     assert_eq!(listing, "2502\n2502\n");
+}
+
+#[test]
+fn only_a_fatal_signal_ends_a_call_that_waits_for_a_shard() {
+    let cluster_options = "--shards 1 --replicas 1 --allow-faults";
+    let Some(mounts) = Mounts::start_with_options(cluster_options, "--timeout 600", &[]) else {
+        return;
+    };
+    mounts.cluster.run("fault pause --shard 0 --replica all");
+    let [killed, terminated, mut surviving] = ["killed", "terminated", "surviving"].map(|name| {
+        let script = format!("trap : USR1; : > {name}.started; set -C; : > a/{name}");
+        let mut command = Command::new("bash");
+        let process = command.args(["-c", &script]).current_dir(mounts.path()).spawn().unwrap();
+        wait_until("the process waits for the mount", || {
+            mounts.path().join(format!("{name}.started")).exists()
+                && fs::read_to_string(format!("/proc/{}/stat", process.id()))
+                    .unwrap()
+                    .contains(") S ")
+        });
+        send_signal(process.id().into(), Signal::USR1);
+        process
+    });
+    for (mut process, signal) in [(killed, Signal::KILL), (terminated, Signal::TERM)] {
+        send_signal(process.id().into(), signal);
+        wait_until("the process has ended", || process.try_wait().unwrap().is_some());
+    }
+    mounts.cluster.run("fault resume --shard 0 --replica all");
+    assert!(surviving.wait().unwrap().success());
+    assert_eq!(mounts.run_script("ls b"), "surviving\n");
 }

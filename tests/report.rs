@@ -5,7 +5,7 @@ mod common;
 use std::fs;
 use std::process::Command;
 
-use common::{TIMEOUT, build_command, run_command};
+use common::{TIMEOUT, build_command, report_skipped_test, run_command};
 use flushline_campaign::Report;
 use flushline_checker::{Actor, Rule, Step, Violation};
 use flushline_history::RunDirectory;
@@ -113,7 +113,7 @@ fn markup_in_a_name_is_escaped() {
 #[test]
 fn chromium_parses_every_section_and_keeps_names_as_text() {
     if Command::new("chromium").arg("--version").output().is_err() {
-        eprintln!("skipped: chromium is not on PATH");
+        report_skipped_test("chromium is not on PATH");
         return;
     }
     let directory = write_markup_reports();

@@ -3,9 +3,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use flushline_client::InodeId;
-use flushline_mount::mount_namespace;
+use flushline_mount::{MountOptions, mount_namespace};
 
 use super::client_options::{ClientOptions, block_on, parse_seconds};
+use super::fuse_session::serve_session;
 use crate::exit::{Exit, reject_input};
 
 /// Serve the namespace as a FUSE filesystem, until it is unmounted or interrupted
@@ -22,6 +23,11 @@ pub struct Arguments {
     /// Let the kernel cache names and attributes, which hides other clients' changes for this long
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     cache_timeout: Option<Duration>,
+    // It lets programs that need file locks run (journal/mount.md). It is off because two mounts
+    // can then hold one exclusive lock; turn it on where all users of a lock share one mount.
+    /// Grant file locks that exclude only the users of this mount, instead of failing with ENOLCK
+    #[arg(long)]
+    local_locks: bool,
 }
 
 impl Arguments {
@@ -35,17 +41,12 @@ impl Arguments {
             client.getattr(InodeId::ROOT).await.context("cannot read the root directory")
         })?;
         let session_id = client.session_id();
-        let mut session =
-            mount_namespace(client, &self.mountpoint, self.cache_timeout.unwrap_or_default())
-                .with_context(|| format!("cannot mount {mountpoint}"))?;
-        let mut unmounter = session.unmount_callable();
-        ctrlc::set_handler(move || {
-            // Exiting ends the connection even if a process still uses the mount.
-            let exit = if unmounter.unmount().is_ok() { Exit::Success } else { Exit::Error };
-            std::process::exit(exit as i32);
-        })?;
-        eprintln!("mounted {mountpoint} as client {session_id}");
-        session.run()?;
-        Ok(Exit::Success)
+        let options = MountOptions {
+            cache_timeout: self.cache_timeout.unwrap_or_default(),
+            has_local_locks: self.local_locks,
+        };
+        let session = mount_namespace(client, &self.mountpoint, options)
+            .with_context(|| format!("cannot mount {mountpoint}"))?;
+        serve_session(session, &format!("mounted {mountpoint} as client {session_id}"))
     }
 }

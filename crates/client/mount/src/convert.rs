@@ -4,11 +4,15 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use bytes::Bytes;
 use flushline_client::{
     AttributeChanges, Attributes, Credentials, Errno, FileKind, FileTime, Name, TimeChange,
     to_file_time,
 };
 use fuser::{FileAttr, FileType, INodeNo, Request, SetAttr, TimeOrNow};
+
+use crate::nodes::Location;
+use crate::threads::ThreadId;
 
 pub(crate) const BLOCK_BYTES: u32 = 4096;
 /// Linux's uid and gid for an identity that has no mapping.
@@ -32,8 +36,12 @@ pub(crate) fn to_file_kind(file_type: FileType) -> FileKind {
     FILE_TYPES.iter().find(|pair| pair.1 == file_type).expect("FILE_TYPES is complete").0
 }
 
-pub(crate) fn to_name(name: &OsStr) -> Result<Name, Errno> {
-    Name::new(name.as_bytes())
+pub(crate) fn to_location(parent: INodeNo, name: &OsStr) -> Result<Location, Errno> {
+    Ok(Location { parent, name: Name::new(name.as_bytes())? })
+}
+
+pub(crate) fn to_bytes(text: &OsStr) -> Bytes {
+    Bytes::copy_from_slice(text.as_bytes())
 }
 
 pub(crate) fn to_file_attr(attributes: &Attributes) -> FileAttr {
@@ -77,10 +85,7 @@ pub(crate) fn read_credentials(request: &Request) -> Credentials {
     if uid == 0 {
         return Credentials { uid, gid, groups: Vec::new() };
     }
-    let status = std::fs::read(format!("/proc/{}/status", request.pid())).unwrap_or_default();
-    let status = String::from_utf8_lossy(&status);
-    let groups = status.lines().find_map(|line| line.strip_prefix("Groups:")).unwrap_or_default();
-    Credentials { uid, gid, groups: groups.split_whitespace().flat_map(str::parse).collect() }
+    Credentials { uid, gid, groups: ThreadId::from(request).read_status().list_groups() }
 }
 
 fn to_system_time(time: FileTime) -> SystemTime {

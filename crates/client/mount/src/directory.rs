@@ -1,65 +1,92 @@
 //! Maps the kernel's numeric directory offsets to the service's paging by name.
 
 use std::ffi::OsStr;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 
-use flushline_client::{Client, DirectoryEntry, Error, InodeId, Listing};
+use flushline_client::{Client, DirectoryEntry, Errno, Error, InodeId};
+use flushline_protocol::MAX_PAGE_ENTRIES;
 use fuser::{FileType, INodeNo, ReplyDirectory};
 
 use crate::convert::to_file_type;
+use crate::name_log::NameLog;
 
-/// The offsets below belong to `.` and `..`.
-const FIRST_ENTRY_OFFSET: u64 = 2;
+/// Offset 0 is the start, and 1 and 2 follow `.` and `..`.
+const FIRST_NAME_OFFSET: u64 = 3;
 
-/// An open directory. An offset counts the entries that this stream has passed, and one page is
-/// kept, so a sequential reader sees each unchanged name once even while it removes entries.
+/// An open directory. An offset stands for the name after which the listing continues, so it keeps
+/// its meaning whatever is created or removed.
 pub(crate) struct DirectoryStream {
     directory: InodeId,
-    listing: Listing,
+    parent: InodeId,
+    names: NameLog,
     page: Vec<DirectoryEntry>,
-    /// The offset of `page[0]`.
-    page_offset: u64,
+    /// The offset after each entry of `page`, in ascending order.
+    offsets: Vec<u64>,
+    is_last_page: bool,
 }
 
 impl DirectoryStream {
-    pub(crate) fn new(client: &Client, directory: InodeId) -> Self {
-        let listing = client.list_directory(directory);
-        Self { directory, listing, page: Vec::new(), page_offset: FIRST_ENTRY_OFFSET }
+    pub fn new(directory: InodeId) -> Self {
+        Self {
+            directory,
+            parent: directory,
+            names: NameLog::new(FIRST_NAME_OFFSET),
+            page: Vec::new(),
+            offsets: Vec::new(),
+            is_last_page: false,
+        }
     }
 
-    /// Adds entries from `offset` to `reply`. They come from one page, because the kernel may
-    /// continue from any of them.
-    pub(crate) async fn read_entries(
-        &mut self,
-        client: &Client,
-        offset: u64,
-        reply: &mut ReplyDirectory,
-    ) -> Result<(), Error> {
-        if offset < self.page_offset {
-            *self = Self::new(client, self.directory);
+    /// Fetches the entries after `offset`, unless the current page has them.
+    pub async fn seek_to_offset(&mut self, client: &Client, offset: u64) -> Result<(), Error> {
+        let index = self.find_next_index(offset);
+        if index.is_some_and(|index| index < self.page.len() || self.is_last_page) {
+            return Ok(());
         }
-        if offset < FIRST_ENTRY_OFFSET {
-            let parent = client.lookup_parent(self.directory).await?;
-            for (next_offset, name, inode) in [(1, ".", self.directory), (2, "..", parent)] {
-                if offset < next_offset
-                    && reply.add(INodeNo(inode.0), next_offset, FileType::Directory, name)
-                {
-                    return Ok(());
-                }
-            }
+        if offset == 0 {
+            // POSIX lets `rewinddir` invalidate offsets. This bounds the log of a polling reader.
+            self.offsets.clear();
+            self.names.discard_if_large();
         }
-        let offset = offset.max(FIRST_ENTRY_OFFSET);
-        while offset >= self.page_offset + self.page.len() as u64 {
-            let Some(page) = self.listing.read_page().await? else { return Ok(()) };
-            self.page_offset += std::mem::replace(&mut self.page, page).len() as u64;
-        }
-        let entries = &self.page[(offset - self.page_offset) as usize..];
-        for (DirectoryEntry { name, child }, next_offset) in entries.iter().zip(offset + 1..) {
-            let name = OsStr::from_bytes(name.as_bytes());
-            if reply.add(INodeNo(child.id.0), next_offset, to_file_type(child.kind), name) {
-                break;
-            }
-        }
+        let after = if offset < FIRST_NAME_OFFSET {
+            self.parent = client.lookup_parent(self.directory).await?;
+            None
+        } else {
+            Some(self.names.read_name(offset).map_err(report_log_error)?.ok_or(Errno::EINVAL)?)
+        };
+        let page = client.readdir(self.directory, after.clone(), MAX_PAGE_ENTRIES).await?;
+        let previous = after.as_ref().map(|name| (offset, name));
+        let names = page.entries.iter().map(|entry| &entry.name);
+        self.offsets = self.names.insert_names(previous, names).map_err(report_log_error)?;
+        (self.page, self.is_last_page) = (page.entries, page.is_last);
         Ok(())
     }
+
+    /// Adds the entries after `offset`, which was just passed to `seek_to_offset`, to `reply`.
+    pub fn fill_reply(&self, offset: u64, reply: &mut ReplyDirectory) {
+        for (next_offset, name, inode) in [(1, ".", self.directory), (2, "..", self.parent)] {
+            if offset < next_offset
+                && reply.add(INodeNo(inode.0), next_offset, FileType::Directory, name)
+            {
+                return;
+            }
+        }
+        let entries = self.page.iter().zip(&self.offsets);
+        for (entry, next_offset) in entries.skip(self.find_next_index(offset).unwrap_or(0)) {
+            let (name, child) = (OsStr::from_bytes(entry.name.as_bytes()), entry.child);
+            if reply.add(INodeNo(child.id.0), *next_offset, to_file_type(child.kind), name) {
+                return;
+            }
+        }
+    }
+
+    fn find_next_index(&self, offset: u64) -> Option<usize> {
+        self.offsets.binary_search(&offset).ok().map(|index| index + 1)
+    }
+}
+
+fn report_log_error(error: io::Error) -> Errno {
+    tracing::warn!(%error, "cannot keep the names of a large open directory in a temporary file");
+    Errno::ENOSPC
 }

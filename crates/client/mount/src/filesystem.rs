@@ -7,25 +7,28 @@
 use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_client::{
-    Attributes, Client, Credentials, Errno, Error, InodeId, Mutation, XattrMode, spawn_detached,
-};
+use bytes::Bytes;
+use flushline_client::{Attributes, Client, Error, InodeId, Mutation, Name, XattrMode};
 use fuser::{
-    FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig, LockOwner,
-    Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
-    ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request,
-    SecurityContext, SetAttr, WriteFlags, XattrFlags,
+    FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig,
+    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite,
+    ReplyXattr, Request, RequestId, SecurityContext, SetAttr, WriteFlags, XattrFlags,
 };
+use futures_util::future::try_join;
+use tokio::runtime::{self, Runtime};
 
+use crate::MountOptions;
 use crate::convert::{
-    BLOCK_BYTES, read_credentials, to_changes, to_file_attr, to_file_kind, to_name,
+    BLOCK_BYTES, read_credentials, to_bytes, to_changes, to_file_attr, to_file_kind, to_location,
 };
 use crate::directory::DirectoryStream;
-use crate::state::{Handle, MountState, set_attributes};
+use crate::requests::Target;
+use crate::state::{Entry, Handle, MountState};
 
 /// Inode ids are never reused.
 const GENERATION: Generation = Generation(0);
@@ -33,117 +36,102 @@ const GENERATION: Generation = Generation(0);
 const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_NOFLUSH);
 /// Only for the free inode count of statfs.
 const ESTIMATED_BYTES_PER_INODE: u64 = 128;
+const MAX_PROCESS_WAIT_THREADS: usize = 16;
 
 pub struct Filesystem {
     state: MountState,
-    cache_timeout: Duration,
+    options: MountOptions,
+    /// Runs the timers and child processes of signalled requests and moved directories.
+    runtime: Runtime,
 }
-
-/// What a request names, which decides the meaning of `ENOENT`.
-#[derive(Clone, Copy)]
-enum Target {
-    Name,
-    /// Another client removed the inode after its lookup. `ESTALE` makes the kernel resolve the
-    /// path again, so that a name that a rename replaced never appears to be missing.
-    Inode,
-}
-
-trait Reply: Send + 'static {
-    fn send_error(self, errno: fuser::Errno);
-}
-
-macro_rules! implement_reply {
-    ($($reply:ty),*) => {$(
-        impl Reply for $reply {
-            fn send_error(self, errno: fuser::Errno) {
-                self.error(errno);
-            }
-        }
-    )*};
-}
-implement_reply!(
-    ReplyAttr,
-    ReplyCreate,
-    ReplyData,
-    ReplyEmpty,
-    ReplyEntry,
-    ReplyOpen,
-    ReplyStatfs,
-    ReplyXattr
-);
 
 impl Filesystem {
-    pub(crate) fn new(client: Client, cache_timeout: Duration) -> Self {
-        Self { state: MountState::new(client), cache_timeout }
-    }
-
-    fn get_root_client(&self) -> Client {
-        self.state.get_client(Credentials::default())
+    pub(crate) fn new(
+        client: Client,
+        mountpoint: PathBuf,
+        options: MountOptions,
+    ) -> io::Result<Self> {
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .max_blocking_threads(MAX_PROCESS_WAIT_THREADS)
+            .enable_time()
+            .build()?;
+        let state =
+            MountState::new(client, mountpoint, options.cache_timeout, runtime.handle().clone());
+        Ok(Self { state, options, runtime })
     }
 
     fn get_client(&self, request: &Request) -> Client {
         self.state.get_client(read_credentials(request))
     }
 
-    fn spawn_request<R: Reply, T>(
-        &self,
-        target: Target,
-        reply: R,
-        operation: impl Future<Output = Result<T, Error>> + Send + 'static,
-        send_value: impl FnOnce(R, T) + Send + 'static,
-    ) {
-        let state = self.state.clone();
-        spawn_detached(async move {
-            match (operation.await, target) {
-                (Ok(value), _) => send_value(reply, value),
-                (Err(Error::Errno(Errno::ENOENT)), Target::Inode) => {
-                    reply.send_error(fuser::Errno::ESTALE)
-                }
-                (Err(error), _) => reply.send_error(state.handle_error(&error)),
-            }
-        });
-    }
-
     fn spawn_empty<T>(
         &self,
+        request: &Request,
         target: Target,
         reply: ReplyEmpty,
         operation: impl Future<Output = Result<T, Error>> + Send + 'static,
     ) {
-        self.spawn_request(target, reply, operation, |reply, _| reply.ok());
+        self.state.spawn_request(request, target, reply, operation, |reply, _| reply.ok());
     }
 
     fn spawn_entry(
         &self,
+        request: &Request,
         reply: ReplyEntry,
-        operation: impl Future<Output = Result<Attributes, Error>> + Send + 'static,
+        operation: impl Future<Output = Result<Entry, Error>> + Send + 'static,
     ) {
-        let (state, timeout) = (self.state.clone(), self.cache_timeout);
-        self.spawn_request(Target::Name, reply, operation, move |reply, attributes| {
-            state.add_lookup(attributes);
-            reply.entry(&timeout, &to_file_attr(&attributes), GENERATION);
+        let timeout = self.options.cache_timeout;
+        self.state.spawn_request(request, Target::Name, reply, operation, move |reply, entry| {
+            // fuser sends `ino` as the node id too. A getattr corrects the inode number of an alias.
+            let is_alias = entry.node.0 != entry.attributes.id.0;
+            let attribute_timeout = if is_alias { Duration::ZERO } else { timeout };
+            let attributes = FileAttr { ino: entry.node, ..to_file_attr(&entry.attributes) };
+            reply.entry_with_ttls(&attribute_timeout, &timeout, &attributes, GENERATION);
+        });
+    }
+
+    /// Runs `add_name`, a mutation that adds `name` to `parent`.
+    fn spawn_new_entry<F>(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        reply: ReplyEntry,
+        add_name: impl FnOnce(Client, InodeId, Name) -> F + Send + 'static,
+    ) where
+        F: Future<Output = Result<Mutation<Attributes>, Error>> + Send,
+    {
+        let (state, client) = (self.state.clone(), self.get_client(request));
+        let location = to_location(parent, name);
+        self.spawn_entry(request, reply, async move {
+            let location = location?;
+            let added = add_name(client, state.get_inode(parent), location.name.clone()).await?;
+            Ok(state.add_entry(location, added.value))
         });
     }
 
     fn spawn_attributes(
         &self,
+        request: &Request,
         reply: ReplyAttr,
         operation: impl Future<Output = Result<Attributes, Error>> + Send + 'static,
     ) {
-        let timeout = self.cache_timeout;
-        self.spawn_request(Target::Inode, reply, operation, move |reply, attributes| {
-            reply.attr(&timeout, &to_file_attr(&attributes));
+        let timeout = self.options.cache_timeout;
+        self.state.spawn_request(request, Target::Inode, reply, operation, move |reply, value| {
+            reply.attr(&timeout, &to_file_attr(&value));
         });
     }
 
     /// A `capacity` of 0 asks for the length of the value.
     fn spawn_xattr(
         &self,
+        request: &Request,
         reply: ReplyXattr,
         capacity: u32,
-        operation: impl Future<Output = Result<Vec<u8>, Error>> + Send + 'static,
+        operation: impl Future<Output = Result<Bytes, Error>> + Send + 'static,
     ) {
-        self.spawn_request(Target::Inode, reply, operation, move |reply, value| {
+        self.state.spawn_request(request, Target::Inode, reply, operation, move |reply, value| {
             match value.len() as u32 {
                 length if capacity == 0 => reply.size(length),
                 length if length > capacity => reply.error(fuser::Errno::ERANGE),
@@ -155,27 +143,42 @@ impl Filesystem {
 
 impl fuser::Filesystem for Filesystem {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let flags = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_HANDLE_KILLPRIV;
+        let mut flags = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_HANDLE_KILLPRIV;
+        if !self.options.has_local_locks {
+            flags |= InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
+        }
         config
             .add_capabilities(flags)
             .map_err(|missing| io::Error::other(format!("the kernel lacks {missing:?}")))
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let (client, name) = (self.get_root_client(), to_name(name));
+    fn interrupt(&self, _: &Request, id: RequestId) -> Result<(), fuser::Errno> {
+        self.runtime.spawn(self.state.clone().abort_on_fatal_signal(id));
+        Ok(())
+    }
+
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (state, thread) = (self.state.clone(), request.into());
+        let location = to_location(parent, name);
         self.spawn_entry(
+            request,
             reply,
-            async move { client.lookup_attributes(InodeId(parent.0), name?).await },
+            async move { state.lookup_entry(thread, location?).await },
         );
     }
 
-    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
-        let state = self.state.clone();
-        self.spawn_attributes(reply, async move { state.fetch_attributes(InodeId(inode.0)).await });
+    fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        let (state, thread) = (self.state.clone(), request.into());
+        state.lock_tables().rename_sources.remove(thread);
+        self.spawn_attributes(request, reply, async move {
+            Ok(try_join(state.fetch_attributes(node), state.refresh_location(thread, node))
+                .await?
+                .0)
+        });
     }
 
-    fn forget(&self, _: &Request, inode: INodeNo, lookup_count: u64) {
-        self.state.remove_lookups(InodeId(inode.0), lookup_count);
+    fn forget(&self, _: &Request, node: INodeNo, lookup_count: u64) {
+        self.state.lock_tables().nodes.remove_lookups(node, lookup_count);
     }
 
     /// `ENOSYS` makes the kernel use getattr, which has every stored attribute.
@@ -193,22 +196,28 @@ impl fuser::Filesystem for Filesystem {
     fn setattr(
         &self,
         request: &Request,
-        inode: INodeNo,
+        node: INodeNo,
         changes: SetAttr,
         handle: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
-        let (client, changes) = (self.get_client(request), to_changes(&changes));
-        self.spawn_attributes(reply, async move {
-            set_attributes(&client, InodeId(inode.0), changes, handle.is_some()).await
+        let (state, client) = (self.state.clone(), self.get_client(request));
+        let changes = to_changes(&changes);
+        self.spawn_attributes(request, reply, async move {
+            state.set_attributes(&client, node, changes, handle.is_some()).await
         });
     }
 
-    fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
-        let client = self.get_root_client();
-        let operation = async move { client.readlink(InodeId(inode.0)).await };
-        self.spawn_request(Target::Inode, reply, operation, |reply, target| reply.data(&target));
+    fn readlink(&self, request: &Request, node: INodeNo, reply: ReplyData) {
+        if let Some(target) = self.state.get_symlink_target(node) {
+            return reply.data(&target);
+        }
+        let (client, inode) = (self.state.get_root_client(), self.state.get_inode(node));
+        let operation = async move { client.readlink(inode).await };
+        self.state.spawn_request(request, Target::Inode, reply, operation, |reply, target| {
+            reply.data(&target)
+        });
     }
 
     fn mknod(
@@ -224,10 +233,15 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let (client, name, kind) = (self.get_client(request), to_name(name), to_file_kind(kind));
-        self.spawn_entry(reply, async move {
-            Ok(client.mknod(InodeId(parent.0), name?, kind, mode.bits(), device).await?.value)
-        });
+        self.spawn_new_entry(
+            request,
+            parent,
+            name,
+            reply,
+            move |client, parent, name| async move {
+                client.mknod(parent, name, to_file_kind(kind), mode.bits(), device).await
+            },
+        );
     }
 
     fn mkdir(
@@ -241,24 +255,29 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let (client, name) = (self.get_client(request), to_name(name));
-        self.spawn_entry(reply, async move {
-            Ok(client.mkdir(InodeId(parent.0), name?, mode.bits(), None).await?.value)
-        });
+        self.spawn_new_entry(
+            request,
+            parent,
+            name,
+            reply,
+            move |client, parent, name| async move {
+                client.mkdir(parent, name, mode.bits(), None).await
+            },
+        );
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (client, name) = (self.get_client(request), to_name(name));
-        self.spawn_empty(Target::Name, reply, async move {
-            client.unlink(InodeId(parent.0), name?).await
-        });
+        let (client, name) = (self.get_client(request), Name::new(name.as_bytes()));
+        let parent = self.state.get_inode(parent);
+        let operation = async move { client.unlink(parent, name?).await };
+        self.spawn_empty(request, Target::Name, reply, operation);
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (client, name) = (self.get_client(request), to_name(name));
-        self.spawn_empty(Target::Name, reply, async move {
-            client.rmdir(InodeId(parent.0), name?).await
-        });
+        let (client, name) = (self.get_client(request), Name::new(name.as_bytes()));
+        let parent = self.state.get_inode(parent);
+        let operation = async move { client.rmdir(parent, name?).await };
+        self.spawn_empty(request, Target::Name, reply, operation);
     }
 
     fn symlink(
@@ -271,11 +290,14 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let (client, name) = (self.get_client(request), to_name(name));
-        let target = target.as_os_str().as_bytes().to_vec();
-        self.spawn_entry(reply, async move {
-            Ok(client.symlink(InodeId(parent.0), name?, target).await?.value)
-        });
+        let target = to_bytes(target.as_os_str());
+        self.spawn_new_entry(
+            request,
+            parent,
+            name,
+            reply,
+            move |client, parent, name| async move { client.symlink(parent, name, target).await },
+        );
     }
 
     fn rename(
@@ -293,25 +315,29 @@ impl fuser::Filesystem for Filesystem {
         if !no_replace && !flags.is_empty() {
             return reply.error(fuser::Errno::EINVAL);
         }
-        let (client, name, new_name) = (self.get_client(request), to_name(name), to_name(new_name));
-        let (parent, new_parent) = (InodeId(parent.0), InodeId(new_parent.0));
-        self.spawn_empty(Target::Name, reply, async move {
-            client.rename(parent, name?, new_parent, new_name?, no_replace).await
+        let (state, client) = (self.state.clone(), self.get_client(request));
+        let (from, to) = (to_location(parent, name), to_location(new_parent, new_name));
+        self.spawn_empty(request, Target::Name, reply, async move {
+            state.rename_entry(&client, from?, to?, no_replace).await
         });
     }
 
     fn link(
         &self,
         request: &Request,
-        inode: INodeNo,
+        node: INodeNo,
         parent: INodeNo,
         name: &OsStr,
         reply: ReplyEntry,
     ) {
-        let (client, name) = (self.get_client(request), to_name(name));
-        self.spawn_entry(reply, async move {
-            Ok(client.link(InodeId(parent.0), name?, InodeId(inode.0)).await?.value)
-        });
+        let inode = self.state.get_inode(node);
+        self.spawn_new_entry(
+            request,
+            parent,
+            name,
+            reply,
+            move |client, parent, name| async move { client.link(parent, name, inode).await },
+        );
     }
 
     fn create(
@@ -327,41 +353,32 @@ impl fuser::Filesystem for Filesystem {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let (client, name) = (self.get_client(request), to_name(name));
-        let (state, timeout) = (self.state.clone(), self.cache_timeout);
-        let operation = async move {
-            match client.create(InodeId(parent.0), name?, mode.bits()).await {
-                Ok(Mutation { value, .. }) => {
-                    let handle = state.open_file(&client, value.id).await?;
-                    state.add_lookup(value);
-                    Ok(Some((to_file_attr(&value), handle)))
-                }
-                Err(Error::Errno(Errno::EEXIST)) if flags.0 & libc::O_EXCL == 0 => Ok(None),
-                Err(error) => Err(error),
-            }
-        };
-        self.spawn_request(Target::Inode, reply, operation, move |reply, file| match file {
-            Some((attributes, handle)) => {
-                reply.created(&timeout, &attributes, GENERATION, handle, OPEN_FLAGS)
-            }
-            // Another client created the file first. The kernel looks it up again and opens it.
-            None => reply.error(fuser::Errno::ESTALE),
+        let (state, client) = (self.state.clone(), self.get_client(request));
+        let (thread, location) = (request.into(), to_location(parent, name));
+        let timeout = self.options.cache_timeout;
+        let operation =
+            async move { state.create_file(&client, thread, location?, mode.bits(), flags).await };
+        self.state.spawn_request(request, Target::Name, reply, operation, move |reply, file| {
+            let Some((entry, handle)) = file else { return reply.error(fuser::Errno::ESTALE) };
+            let attributes = to_file_attr(&entry.attributes);
+            reply.created(&timeout, &attributes, GENERATION, handle, OPEN_FLAGS);
         });
     }
 
-    fn open(&self, _: &Request, inode: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        let (client, state) = (self.get_root_client(), self.state.clone());
-        let operation = async move { state.open_file(&client, InodeId(inode.0)).await };
-        self.spawn_request(Target::Inode, reply, operation, |reply, handle| {
-            reply.opened(handle, OPEN_FLAGS)
+    fn open(&self, request: &Request, node: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        let (state, thread) = (self.state.clone(), request.into());
+        let operation = async move { state.open_file(thread, node).await };
+        self.state.spawn_request(request, Target::Name, reply, operation, |reply, handle| {
+            let Some(handle) = handle else { return reply.error(fuser::Errno::ESTALE) };
+            reply.opened(handle, OPEN_FLAGS);
         });
     }
 
     /// Every file is one hole.
     fn read(
         &self,
-        _: &Request,
-        inode: INodeNo,
+        request: &Request,
+        node: INodeNo,
         _: FileHandle,
         offset: u64,
         length: u32,
@@ -369,11 +386,10 @@ impl fuser::Filesystem for Filesystem {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let client = self.get_root_client();
-        let operation = async move { client.getattr(InodeId(inode.0)).await };
-        self.spawn_request(Target::Inode, reply, operation, move |reply, attributes| {
-            reply
-                .data(&vec![0; attributes.size.saturating_sub(offset).min(length.into()) as usize]);
+        let state = self.state.clone();
+        let operation = async move { Ok(state.fetch_attributes(node).await?.size) };
+        self.state.spawn_request(request, Target::Inode, reply, operation, move |reply, size| {
+            reply.data(&vec![0; size.saturating_sub(offset).min(length.into()) as usize]);
         });
     }
 
@@ -416,35 +432,36 @@ impl fuser::Filesystem for Filesystem {
         reply.ok();
     }
 
-    fn opendir(&self, _: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let stream = DirectoryStream::new(&self.get_root_client(), InodeId(inode.0));
+    fn opendir(&self, _: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        let stream = DirectoryStream::new(self.state.get_inode(node));
         let handle = self.state.insert_handle(Handle::Directory(Arc::new(stream.into())));
         reply.opened(handle, FopenFlags::empty());
     }
 
     fn readdir(
         &self,
-        _: &Request,
+        request: &Request,
         _: INodeNo,
         handle: FileHandle,
         offset: u64,
-        mut reply: ReplyDirectory,
+        reply: ReplyDirectory,
     ) {
-        let (client, state) = (self.get_root_client(), self.state.clone());
-        spawn_detached(async move {
-            let operation = async {
-                state
-                    .get_directory(handle)?
-                    .lock()
-                    .await
-                    .read_entries(&client, offset, &mut reply)
-                    .await
-            };
-            match operation.await {
-                Ok(()) => reply.ok(),
-                Err(error) => reply.error(state.handle_error(&error)),
-            }
-        });
+        let (client, stream) = (self.state.get_root_client(), self.state.get_directory(handle));
+        let operation = async move {
+            let mut stream = stream?.lock_owned().await;
+            stream.seek_to_offset(&client, offset).await?;
+            Ok(stream)
+        };
+        self.state.spawn_request(
+            request,
+            Target::Name,
+            reply,
+            operation,
+            move |mut reply, stream| {
+                stream.fill_reply(offset, &mut reply);
+                reply.ok();
+            },
+        );
     }
 
     fn releasedir(
@@ -458,10 +475,10 @@ impl fuser::Filesystem for Filesystem {
         self.release(request, inode, handle, flags, None, false, reply);
     }
 
-    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        let client = self.get_root_client();
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+        let client = self.state.get_root_client();
         let operation = async move { client.statfs().await };
-        self.spawn_request(Target::Name, reply, operation, |reply, usage| {
+        self.state.spawn_request(request, Target::Name, reply, operation, |reply, usage| {
             let free_bytes = usage.capacity_bytes.saturating_sub(usage.used_bytes);
             let [blocks, free] =
                 [usage.capacity_bytes, free_bytes].map(|bytes| bytes / u64::from(BLOCK_BYTES));
@@ -484,7 +501,7 @@ impl fuser::Filesystem for Filesystem {
     fn setxattr(
         &self,
         request: &Request,
-        inode: INodeNo,
+        node: INodeNo,
         name: &OsStr,
         value: &[u8],
         flags: XattrFlags,
@@ -498,40 +515,74 @@ impl fuser::Filesystem for Filesystem {
             _ if flags.is_empty() => XattrMode::CreateOrReplace,
             _ => return reply.error(fuser::Errno::EINVAL),
         };
-        let (client, name, value) =
-            (self.get_client(request), name.as_bytes().to_vec(), value.to_vec());
-        self.spawn_empty(Target::Inode, reply, async move {
-            client.setxattr(InodeId(inode.0), name, value, mode).await
+        let (state, client) = (self.state.clone(), self.get_client(request));
+        let (name, value) = (to_bytes(name), Bytes::copy_from_slice(value));
+        self.spawn_empty(request, Target::Inode, reply, async move {
+            state.set_xattr(&client, node, name, value, mode).await
         });
     }
 
     fn getxattr(
         &self,
-        _: &Request,
-        inode: INodeNo,
+        request: &Request,
+        node: INodeNo,
         name: &OsStr,
         capacity: u32,
         reply: ReplyXattr,
     ) {
-        let (client, name) = (self.get_root_client(), name.as_bytes().to_vec());
-        self.spawn_xattr(reply, capacity, async move {
-            Ok(client.getxattr(InodeId(inode.0), name).await?.into())
-        });
+        let (state, name) = (self.state.clone(), to_bytes(name));
+        let operation = async move { state.get_xattr(node, name).await };
+        self.spawn_xattr(request, reply, capacity, operation);
     }
 
-    fn listxattr(&self, request: &Request, inode: INodeNo, capacity: u32, reply: ReplyXattr) {
-        let (client, is_root) = (self.get_root_client(), request.uid() == Some(0));
-        self.spawn_xattr(reply, capacity, async move {
-            let mut names = client.listxattr(InodeId(inode.0)).await?;
+    fn listxattr(&self, request: &Request, node: INodeNo, capacity: u32, reply: ReplyXattr) {
+        let (state, is_root) = (self.state.clone(), request.uid() == Some(0));
+        self.spawn_xattr(request, reply, capacity, async move {
+            let mut names = state.list_xattrs(node).await?;
             names.retain(|name| is_root || !name.starts_with(b"trusted."));
             Ok(names.into_iter().flat_map(|name| name.into_iter().chain([0])).collect())
         });
     }
 
-    fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (client, name) = (self.get_client(request), name.as_bytes().to_vec());
-        self.spawn_empty(Target::Inode, reply, async move {
-            client.removexattr(InodeId(inode.0), name).await
+    fn removexattr(&self, request: &Request, node: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (state, client) = (self.state.clone(), self.get_client(request));
+        let name = to_bytes(name);
+        self.spawn_empty(request, Target::Inode, reply, async move {
+            state.remove_xattr(&client, node, name).await
         });
+    }
+
+    fn getlk(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: LockOwner,
+        _: u64,
+        _: u64,
+        _: LockType,
+        reply: ReplyLock,
+    ) {
+        reply.error(fuser::Errno::ENOLCK);
+    }
+
+    /// Also receives `flock`. The service has no file locks, so none could exclude other mounts.
+    fn setlk(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: LockOwner,
+        _: u64,
+        _: u64,
+        lock_type: LockType,
+        _: u32,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        match lock_type {
+            LockType::Unlock => reply.ok(),
+            _ => reply.error(fuser::Errno::ENOLCK),
+        }
     }
 }

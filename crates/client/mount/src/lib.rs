@@ -3,10 +3,18 @@
 //! One thread reads requests from the kernel and starts a task for each. A task continues and
 //! replies on the client's I/O thread, so a request that waits for a failover holds no thread.
 
+mod attributes;
 mod convert;
 mod directory;
 mod filesystem;
+mod lookup;
+mod name_log;
+mod nodes;
+mod open;
+mod relocation;
+mod requests;
 mod state;
+mod threads;
 
 use std::io;
 use std::path::Path;
@@ -17,14 +25,23 @@ use fuser::{MountOption, Session, SessionACL};
 
 pub use self::filesystem::Filesystem;
 
+/// The defaults give POSIX results across all mounts of a cluster.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MountOptions {
+    /// For how long the kernel caches names and attributes. Only with zero does every system call
+    /// see the completed operations of other clients.
+    pub cache_timeout: Duration,
+    /// Grants file locks that exclude only the users of this mount, instead of `ENOLCK`.
+    pub has_local_locks: bool,
+}
+
 /// Mounts the namespace. Call `run` on the result to serve it until it is unmounted.
 ///
-/// The kernel caches names and attributes for `cache_timeout`. Only with zero does every system
-/// call see the completed operations of other clients. A mount by root is open to all users.
+/// A mount by root is open to all users.
 pub fn mount_namespace(
     client: Client,
     mountpoint: &Path,
-    cache_timeout: Duration,
+    options: MountOptions,
 ) -> io::Result<Session<Filesystem>> {
     let mut config = fuser::Config::default();
     config.acl = if client.caller().uid == 0 { SessionACL::All } else { SessionACL::Owner };
@@ -37,5 +54,5 @@ pub fn mount_namespace(
         MountOption::NoSuid,
     ];
     client.prefetch_ids();
-    Session::new(Filesystem::new(client, cache_timeout), mountpoint, &config)
+    Session::new(Filesystem::new(client, mountpoint.canonicalize()?, options)?, mountpoint, &config)
 }

@@ -1,0 +1,97 @@
+//! Runs FUSE requests as tasks, and abandons those whose caller is being killed.
+//!
+//! Other signals interrupt nothing, as on a local filesystem. A mutation cannot be recalled, so
+//! `EINTR` would tell a surviving caller that a call failed which may yet take effect.
+
+use std::time::Duration;
+
+use flushline_client::{Errno, Error, spawn_detached};
+use fuser::{
+    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen,
+    ReplyStatfs, ReplyXattr, Request, RequestId,
+};
+use futures_util::future::{AbortHandle, Aborted, abortable};
+
+use crate::state::MountState;
+use crate::threads::ThreadId;
+
+/// The kernel reports only the first signal of a request, so a later fatal one is found by polling.
+const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone)]
+pub(crate) struct PendingRequest {
+    thread: ThreadId,
+    task: AbortHandle,
+}
+
+/// What a request names, which decides the meaning of `ENOENT`.
+#[derive(Clone, Copy)]
+pub(crate) enum Target {
+    Name,
+    /// Another client removed the inode after its lookup. `ESTALE` makes the kernel resolve the
+    /// path again, so that a name that a rename replaced never appears to be missing.
+    Inode,
+}
+
+pub(crate) trait Reply: Send + 'static {
+    fn send_error(self, errno: fuser::Errno);
+}
+
+macro_rules! implement_reply {
+    ($($reply:ty),*) => {$(
+        impl Reply for $reply {
+            fn send_error(self, errno: fuser::Errno) {
+                self.error(errno);
+            }
+        }
+    )*};
+}
+implement_reply!(
+    ReplyAttr,
+    ReplyCreate,
+    ReplyData,
+    ReplyDirectory,
+    ReplyEmpty,
+    ReplyEntry,
+    ReplyOpen,
+    ReplyStatfs,
+    ReplyXattr
+);
+
+impl MountState {
+    pub fn spawn_request<R: Reply, T>(
+        &self,
+        request: &Request,
+        target: Target,
+        reply: R,
+        operation: impl Future<Output = Result<T, Error>> + Send + 'static,
+        send_value: impl FnOnce(R, T) + Send + 'static,
+    ) {
+        let (state, id) = (self.clone(), request.request_id());
+        let (operation, task) = abortable(operation);
+        self.lock_tables().requests.insert(id, PendingRequest { thread: request.into(), task });
+        spawn_detached(async move {
+            let result = operation.await;
+            state.lock_tables().requests.remove(&id);
+            match (result, target) {
+                (Ok(Ok(value)), _) => send_value(reply, value),
+                (Ok(Err(Error::Errno(Errno::ENOENT))), Target::Inode) => {
+                    reply.send_error(fuser::Errno::ESTALE)
+                }
+                (Ok(Err(error)), _) => reply.send_error(state.handle_error(&error)),
+                (Err(Aborted), _) => reply.send_error(fuser::Errno::EINTR),
+            }
+        });
+    }
+
+    /// Waits until the request `id` ends, or aborts it once its caller has a fatal signal.
+    pub async fn abort_on_fatal_signal(self, id: RequestId) {
+        let get_request = || self.lock_tables().requests.get(&id).cloned();
+        while let Some(PendingRequest { thread, task }) = get_request() {
+            if thread.read_status().has_fatal_signal() {
+                return task.abort();
+            }
+            tokio::time::sleep(SIGNAL_POLL_INTERVAL).await;
+        }
+    }
+}
