@@ -59,9 +59,12 @@ fn write_empty_namespace(
     let mut loader = BulkLoader::new(file, store, Default::default(), shard);
     let inode_count = u64::from(shard == InodeId::ROOT.shard());
     if inode_count > 0 {
-        let mut value = Vec::new();
-        let key = encode_record(&NamespaceRecord::Inode(ROOT_ATTRIBUTES.into()), &mut value);
-        loader.add_record(&key, &value)?;
+        let parent = NamespaceRecord::Parent { directory: InodeId::ROOT, parent: InodeId::ROOT };
+        for record in [NamespaceRecord::Inode(ROOT_ATTRIBUTES.into()), parent] {
+            let mut value = Vec::new();
+            let key = encode_record(&record, &mut value);
+            loader.add_record(&key, &value)?;
+        }
     }
     for (key, value) in encode_counters(inode_count + 1, inode_count) {
         loader.add_record(&key, &value)?;
