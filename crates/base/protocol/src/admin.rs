@@ -69,7 +69,7 @@ pub enum AdminReply {
     Records { applied: Lsn, records: Vec<NamespaceRecord>, is_last: bool },
     Counters(Box<ServerCounters>),
     Labels(Box<LabelPage>),
-    Digest { applied: Lsn, digest: u64 },
+    Digest { applied: Lsn, digest: u64, counts: crate::InternalRecordCounts },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,6 +170,11 @@ pub struct ReplicaStatus {
     pub parked_fsync_count: u64,
     pub lock_count: u64,
     pub in_doubt_count: u64,
+    /// Decisions that a participant may still need.
+    pub decision_count: u64,
+    /// Clients from which this leader got a request within [`SESSION_RELEASE_TIMEOUT`](crate::SESSION_RELEASE_TIMEOUT).
+    pub session_count: u64,
+    pub subscription_count: u64,
     pub lock_waits: Vec<LockWait>,
     pub in_doubt: Vec<InDoubtTransaction>,
     /// How often this process has reached each crash point.

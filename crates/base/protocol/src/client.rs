@@ -15,6 +15,9 @@ pub const MAX_UNACKNOWLEDGED_MUTATIONS: usize = 4096;
 /// A client that holds open handles on a shard and sends it nothing for this long is evicted.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A shard deletes the reply records of a client that has sent it nothing for this long.
+pub const SESSION_RELEASE_TIMEOUT: Duration = Duration::from_secs(120);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClientMessage {
     Request(Request),

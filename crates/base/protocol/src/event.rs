@@ -221,6 +221,8 @@ pub enum EntryLabel {
         client: ClientId,
         handle: Sequence,
     },
+    /// Deletes the reply records of an idle client, which may go on using its id.
+    Released(ClientId),
 }
 
 impl EntryLabel {

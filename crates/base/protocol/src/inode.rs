@@ -52,6 +52,16 @@ pub struct Attributes {
     pub ctime: FileTime,
 }
 
+/// The attributes that decide access to an inode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Permissions {
+    pub id: InodeId,
+    pub kind: FileKind,
+    pub mode: u16,
+    pub uid: u32,
+    pub gid: u32,
+}
+
 /// Everything that is stored under an inode id.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Inode {

@@ -148,6 +148,12 @@ pub enum Operation {
         shard: ShardId,
         count: u32,
     },
+
+    /// A read for path traversal. Unlike getattr of a directory, it does not wait for a transaction
+    /// that adds or removes one of its names.
+    GetPermissions {
+        inode: InodeId,
+    },
 }
 
 impl Operation {
@@ -160,7 +166,7 @@ impl Operation {
         use OperationKind::*;
         match self.kind() {
             Lookup | LookupParent | Getattr | Readdir | Readlink | Getxattr | Listxattr
-            | Statfs | Watch | Unwatch | Fsync => false,
+            | Statfs | Watch | Unwatch | Fsync | GetPermissions => false,
             Setattr | Create | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Setxattr
             | Removexattr | Open | Close | GrantIds => true,
         }
@@ -191,6 +197,7 @@ impl Operation {
             | Self::Watch { directory }
             | Self::Unwatch { directory } => directory.shard(),
             Self::Getattr { inode }
+            | Self::GetPermissions { inode }
             | Self::Readlink { inode }
             | Self::Getxattr { inode, .. }
             | Self::Listxattr { inode }
@@ -274,4 +281,8 @@ pub enum Success {
         first: InodeId,
         count: u32,
     },
+    Permissions(crate::Permissions),
+    /// The provisional result of setattr, link, setxattr and removexattr. It has no attributes,
+    /// because other clients may change them before a replay.
+    Changed(Child),
 }

@@ -42,3 +42,59 @@ pub struct InputDelay {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct FileTime(#[serde(deserialize_with = "crate::decimal::deserialize")] pub i64);
+
+/// A clock that stops while its process does not run, so that no timeout counts a pause.
+///
+/// A state machine asks to run at a deadline. If it runs much later, it was paused, and the
+/// input that would have prevented a timeout may still be unread.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RunningClock {
+    driver_time: Timestamp,
+    running_time: Timestamp,
+}
+
+impl RunningClock {
+    /// A delay up to this long counts as running time.
+    const MAX_SCHEDULING_DELAY: Duration = Duration::from_millis(300);
+
+    /// The running time starts at `driver_time`.
+    pub fn new(driver_time: Timestamp) -> Self {
+        Self { driver_time, running_time: driver_time }
+    }
+
+    /// Returns the clock at `driver_time`. `get_deadline` returns the driver time at which the state
+    /// machine asked to run. Without one, no timeout is pending and all of the time counts.
+    #[must_use]
+    pub fn advance_to(
+        self,
+        driver_time: Timestamp,
+        get_deadline: impl FnOnce() -> Option<Timestamp>,
+    ) -> Self {
+        let mut elapsed = driver_time - self.driver_time;
+        if elapsed > Self::MAX_SCHEDULING_DELAY
+            && let Some(deadline) = get_deadline()
+        {
+            let delay = driver_time - deadline.max(self.driver_time);
+            elapsed -= delay.saturating_sub(Self::MAX_SCHEDULING_DELAY);
+        }
+        Self { driver_time, running_time: self.running_time + elapsed }
+    }
+
+    pub fn running_time(&self) -> Timestamp {
+        self.running_time
+    }
+
+    /// Adds `duration` to the running time, for fault injection.
+    pub fn jump_forward(&mut self, duration: Duration) {
+        self.running_time = self.running_time + duration;
+    }
+
+    pub fn driver_time(&self) -> Timestamp {
+        self.driver_time
+    }
+
+    /// A `running_time` in the past gives the present.
+    pub fn to_driver_time(&self, running_time: Timestamp) -> Timestamp {
+        self.driver_time + (running_time - self.running_time)
+    }
+}

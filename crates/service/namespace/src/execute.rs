@@ -2,8 +2,8 @@
 
 use flushline_protocol::LockMode::{Exclusive, Shared, Update};
 use flushline_protocol::{
-    Call, ClientId, Effect, Errno, FileKind, InodeId, MAX_GRANT_IDS, MAX_GROUP_COUNT, Object,
-    Operation, OperationResult, RequestId, Sequence, ShardId, Success,
+    Attributes, Call, ClientId, Effect, Errno, FileKind, InodeId, MAX_GRANT_IDS, MAX_GROUP_COUNT,
+    Object, Operation, OperationResult, Permissions, RequestId, Sequence, ShardId, Success,
 };
 
 use crate::context::{Context, Step, Stop, View};
@@ -89,6 +89,11 @@ impl<V: View> Context<'_, V> {
             Operation::LookupParent { directory } => self.execute_lookup_parent(*directory),
             Operation::Getattr { inode } => {
                 Ok(Success::Attributes(self.read_whole_inode(*inode, Shared)?.attributes))
+            }
+            Operation::GetPermissions { inode } => {
+                let Attributes { id, kind, mode, uid, gid, .. } =
+                    self.read_inode(*inode, Shared)?.attributes;
+                Ok(Success::Permissions(Permissions { id, kind, mode, uid, gid }))
             }
             Operation::Readdir { directory, after, limit } => {
                 self.execute_readdir(*directory, after.as_ref(), *limit)

@@ -2,10 +2,11 @@
 
 use std::ops::ControlFlow;
 
-use flushline_namespace::key::{Key, Table};
+use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_namespace::value::decode_record;
 use flushline_protocol::{
-    AdminReply, AdminRequest, ConnectionId, LabelPage, Lsn, MAX_SCAN_RECORDS, ServerFault,
+    AdminReply, AdminRequest, ConnectionId, InternalRecordCounts, LabelPage, Lsn, MAX_SCAN_RECORDS,
+    ServerFault,
 };
 use flushline_store::{CacheMiss, ReadToken};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -24,7 +25,7 @@ impl Replica {
         let host = &mut self.host;
         let reply = match request {
             AdminRequest::GetStatus { with_details } => {
-                AdminReply::Status(Box::new(self.get_status(self.host.now, with_details)))
+                AdminReply::Status(Box::new(self.get_status(with_details)))
             }
             AdminRequest::InjectFault(_) if !host.config.is_test => {
                 refuse("this server was not started for testing")
@@ -41,7 +42,8 @@ impl Replica {
                     .run(host, Scan { connection, start, kind: ScanKind::Page { limit } });
             }
             AdminRequest::DigestInternalRecords => {
-                let kind = ScanKind::Digest { applied: None, digest: 0 };
+                let kind =
+                    ScanKind::Digest { applied: None, digest: 0, counts: Default::default() };
                 return self
                     .scans
                     .run(host, Scan { connection, start: Key::new(Table::NextNumber), kind });
@@ -49,7 +51,7 @@ impl Replica {
             AdminRequest::ReadLabels { after } => AdminReply::Labels(Box::new(LabelPage {
                 process_id: host.config.node.seed,
                 labels: host.node.iter_applied_labels(after).take(MAX_PAGE_LABELS).collect(),
-                status: self.get_status(self.host.now, false),
+                status: self.get_status(false),
             })),
             AdminRequest::TransferLeadership { to } => {
                 match host.node.transfer_leadership(host.now, to) {
@@ -99,6 +101,7 @@ enum ScanKind {
     Digest {
         applied: Option<Lsn>,
         digest: u64,
+        counts: InternalRecordCounts,
     },
 }
 
@@ -124,8 +127,8 @@ impl Scans {
                 Ok(AdminReply::Refused("this replica is recovering or awaits a snapshot".into()))
             }
             ScanKind::Page { limit } => read_page(host, &scan.start, *limit),
-            ScanKind::Digest { applied, digest } => {
-                extend_digest(host, &mut scan.start, applied, digest)
+            ScanKind::Digest { applied, digest, counts } => {
+                extend_digest(host, &mut scan.start, applied, digest, counts)
             }
         };
         match result {
@@ -141,17 +144,28 @@ fn extend_digest(
     start: &mut Key,
     digested_at: &mut Option<Lsn>,
     digest: &mut u64,
+    counts: &mut InternalRecordCounts,
 ) -> Result<AdminReply, CacheMiss> {
     let applied = host.node.frontier().lsn;
     if digested_at.replace(applied) != Some(applied) {
-        (*start, *digest) = (Key::new(Table::NextNumber), 0);
+        (*start, *digest, *counts) = (Key::new(Table::NextNumber), 0, Default::default());
     }
     host.node.store_mut().scan(&start.clone(), None, |key, value| {
         *digest = xxh3_64_with_seed(value, xxh3_64_with_seed(key, *digest));
+        count_record(counts, key);
         *start = Key::from(key).into_successor();
         ControlFlow::Continue(())
     })?;
-    Ok(AdminReply::Digest { applied, digest: *digest })
+    Ok(AdminReply::Digest { applied, digest: *digest, counts: *counts })
+}
+
+fn count_record(counts: &mut InternalRecordCounts, key: &[u8]) {
+    let is_in = |table: Table| key[0] == table as u8;
+    // A session key without a slot marks an eviction.
+    counts.reply_count += u64::from(is_in(Table::Session) && decode_integer(key, 1).is_ok());
+    counts.handle_count += u64::from(is_in(Table::Handle));
+    counts.prepare_count += u64::from(is_in(Table::Prepare));
+    counts.decision_count += u64::from(is_in(Table::Decision));
 }
 
 /// Returns a short page at a cache miss, unless that page would be empty.

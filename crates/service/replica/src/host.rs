@@ -29,7 +29,7 @@ pub struct ReplicaConfig {
 
 pub struct Host {
     pub config: ReplicaConfig,
-    /// The time of the input being handled.
+    /// The time of the input being handled, less the pauses of this process.
     pub now: Timestamp,
     pub node: Node,
     pub gate: Gate,

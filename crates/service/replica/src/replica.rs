@@ -6,7 +6,7 @@ use flushline_consensus::{Node, NodeConfig, NodeOutput};
 use flushline_namespace::key::Key;
 use flushline_protocol::{
     ClientMessage, ConnectionId, EntryLabel, PeerMessage, Refusal, ReplicaId, ReplicaStatus,
-    RequestId, ServerEvent, Timestamp,
+    RequestId, RunningClock, ServerEvent, Timestamp,
 };
 use rustc_hash::FxHashSet;
 
@@ -40,6 +40,7 @@ pub struct Replica {
     deferral_state: ServingState,
     closed_connections: FxHashSet<ConnectionId>,
     unwind_deadline: Timestamp,
+    pub(crate) clock: RunningClock,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,22 +70,27 @@ impl Replica {
             deferral_state: ServingState::NotLeading,
             closed_connections: FxHashSet::default(),
             unwind_deadline: now,
+            clock: RunningClock::new(now),
         }
     }
 
     pub fn handle_input(&mut self, now: Timestamp, input: Input) {
-        self.host.now = now;
+        self.advance_clock(now);
         self.dispatch_input(input);
         self.resume_deferred_inputs();
     }
 
     pub(crate) fn refuse_as_overloaded(&mut self, connection: ConnectionId, id: RequestId) {
         self.host.gate.send_refusal(Requester { connection, id }, Refusal::Overloaded);
+        if let Some(leader) = &mut self.leader {
+            leader.record_activity(id.client, self.host.now);
+        }
     }
 
     /// Runs timers and resumed requests, and submits the log entries of all inputs as one batch.
     pub fn advance(&mut self, now: Timestamp) {
-        self.host.now = now;
+        self.advance_clock(now);
+        let now = self.host.now;
         if now >= self.unwind_deadline {
             self.unwind_abandoned_waiters();
         }
@@ -103,6 +109,15 @@ impl Replica {
 
     /// When [`advance`](Self::advance) must next run. It may already have passed.
     pub fn next_deadline(&self) -> Timestamp {
+        self.clock.to_driver_time(self.find_running_deadline())
+    }
+
+    fn advance_clock(&mut self, driver_time: Timestamp) {
+        self.clock = self.clock.advance_to(driver_time, || Some(self.next_deadline()));
+        self.host.now = self.clock.running_time();
+    }
+
+    fn find_running_deadline(&self) -> Timestamp {
         if self.host.gate.outbox.is_frozen() {
             return self.unwind_deadline;
         }
@@ -116,7 +131,7 @@ impl Replica {
         self.host.gate.outbox.pop()
     }
 
-    pub fn get_status(&self, now: Timestamp, with_details: bool) -> ReplicaStatus {
+    pub fn get_status(&self, with_details: bool) -> ReplicaStatus {
         let gate = &self.host.gate;
         let mut status = ReplicaStatus {
             log: self.host.node.get_status(),
@@ -131,7 +146,7 @@ impl Replica {
             status.parked_fsync_count = clients.collect::<FxHashSet<_>>().len() as u64;
         }
         if let Some(leader) = &self.leader {
-            leader.fill_status(&mut status, now, with_details);
+            leader.fill_status(&mut status, self.host.now, with_details);
         }
         status
     }

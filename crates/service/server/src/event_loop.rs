@@ -211,7 +211,7 @@ impl Server {
             return;
         }
         self.next_log_time = now + TICK_INTERVAL;
-        let log = self.core.get_status(now, false).log;
+        let log = self.core.get_status(false).log;
         if std::mem::replace(&mut self.logged_role, (log.role, log.term)) != self.logged_role {
             let (role, term, frontier) = (log.role, log.term, log.frontier);
             tracing::info!(%role, %term, %frontier, flushed = %log.flushed, "role changed");

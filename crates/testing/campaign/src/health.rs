@@ -19,6 +19,7 @@ pub fn is_shard_idle(statuses: impl Iterator<Item = Option<ReplicaStatus>>) -> b
                 && status.log.appended == status.log.frontier.lsn
                 && status.log.flushed == status.log.appended
                 && status.waiter_count + status.lock_count + status.in_doubt_count == 0
+                && status.decision_count == 0
         })
 }
 

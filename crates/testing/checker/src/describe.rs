@@ -46,6 +46,7 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         | Watch { directory: inode }
         | Unwatch { directory: inode }
         | Getattr { inode }
+        | GetPermissions { inode }
         | Readlink { inode }
         | Listxattr { inode }
         | Setattr { inode, .. }
@@ -132,6 +133,7 @@ pub(crate) fn describe_label(label: &EntryLabel) -> String {
             format!("the local {} of {transaction}", describe_outcome(*is_executed))
         }
         EntryLabel::Evicted(client) => format!("the eviction of c{client}"),
+        EntryLabel::Released(client) => format!("the release of c{client}"),
         EntryLabel::HandleReclaimed { inode, client, handle } => {
             format!("the reclaim of handle c{client}#{handle} on {}", describe_inode(*inode))
         }

@@ -27,17 +27,18 @@ pub struct Evictor<'a> {
 
 impl Evictor<'_> {
     pub fn run_eviction(&mut self, connection: ConnectionId, client: ClientId) -> TaskResult {
-        self.evict_client(client)?;
+        self.evict_client(client, "an operator requested it")?;
         self.host.send_when_all_saved(Message::AdminDone(connection));
         self.scheduler.start_reclaiming();
         Ok(())
     }
 
-    fn evict_client(&mut self, client: ClientId) -> TaskResult {
+    fn evict_client(&mut self, client: ClientId, reason: &str) -> TaskResult {
         if !self.state.load_session(self.host, client)?.is_evicted {
             let mut draft = self.state.draft_entry(self.host, &[])?;
             self.state.sessions.record_eviction(&mut draft, client);
             self.state.append_entry(self.host, &EntryLabel::Evicted(client), draft);
+            tracing::info!(%client, reason, "evicted a client");
         }
         Ok(())
     }
@@ -53,7 +54,7 @@ impl Evictor<'_> {
             let Some((client, inode, sequence)) = next_handle else { return Ok(()) };
             let session = self.state.load_session(self.host, client)?;
             if session.is_evicted || self.host.now - session.active_at >= SESSION_TIMEOUT {
-                self.evict_client(client)?;
+                self.evict_client(client, "it has open handles and its session timed out")?;
                 self.close_handle(task_id, inode, RequestId { client, sequence })?;
                 *cursor = prefix.clone().with_integer(client.0).with_integer(inode.0);
             } else if let Some(next_client) = client.0.checked_add(1) {

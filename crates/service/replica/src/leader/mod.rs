@@ -114,8 +114,14 @@ impl Leader {
             let task =
                 RequestTask { connection, request, deadline, prediction: Prediction::default() };
             self.scheduler.spawn_task(Task::Request(task));
-            self.run_spawned_tasks(host);
+            return self.run_spawned_tasks(host);
         }
+        self.record_activity(requester.id.client, host.now);
+    }
+
+    /// A request that is refused or repeats a parked one also shows that `client` is alive.
+    pub fn record_activity(&mut self, client: ClientId, now: Timestamp) {
+        self.state.sessions.record_activity(client, now);
     }
 
     pub fn prefetch_session(&self, request: &Request) {
@@ -276,6 +282,9 @@ impl Leader {
             self.state.first_mutation.is_some_and(|lsn| lsn <= status.log.frontier.lsn);
         status.lock_count = self.scheduler.locks.object_count() as u64;
         status.in_doubt_count = self.transactions.prepared.len() as u64;
+        status.decision_count = self.transactions.decided.len() as u64;
+        status.session_count = self.state.sessions.cached_count() as u64;
+        status.subscription_count = self.state.watches.subscription_count() as u64;
         if with_details {
             status.lock_waits =
                 self.scheduler.locks.iter_waits().take(MAX_STATUS_DETAILS).collect();

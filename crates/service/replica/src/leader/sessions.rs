@@ -141,6 +141,16 @@ impl Sessions {
         std::hint::black_box(self.0.get(&client).map(|session| session.is_evicted));
     }
 
+    pub fn record_activity(&mut self, client: ClientId, now: Timestamp) {
+        if let Some(session) = self.0.get_mut(&client) {
+            session.active_at = now;
+        }
+    }
+
+    pub fn cached_count(&self) -> usize {
+        self.0.len()
+    }
+
     fn get_loaded(&mut self, client: ClientId) -> &mut Session {
         self.0.get_mut(&client).expect("the task loaded the session")
     }

@@ -53,6 +53,10 @@ impl Watches {
         self.0.retain(|_, subscription| !is_closed(subscription.connection));
     }
 
+    pub fn subscription_count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_watched(&self, directory: InodeId) -> bool {
         self.0.range(get_key_range(directory)).next().is_some()
     }

@@ -61,8 +61,6 @@ pub struct ServerCore {
     /// Inputs whose records are prefetched together; at most `PREFETCH_INPUT_COUNT`.
     queued_inputs: Vec<Input>,
     batch_mutation_count: u32,
-    /// The sum of the injected clock jumps.
-    clock_offset: Duration,
 }
 
 impl ServerCore {
@@ -72,12 +70,10 @@ impl ServerCore {
             replica: Replica::new(config, now),
             queued_inputs: Vec::new(),
             batch_mutation_count: 0,
-            clock_offset: Duration::ZERO,
         }
     }
 
     pub fn handle_input(&mut self, now: Timestamp, input: ServerInput) {
-        let now = now + self.clock_offset;
         match input {
             ServerInput::Client { connection, message, delay } => {
                 self.admit_client_message(now, connection, message, delay)
@@ -104,11 +100,11 @@ impl ServerCore {
 
     /// On the driver's clock. It may already have passed.
     pub fn next_deadline(&self) -> Timestamp {
-        Timestamp(0) + (self.replica.next_deadline() - (Timestamp(0) + self.clock_offset))
+        self.replica.next_deadline()
     }
 
-    pub fn get_status(&self, now: Timestamp, with_details: bool) -> ReplicaStatus {
-        self.replica.get_status(now + self.clock_offset, with_details)
+    pub fn get_status(&self, with_details: bool) -> ReplicaStatus {
+        self.replica.get_status(with_details)
     }
 
     pub fn is_frozen(&self) -> bool {
@@ -151,7 +147,7 @@ impl ServerCore {
             AdminRequest::InjectFault(ServerFault::JumpClock(forward))
                 if self.replica.host.config.is_test =>
             {
-                self.clock_offset = self.clock_offset.saturating_add(*forward);
+                self.replica.clock.jump_forward(*forward);
                 self.recorder.push_output(Output::Event(ServerEvent::ClockJumped));
                 Some(AdminReply::Done)
             }

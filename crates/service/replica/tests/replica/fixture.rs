@@ -125,7 +125,12 @@ impl Cluster {
     }
 
     pub fn get_status(&self, shard: u16) -> ReplicaStatus {
-        self.shards[usize::from(shard)].replica.get_status(self.now, true)
+        self.shards[usize::from(shard)].replica.get_status(true)
+    }
+
+    /// Lets time pass in which no shard runs.
+    pub fn pause_for(&mut self, duration: Duration) {
+        self.now = self.now + duration;
     }
 
     /// Sends `request` and returns the answers that any client gets within 10 ms.

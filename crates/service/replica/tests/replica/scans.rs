@@ -39,7 +39,7 @@ fn replica_that_awaits_a_snapshot_refuses_scans() {
     };
     let mut replica = Replica::new(config, NOW);
     collect_admin_replies(&mut replica, &mut disk);
-    assert_eq!(replica.get_status(NOW, false).log.role, Role::Restarting);
+    assert_eq!(replica.get_status(false).log.role, Role::Restarting);
     for request in
         [AdminRequest::Scan { after: None, limit: 1 }, AdminRequest::DigestInternalRecords]
     {

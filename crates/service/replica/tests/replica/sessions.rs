@@ -105,3 +105,13 @@ fn a_read_waits_until_the_loss_of_its_predecessor_is_saved() {
         [Ok(Outcome::Lost), Ok(Outcome::Failed(Errno::ENOENT))]
     );
 }
+
+#[test]
+fn a_pause_of_the_leader_does_not_count_toward_the_session_timeout() {
+    let (mut cluster, inode) = (Cluster::start(1), InodeId(10));
+    assert_succeeded(&cluster.call(build_request(1, 1, build_create(ROOT, "f", 10))));
+    assert_succeeded(&cluster.call(build_request(1, 2, Operation::Open { inode, access: 4 })));
+    cluster.pause_for(10 * SESSION_TIMEOUT);
+    cluster.run_for(SESSION_TIMEOUT / 2);
+    assert_succeeded(&cluster.call(build_request(1, 3, Operation::Getattr { inode })));
+}

@@ -223,7 +223,10 @@ impl Executor {
                         &mut footprint,
                     );
                 }
-                EntryLabel::Internal | EntryLabel::Lost(_) | EntryLabel::Decided { .. } => {}
+                EntryLabel::Internal
+                | EntryLabel::Released(_)
+                | EntryLabel::Lost(_)
+                | EntryLabel::Decided { .. } => {}
             }
         }
         self.scratch_footprint = footprint;

@@ -77,6 +77,17 @@ impl<'a> Evaluation<'a> {
             Lookup { parent, name } => self.lookup(*parent, name),
             LookupParent { directory } => self.lookup_parent(*directory),
             Getattr { inode } => self.getattr(*inode),
+            GetPermissions { inode } => {
+                let Attributes { id, kind, mode, uid, gid, .. } =
+                    self.read_inode(*inode)?.attributes;
+                Ok(Success::Permissions(flushline_protocol::Permissions {
+                    id,
+                    kind,
+                    mode,
+                    uid,
+                    gid,
+                }))
+            }
             Readdir { directory, after, limit } => self.readdir(*directory, after.as_ref(), *limit),
             Readlink { inode } => self.readlink(*inode),
             Getxattr { inode, name } => self.getxattr(*inode, name),

@@ -82,8 +82,9 @@ impl<T> Cluster<T> {
         let dataset = self.dataset.clone();
         let mut difference = ScanDiff::new(&dataset, replica.shard);
         let reply = self.call_admin(replica, AdminRequest::DigestInternalRecords)?;
-        let AdminReply::Digest { applied, digest } = reply else { return None };
+        let AdminReply::Digest { applied, digest, counts } = reply else { return None };
         let (mut events, mut after) = (vec![ScanEvent::InternalDigest { applied, digest }], None);
+        events.push(ScanEvent::InternalCounts(counts));
         loop {
             let reply =
                 self.call_admin(replica, AdminRequest::Scan { after, limit: MAX_SCAN_RECORDS })?;

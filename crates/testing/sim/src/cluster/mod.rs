@@ -175,7 +175,7 @@ impl<T> Cluster<T> {
     /// Takes no time and has no effect. A process that is paused or not running has no status.
     pub fn get_status(&self, replica: ReplicaId, with_details: bool) -> Option<ReplicaStatus> {
         let process = self.get_machine(replica).process.as_ref().filter(|it| !it.is_paused)?;
-        Some(process.core.get_status(self.now(), with_details))
+        Some(process.core.get_status(with_details))
     }
 
     /// Runs until the reply, or returns `None` after a timeout. Events that occur meanwhile wait

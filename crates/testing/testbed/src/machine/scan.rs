@@ -44,8 +44,9 @@ fn scan_replica(
     let mut request = AdminRequest::DigestInternalRecords;
     connection.send_request(&request);
     match receive_accepted_reply(&mut connection, &request)? {
-        AdminReply::Digest { applied, digest } => {
-            record_event(ScanEvent::InternalDigest { applied, digest })
+        AdminReply::Digest { applied, digest, counts } => {
+            record_event(ScanEvent::InternalDigest { applied, digest });
+            record_event(ScanEvent::InternalCounts(counts))
         }
         reply => bail!("expected a digest, received {reply:?}"),
     }

@@ -136,6 +136,7 @@ impl Transcriber {
                 vec![command, Entry((parent, name))]
             }
             Getattr { inode }
+            | GetPermissions { inode }
             | Readlink { inode }
             | Listxattr { inode }
             | Open { inode, .. }
