@@ -6,10 +6,11 @@ use flushline_transport::{ClusterDirectory, Identity};
 use super::client_options::ClientOptions;
 use crate::exit::{Exit, reject_input};
 
-/// Check that the stored namespace is one tree with correct counts
+/// Verify every replica, and check that the namespace is one tree with correct counts
 ///
-/// Exits with 0 if it is, with 1 if it is damaged, and with 3 if it kept changing until the timeout,
-/// so that no consistent state could be read. It changes nothing.
+/// Every replica reads all its data, and repairs from its peers what it finds damaged. The exit code
+/// is 0 if everything is then intact, 1 if damage remains, and 3 if a replica could not be verified or
+/// the namespace kept changing until the timeout.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  flushline fsck --cluster my-cluster")]
 #[command(mut_arg("timeout", |argument| argument.help("Start no further scan after this many seconds")))]
@@ -31,6 +32,10 @@ impl Arguments {
             result => result?,
         };
         write!(stdout(), "{report}")?;
-        Ok(if report.is_clean() { Exit::Success } else { Exit::Failure })
+        Ok(match (report.is_clean(), report.is_every_replica_verified()) {
+            (false, _) => Exit::Failure,
+            (true, false) => Exit::Inconclusive,
+            (true, true) => Exit::Success,
+        })
     }
 }

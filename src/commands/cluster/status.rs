@@ -68,6 +68,9 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
     } else if replica.role == Some(Role::Learner) {
         details.push("has an old, empty or corrupt disk, and catches up without a vote".to_owned());
     }
+    if let count @ 1.. = replica.integrity.damaged_count {
+        details.push(format!("has {count} damaged key ranges or structures that await repair"));
+    }
     details.extend(replica.last_exit.iter().map(|reason| format!("last exit: {reason}")));
     let in_doubt = replica.in_doubt.iter().map(|transaction| {
         format!(

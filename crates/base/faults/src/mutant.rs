@@ -81,6 +81,12 @@ pub enum Mutant {
     FsyncHidesLoss,
     /// The client does not tell a subscriber that it may have missed notices.
     HiddenWatchGap,
+    /// A repair does not delete the keys that its peer lacks.
+    RepairKeepsAbsentKeys,
+    /// A repair accepts records from a position below the applied one.
+    RepairFromLaggingPeer,
+    /// A repair uses a peer's records before the replica has applied their position.
+    RepairAheadOfApplied,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -134,6 +140,9 @@ impl Mutant {
             | Self::StaleLogTail
             | Self::FailedFlushCounts
             | Self::ForeignDiskAccepted
+            | Self::RepairKeepsAbsentKeys
+            | Self::RepairFromLaggingPeer
+            | Self::RepairAheadOfApplied
             | Self::OldDiskVotes => Promise::Durability,
             Self::EarlyLockRelease
             | Self::EarlyNotice

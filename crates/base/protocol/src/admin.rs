@@ -7,8 +7,8 @@ use flushline_faults::CrashPoint;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, LogPosition, Lsn, Membership, MembershipChange, NamespaceRecord, NetworkRule,
-    RecordKey, ReplicaIndex, RequestId, ShardId, Term, TransactionId,
+    ClientId, IntegrityStatus, LogPosition, Lsn, Membership, MembershipChange, NamespaceRecord,
+    NetworkRule, RecordKey, ReplicaIndex, RequestId, ShardId, Term, TransactionId, Verification,
 };
 
 pub const MAX_SCAN_RECORDS: u32 = 8192;
@@ -37,8 +37,11 @@ pub enum AdminRequest {
         after: Lsn,
     },
     /// Hashes the applied records that `Scan` leaves out: counters, handles, sessions and
-    /// transactions. It blocks the replica meanwhile.
+    /// transactions.
     DigestInternalRecords,
+    /// Starts to verify and hash everything that this replica stores, or reports the progress of
+    /// this connection's verification.
+    Verify,
     /// For the serving leader. `Done` means that this request's change is committed. After a refusal
     /// that names a lost leadership, or without a reply, the change may still commit.
     ChangeMembership(MembershipChange),
@@ -70,6 +73,7 @@ pub enum AdminReply {
     Counters(Box<ServerCounters>),
     Labels(Box<LabelPage>),
     Digest { applied: Lsn, digest: u64, counts: crate::InternalRecordCounts },
+    Verification(Verification),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,6 +143,7 @@ pub struct LogStatus {
     pub capacity_bytes: u64,
     pub used_bytes: u64,
     pub compaction_backlog_bytes: u64,
+    pub integrity: IntegrityStatus,
     /// The end of the flushed log.
     pub flushed_position: LogPosition,
     /// As of the last completed change that this replica has applied.

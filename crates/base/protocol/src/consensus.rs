@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{LogPosition, Lsn, Term};
+use crate::{IntegrityMessage, LogPosition, Lsn, Term};
 
 /// A random number that a response echoes. A replica replaces the nonce that it uses for a peer when
 /// that peer restarts, which invalidates the responses of the peer's earlier processes.
@@ -64,6 +64,7 @@ pub enum ConsensusMessage {
         transfer_number: u64,
         next_index: Option<u64>,
     },
+    Integrity(Box<IntegrityMessage>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +153,7 @@ impl ConsensusMessage {
             | Self::VoteRequest(_)
             | Self::VoteResponse(_)
             | Self::RestartQuery { .. }
+            | Self::Integrity(_)
             | Self::SnapshotRequest { .. }
             | Self::SnapshotResponse { .. } => ConsensusClaim::Nothing,
         }

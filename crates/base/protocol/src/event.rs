@@ -184,6 +184,10 @@ pub enum ServerEvent {
         /// With the child of an entry, the parent of a directory or the id of an inode, if it exists.
         facts: Vec<(crate::RecordKey, Option<InodeId>)>,
     },
+    /// A peer has other records than this replica at the applied position `lsn`.
+    RecordsDiffer {
+        lsn: crate::Lsn,
+    },
 }
 
 /// What a log entry claims to be. It carries no arguments or results: those come from the clients.

@@ -4,6 +4,7 @@ pub mod fsck;
 mod maintenance;
 mod metrics;
 mod status;
+pub mod verification;
 
 pub use maintenance::Operator;
 pub use metrics::{encode_metrics, serve_metrics};

@@ -6,6 +6,7 @@ use flushline_agent::{AgentError, Deployment, RestartMode};
 use flushline_protocol::{AdminReply, AdminRequest, ClientId, ReplicaId, Role, ShardId};
 
 use crate::status::{Statuses, fetch_statuses, find_leader};
+use crate::verification::verify_replicas;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -92,12 +93,33 @@ impl Operator<'_> {
 
     fn restart_replica(&self, replica: ReplicaId, mode: RestartMode) -> Result<(), AgentError> {
         let leader = self.wait_for_followers(replica.shard, Some(replica))?;
+        if matches!(mode, RestartMode::EraseDisk) {
+            self.verify_peers(replica)?;
+        }
         let successor = self.list_replicas(replica.shard).find(|&other| other != replica);
         if let Some(successor) = successor.filter(|_| leader == replica) {
             self.transfer_leadership(successor)?;
         }
         self.deployment.restart_server(replica, mode)?;
         self.wait_until_healthy(replica.shard).map(drop)
+    }
+
+    /// Fails unless a quorum of the other replicas have verified their copies in full. Call it before
+    /// erasing or removing `replica`, which may hold the last good copy of a record.
+    pub fn verify_peers(&self, replica: ReplicaId) -> Result<(), AgentError> {
+        let peers = self.list_replicas(replica.shard).filter(|&peer| peer != replica);
+        let connections =
+            peers.map(|peer| Ok((peer, self.deployment.create_server_connection(peer)?)));
+        let results =
+            verify_replicas(connections.collect::<Result<_, AgentError>>()?, self.timeout);
+        let failures = results
+            .iter()
+            .filter_map(|(peer, result)| Some(format!("{peer} {}", result.as_ref().err()?)));
+        let (failures, member_count) = (Vec::from_iter(failures), results.len() + 1);
+        if results.len() - failures.len() > member_count / 2 {
+            return Ok(());
+        }
+        Err(AgentError::Failed(format!("{replica} keeps its data: {}", failures.join("; "))))
     }
 
     fn wait_for_followers(

@@ -36,6 +36,7 @@ const GAUGES: &[Metric] = &[
     ("disk_used_bytes", "Allocated disk space", |r| r.used_bytes as f64),
     ("disk_capacity_bytes", "The size of the disk", |r| r.capacity_bytes as f64),
     ("compaction_backlog_bytes", "Data to compact", |r| r.compaction_backlog_bytes as f64),
+    ("unrepaired_damage", "Damaged ranges and structures", |r| r.integrity.damaged_count as f64),
     ("resident_memory_bytes", "The resident set size", |r| r.rss_bytes as f64),
     ("connections", "Open connections", |r| r.counters.open_connection_count as f64),
     ("max_loop_seconds", "The longest iteration", |r| r.counters.max_loop_iteration.as_secs_f64()),
@@ -53,6 +54,9 @@ const COUNTERS: &[Metric] = &[
     ("peer_messages", "Messages sent to replicas", |r| r.counters.sent_peer_message_count as f64),
     ("disk_read_bytes", "Bytes read", |r| r.counters.disk_read_bytes as f64),
     ("disk_written_bytes", "Bytes written", |r| r.counters.disk_written_bytes as f64),
+    ("scrubs", "Complete reads of the stored data", |r| r.integrity.scrub_count as f64),
+    ("compared_ranges", "Digests that a quorum shares", |r| r.integrity.compared_range_count as f64),
+    ("repairs", "Repaired ranges and structures", |r| r.integrity.repaired_count as f64),
     ("disk_flushes", "Flushes submitted", |r| r.counters.flush_count as f64),
 ];
 

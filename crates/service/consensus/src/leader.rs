@@ -267,15 +267,17 @@ impl Leader {
         match self.stall_detector.poll_action(context) {
             Some(StallAction::AppendProbe) => self.queue_proposal(Bytes::new()),
             Some(StallAction::TransferLeadership) if self.is_serving() => {
-                let peers = context.config.iter_peers();
-                if let Some(target) =
-                    peers.max_by_key(|&peer| context.raft.get_acknowledged_lsn(peer))
-                {
-                    // If the target is not ready, the next call tries again.
-                    let _ = self.start_transfer(context, target);
-                }
+                self.transfer_to_most_advanced_peer(context)
             }
             _ => {}
+        }
+    }
+
+    /// Requires `is_serving`. Does nothing if that peer is not ready, so the caller must try again.
+    pub fn transfer_to_most_advanced_peer(&mut self, context: &mut Context) {
+        let peers = context.config.iter_peers();
+        if let Some(target) = peers.max_by_key(|&peer| context.raft.get_acknowledged_lsn(peer)) {
+            let _ = self.start_transfer(context, target);
         }
     }
 
@@ -284,12 +286,16 @@ impl Leader {
         let mut is_backlog_needed = false;
         for peer in &mut self.peers {
             let is_reachable = peer.has_responded_within(context, timeout);
-            if peer.snapshot.is_some() {
-                if !is_reachable || !context.raft.is_awaiting_snapshot(peer.index) {
+            if let Some(sender) = &peer.snapshot {
+                if !is_reachable
+                    || sender.is_damaged()
+                    || !context.raft.is_awaiting_snapshot(peer.index)
+                {
                     peer.end_snapshot(context);
                 }
             } else if (peer.has_requested_snapshot || context.raft.needs_snapshot(peer.index))
                 && peer.is_responsive(context)
+                && !context.raft.store().is_repairing()
             {
                 self.snapshot_count += 1;
                 let snapshot = context.raft.start_snapshot(peer.index);

@@ -10,6 +10,7 @@ mod context;
 mod election;
 mod flush_stall;
 mod follower;
+mod integrity;
 mod leader;
 mod member;
 mod node;
@@ -23,6 +24,7 @@ mod validation;
 
 pub use config::{NodeConfig, Timeouts};
 pub use flushline_protocol::ReadRound;
+pub use integrity::ScrubNumber;
 pub use node::Node;
 pub use output::{NodeError, NodeOutput, TransferError};
 pub use payload::MAX_PROPOSAL_BYTES;

@@ -101,7 +101,7 @@ impl Member {
                     query.handle_response(from, response);
                 }
             }
-            ConsensusMessage::RestartQuery { .. } => {}
+            ConsensusMessage::RestartQuery { .. } | ConsensusMessage::Integrity(_) => {}
         }
         self.update_role(context);
         Ok(())

@@ -6,12 +6,13 @@ use bytes::Bytes;
 use flushline_device::IoCompletion;
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    ConsensusMessage, LogPosition, LogStatus, Lsn, Nonce, ReadRound, ReplicaIndex, RestartResponse,
-    Role, Term, Timestamp,
+    ConsensusMessage, IntegrityMessage, LogPosition, LogStatus, Lsn, Nonce, ReadRound,
+    ReplicaIndex, RestartResponse, Role, Term, Timestamp,
 };
-use flushline_store::{Store, StoreError, StoreOutput, WriteBatch, WriteBatchBuilder};
+use flushline_store::{CacheMiss, Store, StoreError, StoreOutput, WriteBatch, WriteBatchBuilder};
 
 use crate::context::{Context, ErasedState};
+use crate::integrity::{Integrity, ScrubNumber, VerificationQuery};
 use crate::leader::Leader;
 use crate::member::Member;
 use crate::payload::{decode_payload, encode_payload};
@@ -31,12 +32,15 @@ pub struct Node {
     /// By replica index: the nonce of that peer's last restart query.
     query_nonces: Vec<Option<Nonce>>,
     space_query: SpaceQuery,
+    /// Runs while this replica intends to erase its disk.
+    verification_query: VerificationQuery,
+    integrity: Integrity,
 }
 
 enum State {
     /// The store is recovering or formatting.
     Opening,
-    /// The disk is unusable, and is formatted once enough peers report that they have data.
+    /// The disk is unusable, and is formatted once enough peers have verified theirs.
     Damaged(RestartQuery),
     Restarting(RestartQuery),
     Joined(Box<Member>),
@@ -62,6 +66,8 @@ impl Node {
             state: State::Opening,
             query_nonces: vec![None; replica_count.into()],
             space_query: SpaceQuery::default(),
+            verification_query: VerificationQuery::default(),
+            integrity: Integrity::default(),
         }
     }
 
@@ -78,6 +84,9 @@ impl Node {
         }
         match (&mut self.state, message) {
             (_, ConsensusMessage::RestartQuery { nonce }) => self.answer_restart_query(from, nonce),
+            (_, ConsensusMessage::Integrity(message)) => {
+                self.handle_integrity_message(from, *message)
+            }
             (
                 State::Damaged(query) | State::Restarting(query),
                 ConsensusMessage::RestartResponse(response),
@@ -102,12 +111,25 @@ impl Node {
                     Ok(()) => {}
                     // The snapshot may fit once the outdated tree is gone.
                     Err(_) if self.context.has_data => {
-                        self.space_query.start_if_due(&mut self.context)
+                        let context = &mut self.context;
+                        if self.verification_query.poll_verified_count(context)
+                            >= context.config.quorum_size()
+                        {
+                            self.space_query.start_if_due(context)
+                        }
                     }
                     Err(error) => self.report_fatal_error(error.into()),
                 }
             }
             _ => {}
+        }
+    }
+
+    fn handle_integrity_message(&mut self, from: ReplicaIndex, message: IntegrityMessage) {
+        if let IntegrityMessage::VerificationResponse(nonce) = message {
+            self.verification_query.handle_response(&self.context, from, nonce);
+        } else if self.has_data() {
+            self.integrity.handle_message(&mut self.context, from, message);
         }
     }
 
@@ -135,8 +157,37 @@ impl Node {
         {
             self.report_fatal_error(error);
         }
+        self.advance_integrity();
         self.store_mut().advance();
         self.drain_store();
+    }
+
+    fn advance_integrity(&mut self) {
+        if self.has_data() {
+            let is_serving = self.is_serving();
+            self.integrity.advance(&mut self.context, is_serving);
+        }
+        if let Some(leader) = self.state.as_serving_leader()
+            && self.integrity.poll_transfer(&self.context)
+        {
+            leader.transfer_to_most_advanced_peer(&mut self.context);
+        }
+    }
+
+    /// See [`Store::report_malformed_record`]. A sole replica cannot repair the record.
+    pub fn report_malformed_record(&mut self) -> Result<(), CacheMiss> {
+        let has_peers = self.context.config.iter_peers().next().is_some();
+        if has_peers { self.store_mut().report_malformed_record() } else { Ok(()) }
+    }
+
+    /// Starts to verify everything stored, at the disk's speed. The scrub requires `has_data`.
+    pub fn request_scrub(&mut self) -> ScrubNumber {
+        self.integrity.scrubs.request_scrub()
+    }
+
+    /// Damage that the scrub found may still await its repair.
+    pub fn has_finished_scrub(&self, scrub: ScrubNumber) -> bool {
+        self.integrity.scrubs.has_finished(scrub)
     }
 
     /// At or before the last `now` if `advance` has work to do.
@@ -144,6 +195,9 @@ impl Node {
         let deadline = match &self.state {
             State::Foreign | State::Failed => None,
             _ if self.store().has_pending_work() => Some(self.context.now()),
+            _ if self.has_data() && self.integrity.has_pending_work(&self.context) => {
+                Some(self.context.now())
+            }
             State::Opening => None,
             State::Damaged(query) | State::Restarting(query) => Some(query.next_deadline()),
             State::Joined(member) => member.next_deadline(&self.context),
@@ -286,6 +340,7 @@ impl Node {
             capacity_bytes: self.context.config.store.capacity_bytes,
             used_bytes: store.map_or(0, Store::used_bytes),
             compaction_backlog_bytes: store.map_or(0, Store::compaction_backlog_bytes),
+            integrity: self.integrity.get_status(&self.context),
             flushed_position: store.map(|store| store.flushed_state().last).unwrap_or_default(),
             membership: flushline_protocol::Membership::new(self.context.config.replica_count),
             followers: Vec::new(),
@@ -331,7 +386,13 @@ impl Node {
                 context.config.override_restart_rule = false;
                 State::Joined(Box::new(member))
             }
-            State::Damaged(query) if query.allows_format(context) => return self.format_store(),
+            State::Damaged(query) => {
+                let verified_count = self.verification_query.poll_verified_count(context);
+                if query.allows_format(context, verified_count) {
+                    return self.format_store();
+                }
+                State::Damaged(query)
+            }
             state => state,
         };
         if let State::Damaged(query) | State::Restarting(query) = &mut self.state {
@@ -385,11 +446,12 @@ impl Node {
     fn format_store(&mut self) {
         let nonce = self.context.random.next_u64();
         self.store_mut().format(nonce);
+        self.verification_query = VerificationQuery::default();
         self.state = State::Opening;
     }
 
     fn start_rebuild(&mut self, error: &StoreError) {
-        tracing::warn!(%error, "the disk will be formatted once a quorum of peers has data");
+        tracing::warn!(%error, "the disk will be formatted once a quorum of peers have verified theirs");
         self.leave_shard();
         self.state = State::Damaged(RestartQuery::new(&mut self.context));
     }

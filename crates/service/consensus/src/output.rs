@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use flushline_device::IoRequest;
 use flushline_faults::CrashPoint;
-use flushline_protocol::{ConsensusMessage, LogPosition, ReadRound, ReplicaIndex, Term};
+use flushline_protocol::{ConsensusMessage, LogPosition, Lsn, ReadRound, ReplicaIndex, Term};
 use flushline_store::{ReadToken, StoreError};
 
 use crate::SavedPosition;
@@ -35,6 +35,8 @@ pub enum NodeOutput {
     CrashPoint(CrashPoint),
     /// An intact disk is about to be formatted, because a snapshot does not fit beside its tree.
     FormattingForSpace,
+    /// A peer has other records than this replica at this applied position.
+    RecordsDiffer(Lsn),
     /// The last output. The process must exit.
     Fatal(NodeError),
 }

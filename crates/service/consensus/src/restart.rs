@@ -95,10 +95,9 @@ impl RestartQuery {
         preferred.count() as u32
     }
 
-    /// Whether the peers with data form a quorum by themselves, so that this disk may be erased.
-    pub fn allows_format(&self, context: &Context) -> bool {
-        let required = if self.is_overridden(context) { 1 } else { context.config.quorum_size() };
-        self.iter_responses().filter(|response| response.has_data).count() >= required
+    /// Whether this disk may be erased, given that `verified_count` peers have verified theirs.
+    pub fn allows_format(&self, context: &Context, verified_count: usize) -> bool {
+        verified_count >= if self.is_overridden(context) { 1 } else { context.config.quorum_size() }
     }
 
     fn iter_peers_ahead_of(&self, position: LogPosition) -> impl Iterator<Item = ReplicaIndex> {

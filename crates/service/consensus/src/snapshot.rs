@@ -49,6 +49,11 @@ impl SnapshotSender {
         self.awaited_read.take_if(|awaited| *awaited == token);
     }
 
+    /// A repair does not reach a snapshot that precedes it, so the transfer must start again.
+    pub fn is_damaged(&self) -> bool {
+        self.awaited_read == Some(ReadToken::REPAIR)
+    }
+
     pub fn can_read_chunk(&self) -> bool {
         self.next_index.is_some()
             && self.awaited_read.is_none()

@@ -23,7 +23,7 @@ pub fn is_well_formed(message: &ConsensusMessage) -> bool {
         | ConsensusMessage::TimeoutNow { term }
         | ConsensusMessage::SnapshotRequest { term, .. }
         | ConsensusMessage::SnapshotResponse { term, .. } => is_valid_term(*term),
-        ConsensusMessage::RestartQuery { .. } => true,
+        ConsensusMessage::RestartQuery { .. } | ConsensusMessage::Integrity(_) => true,
         ConsensusMessage::RestartResponse(response) => {
             response.term.0 < COUNTER_BOUND && is_valid_position(response.position, response.term)
         }

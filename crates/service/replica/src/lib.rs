@@ -15,6 +15,7 @@ mod io;
 mod leader;
 mod prefetch;
 mod replica;
+mod scans;
 mod server_core;
 
 use std::time::Duration;

@@ -10,12 +10,12 @@ use flushline_protocol::{
 };
 use rustc_hash::FxHashSet;
 
-use crate::admin::Scans;
 use crate::announcer::Announcer;
 use crate::deferred::{DeferredInputs, get_fsync_requester};
 use crate::gate::{CrashScope, Gate, Requester};
 use crate::host::Host;
 use crate::leader::Leader;
+use crate::scans::Scans;
 use crate::{Input, Output, ReplicaConfig};
 
 /// How often waiters are checked against their deadlines.
@@ -279,8 +279,11 @@ impl Replica {
                 NodeOutput::FormattingForSpace => {
                     host.record_event(ServerEvent::FormattingForSpace)
                 }
+                NodeOutput::RecordsDiffer(lsn) => {
+                    host.record_event(ServerEvent::RecordsDiffer { lsn })
+                }
                 NodeOutput::BlockLoaded(token) => {
-                    self.scans.resume(host, token);
+                    self.scans.handle_block_loaded(host, token);
                     if let Some(leader) = &mut self.leader {
                         leader.handle_block_loaded(token);
                     }
@@ -310,7 +313,7 @@ impl Replica {
         host.gate.unwind_abandoned(host.now, is_closed);
         self.deferred.unwind_abandoned(host.now, is_closed, &mut host.gate);
         self.announcer.clients.retain(|&connection| !is_closed(connection));
-        self.scans.retry_all(host);
+        self.scans.unwind_abandoned(host, is_closed);
         if let Some(leader) = &mut self.leader {
             leader.unwind_abandoned(host, is_closed);
         }

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use flushline_device::{BlockDevice, IoCompletion};
 
-use crate::{CacheMiss, Store, StoreConfig, StoreError, StoreOutput};
+use crate::{CacheMiss, ReadToken, Store, StoreConfig, StoreError, StoreOutput};
 
 pub struct BlockingStore<D> {
     pub store: Store,
@@ -49,7 +49,7 @@ impl<D: BlockDevice> BlockingStore<D> {
         Ok(())
     }
 
-    /// Repeats `read` until it does not miss the cache.
+    /// Repeats `read` until it does not miss the cache. Damage is an error, as no peer repairs it.
     pub fn retry_read<T>(
         &mut self,
         mut read: impl FnMut(&mut Store) -> Result<T, CacheMiss>,
@@ -57,6 +57,7 @@ impl<D: BlockDevice> BlockingStore<D> {
         loop {
             match read(&mut self.store) {
                 Ok(value) => return Ok(value),
+                Err(CacheMiss(ReadToken::REPAIR)) => return Err(self.store.describe_damage()),
                 Err(CacheMiss(_)) => self.run_step()?,
             };
         }

@@ -3,9 +3,11 @@
 //! An operation that misses runs again from its start, so it completes only if all its blocks are
 //! cached at once. Eviction (CLOCK) therefore skips every block used since the start of the oldest
 //! read that a caller may still be waiting for. Time is counted in rounds, one per `advance`.
+//!
+//! A block is damaged if its checksum is wrong, or if a read of that block alone fails or times out.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::verify_checksum;
 use crate::io::{IoQueue, Purpose};
 use crate::space::Extent;
-use crate::{CacheMiss, ReadToken, StoreError, StoreOutput};
+use crate::{CacheMiss, ReadToken, StoreOutput};
 
 /// The rounds within which a caller must repeat its operation after `ReadReady`.
 const RETRY_ROUNDS: u64 = 8;
@@ -26,9 +28,12 @@ const MAX_EXCESS_BYTES: usize = 64 << 20;
 /// At this limit a miss waits for an existing read instead of starting its own.
 const MAX_PENDING_READS: usize = 256;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
+/// A read counts as stalled, and later as failed, once it has been pending at this many ticks.
+const READ_STALL_TICKS: u32 = 3;
+const READ_TIMEOUT_TICKS: u32 = 5;
 
 /// The location of a block and its checksum within an extent.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockHandle {
     pub offset: u32,
     pub length: u32,
@@ -40,7 +45,7 @@ impl BlockHandle {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlockId {
     pub extent_id: u64,
     pub offset: u32,
@@ -56,6 +61,23 @@ impl BlockId {
     }
 }
 
+pub type BlockSet = BTreeSet<BlockId>;
+
+/// A read found a block damaged, or found a bad block intact.
+#[derive(Clone)]
+pub struct BlockReport {
+    pub extent: Arc<Extent>,
+    pub handle: BlockHandle,
+    pub read_id: IoId,
+    pub is_intact: bool,
+}
+
+impl BlockReport {
+    pub fn id(&self) -> BlockId {
+        BlockId::new(&self.extent, self.handle)
+    }
+}
+
 struct CachedBlock {
     data: Bytes,
     last_used_round: Cell<u64>,
@@ -65,7 +87,9 @@ struct CachedBlock {
 struct PendingCommand {
     extent: Arc<Extent>,
     handles: Vec<BlockHandle>,
-    start_round: u64,
+    /// `None` if the read only verifies its blocks, so that no caller waits for them.
+    start_round: Option<u64>,
+    tick_count: u32,
 }
 
 struct CompletedCommand {
@@ -75,6 +99,8 @@ struct CompletedCommand {
 
 #[derive(Default)]
 pub struct BlockCache {
+    /// The damaged and the dropped blocks. They are never cached.
+    pub bad_blocks: BlockSet,
     blocks: FxHashMap<BlockId, CachedBlock>,
     /// Every cached block, with the round in which eviction last considered it.
     clock: VecDeque<(BlockId, u64)>,
@@ -93,8 +119,29 @@ impl BlockCache {
         Some(&block.data)
     }
 
-    pub fn is_cached_or_loading(&self, id: BlockId) -> bool {
-        self.blocks.contains_key(&id) || self.loading.contains_key(&id)
+    pub fn can_read_ahead(&self, id: BlockId) -> bool {
+        !self.blocks.contains_key(&id)
+            && !self.loading.contains_key(&id)
+            && !self.bad_blocks.contains(&id)
+    }
+
+    pub fn can_start_read(&self) -> bool {
+        self.pending.len() < MAX_PENDING_READS
+    }
+
+    pub fn is_pending(&self, token: ReadToken) -> bool {
+        self.pending.contains_key(&IoId(token.0))
+    }
+
+    /// Counts the reads that verify blocks which are not known to be bad.
+    pub fn count_scrub_reads(&self) -> usize {
+        let reads = self.pending.values().filter(|read| read.start_round.is_none());
+        let first_ids = reads.map(|read| BlockId::new(&read.extent, read.handles[0]));
+        first_ids.filter(|id| !self.bad_blocks.contains(id)).count()
+    }
+
+    pub fn has_stalled_read(&self) -> bool {
+        self.pending.values().any(|read| read.tick_count >= READ_STALL_TICKS)
     }
 
     /// Copies `data`, because a slice would keep a whole read or table buffer allocated.
@@ -111,53 +158,120 @@ impl BlockCache {
         &mut self,
         io: &mut IoQueue,
         extent: &Arc<Extent>,
-        mut handles: Vec<BlockHandle>,
+        handles: Vec<BlockHandle>,
     ) -> CacheMiss {
-        let newest_id = self.pending.keys().next_back();
-        let limiting_id = newest_id.filter(|_| self.pending.len() >= MAX_PENDING_READS);
-        if let Some(id) = self.loading.get(&BlockId::new(extent, handles[0])).or(limiting_id) {
-            return CacheMiss(ReadToken(id.0));
+        let first_id = BlockId::new(extent, handles[0]);
+        if self.bad_blocks.contains(&first_id) {
+            return CacheMiss(ReadToken::REPAIR);
         }
-        let write = io.iter_extent_writes().find(|(_, written)| written.id == extent.id);
-        let id = if let Some((id, _)) = write {
-            handles.clear();
+        let limiting_id = self.pending.keys().next_back().filter(|_| !self.can_start_read());
+        let start_round = Some(self.round);
+        let id = if let Some(id) = self.loading.get(&first_id).or(limiting_id) {
+            *id
+        } else if let Some(id) = io.find_extent_write(extent.id) {
+            let (extent, handles) = (extent.clone(), Vec::new());
+            let command = PendingCommand { extent, handles, start_round, tick_count: 0 };
+            self.pending.entry(id).or_insert(command);
             id
         } else {
-            let start = extent.offset + u64::from(handles[0].offset);
-            let end = extent.offset + handles[handles.len() - 1].to_range().end as u64;
-            io.submit_read(start..end, Purpose::BlockRead)
+            self.submit_read(io, extent.clone(), handles, start_round)
         };
-        self.loading.extend(handles.iter().map(|handle| (BlockId::new(extent, *handle), id)));
-        let command = PendingCommand { extent: extent.clone(), handles, start_round: self.round };
-        self.pending.entry(id).or_insert(command);
         CacheMiss(ReadToken(id.0))
     }
 
-    /// Handles the completion of a block read or an extent write.
+    /// Reads the adjacent blocks `handles` even if they are cached or bad, and does not cache them.
+    pub fn verify_blocks(
+        &mut self,
+        io: &mut IoQueue,
+        extent: &Arc<Extent>,
+        handles: Vec<BlockHandle>,
+    ) -> IoId {
+        self.submit_read(io, extent.clone(), handles, None)
+    }
+
+    fn submit_read(
+        &mut self,
+        io: &mut IoQueue,
+        extent: Arc<Extent>,
+        handles: Vec<BlockHandle>,
+        start_round: Option<u64>,
+    ) -> IoId {
+        let start = extent.offset + u64::from(handles[0].offset);
+        let end = extent.offset + handles[handles.len() - 1].to_range().end as u64;
+        let id = io.submit_read(start..end, Purpose::BlockRead);
+        if start_round.is_some() {
+            self.loading.extend(handles.iter().map(|handle| (BlockId::new(&extent, *handle), id)));
+        }
+        self.pending.insert(id, PendingCommand { extent, handles, start_round, tick_count: 0 });
+        id
+    }
+
+    /// Handles the completion of a block read or an extent write. `data` is empty if a read failed.
     pub fn handle_completion(
         &mut self,
         io: &mut IoQueue,
         id: IoId,
         data: &[u8],
-    ) -> Result<(), StoreError> {
-        let Some(PendingCommand { extent, handles, start_round }) = self.pending.remove(&id) else {
-            return Ok(());
+    ) -> Vec<BlockReport> {
+        let mut reports = Vec::new();
+        let Some(PendingCommand { extent, handles, start_round, .. }) = self.pending.remove(&id)
+        else {
+            return reports;
         };
-        for handle in &handles {
-            let block_id = BlockId::new(&extent, *handle);
+        for &handle in &handles {
+            if data.is_empty() && handles.len() > 1 {
+                // The failure does not tell which of the blocks is unreadable.
+                self.submit_read(io, extent.clone(), vec![handle], start_round);
+                continue;
+            }
+            let block_id = BlockId::new(&extent, handle);
             let read_offset = io.round_down_to_sector(handles[0].offset.into()) as usize;
             let range = handle.to_range();
-            let offset = extent.offset + u64::from(handle.offset);
             let block = data
                 .get(range.start - read_offset..range.end - read_offset)
-                .and_then(|block| verify_checksum(block, block_id.to_checksum_seed()))
-                .ok_or(StoreError::Corrupt { structure: "table block", offset })?;
-            self.loading.remove(&block_id);
-            self.insert_block(block_id, block);
+                .and_then(|block| verify_checksum(block, block_id.to_checksum_seed()));
+            let (is_intact, is_bad) = (block.is_some(), self.bad_blocks.contains(&block_id));
+            if is_intact == is_bad {
+                reports.push(BlockReport {
+                    extent: extent.clone(),
+                    handle,
+                    read_id: id,
+                    is_intact,
+                });
+            }
+            match block {
+                _ if is_bad => {}
+                Some(block) if start_round.is_some() => self.insert_block(block_id, block),
+                Some(_) => {}
+                None => self.mark_bad(block_id),
+            }
+            if start_round.is_some() {
+                self.loading.remove(&block_id);
+            }
         }
-        self.completed.push_back(CompletedCommand { start_round, end_round: self.round });
+        let end_round = self.round;
+        self.completed
+            .extend(start_round.map(|start_round| CompletedCommand { start_round, end_round }));
         io.push_output(StoreOutput::ReadReady(ReadToken(id.0)));
-        Ok(())
+        reports
+    }
+
+    fn mark_bad(&mut self, id: BlockId) {
+        self.bad_blocks.insert(id);
+        if let Some(block) = self.blocks.remove(&id) {
+            self.size_bytes -= block.data.len() + ENTRY_OVERHEAD_BYTES;
+            self.clock.retain(|(other, _)| *other != id);
+        }
+    }
+
+    /// Fails the reads that have timed out.
+    pub fn handle_tick(&mut self, io: &mut IoQueue) -> Vec<BlockReport> {
+        let mut expired_ids = Vec::new();
+        for (id, read) in self.pending.iter_mut().filter(|(_, read)| !read.handles.is_empty()) {
+            read.tick_count += 1;
+            expired_ids.extend((read.tick_count == READ_TIMEOUT_TICKS).then_some(*id));
+        }
+        expired_ids.into_iter().flat_map(|id| self.handle_completion(io, id, &[])).collect()
     }
 
     /// Starts a round and evicts blocks down to `capacity_bytes`.
@@ -171,7 +285,7 @@ impl BlockCache {
         if self.size_bytes <= capacity_bytes {
             return;
         }
-        let oldest_pending = self.pending.values().next().map(|read| read.start_round);
+        let oldest_pending = self.pending.values().find_map(|read| read.start_round);
         let start_rounds = self.completed.iter().map(|read| read.start_round).chain(oldest_pending);
         let protected_round = start_rounds.min().unwrap_or(self.round);
         for _ in 0..self.clock.len() {
@@ -190,6 +304,7 @@ impl BlockCache {
 
     /// Evicts the blocks of deleted tables.
     pub fn retain_extents(&mut self, extent_ids: &FxHashSet<u64>) {
+        self.bad_blocks.retain(|id| extent_ids.contains(&id.extent_id));
         self.clock.retain(|(id, _)| extent_ids.contains(&id.extent_id));
         for (_, block) in self.blocks.extract_if(|id, _| !extent_ids.contains(&id.extent_id)) {
             self.size_bytes -= block.data.len() + ENTRY_OVERHEAD_BYTES;

@@ -4,6 +4,7 @@
 //! its progress (`Run::start_key`, `Run::input_count`). So it releases its inputs as it passes
 //! them, yields to checkpoints and smaller compactions, and resumes after a restart.
 
+use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
@@ -33,6 +34,12 @@ const RECORDS_PER_WRITE: usize = 16;
 const MAX_STEP_RECORDS: usize = 32_768;
 /// Probing one run's filter takes about as long as compacting this many bytes.
 const BYTES_PER_PROBE: u64 = 16;
+/// An estimate of the size of a tombstone and of the record that it hides.
+const DELETED_RECORD_BYTES: u64 = 64;
+/// A tick with at most this many writes counts as idle.
+const MAX_IDLE_WRITES: usize = 256;
+/// Deleted records are purged after no fewer consecutive idle ticks than this.
+const MIN_IDLE_TICKS: u64 = 5;
 
 #[derive(Clone, Copy)]
 enum JobKind {
@@ -60,21 +67,48 @@ pub struct Compactor {
     is_compacted: bool,
     /// While set, all runs are compacted whenever there are several.
     needs_space: bool,
+    /// Set until a compaction of all runs has started, which removes the deleted records.
+    is_purge_due: bool,
+    /// The writes since the last step.
     write_count: usize,
+    tick_write_count: usize,
+    idle_tick_count: u64,
 }
 
 impl Compactor {
     /// Enlarges the next step in proportion to the foreground writes.
     pub fn count_writes(&mut self, write_count: usize) {
         self.write_count += write_count;
+        self.tick_write_count += write_count;
     }
 
-    pub fn handle_read_ready(&mut self, token: ReadToken) {
-        self.awaited_read.take_if(|awaited| *awaited == token);
+    /// Returns true if a purge of deleted records becomes due; the caller must then rotate the
+    /// memtable. If those records are 1/n of the tree, that takes n idle ticks.
+    pub fn handle_tick(&mut self, tree: &Tree) -> bool {
+        let is_idle = std::mem::take(&mut self.tick_write_count) <= MAX_IDLE_WRITES;
+        self.idle_tick_count =
+            if is_idle && !self.is_purge_due { self.idle_tick_count + 1 } else { 0 };
+        let deleted_bytes = (tree.delete_count + tree.memtable.delete_count) * DELETED_RECORD_BYTES;
+        let is_due = self.idle_tick_count >= MIN_IDLE_TICKS
+            && deleted_bytes.saturating_mul(self.idle_tick_count)
+                > tree.runs.iter().map(|run| run.size_bytes()).sum();
+        self.is_purge_due |= is_due;
+        is_due
+    }
+
+    pub fn handle_runs_changed(&mut self) {
+        self.is_compacted = false;
+    }
+
+    /// Discards the table that a compaction is building. A later job builds it again.
+    pub fn abort_compaction(&mut self) {
+        self.job.take_if(|job| matches!(job.kind, JobKind::Compaction { .. }));
+        self.awaited_read = None;
     }
 
     pub fn can_run_step(&self, volume: &Volume) -> bool {
-        self.job.is_some() && self.awaited_read.is_none() && volume.can_write_table()
+        let is_waiting = self.awaited_read.is_some_and(|token| volume.cache.is_pending(token));
+        self.job.is_some() && !is_waiting && volume.can_write_table()
     }
 
     /// Starts the most urgent job, unless one is running.
@@ -131,18 +165,28 @@ impl Compactor {
             return None;
         }
         let unfinished_index = tree.runs.iter().position(|run| run.input_count > 0);
-        let idle_runs = &tree.runs[..unfinished_index.unwrap_or(tree.runs.len())];
+        let intact_count = count_intact_runs(tree, volume);
+        let idle_runs = &tree.runs[..unfinished_index.unwrap_or(usize::MAX).min(intact_count)];
         let sizes: Vec<u64> = idle_runs.iter().map(|run| run.size_bytes()).collect();
-        let needs_space =
-            self.needs_space && sizes.len() > 1 || exceeds_space_limit(config, &sizes);
-        let inputs = if unfinished_index.is_none() && needs_space {
+        let can_compact_all = sizes.len() == tree.runs.len();
+        let is_purge = can_compact_all
+            && tree.immutable_memtables.is_empty()
+            && std::mem::take(&mut self.is_purge_due);
+        let needs_space = (self.needs_space || is_purge) && sizes.len() > 1
+            || exceeds_space_limit(config, &sizes);
+        let inputs = if can_compact_all && needs_space {
             Some(0..sizes.len())
         } else {
-            find_similar_runs(&sizes).or(searched_runs)
+            find_similar_runs(&sizes).or(searched_runs.filter(|runs| runs.end <= intact_count))
         };
+        if is_purge || inputs == Some(0..tree.runs.len()) {
+            tree.delete_count = 0;
+        }
         let Some(inputs) = inputs else {
-            self.is_compacted = unfinished_index.is_none();
-            return unfinished_index;
+            let resumed_index =
+                unfinished_index.filter(|index| tree.get_input_range(*index).end <= intact_count);
+            self.is_compacted = resumed_index.is_none();
+            return resumed_index;
         };
         let output = Run { input_count: inputs.len(), ..Run::default() };
         tree.runs.insert(inputs.start, Arc::new(output));
@@ -204,6 +248,7 @@ impl Job {
         let merge = Merge {
             memtables: tree.immutable_memtables.range(newer_count..).map(Arc::as_ref).collect(),
             runs: &tree.runs[inputs],
+            skipped_blocks: &tree.dropped_blocks,
             read_ahead_count: SEQUENTIAL_READ_AHEAD_COUNT,
         };
         let flow = merge.visit_records(volume, &mut self.next_key, |key, value| {
@@ -225,7 +270,10 @@ impl Job {
     fn finish_checkpoint(self, tree: &mut Tree, memtable_count: usize) {
         let newer_count = tree.immutable_memtables.len() - memtable_count;
         tree.checkpoint = tree.immutable_memtables[newer_count].position;
-        tree.immutable_memtables.truncate(newer_count);
+        for memtable in tree.immutable_memtables.drain(newer_count..) {
+            tree.checkpointed_count += 1;
+            tree.delete_count += memtable.delete_count;
+        }
         tree.row_cache.clear();
         if !self.tables.is_empty() {
             tree.runs.insert(0, Arc::new(Run { tables: self.tables, ..Run::default() }));
@@ -250,6 +298,18 @@ impl Job {
         }
         table_count
     }
+}
+
+/// Counts the newest runs that have no damaged block. Only those can be compacted.
+fn count_intact_runs(tree: &Tree, volume: &Volume) -> usize {
+    let damaged = volume.cache.bad_blocks.difference(&tree.dropped_blocks);
+    let extent_ids = BTreeSet::from_iter(damaged.map(|id| id.extent_id));
+    let is_intact = |table: &Table| !extent_ids.contains(&table.extent.id);
+    let intact_runs = tree
+        .runs
+        .iter()
+        .take_while(|run| extent_ids.is_empty() || run.tables.iter().all(is_intact));
+    intact_runs.count()
 }
 
 /// Counts the oldest memtables that fit without taking the space that compaction needs.

@@ -11,9 +11,17 @@ use flushline_faults::CrashPoint;
 use crate::space::Extent;
 use crate::{StoreError, StoreOutput};
 
+/// A disk that recovery cannot read is rebuilt, which a transient error should not cause.
+const RECOVERY_READ_RETRY_COUNT: u32 = 2;
+
 pub enum Purpose {
-    RecoveryRead,
+    RecoveryRead {
+        range: Range<u64>,
+        retry_count: u32,
+    },
     BlockRead,
+    /// A scrub's read of anything but a table.
+    StructureRead,
     LogWrite,
     /// The reference prevents the reuse of the range while the write is in flight.
     ExtentWrite(Arc<Extent>),
@@ -87,6 +95,13 @@ impl IoQueue {
         self.submit_command(IoCommand::Read { offset, length }, purpose)
     }
 
+    pub fn submit_recovery_read(&mut self, range: Range<u64>) {
+        self.submit_read(
+            range.clone(),
+            Purpose::RecoveryRead { range, retry_count: RECOVERY_READ_RETRY_COUNT },
+        );
+    }
+
     /// Pads `data` with zeros to whole sectors.
     pub fn submit_write(&mut self, offset: u64, mut data: Vec<u8>, purpose: Purpose) -> IoId {
         data.resize(data.len().next_multiple_of(self.sector_bytes as usize), 0);
@@ -112,6 +127,20 @@ impl IoQueue {
         self.in_flight.remove(&id)
     }
 
+    pub fn is_in_flight(&self, id: IoId) -> bool {
+        self.in_flight.contains_key(&id)
+    }
+
+    /// Ignores the completions of the reads in flight, which may never arrive.
+    pub fn abandon_reads(&mut self) {
+        self.in_flight
+            .retain(|_, purpose| !matches!(purpose, Purpose::BlockRead | Purpose::StructureRead));
+    }
+
+    pub fn is_writing_identity(&self) -> bool {
+        self.in_flight.values().any(|purpose| matches!(purpose, Purpose::IdentityWrite))
+    }
+
     pub fn is_idle(&self) -> bool {
         self.in_flight.is_empty()
     }
@@ -120,6 +149,10 @@ impl IoQueue {
     pub fn has_completed_writes(&self, id: IoId) -> bool {
         let mut purposes = self.in_flight.range(..=id).map(|(_, purpose)| purpose);
         !purposes.any(|purpose| matches!(purpose, Purpose::LogWrite | Purpose::ExtentWrite(_)))
+    }
+
+    pub fn find_extent_write(&self, extent_id: u64) -> Option<IoId> {
+        self.iter_extent_writes().find(|(_, extent)| extent.id == extent_id).map(|(id, _)| id)
     }
 
     pub fn iter_extent_writes(&self) -> impl Iterator<Item = (IoId, &Extent)> {

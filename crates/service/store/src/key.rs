@@ -70,6 +70,10 @@ impl PrefixedKey {
     pub fn is_below(&self, key: &[u8], prefix: KeyPrefix) -> bool {
         self.prefix.is_below(prefix, || *self.bytes < *key)
     }
+
+    pub fn to_vec(&self) -> Vec<u8> {
+        self.bytes.to_vec()
+    }
 }
 
 impl From<Bytes> for PrefixedKey {

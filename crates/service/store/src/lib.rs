@@ -12,6 +12,7 @@ mod cache;
 mod compaction;
 mod config;
 mod cpu_cache;
+mod empty_ranges;
 mod encoding;
 mod filter;
 mod frame;
@@ -28,6 +29,7 @@ mod merge;
 mod prefetch;
 mod record_map;
 mod recovery;
+mod scan;
 mod space;
 mod store;
 mod table;
@@ -42,7 +44,7 @@ pub use bulk::BulkLoader;
 pub use config::{MAX_ENTRY_BYTES, StoreConfig};
 pub use identity::{DiskIdentity, ForeignContent};
 pub use log::Log;
-pub use store::{Snapshot, SnapshotChunk, Store};
+pub use store::{RecordDigest, ScrubProgress, Snapshot, SnapshotChunk, Store, TICK_INTERVAL};
 pub use types::{
     CacheMiss, FlushedState, HardState, LogEntry, LogVersion, MalformedData, ReadToken, StoreError,
     StoreOutput,

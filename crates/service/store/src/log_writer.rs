@@ -5,6 +5,7 @@
 //! Writes never wait for a flush.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use flushline_faults::CrashPoint;
 use flushline_protocol::{LogPosition, Lsn};
@@ -139,6 +140,20 @@ impl LogWriter {
 
     pub fn start_offset(&self) -> u64 {
         self.index.0[0].link.offset
+    }
+
+    /// Returns the first frame boundaries from `offsets.start` up to and including `offsets.end`.
+    /// They enclose about `max_bytes`, and no wrap of the ring.
+    pub fn list_frame_boundaries(&self, offsets: Range<u64>, max_bytes: u64) -> Vec<u64> {
+        let index = &self.index.0;
+        let count_below = |offset| index.partition_point(|boundary| boundary.link.offset < offset);
+        let first = count_below(offsets.start);
+        let Some(start) = index.get(first).map(|boundary| boundary.link.offset) else {
+            return Vec::new();
+        };
+        let end = offsets.end.min(start + max_bytes).min(self.ring.get_cycle_end(start));
+        let boundaries = index.iter().take(count_below(end) + 1).skip(first);
+        boundaries.map(|boundary| boundary.link.offset).collect()
     }
 
     /// Approximately where the log ends once the queue is written.

@@ -9,6 +9,7 @@ use flushline_protocol::{Configuration, LogPosition};
 use flushline_random::derive_seed;
 use serde::{Deserialize, Serialize};
 
+use crate::cache::BlockSet;
 use crate::encoding::{append_checksum, verify_checksum};
 use crate::frame::{FrameLink, Ring};
 use crate::identity::{decode_sector, encode_sector};
@@ -92,6 +93,9 @@ pub struct Manifest {
     pub runs: Vec<Arc<Run>>,
     /// As of `checkpoint`. `None` while the shard has the members with which it was created.
     pub configuration: Option<Configuration>,
+    /// See the fields of `Tree`.
+    pub dropped_blocks: BlockSet,
+    pub delete_count: u64,
 }
 
 impl Manifest {

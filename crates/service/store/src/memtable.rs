@@ -5,7 +5,7 @@
 
 use std::cmp::Ordering;
 
-use flushline_protocol::LogPosition;
+use flushline_protocol::{KeyRange, LogPosition};
 
 use crate::WriteBatch;
 use crate::filter::KeyHash;
@@ -34,6 +34,8 @@ pub struct Memtable {
     pub position: LogPosition,
     /// The total size of the applied batches.
     pub size_bytes: u64,
+    /// The deletes in the applied batches.
+    pub delete_count: u64,
 }
 
 impl Memtable {
@@ -64,8 +66,22 @@ impl Memtable {
             let hash = self.hashes[index];
             let id = self.records.find_id(key, hash).unwrap_or_else(|| self.insert_key(key, hash));
             self.records.set_value(id, value);
+            self.delete_count += u64::from(value.is_none());
         }
         self.hashes.len()
+    }
+
+    /// Returns a sorted copy of the records in `keys`.
+    pub fn copy_range(&mut self, keys: &KeyRange) -> Self {
+        self.sort_keys();
+        let (mut copy, mut next_record) = (Self::new(self.position), self.seek(&keys.start));
+        while let Some(mut cursor) = next_record.filter(|cursor| keys.end.is_above(cursor.key)) {
+            let id = copy.insert_key(cursor.key, KeyHash::new(cursor.key));
+            copy.records.set_value(id, cursor.value);
+            next_record = cursor.advance().then_some(cursor);
+        }
+        copy.sort_keys();
+        copy
     }
 
     /// Returns a cursor on the first key at or above `key`. Call `sort_keys` first.

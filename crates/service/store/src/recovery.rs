@@ -15,7 +15,7 @@ use flushline_protocol::LogPosition;
 
 use crate::frame::{FRAME_ALIGNMENT_BYTES, Frame, FrameLink, Ring};
 use crate::identity::{BLANK_PREFIX_BYTES, SECTOR_RECORD_BYTES, is_zeroed};
-use crate::io::{IoQueue, Purpose};
+use crate::io::IoQueue;
 use crate::log::{Log, LogChange};
 use crate::log_writer::FrameIndex;
 use crate::manifest::{Manifest, Superblock};
@@ -85,7 +85,7 @@ pub struct Recovery {
 
 impl Recovery {
     pub fn start(io: &mut IoQueue, owner: Option<DiskIdentity>) -> Self {
-        io.submit_read(0..SECTOR_RECORD_BYTES as u64, Purpose::RecoveryRead);
+        io.submit_recovery_read(0..SECTOR_RECORD_BYTES as u64);
         Self { owner, ..Self::default() }
     }
 
@@ -100,13 +100,16 @@ impl Recovery {
         io: &mut IoQueue,
         result: Result<Bytes, IoError>,
     ) -> Result<bool, StoreError> {
-        // An unreadable superblock counts as a damaged one.
+        // An unreadable structure counts as a damaged one.
         let data = &match self.stage {
-            Stage::Superblock => result.unwrap_or_default(),
+            Stage::Superblock | Stage::Manifest => result.unwrap_or_default(),
             Stage::IdentityCopy | Stage::BlankPrefix => {
                 result.or(Err(StoreError::Foreign(ForeignContent::Unreadable)))?
             }
-            Stage::Manifest | Stage::Log => result?,
+            Stage::Log => {
+                let offset = self.superblock.ring.to_disk_offset(self.buffer.end_offset());
+                result.or(Err(StoreError::Corrupt { structure: "log", offset }))?
+            }
         };
         match (&self.stage, &self.superblock.manifest) {
             (Stage::Superblock, _) => {
@@ -115,7 +118,7 @@ impl Recovery {
                         let offset =
                             Ring { size_bytes: config.log_bytes, nonce: 0 }.end_disk_offset();
                         self.stage = Stage::IdentityCopy;
-                        io.submit_read(offset..offset + 1, Purpose::RecoveryRead);
+                        io.submit_recovery_read(offset..offset + 1);
                         return Ok(false);
                     }
                     result => result?,
@@ -127,7 +130,7 @@ impl Recovery {
             }
             (Stage::IdentityCopy, _) if is_zeroed(data) => {
                 self.stage = Stage::BlankPrefix;
-                io.submit_read(0..BLANK_PREFIX_BYTES, Purpose::RecoveryRead);
+                io.submit_recovery_read(0..BLANK_PREFIX_BYTES);
                 return Ok(false);
             }
             (Stage::IdentityCopy, _) => {
@@ -160,7 +163,7 @@ impl Recovery {
         let Some(extent) = &self.superblock.manifest else { return false };
         self.stage = Stage::Manifest;
         let end = extent.offset.saturating_add(extent.length.into());
-        io.submit_read(extent.offset..end, Purpose::RecoveryRead);
+        io.submit_recovery_read(extent.offset..end);
         true
     }
 
@@ -185,7 +188,7 @@ impl Recovery {
         if read_offset < cycle_end.min(end_offset + frame_length as u64 + read_bytes / 2) {
             let start = ring.to_disk_offset(read_offset);
             let length = read_bytes.min(cycle_end - read_offset);
-            io.submit_read(start..start + length, Purpose::RecoveryRead);
+            io.submit_recovery_read(start..start + length);
             return Ok(false);
         }
 

@@ -3,9 +3,13 @@
 mod commit;
 mod fullness;
 mod opening;
+mod ranges;
+mod repair;
+mod scrub;
 mod snapshot;
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use bytes::Bytes;
 use flushline_device::IoCompletion;
@@ -15,6 +19,11 @@ use flushline_protocol::{Configuration, LogPosition};
 use self::commit::Committer;
 use self::fullness::Fullness;
 use self::opening::Phase;
+use self::ranges::DigestJob;
+pub use self::ranges::RecordDigest;
+use self::repair::Repairs;
+pub use self::scrub::ScrubProgress;
+use self::scrub::Scrubber;
 use self::snapshot::Install;
 pub use self::snapshot::{Snapshot, SnapshotChunk};
 use crate::cache::BlockCache;
@@ -32,6 +41,9 @@ use crate::{
     StoreError, StoreOutput, WriteBatch,
 };
 
+/// The interval at which a caller with a clock calls [`Store::handle_tick`].
+pub const TICK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Call order: any inputs, then `advance`, then `poll_output` until `None`. Reading the tree and
 /// changing anything require an earlier [`StoreOutput::Opened`].
 pub struct Store {
@@ -48,6 +60,9 @@ pub struct Store {
     install: Option<Install>,
     /// The configuration of the last manifest, and those applied since.
     configurations: Vec<Configuration>,
+    repairs: Repairs,
+    scrubber: Scrubber,
+    digest_job: Option<DigestJob>,
     /// The log offset of the memtable's first entry.
     memtable_offset: u64,
     /// The log offset of the first unapplied entry, as of the last `advance`.
@@ -73,6 +88,9 @@ impl Store {
             fullness: Fullness::default(),
             install: None,
             configurations: Vec::new(),
+            repairs: Repairs::default(),
+            scrubber: Scrubber::default(),
+            digest_job: None,
             memtable_offset: 0,
             unapplied_offset: 0,
         }
@@ -98,19 +116,52 @@ impl Store {
             result = Ok(Bytes::new());
         }
         match (purpose, result) {
-            (Purpose::RecoveryRead, result) => self.handle_recovery_read(result)?,
+            (Purpose::RecoveryRead { range, retry_count }, Err(_)) if retry_count > 0 => {
+                let purpose =
+                    Purpose::RecoveryRead { range: range.clone(), retry_count: retry_count - 1 };
+                self.volume.io.submit_read(range, purpose);
+            }
+            (Purpose::RecoveryRead { .. }, result) => self.handle_recovery_read(result)?,
+            // No checksum matches empty data, so an unreadable sector counts as a corrupt one.
+            (Purpose::BlockRead, result) | (Purpose::ExtentWrite(_), result @ Ok(_)) => {
+                let Volume { cache, io, .. } = &mut self.volume;
+                let reports = cache.handle_completion(io, id, &result.unwrap_or_default());
+                reports.into_iter().for_each(|report| self.handle_block_report(report));
+            }
+            (Purpose::StructureRead, result) => self.verify_structure(&result.unwrap_or_default()),
             (_, Err(error)) => return Err(error.into()),
             (Purpose::OpeningWrite, _) => self.complete_opening_write(),
             (Purpose::IdentityWrite, _) => {}
             (Purpose::LogWrite, _) => self.log_writer.complete_write(),
             (Purpose::Flush, _) => self.complete_flush(),
             (Purpose::SuperblockWrite, _) => self.complete_commit(),
-            (Purpose::BlockRead | Purpose::ExtentWrite(_), Ok(data)) => {
-                self.volume.cache.handle_completion(&mut self.volume.io, id, &data)?;
-                self.compactor.handle_read_ready(ReadToken(id.0));
-            }
         }
         Ok(())
+    }
+
+    /// Runs the timeouts and retries, none of which affects safety.
+    pub fn handle_tick(&mut self) {
+        if !self.is_open() || self.volume.io.has_failed() {
+            return;
+        }
+        let reports = self.volume.cache.handle_tick(&mut self.volume.io);
+        reports.into_iter().for_each(|report| self.handle_block_report(report));
+        self.retry_damaged_blocks();
+        self.replace_damaged_structures();
+        self.tree.empty_ranges.handle_tick();
+        if self.compactor.handle_tick(&self.tree) {
+            self.rotate_memtable();
+        }
+    }
+
+    /// Whether a read of a table has been pending for more than two ticks.
+    pub fn has_stalled_read(&self) -> bool {
+        self.volume.cache.has_stalled_read()
+    }
+
+    /// Whether a call that missed the cache with `token` would miss it again.
+    pub fn is_read_pending(&self, token: ReadToken) -> bool {
+        self.volume.cache.is_pending(token)
     }
 
     /// Submits the queued log changes as one frame and runs one bounded step of background work.
@@ -128,6 +179,10 @@ impl Store {
     }
 
     fn run_background_step(&mut self) -> Result<(), StoreError> {
+        if self.tree.is_scan_budget_exhausted() {
+            self.volume.io.push_output(StoreOutput::ReadReady(ReadToken::NEXT_ROUND));
+        }
+        self.tree.scanned_tombstone_count = 0;
         // Frames without writes fill the log too, so the memtable's size is not a sufficient trigger.
         self.unapplied_offset = self.log_writer.find_replay_offset(self.applied_position().lsn);
         let is_due = self.unapplied_offset >= self.memtable_offset + self.config.checkpoint_bytes;
@@ -149,6 +204,8 @@ impl Store {
             committer.request_commit(Some(crash_point));
             committer.awaits_space = !volume.allocator.can_allocate_freely();
         }
+        self.run_repair_step();
+        let Self { config, tree, volume, compactor, committer, .. } = self;
         if !committer.is_reclaiming_space() && !is_yielding {
             compactor.schedule_job(config, tree, volume, is_low_on_space);
         }
@@ -167,9 +224,10 @@ impl Store {
     /// Whether `advance` should be called again without waiting for an input.
     pub fn has_pending_work(&self) -> bool {
         let is_running = self.is_open() && !self.volume.io.has_failed();
+        let can_compact =
+            !self.committer.is_reclaiming_space() && self.compactor.can_run_step(&self.volume);
         is_running
-            && !self.committer.is_reclaiming_space()
-            && self.compactor.can_run_step(&self.volume)
+            && (can_compact || self.has_repair_work() || self.tree.is_scan_budget_exhausted())
     }
 
     pub fn poll_output(&mut self) -> Option<StoreOutput> {
@@ -244,7 +302,9 @@ impl Store {
         self.assert_open();
         assert!(position.lsn > self.applied_position().lsn, "entry {position} is already applied");
         assert!(self.log.contains(position), "entry {position} is not in the log");
-        self.compactor.count_writes(self.tree.memtable.apply_batch(position, batch));
+        self.compactor.count_writes(self.tree.apply_batch(position, batch));
+        self.repairs.record_writes(batch);
+        self.pin_digested_range();
         if self.tree.memtable.size_bytes >= self.config.checkpoint_bytes
             && !self.is_rotation_deferred()
         {
@@ -279,6 +339,7 @@ impl Store {
 
     pub fn get_borrowed(&mut self, key: &[u8]) -> Result<Option<&[u8]>, CacheMiss> {
         self.prepare_lookup();
+        self.repairs.check_readable(|keys| keys.contains(key))?;
         self.tree.get(&mut self.volume, key)
     }
 
@@ -300,7 +361,8 @@ impl Store {
         }
     }
 
-    /// Visits the records in `start..end` in key order. After a miss, `visit` has seen a prefix.
+    /// Visits the records in `start..end` in key order. After a miss, `visit` has seen a prefix,
+    /// and a repetition skips the tombstones of that prefix.
     pub fn scan(
         &mut self,
         start: &[u8],
@@ -308,7 +370,16 @@ impl Store {
         visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
     ) -> Result<(), CacheMiss> {
         self.assert_open();
+        self.repairs.check_readable(|keys| {
+            keys.end.is_above(start) && end.is_none_or(|end| *keys.start < *end)
+        })?;
         self.tree.scan(&mut self.volume, start, end, visit)
+    }
+
+    /// Lets a long task yield: the result becomes ready in the next `advance`.
+    pub fn request_next_round(&mut self) -> CacheMiss {
+        self.tree.exhaust_scan_budget();
+        CacheMiss(ReadToken::NEXT_ROUND)
     }
 
     /// The bytes that due checkpoints and started compactions have yet to read.

@@ -1,12 +1,13 @@
 //! The LSM tree in memory: memtables above sorted runs. It may be ahead of the durable manifest.
 
 use std::collections::VecDeque;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::sync::Arc;
 
 use flushline_protocol::LogPosition;
 
-use crate::CacheMiss;
+use crate::cache::BlockSet;
+use crate::empty_ranges::EmptyRanges;
 use crate::filter::KeyHash;
 use crate::key::{KeyPrefix, compare_keys};
 use crate::memtable::Memtable;
@@ -14,9 +15,7 @@ use crate::merge::Merge;
 use crate::record_map::{RecordId, RecordMap};
 use crate::table::{Run, Table};
 use crate::volume::Volume;
-
-/// The read-ahead of a range scan, in blocks.
-const SCAN_READ_AHEAD_COUNT: usize = 7;
+use crate::{CacheMiss, WriteBatch};
 
 #[derive(Default)]
 pub struct Tree {
@@ -25,12 +24,23 @@ pub struct Tree {
     pub immutable_memtables: VecDeque<Arc<Memtable>>,
     /// Newest first.
     pub runs: Vec<Arc<Run>>,
+    /// The blocks of `runs` that a repair has replaced by newer records. They count as empty.
+    pub dropped_blocks: BlockSet,
+    /// The deletes that were checkpointed since the last compaction of all runs began.
+    pub delete_count: u64,
+    pub empty_ranges: EmptyRanges,
+    /// The tombstones that scans have visited since the last `Store::advance`.
+    pub scanned_tombstone_count: usize,
+    /// The key of the last lookup, or that at which the visitor of the last scan stopped.
+    pub last_read_key: Vec<u8>,
     /// The results of recent lookups in `runs`. A checkpoint clears it; a compaction changes no result.
     pub row_cache: RecordMap,
     /// The lookups that have searched `runs` since the last checkpoint or compaction step.
     pub search_count: u64,
     /// `runs` hold exactly the entries up to this position.
     pub checkpoint: LogPosition,
+    /// The memtables that checkpoints have written.
+    pub checkpointed_count: u64,
     /// Each snapshot holds a reference.
     pub snapshot_pin: Arc<()>,
 }
@@ -48,6 +58,29 @@ pub fn iter_candidate_tables<'a>(
 impl Tree {
     pub fn new(runs: Vec<Arc<Run>>, checkpoint: LogPosition) -> Self {
         Self { memtable: Memtable::new(checkpoint), runs, checkpoint, ..Self::default() }
+    }
+
+    /// Returns the number of writes in `batch`.
+    #[inline]
+    pub fn apply_batch(&mut self, position: LogPosition, batch: &WriteBatch) -> usize {
+        if !self.empty_ranges.is_empty() {
+            let puts = batch.iter().filter(|(_, value)| value.is_some());
+            puts.for_each(|(key, _)| self.empty_ranges.remove_key(key));
+        }
+        self.memtable.apply_batch(position, batch)
+    }
+
+    /// Returns the run that has the table, and the table's index in it.
+    pub fn find_table(&self, extent_id: u64) -> Option<(&Run, usize)> {
+        self.runs.iter().find_map(|run| {
+            Some((&**run, run.tables.iter().position(|table| table.extent.id == extent_id)?))
+        })
+    }
+
+    /// Requires that the memtable's keys are sorted.
+    pub fn build_merge(&self, read_ahead_count: usize) -> Merge<'_> {
+        let (memtables, skipped_blocks) = (self.iter_memtables().collect(), &self.dropped_blocks);
+        Merge { memtables, runs: &self.runs, skipped_blocks, read_ahead_count }
     }
 
     /// Makes the memtable immutable, which queues it for a checkpoint.
@@ -108,32 +141,16 @@ impl Tree {
 
     pub fn get(&mut self, volume: &mut Volume, key: &[u8]) -> Result<Option<&[u8]>, CacheMiss> {
         let hash = KeyHash::new(key);
+        key.clone_into(&mut self.last_read_key);
         // The borrow checker rejects an early return of the value, so this keeps only its location.
         if let Some((index, id)) = self.locate_in_memory(key, hash) {
             return Ok(self.get_record_map(index).get_value(id));
         }
         self.search_count += 1;
-        let record = iter_candidate_tables(&self.runs, key)
-            .find_map(|table| volume.find_record(table, key, hash).transpose());
+        let record = iter_candidate_tables(&self.runs, key).find_map(|table| {
+            volume.find_record(table, key, hash, &self.dropped_blocks).transpose()
+        });
         let id = self.row_cache.set_record(key, hash, record.transpose()?.flatten().as_deref());
         Ok(self.row_cache.get_value(id))
-    }
-
-    pub fn scan(
-        &mut self,
-        volume: &mut Volume,
-        start: &[u8],
-        end: Option<&[u8]>,
-        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
-    ) -> Result<(), CacheMiss> {
-        self.memtable.sort_keys();
-        let memtables = self.iter_memtables().collect();
-        let merge = Merge { memtables, runs: &self.runs, read_ahead_count: SCAN_READ_AHEAD_COUNT };
-        let result = merge.visit_records(volume, &mut start.to_vec(), |key, value| match value {
-            _ if end.is_some_and(|end| key >= end) => ControlFlow::Break(()),
-            Some(value) => visit(key, value),
-            None => ControlFlow::Continue(()),
-        });
-        result.map(drop)
     }
 }

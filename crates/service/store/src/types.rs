@@ -36,6 +36,14 @@ pub struct FlushedState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ReadToken(pub u64);
 
+impl ReadToken {
+    /// The data is damaged. The token becomes ready whenever a repair ends. A [`crate::Snapshot`]
+    /// is never repaired, and must be dropped.
+    pub const REPAIR: Self = Self(0);
+    /// The call has done its share of work. The token becomes ready in the next `advance`.
+    pub const NEXT_ROUND: Self = Self(u64::MAX);
+}
+
 /// A block is not in memory. Repeat the call after [`StoreOutput::ReadReady`] with this token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a block is not cached; waiting for read {}", .0.0)]

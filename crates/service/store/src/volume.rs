@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::block::{BlockCursor, find_successor};
-use crate::cache::{BlockCache, BlockHandle, BlockId};
+use crate::cache::{BlockCache, BlockHandle, BlockId, BlockSet};
 use crate::encoding::{CHECKSUM_BYTES, read_varint};
 use crate::filter::{KeyHash, may_contain};
 use crate::io::{IoQueue, Purpose};
@@ -72,12 +72,43 @@ impl Volume {
             && index.advance() == Ok(true)
             && let Some(next) = decode_handle(index.value())
             && next.to_range().start == handle.to_range().end
-            && !self.cache.is_cached_or_loading(BlockId::new(&table.extent, next))
+            && self.cache.can_read_ahead(BlockId::new(&table.extent, next))
         {
             handle = next;
             handles.push(next);
         }
         Err(self.cache.request_blocks(&mut self.io, &table.extent, handles))
+    }
+
+    /// Calls `visit` with the last key and the handle of each data block.
+    pub fn visit_index(
+        &mut self,
+        table: &Table,
+        mut visit: impl FnMut(&[u8], BlockHandle),
+    ) -> Result<(), CacheMiss> {
+        let index = self.inspect_block(table, table.index, Clone::clone)?;
+        let mut cursor = self.require_decoded(table, BlockCursor::seek(index, &[]))?;
+        loop {
+            visit(cursor.key(), self.require_decoded(table, Ok(decode_handle(cursor.value())))?);
+            if !self.require_decoded(table, cursor.advance().map(Some))? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Like `inspect_block`, but returns `None` for one of `dropped_blocks`.
+    #[inline]
+    fn inspect_undropped_block<T>(
+        &mut self,
+        table: &Table,
+        handle: BlockHandle,
+        dropped_blocks: &BlockSet,
+        inspect: impl FnOnce(&Bytes) -> T,
+    ) -> Result<Option<T>, CacheMiss> {
+        match self.inspect_block(table, handle, inspect) {
+            Err(_) if dropped_blocks.contains(&BlockId::new(&table.extent, handle)) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// Returns the record of `key`, where `Some(None)` is a tombstone. `key` must not exceed the
@@ -87,21 +118,25 @@ impl Volume {
         table: &Table,
         key: &[u8],
         hash: KeyHash,
+        dropped_blocks: &BlockSet,
     ) -> Result<Option<Option<Bytes>>, CacheMiss> {
+        let probe_filter = |filter: &Bytes| may_contain(filter, hash);
         if let Some(handle) = table.filter
-            && !self.inspect_block(table, handle, |filter| may_contain(filter, hash))?
+            && self.inspect_undropped_block(table, handle, dropped_blocks, probe_filter)?
+                == Some(false)
         {
             return Ok(None);
         }
-        let handle = self.inspect_block(table, table.index, |index| {
+        let handle = self.inspect_undropped_block(table, table.index, dropped_blocks, |index| {
             Ok(find_successor(index, key)?.and_then(|entry| decode_handle(entry.value)))
         })?;
+        let Some(handle) = handle else { return Ok(None) };
         let handle = self.require_decoded(table, handle)?;
-        let record = self.inspect_block(table, handle, |block| {
+        let record = self.inspect_undropped_block(table, handle, dropped_blocks, |block| {
             let found = find_successor(block, key)?;
             Ok(found.map(|found| found.is_exact.then(|| found.value.map(Bytes::copy_from_slice))))
         })?;
-        self.require_decoded(table, record)
+        record.map_or(Ok(None), |record| self.require_decoded(table, record))
     }
 
     /// Unwraps something that a valid `table` contains. Otherwise the store fails, and the caller
@@ -114,7 +149,7 @@ impl Volume {
         decoded.ok().flatten().ok_or_else(|| {
             let offset = table.extent.offset;
             self.io.report_error(StoreError::Corrupt { structure: "table", offset });
-            CacheMiss(ReadToken(0))
+            CacheMiss(ReadToken::REPAIR)
         })
     }
 }

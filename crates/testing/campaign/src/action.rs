@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flushline_disk::Strategy;
-use flushline_drive::DriveFault;
+use flushline_drive::{DriveFault, SectorDamage};
 use flushline_faults::{ActionKind, CrashPoint, ProcessExit};
 use flushline_history::HarnessEvent;
 use flushline_protocol::{
@@ -63,6 +63,18 @@ pub enum Action {
         replica: ReplicaId,
         seed: u64,
     },
+    /// Inverts one bit, preferably of a sector that was read recently.
+    FlipBit {
+        replica: ReplicaId,
+        seed: u64,
+    },
+    /// Reads of one such sector fail until it is written again.
+    FailRead {
+        replica: ReplicaId,
+        seed: u64,
+    },
+    BlockReads(ReplicaId),
+    ResumeReads(ReplicaId),
     /// Keeps the disk's current durable image for a later [`DiskContent::Old`].
     SaveDisk(ReplicaId),
     /// Replaces the rules of the whole cluster. They also apply to processes that start later.
@@ -113,10 +125,15 @@ impl Action {
             Self::Pause(_) => state == Running,
             Self::Resume(_) => state == Paused,
             // These concern the medium, which needs no power.
-            Self::CorruptBlock { .. } | Self::SaveDisk(_) => true,
+            Self::SaveDisk(_) => true,
+            _ if self.damages_sector() => true,
             _ if self.to_admin_request().is_some() => state == Running,
             _ => state != PoweredOff,
         }
+    }
+
+    pub fn damages_sector(&self) -> bool {
+        matches!(self, Self::CorruptBlock { .. } | Self::FlipBit { .. } | Self::FailRead { .. })
     }
 
     /// Returns what to apply to the replica's drive, if the action concerns only the drive.
@@ -127,6 +144,14 @@ impl Action {
             Self::FailFlush(_) => DriveFault::FailNextFlush,
             Self::SetDiskFull { is_full, .. } => DriveFault::SetFull(is_full),
             Self::CorruptBlock { seed, .. } => DriveFault::CorruptSector { seed },
+            Self::FlipBit { seed, .. } => {
+                DriveFault::DamageSector { damage: SectorDamage::FlippedBit, sector: None, seed }
+            }
+            Self::FailRead { seed, .. } => {
+                DriveFault::DamageSector { damage: SectorDamage::Unreadable, sector: None, seed }
+            }
+            Self::BlockReads(_) => DriveFault::BlockReads,
+            Self::ResumeReads(_) => DriveFault::ResumeReads,
             Self::SaveDisk(_) => DriveFault::SaveImage,
             _ => return None,
         })
@@ -168,6 +193,7 @@ impl Action {
             }
             Self::Pause(replica) => vec![Self::Resume(replica)],
             Self::Freeze(replica) => vec![Self::Thaw(replica)],
+            Self::BlockReads(replica) => vec![Self::ResumeReads(replica)],
             Self::StallFlush(replica) => vec![Self::ResumeFlush(replica)],
             Self::SetDiskFull { replica, is_full: true } => {
                 vec![Self::SetDiskFull { replica, is_full: false }]
@@ -202,6 +228,10 @@ impl Action {
             Self::FailFlush { .. } => ActionKind::FailFlush,
             Self::SetDiskFull { .. } => ActionKind::SetDiskFull,
             Self::CorruptBlock { .. } => ActionKind::CorruptBlock,
+            Self::FlipBit { .. } => ActionKind::FlipBit,
+            Self::FailRead { .. } => ActionKind::FailRead,
+            Self::BlockReads { .. } => ActionKind::BlockReads,
+            Self::ResumeReads { .. } => ActionKind::ResumeReads,
             Self::SaveDisk { .. } => ActionKind::SaveDisk,
             Self::JumpClock { .. } => ActionKind::JumpClock,
             Self::TransferLeadership { .. } => ActionKind::TransferLeadership,
@@ -227,6 +257,10 @@ impl Action {
             | Self::FailFlush(replica)
             | Self::SetDiskFull { replica, .. }
             | Self::CorruptBlock { replica, .. }
+            | Self::FlipBit { replica, .. }
+            | Self::FailRead { replica, .. }
+            | Self::BlockReads(replica)
+            | Self::ResumeReads(replica)
             | Self::SaveDisk(replica)
             | Self::JumpClock { replica, .. }
             | Self::TransferLeadership { leader: replica, .. } => std::slice::from_ref(replica),

@@ -167,11 +167,11 @@ impl DiskModel {
         self.tracker.map_written_sectors().into_iter()
     }
 
-    /// Inverts the durable version of `sector`. This fault is outside the power-loss model.
-    pub fn corrupt_sector(&mut self, sector: u64) -> io::Result<()> {
+    /// Inverts `bits` of the durable version of `sector`. This fault is outside the power-loss model.
+    pub fn corrupt_sector(&mut self, sector: u64, bits: Range<u64>) -> io::Result<()> {
         let mut data = vec![0; self.unit.bytes() as usize];
         self.medium.read_at(sector * self.unit.bytes(), &mut data)?;
-        data.iter_mut().for_each(|byte| *byte = !*byte);
+        bits.for_each(|bit| data[bit as usize / 8] ^= 1 << (bit % 8));
         self.medium.write_at(sector * self.unit.bytes(), &data);
         Ok(())
     }

@@ -16,6 +16,7 @@ use flushline_random::Random;
 use serde::{Deserialize, Serialize};
 
 use crate::Latency;
+use crate::damage::{ReadTracker, SectorDamage};
 use crate::report::{describe_crash, describe_submission};
 use crate::ring::Delegation;
 
@@ -38,7 +39,8 @@ pub struct DriveConfig {
     pub seed: u64,
 }
 
-/// A power loss ends stalls, withholding, flush failures and a full disk; a process kill does not.
+/// A power loss ends stalls, blocked reads, withholding, flush failures and a full disk; a process
+/// kill does not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DriveFault {
     /// No flush or FUA write completes. Other commands do.
@@ -53,8 +55,17 @@ pub enum DriveFault {
     FailNextFlush,
     /// While true, writes fail with [`IoError::NoSpace`].
     SetFull(bool),
+    /// No read completes. Other commands do.
+    BlockReads,
+    ResumeReads,
     /// Inverts a sector that was durably written since the last power loss, or else sector 0.
     CorruptSector {
+        seed: u64,
+    },
+    /// Without `sector`, damages one that was read recently, or else one as `CorruptSector` does.
+    DamageSector {
+        damage: SectorDamage,
+        sector: Option<u64>,
         seed: u64,
     },
     /// Keeps the durable image for `RestoreSavedImage`.
@@ -76,6 +87,7 @@ pub struct DriveStatus {
 #[derive(Clone, Default, PartialEq)]
 struct ActiveFaults {
     is_stalled: bool,
+    blocks_reads: bool,
     /// Pending writes cannot decrease while nothing completes, so once met, this stays met.
     withholding_threshold: Option<u64>,
     fails_next_flush: bool,
@@ -84,7 +96,7 @@ struct ActiveFaults {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CommandKind {
-    Read,
+    Read { is_readable: bool },
     Write,
     Flush,
 }
@@ -104,6 +116,7 @@ pub struct Drive {
     saved_image: Image,
     is_powered: bool,
     faults: ActiveFaults,
+    read_tracker: ReadTracker,
     transfers: Schedule,
     flushes: Schedule,
     events: VecDeque<DiskEvent>,
@@ -121,6 +134,7 @@ impl Drive {
             model: DiskModel::new(image, config.atomic_unit),
             is_powered: true,
             faults: ActiveFaults::default(),
+            read_tracker: ReadTracker::default(),
             transfers: Schedule::new(),
             flushes: Schedule::new(),
             events: VecDeque::new(),
@@ -155,6 +169,9 @@ impl Drive {
             let command = self.transfers.remove(&key).or_else(|| self.flushes.remove(&key));
             let (io_id, kind) = command.expect("the next command is in a schedule");
             let error = match kind {
+                CommandKind::Read { is_readable: false } => {
+                    Some(IoError::Failed("injected read error".into()))
+                }
                 CommandKind::Write if self.faults.is_full => Some(IoError::NoSpace),
                 CommandKind::Flush if std::mem::take(&mut self.faults.fails_next_flush) => {
                     Some(IoError::Failed("injected flush failure".into()))
@@ -189,10 +206,14 @@ impl Drive {
             DriveFault::FailNextFlush => self.faults.fails_next_flush = true,
             DriveFault::SetFull(is_full) => self.faults.is_full = is_full,
             DriveFault::CorruptSector { seed } => {
-                let sector = self.sample_durable_sector(seed).unwrap_or(0);
-                self.model.corrupt_sector(sector)?;
-                self.events.push_back(DiskEvent::Corrupted { sector });
+                self.damage_sector(SectorDamage::Inverted, None, seed)?
             }
+            DriveFault::DamageSector { damage, sector, seed } => {
+                let recent_sector = self.read_tracker.sample_recent_sector(&mut Random::new(seed));
+                self.damage_sector(damage, sector.or(recent_sector), seed)?
+            }
+            DriveFault::BlockReads => self.faults.blocks_reads = true,
+            DriveFault::ResumeReads => self.faults.blocks_reads = false,
             DriveFault::SaveImage => self.saved_image = self.model.durable_image().clone(),
             DriveFault::RestoreSavedImage => self.replace_image(self.saved_image.clone()),
             DriveFault::Erase => self.replace_image(Image::new(self.saved_image.capacity_bytes())),
@@ -297,9 +318,17 @@ impl Drive {
         }
         let id = self.model.submit(request.command.clone())?;
         self.events.extend(describe_submission(self.config.atomic_unit, id, &request.command));
+        let unit_bytes = self.config.atomic_unit.bytes();
+        let to_sectors = |offset, length| offset / unit_bytes..(offset + length) / unit_bytes;
         let (kind, waits_for_medium) = match request.command {
-            IoCommand::Read { .. } => (CommandKind::Read, false),
-            IoCommand::Write { fua, .. } => (CommandKind::Write, fua),
+            IoCommand::Read { offset, length } => {
+                let is_readable = self.read_tracker.record_read(to_sectors(offset, length.into()));
+                (CommandKind::Read { is_readable }, false)
+            }
+            IoCommand::Write { offset, ref data, fua } => {
+                self.read_tracker.record_write(to_sectors(offset, data.len() as u64));
+                (CommandKind::Write, fua)
+            }
             IoCommand::Flush => (CommandKind::Flush, true),
         };
         let (schedule, latency) = if waits_for_medium {
@@ -316,7 +345,11 @@ impl Drive {
             return None;
         }
         let next_flush = self.flushes.keys().next().filter(|_| !self.faults.is_stalled);
-        self.transfers.keys().next().into_iter().chain(next_flush).min().copied()
+        let mut transfers = self.transfers.iter();
+        let is_blocked =
+            |kind| self.faults.blocks_reads && matches!(kind, CommandKind::Read { .. });
+        let next_transfer = transfers.find(|(_, (_, kind))| !is_blocked(*kind)).map(|(key, _)| key);
+        next_transfer.into_iter().chain(next_flush).min().copied()
     }
 
     fn end_command(
@@ -325,7 +358,7 @@ impl Drive {
         kind: CommandKind,
         error: Option<IoError>,
     ) -> Result<bytes::Bytes, IoError> {
-        if kind != CommandKind::Read {
+        if !matches!(kind, CommandKind::Read { .. }) {
             self.events.push_back(DiskEvent::Completed { id: id.0, is_success: error.is_none() });
         }
         let Some(error) = error else { return self.model.complete(id) };
@@ -337,7 +370,28 @@ impl Drive {
         self.fence_process();
         self.power_on_image = image.clone();
         self.model.replace_image(image);
+        self.read_tracker = ReadTracker::default();
         self.events.push_back(DiskEvent::Replaced);
+    }
+
+    fn damage_sector(
+        &mut self,
+        damage: SectorDamage,
+        sector: Option<u64>,
+        seed: u64,
+    ) -> io::Result<()> {
+        let sector = sector.or_else(|| self.sample_durable_sector(seed)).unwrap_or(0);
+        let bit_count = 8 * self.config.atomic_unit.bytes();
+        let bits = match damage {
+            SectorDamage::Inverted => 0..bit_count,
+            SectorDamage::FlippedBit => seed % bit_count..seed % bit_count + 1,
+            SectorDamage::Unreadable => {
+                self.read_tracker.unreadable_sectors.insert(sector);
+                0..0
+            }
+        };
+        self.events.push_back(DiskEvent::Corrupted { sector });
+        self.model.corrupt_sector(sector, bits)
     }
 
     fn sample_durable_sector(&self, seed: u64) -> Option<u64> {

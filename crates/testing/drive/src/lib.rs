@@ -5,6 +5,7 @@
 //! [`DiskLink`], which leads either to that host or to a real file.
 
 mod channel;
+mod damage;
 mod drive;
 mod fast_path;
 mod host;
@@ -15,6 +16,7 @@ mod report;
 mod ring;
 mod session;
 
+pub use damage::SectorDamage;
 pub use drive::{Drive, DriveConfig, DriveFault, DriveStatus};
 pub use host::{DriveHost, HostConfig};
 pub use latency::Latency;

@@ -10,10 +10,11 @@ use flushline_protocol::{
     AdminReply, AdminRequest, Lsn, MAX_SCAN_RECORDS, NamespaceRecord, RecordKey, ReplicaStatus,
     ShardId,
 };
-use flushline_transport::{BlockingConnection, CallError, CloseReason, Connector, Topology};
+use flushline_transport::{BlockingConnection, CallError, Connector, Topology};
 use rayon::prelude::*;
 
 use crate::fsck::{RecordSource, Report, check_records};
+use crate::verification::{is_rejection, verify_replicas};
 
 /// A stopped server accepts connections but never answers.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -34,12 +35,24 @@ pub enum ClusterError {
     Io(#[from] std::io::Error),
 }
 
-/// Checks the cluster, and repeats a check that a change or a failover disturbed until `timeout`.
+/// Verifies every replica and then checks the namespace. It repeats a check that a change or a
+/// failover disturbed until `timeout`.
 pub fn check_cluster(
     topology: &Topology,
     connector: &Connector,
     timeout: Duration,
 ) -> Result<Report, ClusterError> {
+    let members =
+        (0..topology.shard_count()).flat_map(|shard| topology.list_members(ShardId(shard)));
+    let connections = members.filter_map(|member| {
+        let connection = BlockingConnection::new(topology.get_address(member)?, connector);
+        Some(connection.map(|connection| (member, connection)))
+    });
+    let replicas = verify_replicas(connections.collect::<Result<_, _>>()?, timeout);
+    let report = Report { replicas, ..Report::default() };
+    if report.has_unrepaired_replica() {
+        return Ok(report);
+    }
     let start = Instant::now();
     loop {
         let shards = (0..topology.shard_count()).into_par_iter().map(ShardId);
@@ -48,7 +61,7 @@ pub fn check_cluster(
         match leaders.and_then(|leaders| check_records(&Leaders(leaders))) {
             Err(ClusterError::Call(error)) if is_rejection(&error) => return Err(error.into()),
             Err(_) if start.elapsed() < timeout => std::thread::sleep(RETRY_DELAY),
-            result => return result,
+            result => return Ok(Report { replicas: report.replicas, ..result? }),
         }
     }
 }
@@ -59,10 +72,6 @@ struct Leader {
     shard: ShardId,
     connection: Mutex<BlockingConnection>,
     initial_status: Box<ReplicaStatus>,
-}
-
-fn is_rejection(error: &CallError) -> bool {
-    matches!(error, CallError::Closed { reason: CloseReason::Rejected(_), .. })
 }
 
 /// Asks every replica, because a deposed leader may not know that it is.

@@ -1,6 +1,9 @@
+use std::collections::BTreeMap;
 use std::fmt;
 
-use flushline_protocol::{FileKind, InodeId, Name, ShardId};
+use flushline_protocol::{FileKind, InodeId, Name, ReplicaId, ShardId};
+
+use crate::verification::{VerificationError, Verifications, VerifiedReplica};
 
 /// A report lists at most this many problems.
 pub const MAX_PROBLEMS: usize = 100;
@@ -14,6 +17,7 @@ pub struct Report {
     pub problems: Vec<Problem>,
     /// Whether more problems exist.
     pub is_truncated: bool,
+    pub replicas: Verifications,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -53,13 +57,57 @@ fn format_pointer(parent: Option<InodeId>) -> String {
 }
 
 impl Report {
+    /// Whether no damage was found, or all of it is repaired.
     pub fn is_clean(&self) -> bool {
         self.problems.is_empty()
+            && !self.has_unrepaired_replica()
+            && self.list_differing_replicas().is_empty()
+    }
+
+    pub fn is_every_replica_verified(&self) -> bool {
+        self.replicas.values().all(Result::is_ok)
+    }
+
+    /// The namespace is then not checked, because its scan could wait for the repair.
+    pub(super) fn has_unrepaired_replica(&self) -> bool {
+        self.replicas.values().any(|result| matches!(result, Err(VerificationError::Damaged(_))))
+    }
+
+    /// Returns pairs of replicas of one shard that have different records at the same position.
+    fn list_differing_replicas(&self) -> Vec<(ReplicaId, ReplicaId)> {
+        let mut first_by_position = BTreeMap::new();
+        let pairs = self.replicas.iter().filter_map(|(&replica, result)| {
+            let state = result.as_ref().ok()?.state;
+            let (first, digest) = *first_by_position
+                .entry((replica.shard, state.applied))
+                .or_insert((replica, state.digest));
+            (digest != state.digest).then_some((first, replica))
+        });
+        pairs.collect()
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (replica, result) in &self.replicas {
+            match result {
+                Ok(VerifiedReplica { repaired_count: 0, .. }) => {}
+                Ok(VerifiedReplica { repaired_count, .. }) => writeln!(
+                    formatter,
+                    "{replica} has repaired {repaired_count} key ranges or structures"
+                )?,
+                Err(error) => writeln!(formatter, "{replica} {error}")?,
+            }
+        }
+        for (first, second) in self.list_differing_replicas() {
+            writeln!(
+                formatter,
+                "{first} and {second} have different records at the same position"
+            )?;
+        }
+        if self.has_unrepaired_replica() {
+            return writeln!(formatter, "damaged: the namespace was not checked");
+        }
         for Problem { inode, defect } in &self.problems {
             writeln!(formatter, "inode {inode} (shard {}) {defect}", inode.shard())?;
         }
@@ -67,7 +115,11 @@ impl fmt::Display for Report {
             writeln!(formatter, "only the first {MAX_PROBLEMS} problems are listed")?;
         }
         let Self { directory_count, file_count, entry_count, .. } = self;
-        let verdict = if self.is_clean() { "clean" } else { "damaged" };
+        let verdict = match (self.is_clean(), self.is_every_replica_verified()) {
+            (false, _) => "damaged",
+            (true, false) => "inconclusive",
+            (true, true) => "clean",
+        };
         writeln!(
             formatter,
             "{verdict}: {directory_count} directories, {file_count} files, {entry_count} entries"

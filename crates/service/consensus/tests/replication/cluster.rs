@@ -342,6 +342,9 @@ impl Cluster {
                 replica.fatal_error = Some(error);
                 self.kill_process(index);
             }
+            NodeOutput::RecordsDiffer(lsn) => {
+                assert!(self.oracle.allows_divergence, "safety: the replicas differ at {lsn}")
+            }
             NodeOutput::BlockLoaded(_) | NodeOutput::FormattingForSpace => {}
         }
     }

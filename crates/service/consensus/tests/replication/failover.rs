@@ -155,6 +155,7 @@ fn read_round_asks_one_follower_and_falls_back_to_the_other() {
             cluster.submit_read(0);
             cluster.run_for(millis(1));
         }
+        cluster.network.sent_counts.remove("integrity");
         assert!(cluster.network.sent_counts.values().sum::<u64>() <= 2100);
 
         cluster.power_off(failed_follower);

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod failover;
+mod integrity;
 mod malformed_input;
 mod oracle;
 mod random_faults;

@@ -1,4 +1,5 @@
-//! The test workload and the safety checks. Proposal `n` has the label `n` and overwrites one key.
+//! The test workload and the safety checks. Proposal `n` has the label `n` and writes one key
+//! and deletes another.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,7 @@ pub type Records = BTreeMap<Vec<u8>, Vec<u8>>;
 pub fn build_batch(number: u64) -> WriteBatchBuilder {
     let mut builder = WriteBatchBuilder::default();
     builder.put(format!("key{}", number % 500).as_bytes(), &number.to_le_bytes().repeat(8));
+    builder.delete(format!("key{}", (7 * number + 250) % 500).as_bytes());
     builder
 }
 
@@ -19,6 +21,7 @@ pub struct Oracle {
     /// The expected content of a store that has applied all of `entries`.
     pub records: Records,
     entries: Vec<(LogPosition, Bytes)>,
+    pub allows_divergence: bool,
     pub serving_terms: BTreeMap<Term, usize>,
 }
 
@@ -38,7 +41,10 @@ impl Oracle {
         assert_eq!(position.lsn.0, self.applied_lsn().0 + 1, "safety: an entry was skipped");
         if let Ok(number) = label.clone().try_get_u64_le() {
             for (key, value) in build_batch(number).finish().iter() {
-                self.records.insert(key.to_vec(), value.unwrap().to_vec());
+                match value {
+                    Some(value) => self.records.insert(key.to_vec(), value.to_vec()),
+                    None => self.records.remove(key),
+                };
             }
         }
         self.entries.push((position, label));

@@ -3,6 +3,7 @@
 use std::panic::catch_unwind;
 use std::time::Duration;
 
+use flushline_drive::SectorDamage::{FlippedBit, Inverted, Unreadable};
 use flushline_drive::{DriveFault, Latency};
 use flushline_faults::CrashPoint;
 use flushline_protocol::{Lsn, ReplicaIndex, Role};
@@ -70,9 +71,13 @@ impl FaultInjector {
         {
             return;
         }
-        let (fault, repaired_lsn) = match cluster.random.sample_below(7) {
-            0 => (DriveFault::CorruptSector { seed: cluster.random.next_u64() }, Lsn(u64::MAX)),
-            1..=3 => (DriveFault::Erase, cluster.oracle.applied_lsn()),
+        let (fault, repaired_lsn) = match cluster.random.sample_below(9) {
+            kind @ 0..3 => {
+                let damage = [Inverted, FlippedBit, Unreadable][kind as usize];
+                let seed = cluster.random.next_u64();
+                (DriveFault::DamageSector { damage, sector: None, seed }, Lsn(u64::MAX))
+            }
+            3..6 => (DriveFault::Erase, cluster.oracle.applied_lsn()),
             _ => (DriveFault::RestoreSavedImage, cluster.oracle.applied_lsn()),
         };
         self.damaged.push((index, repaired_lsn));

@@ -1,7 +1,7 @@
 //! The restart rule, and the rebuilding of old, empty and corrupt disks.
 
 use flushline_consensus::NodeError;
-use flushline_drive::{DriveFault, Latency};
+use flushline_drive::{DriveFault, Latency, SectorDamage};
 use flushline_faults::CrashPoint;
 use flushline_protocol::{ReplicaIndex, Role};
 use flushline_store::StoreError;
@@ -195,17 +195,18 @@ fn corrupt_disk(cluster: &mut Cluster, index: usize) {
 }
 
 #[test]
-fn corrupt_leader_rebuilds_itself_while_running() {
+fn corrupt_leader_repairs_itself_while_running() {
     let mut cluster = Cluster::start_serving(6, 3);
     corrupt_disk(&mut cluster, 0);
     cluster.check_convergence();
-    assert!(cluster.get_sent_count("snapshot-chunk") > 0);
+    assert!(cluster.get_node(0).get_status().integrity.repaired_count > 0);
 }
 
 #[test]
 fn corrupt_disk_is_not_formatted_while_a_peer_is_missing() {
     let mut cluster = Cluster::start_serving(7, 3);
-    corrupt_disk(&mut cluster, 1);
+    let damage = SectorDamage::FlippedBit;
+    cluster.apply_disk_fault(1, DriveFault::DamageSector { damage, sector: Some(0), seed: 1 });
     cluster.power_off(2);
     cluster.kill_process(1);
     cluster.start_replica(1);
@@ -214,26 +215,6 @@ fn corrupt_disk_is_not_formatted_while_a_peer_is_missing() {
     assert_eq!(cluster.get_node(1).get_status().awaited_replicas, [ReplicaIndex(2)]);
     cluster.start_all();
     cluster.check_convergence();
-}
-
-#[test]
-fn override_does_not_apply_to_a_corruption_after_the_join() {
-    let mut cluster = Cluster::start_serving(7, 3);
-    cluster.power_off(2);
-    (0..2).for_each(|index| restart_with_override(&mut cluster, index));
-    let leader = cluster.wait_for_leader();
-    corrupt_disk(&mut cluster, leader);
-    cluster.wait_until("a scan detects the corruption", |cluster| {
-        let node = cluster.get_node(leader);
-        if node.is_store_open() {
-            // A cache miss starts the block read.
-            let _ = node.store_mut().scan(&[], None, |_, _| std::ops::ControlFlow::Continue(()));
-        }
-        !node.is_store_open()
-    });
-    cluster.run_for(millis(3000));
-    assert!(!cluster.get_node(leader).is_store_open());
-    assert_eq!(cluster.get_node(leader).get_status().awaited_replicas, [ReplicaIndex(2)]);
 }
 
 #[test]

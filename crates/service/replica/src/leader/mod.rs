@@ -227,6 +227,12 @@ impl Leader {
                 self.as_participant(host).resolve_transaction(*id, decision.as_ref())
             }
         };
+        let result = match result {
+            Err(Stop::Malformed) => {
+                host.node.report_malformed_record().map_err(Stop::from).and(result)
+            }
+            _ => result,
+        };
         if !matches!(result, Err(Stop::Wait(LockRelease(_) | Block(_) | LogSpace))) {
             self.scheduler.leave_lock_queues(host, task_id);
         }
@@ -234,8 +240,12 @@ impl Leader {
             Ok(()) => self.finish_task(host, task_id, &task),
             Err(Stop::Wait(wait)) => self.scheduler.park(task_id, task, wait),
             Err(Stop::Malformed) => {
-                tracing::error!(shard = %host.config.shard, "dropped a task that read a malformed record");
+                tracing::error!(shard = %host.config.shard, "a task read a malformed record that no peer can repair");
                 self.finish_task(host, task_id, &task);
+                interrupt_task(&mut host.gate, &task);
+                if !self.is_loaded {
+                    host.gate.report_fatal_error(host.node.store().describe_damage().into());
+                }
             }
         }
     }

@@ -311,10 +311,13 @@ impl Participant<'_> {
     pub fn load_transactions(&mut self, cursor: &mut Key) -> TaskResult {
         let mut result = Ok(());
         self.host.node.store_mut().scan(&cursor.clone(), None, |key, value| {
-            *cursor = Key::from(key).into_successor();
             let task_id = self.scheduler.allocate_id();
             result = self.transactions.load_record(key, value, task_id, self.host.now);
-            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            if result.is_err() {
+                return ControlFlow::Break(());
+            }
+            *cursor = Key::from(key).into_successor();
+            ControlFlow::Continue(())
         })?;
         result?;
         if Mutant::PrepareLostAtTruncation.is_active() {

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use flushline_namespace::key::Key;
-use flushline_namespace::value::{MalformedRecord, decode_entry};
+use flushline_namespace::value::{MalformedRecord, decode_entry, decode_record};
 use flushline_namespace::{Execution, View, execute_call};
 use flushline_protocol::{
     Call, ClientId, DirectoryEntry, Fact, InodeId, Lock, LockMode, Lsn, Name, Object, RequestId,
@@ -76,6 +76,8 @@ impl ExecutedState {
             .filter_map(|lock| Some((lock.object.clone(), Key::for_object(&lock.object)?)));
         keys.map(|(object, key)| {
             let value = self.overlay.get(host.node.store_mut(), &key)?;
+            // Only this shard can repair the record if it is malformed.
+            value.map(|value| decode_record(&key, value)).transpose()?;
             Ok(Fact { object, value: value.map(Bytes::copy_from_slice) })
         })
         .collect()

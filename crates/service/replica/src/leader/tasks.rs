@@ -72,7 +72,8 @@ pub enum Wait {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
     Wait(Wait),
-    /// The task is dropped: a record from a peer or the disk has a valid checksum but no meaning.
+    /// The last record that the task read has a valid checksum but no meaning. The task runs again
+    /// after a repair of that record, and is interrupted if it is still malformed then.
     Malformed,
 }
 

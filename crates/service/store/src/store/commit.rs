@@ -111,17 +111,20 @@ impl Store {
         let is_idle = self.committer.commit.is_none();
         let Some(crash_points) = self.committer.request.take_if(|_| is_idle) else { return Ok(()) };
         let checkpoint = self.tree.checkpoint;
-        let log_start = self.log_writer.prepare_start(
-            &self.log,
-            checkpoint.lsn,
-            self.config.retained_log_bytes,
-        );
+        let retained_bytes = self.compute_retained_log_bytes();
+        let log_start = self.log_writer.prepare_start(&self.log, checkpoint.lsn, retained_bytes);
         let covered_count =
             self.configurations.partition_point(|applied| applied.position.lsn <= checkpoint.lsn);
         let configuration = self.configurations[..covered_count].last().cloned();
         self.configurations.drain(..covered_count.saturating_sub(1));
-        let manifest =
-            Manifest { log_start, checkpoint, runs: self.tree.runs.clone(), configuration };
+        let manifest = Manifest {
+            log_start,
+            checkpoint,
+            runs: self.tree.runs.clone(),
+            configuration,
+            dropped_blocks: self.tree.dropped_blocks.clone(),
+            delete_count: self.tree.delete_count,
+        };
         let (extent, data) = manifest.encode(&mut self.volume.allocator)?;
         let superblock = Superblock { manifest: Some(extent.clone()), ..self.committer.superblock };
         let id = self.volume.io.submit_write(extent.offset, data, Purpose::ExtentWrite(extent));
@@ -156,6 +159,9 @@ impl Store {
         self.log_writer.commit_start(log_start);
         (self.committer.superblock, self.committer.manifest) = (commit.superblock, commit.manifest);
         self.measure_space();
-        self.volume.cache.retain_extents(&self.volume.allocator.collect_used_ids());
+        self.count_replaced_structures();
+        let extent_ids = self.volume.allocator.collect_used_ids();
+        self.volume.cache.retain_extents(&extent_ids);
+        self.tree.dropped_blocks.retain(|id| extent_ids.contains(&id.extent_id));
     }
 }

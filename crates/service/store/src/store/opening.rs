@@ -44,6 +44,7 @@ impl Store {
             None => assert!(!matches!(self.phase, Phase::Reading(_)), "recovery is still reading"),
         }
         self.phase = Phase::Draining { nonce };
+        self.volume.io.abandon_reads();
         self.format_if_idle();
     }
 
@@ -114,6 +115,9 @@ impl Store {
         );
         self.log = log;
         self.tree = Tree::new(manifest.runs.clone(), manifest.checkpoint);
+        self.tree.delete_count = manifest.delete_count;
+        self.tree.dropped_blocks = manifest.dropped_blocks.clone();
+        self.volume.cache.bad_blocks = manifest.dropped_blocks.clone();
         self.memtable_offset = self.log_writer.find_replay_offset(manifest.checkpoint.lsn);
         self.unapplied_offset = self.memtable_offset;
         self.compactor = Compactor::default();
@@ -121,6 +125,8 @@ impl Store {
         self.committer = Committer::new(superblock, manifest);
         self.measure_space();
         self.install = None;
+        self.cancel_repairs();
+        (self.scrubber, self.digest_job) = Default::default();
         if !self.log_writer.has_space() {
             let required_bytes = FRAME_OVERHEAD_BYTES as u64;
             self.volume.io.report_error(StoreError::NoSpace { required_bytes });

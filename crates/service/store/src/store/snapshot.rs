@@ -4,10 +4,11 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flushline_protocol::LogPosition;
+use flushline_protocol::{KeyRange, LogPosition};
 
 use super::Store;
 use crate::block::{BlockBuilder, BlockCursor};
+use crate::cache::BlockSet;
 use crate::compaction::Compactor;
 use crate::encoding::{append_checksum, verify_checksum};
 use crate::log::Log;
@@ -16,7 +17,7 @@ use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
 use crate::table::{Run, TableBuilder};
 use crate::tree::Tree;
 use crate::volume::Volume;
-use crate::{CacheMiss, MalformedData, StoreError};
+use crate::{CacheMiss, MalformedData, ReadToken, StoreError};
 
 /// The tree at one position, and a cursor in it. Its tables stay allocated until it is dropped.
 pub struct Snapshot {
@@ -24,8 +25,12 @@ pub struct Snapshot {
     _pin: Arc<()>,
     memtables: Vec<Arc<Memtable>>,
     runs: Vec<Arc<Run>>,
+    dropped_blocks: BlockSet,
     incarnation: u64,
-    next_key: Vec<u8>,
+    /// The keys that are not visited yet.
+    keys: KeyRange,
+    /// An error if `keys` had records that are known to be wrong.
+    readability: Result<(), CacheMiss>,
     chunk: BlockBuilder,
     chunk_count: u64,
 }
@@ -72,45 +77,64 @@ impl Store {
         if !self.tree.memtable.is_empty() {
             self.rotate_memtable();
         }
+        self.create_range_snapshot(KeyRange::default())
+    }
+
+    /// Like `create_snapshot` for the records in `keys`. It copies those of the memtable, and so
+    /// causes no checkpoint.
+    pub fn create_range_snapshot(&mut self, keys: KeyRange) -> Snapshot {
+        self.assert_open();
+        let newest = Arc::new(self.tree.memtable.copy_range(&keys));
         Snapshot {
             position: self.applied_position(),
             _pin: self.tree.snapshot_pin.clone(),
-            memtables: self.tree.immutable_memtables.iter().cloned().collect(),
+            memtables: [newest].into_iter().chain(self.tree.immutable_memtables.clone()).collect(),
             runs: self.tree.runs.clone(),
+            dropped_blocks: self.tree.dropped_blocks.clone(),
             incarnation: self.committer.superblock.incarnation,
-            next_key: Vec::new(),
+            readability: self.repairs.check_readable(|wrong| wrong.overlaps(&keys)),
+            keys,
             chunk: BlockBuilder::default(),
             chunk_count: 0,
         }
     }
 
-    /// Returns the next chunk, of about `max_bytes` or fewer.
+    /// Visits the next records of `snapshot`, about `max_bytes` or fewer, and returns `Continue`
+    /// after the last. Each record is visited once, also if a call ends with a cache miss. After
+    /// [`ReadToken::REPAIR`] the snapshot is useless: it is damaged, or precedes a format.
+    pub fn visit_snapshot(
+        &mut self,
+        snapshot: &mut Snapshot,
+        max_bytes: usize,
+        visit: impl FnMut(&[u8], &[u8]),
+    ) -> Result<ControlFlow<()>, CacheMiss> {
+        self.assert_open();
+        snapshot.readability?;
+        if snapshot.incarnation != self.committer.superblock.incarnation {
+            return Err(CacheMiss(ReadToken::REPAIR));
+        }
+        let merge = Merge {
+            memtables: snapshot.memtables.iter().map(Arc::as_ref).collect(),
+            runs: &snapshot.runs,
+            skipped_blocks: &snapshot.dropped_blocks,
+            read_ahead_count: SEQUENTIAL_READ_AHEAD_COUNT,
+        };
+        merge.visit_page(&mut self.volume, &mut snapshot.keys, max_bytes, visit)
+    }
+
+    /// Returns the next chunk, of about `max_bytes` or fewer. Fails as `visit_snapshot` does.
     pub fn read_snapshot_chunk(
         &mut self,
         snapshot: &mut Snapshot,
         max_bytes: usize,
     ) -> Result<SnapshotChunk, CacheMiss> {
-        self.assert_open();
-        let incarnation = self.committer.superblock.incarnation;
-        assert_eq!(snapshot.incarnation, incarnation, "the snapshot precedes a format");
-        let merge = Merge {
-            memtables: snapshot.memtables.iter().map(Arc::as_ref).collect(),
-            runs: &snapshot.runs,
-            read_ahead_count: SEQUENTIAL_READ_AHEAD_COUNT,
-        };
-        // Tombstones count toward the limit, which bounds the work of one call.
-        let (chunk, mut tombstone_count) = (&mut snapshot.chunk, 0);
-        let flow =
-            merge.visit_records(&mut self.volume, &mut snapshot.next_key, |key, value| {
-                match value {
-                    Some(_) => chunk.add_record(key, value),
-                    None => tombstone_count += 1,
-                }
-                let is_full = chunk.size_bytes() + tombstone_count >= max_bytes;
-                if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-            })?;
-        let mut data = Vec::new();
-        chunk.finish_into(&mut data);
+        let mut chunk = std::mem::take(&mut snapshot.chunk);
+        let free_bytes = max_bytes.saturating_sub(chunk.size_bytes());
+        let result = self
+            .visit_snapshot(snapshot, free_bytes, |key, value| chunk.add_record(key, Some(value)));
+        snapshot.chunk = chunk;
+        let (flow, mut data) = (result?, Vec::new());
+        snapshot.chunk.finish_into(&mut data);
         append_checksum(&mut data, 0, snapshot.chunk_count);
         snapshot.chunk_count += 1;
         Ok(SnapshotChunk { data: data.into(), is_last: flow.is_continue() })
@@ -190,6 +214,7 @@ impl Store {
         install.write_table(&mut self.volume);
         self.tree = Tree::new(vec![Arc::new(install.run)], position);
         self.compactor = Compactor::default();
+        self.cancel_repairs();
         self.log = Log::new(position, self.log.hard_state());
         self.log_writer.reset_to(position);
         self.memtable_offset = self.log_writer.queued_end_offset();

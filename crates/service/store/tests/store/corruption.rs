@@ -4,14 +4,7 @@ use flushline_disk::Image;
 use flushline_protocol::{ClusterId, ReplicaIndex, ShardId};
 use flushline_store::{BlockingStore, DiskIdentity, ForeignContent, Store, StoreError};
 
-use crate::fixture::{build_config, list_keys, load_store, put_record};
-
-fn edit_sector(image: &mut Image, sector: u64, edit: impl FnOnce(&mut [u8; 512])) {
-    let mut data = [0; 512];
-    image.read_at(sector * 512, &mut data).unwrap();
-    edit(&mut data);
-    image.write_at(sector * 512, &data);
-}
+use crate::fixture::{build_config, edit_sector, list_keys, load_store, put_record};
 
 /// Returns a disk with the keys `0..300`, of which the last 200 went through the log.
 fn build_used_image() -> Image {

@@ -33,9 +33,24 @@ pub fn get_next_position(store: &Store) -> LogPosition {
 pub fn put_record(store: &mut Store, key: u64) {
     let mut batch = WriteBatchBuilder::default();
     batch.put(&key.to_be_bytes(), &VALUE);
+    apply_batch(store, batch);
+}
+
+pub fn apply_batch(store: &mut Store, batch: WriteBatchBuilder) {
     let (position, batch) = (get_next_position(store), batch.finish());
     store.append(LogEntry { position, payload: batch.as_bytes().clone() });
     store.apply(position, &batch);
+}
+
+pub fn edit_sector(image: &mut Image, sector: u64, edit: impl FnOnce(&mut [u8; 512])) {
+    let mut data = [0; 512];
+    image.read_at(sector * 512, &mut data).unwrap();
+    edit(&mut data);
+    image.write_at(sector * 512, &data);
+}
+
+pub fn flip_bit(image: &mut Image, offset: u64) {
+    edit_sector(image, offset / 512, |data| data[offset as usize % 512] ^= 4);
 }
 
 pub fn list_keys(

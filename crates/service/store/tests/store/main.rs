@@ -5,4 +5,6 @@ mod fixture;
 mod limits;
 mod lookups;
 mod model;
+mod repair;
 mod simulation;
+mod tombstones;

@@ -129,6 +129,7 @@ impl FaultConfig {
             kind,
             Pause {}
                 | FlushStall {}
+                | BlockedRead {}
                 | Partition(_)
                 | LossyNetwork(_)
                 | DegradeNetwork(_)
@@ -147,7 +148,8 @@ impl FaultConfig {
             ("killed_clients", self.killed_clients.is_some() && is_sequence, other_kind),
             (
                 "flush_stall_s",
-                self.flush_stall_s.is_some() && (is_sequence || is_instant),
+                self.flush_stall_s.is_some()
+                    && (is_sequence || is_instant || matches!(kind, BitFlip {} | ReadError {})),
                 other_kind,
             ),
             (

@@ -62,6 +62,18 @@ pub enum Fault {
     DiskFull {},
     /// Damage one random sector that has been written
     CorruptBlock {},
+    /// Invert one bit, preferably of a sector that was read recently
+    #[command(visible_alias = "flip-bit")]
+    #[serde(alias = "flip-bit")]
+    BitFlip {},
+    /// Fail the reads of one such sector until it is written again
+    #[command(visible_alias = "fail-read")]
+    #[serde(alias = "fail-read")]
+    ReadError {},
+    /// Accept reads but complete none
+    #[command(visible_alias = "block-reads")]
+    #[serde(alias = "block-reads")]
+    BlockedRead {},
     /// Lose all messages between the targets, as one group, and the other servers
     Partition(Links),
     /// Lose, duplicate and delay the targets' messages; by default 5% are lost
@@ -148,6 +160,8 @@ pub enum Repair {
     Thaw,
     /// End `flush-stall`
     ResumeFlush,
+    /// End `blocked-read`
+    ResumeReads,
     /// End `disk-full`
     FreeDisk,
     /// End every network fault that names one of these replicas
@@ -176,6 +190,10 @@ pub struct FaultScope<'a> {
 }
 
 impl FaultScope<'_> {
+    fn derive_seed(self, replica: ReplicaId) -> u64 {
+        flushline_random::derive_seed(self.seed, replica.index.0.into())
+    }
+
     fn map_targets(self, build_action: impl Fn(ReplicaId) -> Action) -> Vec<Action> {
         self.targets.iter().copied().map(build_action).collect()
     }
@@ -210,6 +228,15 @@ impl Fault {
             Self::CorruptBlock {} => {
                 scope.map_targets(|replica| Action::CorruptBlock { replica, seed: scope.seed })
             }
+            Self::BitFlip {} => scope.map_targets(|replica| Action::FlipBit {
+                replica,
+                seed: scope.derive_seed(replica),
+            }),
+            Self::ReadError {} => scope.map_targets(|replica| Action::FailRead {
+                replica,
+                seed: scope.derive_seed(replica),
+            }),
+            Self::BlockedRead {} => scope.map_targets(Action::BlockReads),
             Self::JumpClock { milliseconds } => {
                 let forward = Duration::from_millis(milliseconds.into());
                 scope.map_targets(|replica| Action::JumpClock { replica, forward })
@@ -318,6 +345,7 @@ impl FaultCommand {
             Self::End(Repair::Resume) => scope.map_targets(Action::Resume),
             Self::End(Repair::Thaw) => scope.map_targets(Action::Thaw),
             Self::End(Repair::ResumeFlush) => scope.map_targets(Action::ResumeFlush),
+            Self::End(Repair::ResumeReads) => scope.map_targets(Action::ResumeReads),
             Self::End(Repair::FreeDisk) => {
                 scope.map_targets(|replica| Action::SetDiskFull { replica, is_full: false })
             }

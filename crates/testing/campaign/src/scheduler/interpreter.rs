@@ -33,7 +33,7 @@ impl Context {
             match action {
                 Action::FailFlush(_) => monitor.has_pending_flush_failure = true,
                 Action::SetDiskFull { .. } => monitor.has_io_fault = true,
-                Action::CorruptBlock { .. } => monitor.is_corrupted = true,
+                _ if action.damages_sector() => monitor.is_corrupted = true,
                 Action::PowerOff { .. } | Action::Kill(_) => monitor.is_held_down = true,
                 Action::PowerOn { .. } => {
                     (monitor.is_held_down, monitor.restart_time) = (false, None)

@@ -55,6 +55,7 @@ impl Planner<'_> {
     pub fn plan_fault(mut self) -> VecDeque<Step> {
         match self.fault.kind {
             Fault::PowerLoss(_) | Fault::CorruptBlock {} => self.plan_power_loss(),
+            Fault::BitFlip {} | Fault::ReadError {} => self.plan_latent_damage(),
             Fault::DeposedLeader { affects_clients } => {
                 self.plan_deposed_leader(affects_clients == Some(true));
             }
@@ -80,6 +81,17 @@ impl Planner<'_> {
             self.apply_action(Action::PowerOn { replica, disk, crash_points: Vec::new() });
             self.steps.push_back(Step::WaitForRecovery);
         }
+    }
+
+    /// The running process may find the damage. If not, the next one does, with an empty cache.
+    fn plan_latent_damage(&mut self) {
+        self.targets = select_expendable(&self.targets, self.monitor);
+        let (cluster, seed) = (self.cluster, self.random.next_u64());
+        let scope = FaultScope { cluster, targets: &self.targets, seed };
+        self.steps.push_back(Step::Apply(self.fault.kind.build_actions(scope)));
+        self.sleep_and_kill_clients(self.duration);
+        self.apply_to_targets(Action::Kill);
+        self.steps.push_back(Step::PowerOnStopped);
     }
 
     /// Starts the fault, and ends it after its duration.

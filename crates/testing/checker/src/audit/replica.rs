@@ -196,6 +196,7 @@ impl ReplicaAudit {
             | ServerEvent::LockWaitEnded { .. }
             | ServerEvent::MessagesFiltered { .. }
             | ServerEvent::ConfigurationAdopted(_)
+            | ServerEvent::RecordsDiffer { .. }
             | ServerEvent::ClockJumped => {}
         }
         emit(AuditEvent::Cluster(ClusterEvent::Server(event)));

@@ -48,7 +48,11 @@ impl Faults {
         match action {
             Action::SetNetworkRules(rules) => self.network_rules.clone_from(rules),
             Action::PowerOn { replica, .. } => _ = self.exited.remove(replica),
-            Action::FailFlush(_) | Action::SetDiskFull { .. } | Action::CorruptBlock { .. } => {
+            Action::FailFlush(_)
+            | Action::SetDiskFull { .. }
+            | Action::CorruptBlock { .. }
+            | Action::FlipBit { .. }
+            | Action::FailRead { .. } => {
                 self.damaged.extend(action.replicas());
             }
             _ => {}

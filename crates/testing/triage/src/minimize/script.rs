@@ -11,7 +11,8 @@ use std::sync::Arc;
 use flushline_campaign::ClusterConfig;
 use flushline_protocol::{ClientId, InodeId, Name, ReplicaId};
 
-const DAMAGING_WORDS: [&str; 3] = ["--empty-disk", "--old-disk", "corrupt-block"];
+const DAMAGING_WORDS: &[&str] =
+    &["--empty-disk", "--old-disk", "corrupt-block", "flip-bit", "fail-read"];
 
 pub(crate) type EntryKey = (InodeId, Name);
 

@@ -220,6 +220,10 @@ fn translate_action(action: &Action) -> Option<String> {
         | Action::ResumeFlush(_)
         | Action::FailFlush(_)
         | Action::SaveDisk(_)
+        | Action::FlipBit { .. }
+        | Action::FailRead { .. }
+        | Action::BlockReads(_)
+        | Action::ResumeReads(_)
         | Action::CorruptBlock { .. } => <&str>::from(action).into(),
         Action::SetNetworkRules(_)
         | Action::SkewClientClocks { .. }

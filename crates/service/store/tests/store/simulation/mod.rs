@@ -97,14 +97,24 @@ impl Simulation {
             for _ in 0..self.random.sample_below(3) {
                 self.complete_random_command();
             }
+            if self.random.sample_bool(0.02) {
+                self.store.handle_tick();
+            }
             if !self.is_recovering {
                 self.workload.run_step(&mut self.store, &mut self.oracle)?;
             }
             self.advance_store()?;
         }
         (self.fault_probability, self.is_flush_stalled) = (0.0, false);
-        while self.advance_store()? || self.store.has_pending_work() || !self.in_flight.is_empty() {
-            self.complete_random_command();
+        // A tick reads the blocks again whose reads have failed.
+        for _ in 0..2 {
+            self.store.handle_tick();
+            while self.advance_store()?
+                || self.store.has_pending_work()
+                || !self.in_flight.is_empty()
+            {
+                self.complete_random_command();
+            }
         }
         let is_flushed = self.store.flushed_state().version == self.store.log_version();
         if self.is_recovering || !is_flushed || self.workload.has_parked_reads() {

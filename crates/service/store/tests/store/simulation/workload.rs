@@ -160,7 +160,13 @@ impl Workload {
     fn advance_export(&mut self, store: &mut Store, oracle: &Oracle) -> Result<(), String> {
         let (snapshot, chunks) =
             self.export.get_or_insert_with(|| (store.create_snapshot(), Vec::new()));
-        let Ok(chunk) = store.read_snapshot_chunk(snapshot, CHUNK_BYTES) else { return Ok(()) };
+        let chunk = match store.read_snapshot_chunk(snapshot, CHUNK_BYTES) {
+            Ok(chunk) => chunk,
+            Err(CacheMiss(token)) => {
+                self.export.take_if(|_| token == ReadToken::REPAIR);
+                return Ok(());
+            }
+        };
         chunks.push(chunk.data);
         let Some((snapshot, chunks)) = self.export.take_if(|_| chunk.is_last) else {
             return Ok(());

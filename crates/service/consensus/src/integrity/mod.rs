@@ -1,0 +1,111 @@
+//! Finds damage to the stored data and repairs it from peers, in every role.
+//!
+//! None of this involves the log or the term: replicas exchange only applied, and so committed,
+//! state. `docs/integrity.md` describes the protocol.
+
+mod comparison;
+mod repair;
+mod scrub;
+mod verification;
+
+use flushline_protocol::{
+    ConsensusMessage, IntegrityMessage, IntegrityStatus, ReplicaIndex, Timestamp,
+};
+use flushline_store::TICK_INTERVAL;
+
+use self::comparison::Comparison;
+use self::repair::{RangeFetcher, RangeServer};
+pub use self::scrub::ScrubNumber;
+use self::scrub::ScrubSchedule;
+pub use self::verification::VerificationQuery;
+use self::verification::VerificationServer;
+use crate::NodeOutput;
+use crate::context::Context;
+
+#[derive(Default)]
+pub struct Integrity {
+    pub scrubs: ScrubSchedule,
+    comparison: Comparison,
+    range_fetcher: RangeFetcher,
+    range_server: RangeServer,
+    verification_server: VerificationServer,
+    tick_deadline: Timestamp,
+    /// If every replica has a failing disk, each must still lead for a while.
+    min_transfer_time: Timestamp,
+}
+
+impl Integrity {
+    /// Requires a store that is open and has data, as `advance` does.
+    pub fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: ReplicaIndex,
+        message: IntegrityMessage,
+    ) {
+        match message {
+            IntegrityMessage::RangeRequest(request) => {
+                self.range_server.handle_request(context, from, request)
+            }
+            IntegrityMessage::RangeContent(content) => {
+                self.range_fetcher.handle_content(context, from, content)
+            }
+            IntegrityMessage::RangeDigest(digest) => {
+                self.comparison.handle_digest(context, from, digest)
+            }
+            IntegrityMessage::VerificationRequest(nonce) => {
+                self.verification_server.handle_request(context, &mut self.scrubs, from, nonce)
+            }
+            IntegrityMessage::VerificationResponse(_) => {}
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context, is_serving: bool) {
+        if context.now() >= self.tick_deadline {
+            self.tick_deadline = context.now() + TICK_INTERVAL;
+            context.raft.store_mut().handle_tick();
+        }
+        self.scrubs.advance(context);
+        self.comparison.advance(context, is_serving);
+        self.range_fetcher.advance(context);
+        self.range_server.advance(context);
+    }
+
+    /// Whether `advance` should run again at once. Its timers need no deadline of their own, because
+    /// a node runs once per heartbeat interval.
+    pub fn has_pending_work(&self, context: &Context) -> bool {
+        self.scrubs.has_pending_work() || context.raft.store().is_range_request_due()
+    }
+
+    /// Whether a leader should transfer the leadership now, because its reads are stalled or wait
+    /// for a long repair from a peer that has the data.
+    pub fn poll_transfer(&mut self, context: &Context) -> bool {
+        let is_due = context.now() >= self.min_transfer_time
+            && (context.raft.store().has_stalled_read() || self.range_fetcher.is_slow(context));
+        if is_due {
+            self.min_transfer_time = context.now() + context.config.timeouts.flush_stall / 2;
+        }
+        is_due
+    }
+
+    pub fn get_status(&self, context: &Context) -> IntegrityStatus {
+        IntegrityStatus {
+            scrub_count: self.scrubs.finished_count,
+            scrubbed_bytes: self.scrubs.scrubbed_bytes,
+            fetched_bytes: self.range_fetcher.fetched_bytes,
+            compared_range_count: self.comparison.matched_count,
+            ..context.raft.store().get_integrity_status()
+        }
+    }
+}
+
+/// The message asserts nothing about the term, so it waits for no flush.
+fn send_message(context: &mut Context, to: ReplicaIndex, message: IntegrityMessage) {
+    let message = ConsensusMessage::Integrity(Box::new(message));
+    context.outputs.push_back(NodeOutput::Message { to, message });
+}
+
+fn broadcast_message(context: &mut Context, message: &IntegrityMessage) {
+    for peer in context.config.iter_peers() {
+        send_message(context, peer, message.clone());
+    }
+}

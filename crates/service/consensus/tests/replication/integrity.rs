@@ -1,0 +1,126 @@
+//! Scrubs, repairs from peers, comparisons of digests and the verification before an erasure.
+
+use flushline_drive::{DriveFault, SectorDamage};
+use flushline_protocol::{IntegrityStatus, KeyRange, RangeContent};
+
+use crate::cluster::{Cluster, millis};
+
+const RECORD_COUNT: u32 = 3000;
+
+fn get_integrity(cluster: &mut Cluster, index: usize) -> IntegrityStatus {
+    cluster.get_node(index).get_status().integrity
+}
+
+/// All replicas have the bulk-loaded tables at the same offsets. Each table has eight sectors.
+fn damage_table(cluster: &mut Cluster, index: usize, sector: u64, damage: SectorDamage) {
+    let sector = Some(8 + cluster.replicas[index].config.store.log_bytes / 512 + sector);
+    cluster.apply_disk_fault(index, DriveFault::DamageSector { damage, sector, seed: 1 });
+}
+
+fn wait_for_repairs(cluster: &mut Cluster, indexes: &[usize]) {
+    cluster.wait_until("the damage is repaired", |cluster| {
+        let mut statuses = indexes.iter().map(|&index| get_integrity(cluster, index));
+        statuses.all(|status| status.repaired_count > 0 && status.damaged_count == 0)
+    });
+}
+
+#[test]
+fn scrubs_repair_damage_on_every_replica_without_a_snapshot() {
+    for damage in [SectorDamage::FlippedBit, SectorDamage::Inverted, SectorDamage::Unreadable] {
+        let mut cluster = Cluster::new(1, 3, RECORD_COUNT);
+        (0..3).for_each(|index| damage_table(&mut cluster, index, 41 + 40 * index as u64, damage));
+        wait_for_repairs(&mut cluster, &[0, 1, 2]);
+        cluster.check_convergence();
+        assert_eq!(cluster.get_sent_count("snapshot-chunk"), 0);
+    }
+}
+
+#[test]
+fn range_that_no_peer_has_whole_is_repaired_from_both() {
+    let mut cluster = Cluster::new(2, 3, RECORD_COUNT);
+    for (index, tables) in [[5, 6], [6, 7], [5, 7]].into_iter().enumerate() {
+        for sector in tables.into_iter().flat_map(|table| 8 * table..8 * table + 8) {
+            damage_table(&mut cluster, index, sector, SectorDamage::Unreadable);
+        }
+    }
+    wait_for_repairs(&mut cluster, &[0, 1, 2]);
+    cluster.check_convergence();
+}
+
+#[test]
+fn empty_replica_is_rebuilt_although_both_peers_have_latent_damage() {
+    let mut cluster = Cluster::new(3, 3, RECORD_COUNT);
+    cluster.wait_for_leader();
+    (0..2).for_each(|index| {
+        damage_table(&mut cluster, index, 41 + 40 * index as u64, SectorDamage::FlippedBit)
+    });
+    cluster.power_off(2);
+    cluster.apply_disk_fault(2, DriveFault::Erase);
+    cluster.start_all();
+    cluster.check_convergence();
+}
+
+#[test]
+fn disk_is_not_erased_while_its_peers_lack_a_good_copy() {
+    let mut cluster = Cluster::new(4, 3, RECORD_COUNT);
+    cluster.wait_for_leader();
+    cluster.run_for(millis(300));
+    let invert_copies = |cluster: &mut Cluster| {
+        (0..2).for_each(|index| damage_table(cluster, index, 41, SectorDamage::Inverted))
+    };
+    invert_copies(&mut cluster);
+    cluster.kill_process(2);
+    let (damage, first_log_sector) = (SectorDamage::Unreadable, Some(8));
+    cluster.apply_disk_fault(
+        2,
+        DriveFault::DamageSector { damage, sector: first_log_sector, seed: 0 },
+    );
+    let compute_digest = |cluster: &Cluster| {
+        cluster.replicas[2].drive.model().durable_image().compute_digest().unwrap()
+    };
+    let expected_digest = compute_digest(&cluster);
+    cluster.start_all();
+    cluster.run_for(millis(8000));
+    assert_eq!(compute_digest(&cluster), expected_digest);
+    assert!(get_integrity(&mut cluster, 0).damaged_count > 0);
+    invert_copies(&mut cluster);
+    cluster.check_convergence();
+}
+
+#[test]
+fn replica_whose_digest_differs_adopts_the_records_of_the_quorum() {
+    for index in [0, 1] {
+        let mut cluster = Cluster::start_serving(5, 3);
+        cluster.oracle.allows_divergence = true;
+        // An empty page in place of a peer's deletes a record behind valid checksums.
+        let store = cluster.get_node(index).store_mut();
+        let keys = KeyRange::for_key(b"initial150");
+        let empty = store.read_range_content(&KeyRange::for_key(b"z"), 1).unwrap();
+        store.report_wrong_records(keys.clone());
+        store.create_range_request().unwrap();
+        assert_eq!(store.handle_range_content(RangeContent { keys, ..empty }), Ok(true));
+        cluster.wait_until("the record is lost", |cluster| {
+            cluster.get_node(index).store_mut().get(b"initial150") == Ok(None)
+        });
+        cluster.wait_until("the comparison repairs the record", |cluster| {
+            get_integrity(cluster, index).repaired_count == 2
+        });
+        cluster.check_convergence();
+        assert_eq!(get_integrity(&mut cluster, 2).repaired_count, 0);
+        assert!(get_integrity(&mut cluster, 2).compared_range_count > 0);
+    }
+}
+
+#[test]
+fn leader_whose_reads_are_blocked_transfers_the_leadership() {
+    let mut cluster = Cluster::start_serving(6, 3);
+    cluster.apply_disk_fault(0, DriveFault::BlockReads);
+    assert!(cluster.get_node(0).store_mut().get(b"initial77").is_err());
+    let duration = cluster.wait_until("another replica leads", |cluster| {
+        cluster.find_leader().is_some_and(|leader| leader != 0)
+    });
+    assert!(duration < millis(3500), "{duration:?}");
+    cluster.run_for(millis(15_000));
+    cluster.apply_disk_fault(0, DriveFault::ResumeReads);
+    cluster.check_convergence();
+}

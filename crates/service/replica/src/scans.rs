@@ -1,0 +1,216 @@
+//! The admin requests that read the applied state. Each works in bounded steps, keeps its progress
+//! across cache misses and later entries, and ends with its connection.
+
+use std::ops::ControlFlow;
+
+use flushline_consensus::{Node, ScrubNumber};
+use flushline_namespace::key::{Key, Table, decode_integer};
+use flushline_namespace::value::decode_record;
+use flushline_protocol::{
+    AdminReply, ConnectionId, InternalRecordCounts, KeyRange, MAX_SCAN_RECORDS, RecordKey,
+    StateDigest, Verification,
+};
+use flushline_store::{CacheMiss, ReadToken, RecordDigest, Snapshot, Store};
+
+use crate::host::Host;
+
+/// A scan page ends after this many stored bytes, so that it fits in a frame.
+const MAX_PAGE_BYTES: usize = 512 << 10;
+/// One step of a digest takes about 1 ms.
+const MAX_DIGEST_STEP_BYTES: usize = 256 << 10;
+
+/// At most one per admin connection.
+#[derive(Default)]
+pub struct Scans(Vec<Scan>);
+
+struct Scan {
+    connection: ConnectionId,
+    awaited_read: Option<ReadToken>,
+    kind: ScanKind,
+}
+
+enum ScanKind {
+    Page {
+        start: Key,
+        limit: usize,
+    },
+    Digest(DigestScan),
+    /// Outlives its requests, each of which gets the progress so far.
+    Verification {
+        scrub: ScrubNumber,
+        initial_repaired_count: u64,
+        scan: DigestScan,
+    },
+}
+
+impl Scans {
+    pub fn start_page(
+        &mut self,
+        host: &mut Host,
+        connection: ConnectionId,
+        after: Option<RecordKey>,
+        limit: u32,
+    ) {
+        let start =
+            after.map_or(Key::new(Table::Entry), |key| Key::for_record(&key).into_successor());
+        let limit = limit.clamp(1, MAX_SCAN_RECORDS) as usize;
+        self.run_step(host, connection, ScanKind::Page { start, limit });
+    }
+
+    pub fn start_internal_digest(&mut self, host: &mut Host, connection: ConnectionId) {
+        let keys = KeyRange { start: Key::new(Table::NextNumber).to_vec(), ..KeyRange::default() };
+        self.run_step(
+            host,
+            connection,
+            ScanKind::Digest(DigestScan { keys, ..Default::default() }),
+        );
+    }
+
+    pub fn poll_verification(&mut self, host: &mut Host, connection: ConnectionId) -> AdminReply {
+        if !host.node.has_data() {
+            return refuse_without_data();
+        }
+        let status = host.node.get_status().integrity;
+        let index = self.0.iter().position(|scan| scan.connection == connection);
+        let (scrub, initial_repaired_count, scan) =
+            match index.map(|index| self.0.remove(index).kind) {
+                Some(ScanKind::Verification { scrub, initial_repaired_count, scan }) => {
+                    (scrub, initial_repaired_count, scan)
+                }
+                _ => (host.node.request_scrub(), status.repaired_count, DigestScan::default()),
+            };
+        let scrubbed_bytes =
+            if host.node.has_finished_scrub(scrub) { 0 } else { status.scrubbed_bytes };
+        let verification = Verification {
+            progress_bytes: scrubbed_bytes + status.fetched_bytes + scan.visited_bytes,
+            damaged_count: status.damaged_count,
+            repaired_count: status.repaired_count - initial_repaired_count,
+            result: scan.result,
+        };
+        if scan.result.is_none() {
+            let kind = ScanKind::Verification { scrub, initial_repaired_count, scan };
+            self.run_step(host, connection, kind);
+        }
+        AdminReply::Verification(verification)
+    }
+
+    pub fn handle_block_loaded(&mut self, host: &mut Host, token: ReadToken) {
+        let is_ready = |scan: &mut Scan| scan.awaited_read == Some(token);
+        for scan in Vec::from_iter(self.0.extract_if(.., is_ready)) {
+            self.run_step(host, scan.connection, scan.kind);
+        }
+    }
+
+    /// Ends the scans whose connection has closed, or whose read was abandoned with the store.
+    pub fn unwind_abandoned(&mut self, host: &mut Host, is_closed: impl Fn(ConnectionId) -> bool) {
+        for scan in std::mem::take(&mut self.0) {
+            if !is_closed(scan.connection) {
+                self.run_step(host, scan.connection, scan.kind);
+            }
+        }
+    }
+
+    fn run_step(&mut self, host: &mut Host, connection: ConnectionId, mut kind: ScanKind) {
+        self.0.retain(|scan| scan.connection != connection);
+        let result = match &mut kind {
+            ScanKind::Verification { .. } if !host.node.has_data() => return,
+            _ if !host.node.has_data() => Ok(Some(refuse_without_data())),
+            ScanKind::Page { start, limit } => read_page(&mut host.node, start, *limit).map(Some),
+            ScanKind::Digest(scan) => {
+                scan.run_step(host.node.store_mut()).map(|StateDigest { applied, digest }| {
+                    Some(AdminReply::Digest { applied, digest, counts: scan.counts })
+                })
+            }
+            ScanKind::Verification { scrub, scan, .. } => {
+                let is_intact = host.node.has_finished_scrub(*scrub)
+                    && host.node.store().get_integrity_status().damaged_count == 0;
+                if is_intact {
+                    scan.run_step(host.node.store_mut()).map(|_| None)
+                } else {
+                    Ok(None)
+                }
+            }
+        };
+        match result {
+            Ok(Some(reply)) => host.gate.send_admin_reply(connection, reply),
+            result => {
+                let awaited_read = result.err().map(|CacheMiss(token)| token);
+                self.0.push(Scan { connection, awaited_read, kind });
+            }
+        }
+    }
+}
+
+fn refuse_without_data() -> AdminReply {
+    AdminReply::Refused("this replica is recovering or awaits a snapshot".into())
+}
+
+/// Hashes a snapshot of `keys`. If that is damaged, it takes another after the repair.
+#[derive(Default)]
+struct DigestScan {
+    keys: KeyRange,
+    progress: Option<Box<(Snapshot, RecordDigest)>>,
+    counts: InternalRecordCounts,
+    visited_bytes: u64,
+    result: Option<StateDigest>,
+}
+
+impl DigestScan {
+    fn run_step(&mut self, store: &mut Store) -> Result<StateDigest, CacheMiss> {
+        if let Some(result) = self.result {
+            return Ok(result);
+        }
+        let (snapshot, digest) = &mut **self.progress.get_or_insert_with(|| {
+            self.counts = InternalRecordCounts::default();
+            Box::new((store.create_range_snapshot(self.keys.clone()), RecordDigest::default()))
+        });
+        let flow = store.visit_snapshot(snapshot, MAX_DIGEST_STEP_BYTES, |key, value| {
+            self.visited_bytes += (key.len() + value.len()) as u64;
+            count_record(&mut self.counts, key);
+            digest.add_record(key, value)
+        });
+        let result = StateDigest { applied: snapshot.position().lsn, digest: digest.0 };
+        if matches!(flow, Ok(ControlFlow::Continue(())) | Err(CacheMiss(ReadToken::REPAIR))) {
+            self.progress = None;
+        }
+        match flow? {
+            ControlFlow::Continue(()) => Ok(*self.result.insert(result)),
+            ControlFlow::Break(()) => Err(store.request_next_round()),
+        }
+    }
+}
+
+fn count_record(counts: &mut InternalRecordCounts, key: &[u8]) {
+    let is_in = |table: Table| key[0] == table as u8;
+    // A session key without a slot marks an eviction.
+    counts.reply_count += u64::from(is_in(Table::Session) && decode_integer(key, 1).is_ok());
+    counts.handle_count += u64::from(is_in(Table::Handle));
+    counts.prepare_count += u64::from(is_in(Table::Prepare));
+    counts.decision_count += u64::from(is_in(Table::Decision));
+}
+
+/// Returns a short page at a cache miss, unless that page would be empty.
+fn read_page(node: &mut Node, start: &Key, limit: usize) -> Result<AdminReply, CacheMiss> {
+    let (mut records, mut byte_count, mut is_last, mut failure) = (Vec::new(), 0, true, None);
+    let result = node.store_mut().scan(start, None, |key, value| {
+        match decode_record(key, value) {
+            Ok(Some(record)) if records.len() < limit && byte_count < MAX_PAGE_BYTES => {
+                byte_count += key.len() + value.len();
+                records.push(record);
+                return ControlFlow::Continue(());
+            }
+            Ok(record) => is_last = record.is_none(),
+            Err(error) => failure = Some(format!("{error} at key {key:02x?}")),
+        }
+        ControlFlow::Break(())
+    });
+    if let Some(reason) = failure {
+        node.report_malformed_record()?;
+        return Ok(AdminReply::Refused(reason));
+    }
+    if records.is_empty() {
+        result?;
+    }
+    let applied = node.store().applied_position().lsn;
+    Ok(AdminReply::Records { applied, records, is_last: is_last && result.is_ok() })
+}

@@ -1,0 +1,78 @@
+//! Range scans whose work per call is bounded, however many tombstones the range has.
+
+use std::ops::ControlFlow;
+
+use crate::tree::Tree;
+use crate::volume::Volume;
+use crate::{CacheMiss, ReadToken};
+
+/// The read-ahead of a range scan, in blocks.
+const SCAN_READ_AHEAD_COUNT: usize = 7;
+/// All scans between two calls of `Store::advance` share this many tombstones: about 0.5 ms.
+const TOMBSTONES_PER_ROUND: usize = 16_384;
+/// Visiting fewer consecutive tombstones than this is cheaper than seeking past them.
+const MIN_SKIPPED_TOMBSTONES: usize = 32;
+
+impl Tree {
+    /// After an error, the same call gets further.
+    pub fn scan(
+        &mut self,
+        volume: &mut Volume,
+        start: &[u8],
+        end: Option<&[u8]>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), CacheMiss> {
+        self.memtable.sort_keys();
+        let merge = self.build_merge(SCAN_READ_AHEAD_COUNT);
+        let (mut next_key, mut round_count) = (start.to_vec(), self.scanned_tombstone_count);
+        // The first key and the number of the tombstones since the last live record.
+        let (mut streak_start, mut streak_length) = (Vec::new(), 0);
+        let (mut empty_ranges, mut last_key) = (Vec::new(), None);
+        let result = loop {
+            let (mut skip_end, mut is_yielding) = (None, false);
+            let min_yield_count = TOMBSTONES_PER_ROUND.max(round_count + MIN_SKIPPED_TOMBSTONES);
+            let result = merge.visit_range(volume, &mut next_key, end, |key, value| {
+                if let Some(value) = value {
+                    if std::mem::take(&mut streak_length) >= MIN_SKIPPED_TOMBSTONES {
+                        empty_ranges.push(streak_start.clone()..key.to_vec());
+                    }
+                    let flow = visit(key, value);
+                    last_key = flow.is_break().then(|| key.to_vec());
+                    return flow;
+                }
+                if streak_length == 0 {
+                    key.clone_into(&mut streak_start);
+                }
+                (streak_length, round_count) = (streak_length + 1, round_count + 1);
+                skip_end = self.empty_ranges.find_end(key);
+                is_yielding =
+                    round_count >= min_yield_count && streak_length >= MIN_SKIPPED_TOMBSTONES;
+                let should_stop = skip_end.is_some() || is_yielding;
+                if should_stop { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            });
+            match skip_end {
+                Some(skip_end) => next_key.clone_from(skip_end),
+                None if is_yielding => break Err(CacheMiss(ReadToken::NEXT_ROUND)),
+                None => break result.map(drop),
+            }
+            streak_length += MIN_SKIPPED_TOMBSTONES;
+        };
+        self.scanned_tombstone_count = round_count;
+        self.last_read_key = last_key.unwrap_or_default();
+        if result.is_err() {
+            let is_long = streak_length >= MIN_SKIPPED_TOMBSTONES;
+            empty_ranges.extend(is_long.then_some(streak_start..next_key));
+            empty_ranges.into_iter().for_each(|range| self.empty_ranges.insert_range(range));
+        }
+        result
+    }
+
+    pub fn exhaust_scan_budget(&mut self) {
+        self.scanned_tombstone_count = TOMBSTONES_PER_ROUND;
+    }
+
+    /// Whether a scan may be waiting for [`ReadToken::NEXT_ROUND`].
+    pub fn is_scan_budget_exhausted(&self) -> bool {
+        self.scanned_tombstone_count >= TOMBSTONES_PER_ROUND
+    }
+}

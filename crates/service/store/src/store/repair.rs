@@ -1,0 +1,419 @@
+//! Repairs the key ranges of damaged blocks from the records of a peer.
+//!
+//! A read that needs a damaged block waits for [`ReadToken::REPAIR`]; all other work continues. The
+//! range of one block of a small run can span the whole tree, so a repair does not rewrite it:
+//!
+//! 1. It requests a page of the range, at or above the applied position, and from then on notes
+//!    which keys of the range the applied entries write.
+//! 2. Once the store has applied the page's position, the page holds the current value of every
+//!    other key. The repair compares it with the tree *without* the damaged blocks, and writes a
+//!    put or a delete to the memtable for each difference.
+//! 3. After the last page and a checkpoint, the tree drops the damaged blocks. One manifest thus
+//!    holds the corrections, the dropped blocks and a position at or above that of every page.
+//!
+//! A crash before that manifest leaves the blocks damaged, and corrections that are true of their
+//! checkpoint. Blocks with overlapping ranges are repaired and dropped together: dropping only a
+//! newer one could expose an outdated record if the older one became readable again.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+
+use flushline_faults::Mutant;
+use flushline_protocol::{KeyBound, KeyRange, Lsn, RangeContent, RangeRequest};
+use rustc_hash::FxHashSet;
+
+use super::{RecordDigest, Store};
+use crate::block::BlockCursor;
+use crate::cache::{BlockReport, BlockSet};
+use crate::encoding::verify_checksum;
+use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
+use crate::{
+    CacheMiss, MalformedData, ReadToken, StoreError, StoreOutput, WriteBatch, WriteBatchBuilder,
+};
+
+/// Bounds the time for which one step of a comparison delays other work.
+const MAX_STEP_RECORDS: usize = 4096;
+/// Further malformed records count as beyond repair.
+const MAX_MALFORMED_RECORDS: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct Repairs {
+    /// Damaged blocks whose key range is not known yet.
+    unlocated: Vec<BlockReport>,
+    /// Disjoint. `fetch` belongs to the first.
+    ranges: VecDeque<DamagedRange>,
+    fetch: Option<Fetch>,
+    /// `Tree::checkpointed_count` once all corrections so far are in tables, or all but those in the
+    /// active memtable. Waiting for it bounds their memory.
+    awaited_checkpoint: u64,
+    awaited_read: Option<ReadToken>,
+    /// The hashes of the malformed records for which a repair was started.
+    malformed_records: FxHashSet<u64>,
+    pub repaired_count: u64,
+}
+
+struct DamagedRange {
+    keys: KeyRange,
+    blocks: Vec<BlockReport>,
+    /// Records with valid checksums may be wrong, so every read of `keys` waits.
+    is_suspect: bool,
+    progress: Progress,
+}
+
+#[derive(PartialEq, Eq)]
+enum Progress {
+    Comparing {
+        next_key: Vec<u8>,
+    },
+    /// Waits for `Tree::checkpointed_count` to reach this number.
+    Checkpointing(u64),
+}
+
+struct Fetch {
+    request: RangeRequest,
+    /// The keys of the range that entries above `request.min_lsn` have written.
+    written_keys: FxHashSet<Vec<u8>>,
+    page: Option<Page>,
+}
+
+/// The part of a peer's response that is not compared yet.
+struct Page {
+    keys: KeyRange,
+    lsn: Lsn,
+    records: VecDeque<(Vec<u8>, Vec<u8>)>,
+}
+
+impl Repairs {
+    pub fn count_damaged(&self) -> usize {
+        self.unlocated.len() + self.ranges.len()
+    }
+
+    pub fn iter_blocks(&self) -> impl Iterator<Item = &BlockReport> {
+        self.ranges.iter().flat_map(|range| &range.blocks).chain(&self.unlocated)
+    }
+
+    pub fn iter_ranges(&self) -> impl Iterator<Item = &KeyRange> {
+        self.ranges.iter().map(|range| &range.keys)
+    }
+
+    /// Fails if `is_read` selects a range whose records must not be read.
+    #[inline]
+    pub fn check_readable(&self, is_read: impl Fn(&KeyRange) -> bool) -> Result<(), CacheMiss> {
+        let is_suspect = self.ranges.iter().any(|range| range.is_suspect && is_read(&range.keys));
+        if is_suspect { Err(CacheMiss(ReadToken::REPAIR)) } else { Ok(()) }
+    }
+
+    #[inline]
+    pub fn record_writes(&mut self, batch: &WriteBatch) {
+        if let Some(Fetch { request, written_keys, .. }) = &mut self.fetch {
+            let keys = batch.iter().map(|(key, _)| key).filter(|key| request.keys.contains(key));
+            written_keys.extend(keys.map(<[u8]>::to_vec));
+        }
+    }
+
+    /// Merges the range with those that it overlaps, whose repair starts again.
+    fn add_range(
+        &mut self,
+        mut keys: KeyRange,
+        mut blocks: Vec<BlockReport>,
+        mut is_suspect: bool,
+    ) {
+        while let Some(index) = self.ranges.iter().position(|other| other.keys.overlaps(&keys)) {
+            let other = self.remove_range(index);
+            keys.start = keys.start.min(other.keys.start);
+            keys.end = keys.end.max(other.keys.end);
+            blocks.extend(other.blocks);
+            is_suspect |= other.is_suspect;
+        }
+        let progress = Progress::Comparing { next_key: keys.start.clone() };
+        self.ranges.push_back(DamagedRange { keys, blocks, is_suspect, progress });
+    }
+
+    fn remove_range(&mut self, index: usize) -> DamagedRange {
+        self.fetch.take_if(|_| index == 0);
+        self.ranges.remove(index).expect("index is within ranges")
+    }
+}
+
+impl Store {
+    /// Whether some reads wait for [`ReadToken::REPAIR`].
+    pub fn is_repairing(&self) -> bool {
+        self.repairs.count_damaged() > 0
+    }
+
+    /// Returns the cause of a [`ReadToken::REPAIR`].
+    pub fn describe_damage(&self) -> StoreError {
+        let (structure, offset) =
+            self.repairs.iter_blocks().last().map_or(("record", 0), |block| {
+                ("table block", block.extent.offset + u64::from(block.handle.offset))
+            });
+        self.error().cloned().unwrap_or(StoreError::Corrupt { structure, offset })
+    }
+
+    /// Replaces the records in `keys` by those of a peer. Until then, every read of them waits.
+    pub fn report_wrong_records(&mut self, keys: KeyRange) {
+        if !keys.is_empty() {
+            self.repairs.add_range(keys, Vec::new(), true);
+        }
+    }
+
+    /// Reports that the caller cannot decode the record of its last lookup, or that at which it
+    /// stopped its last scan. The error tells when to read it again. Returns `Ok` if no repair can
+    /// help, because the peers have the same record.
+    pub fn report_malformed_record(&mut self) -> Result<(), CacheMiss> {
+        let (key, mut digest) = (self.tree.last_read_key.clone(), RecordDigest::default());
+        digest.add_record(&key, self.get_borrowed(&key)?.unwrap_or_default());
+        let reported = &mut self.repairs.malformed_records;
+        if reported.len() == MAX_MALFORMED_RECORDS || !reported.insert(digest.0) {
+            return Ok(());
+        }
+        self.report_wrong_records(KeyRange::for_key(&key));
+        Err(CacheMiss(ReadToken::REPAIR))
+    }
+
+    /// Whether [`Self::create_range_request`] has a request that replaces no unanswered one.
+    pub fn is_range_request_due(&self) -> bool {
+        let is_comparing =
+            |range: &DamagedRange| matches!(range.progress, Progress::Comparing { .. });
+        self.repairs.fetch.is_none() && self.repairs.ranges.iter().any(is_comparing)
+    }
+
+    /// Returns what to ask the peers for, if anything. It replaces an unanswered request, preferably
+    /// by one for another range, so that a range without a good copy delays no other.
+    pub fn create_range_request(&mut self) -> Option<RangeRequest> {
+        let accepts_lag = Mutant::RepairFromLaggingPeer.is_active();
+        let min_lsn = if accepts_lag { Lsn(0) } else { self.applied_position().lsn };
+        let Repairs { ranges, fetch, .. } = &mut self.repairs;
+        if fetch.take_if(|fetch| fetch.page.is_none()).is_some() {
+            ranges.rotate_left(1);
+        } else if fetch.is_some() {
+            return None;
+        }
+        let (index, start) = ranges.iter().enumerate().find_map(|(index, range)| {
+            let Progress::Comparing { next_key } = &range.progress else { return None };
+            Some((index, next_key.clone()))
+        })?;
+        ranges.rotate_left(index);
+        let request =
+            RangeRequest { keys: KeyRange { start, end: ranges[0].keys.end.clone() }, min_lsn };
+        let written_keys = FxHashSet::default();
+        Some(fetch.insert(Fetch { request, written_keys, page: None }).request.clone())
+    }
+
+    /// Returns whether `content` is the first usable response to the current request.
+    pub fn handle_range_content(&mut self, content: RangeContent) -> Result<bool, MalformedData> {
+        let Some(Fetch { request, page: page @ None, .. }) = &mut self.repairs.fetch else {
+            return Ok(false);
+        };
+        let is_usable = content.keys.start == request.keys.start
+            && content.keys.end <= request.keys.end
+            && content.lsn >= request.min_lsn;
+        if is_usable {
+            *page = Some(Page::decode(content).ok_or(MalformedData("range content"))?);
+        }
+        Ok(is_usable)
+    }
+
+    /// Handles a block that a read found damaged, or intact again.
+    pub(super) fn handle_block_report(&mut self, report: BlockReport) {
+        let (id, repairs) = (report.id(), &mut self.repairs);
+        if !report.is_intact {
+            // The compaction may hold records of the block, which comparisons take for absent.
+            self.compactor.abort_compaction();
+            return repairs.unlocated.push(report);
+        }
+        if repairs.iter_blocks().all(|block| block.id() != id) {
+            return;
+        }
+        repairs.unlocated.retain(|block| block.id() != id);
+        let has_block = |range: &DamagedRange| range.blocks.iter().any(|block| block.id() == id);
+        if let Some(index) = repairs.ranges.iter().position(has_block) {
+            let DamagedRange { keys, mut blocks, is_suspect, .. } = repairs.remove_range(index);
+            blocks.retain(|block| block.id() != id);
+            if is_suspect || !blocks.is_empty() {
+                repairs.add_range(keys, blocks, is_suspect);
+            }
+        }
+        self.volume.cache.bad_blocks.remove(&id);
+        self.resume_after_repair();
+    }
+
+    /// Reads the damaged blocks again, because a read error may be transient.
+    pub(super) fn retry_damaged_blocks(&mut self) {
+        let Repairs { ranges, unlocated, .. } = &mut self.repairs;
+        let (cache, io) = (&mut self.volume.cache, &mut self.volume.io);
+        for block in ranges.iter_mut().flat_map(|range| &mut range.blocks).chain(unlocated) {
+            if !io.is_in_flight(block.read_id) && cache.can_start_read() {
+                block.read_id = cache.verify_blocks(io, &block.extent, vec![block.handle]);
+            }
+        }
+    }
+
+    pub(super) fn has_repair_work(&self) -> bool {
+        let Repairs { unlocated, fetch, awaited_checkpoint, awaited_read, .. } = &self.repairs;
+        let can_compare =
+            fetch.as_ref().and_then(|fetch| fetch.page.as_ref()).is_some_and(|page| {
+                (page.lsn <= self.applied_position().lsn
+                    || Mutant::RepairAheadOfApplied.is_active())
+                    && *awaited_checkpoint <= self.tree.checkpointed_count
+            });
+        (can_compare || !unlocated.is_empty())
+            && !awaited_read.is_some_and(|token| self.volume.cache.is_pending(token))
+    }
+
+    pub(super) fn run_repair_step(&mut self) {
+        if self.has_repair_work() {
+            let result = match self.repairs.unlocated.last().cloned() {
+                Some(block) => self.locate_block(block),
+                None => self.compare_page(),
+            };
+            self.repairs.awaited_read = result.err().map(|CacheMiss(token)| token);
+        }
+        let checkpointed_count = self.tree.checkpointed_count;
+        while let Some(index) = self.repairs.ranges.iter().position(|range| {
+            matches!(range.progress, Progress::Checkpointing(count) if count <= checkpointed_count)
+        }) {
+            let range = self.repairs.remove_range(index);
+            self.drop_blocks(&range.blocks);
+        }
+    }
+
+    fn locate_block(&mut self, block: BlockReport) -> Result<(), CacheMiss> {
+        let keys = self.find_block_range(&block)?;
+        self.repairs.unlocated.pop();
+        match keys.filter(|keys| !keys.is_empty()) {
+            Some(keys) => self.repairs.add_range(keys, vec![block], false),
+            None => self.drop_blocks(&[block]),
+        }
+        Ok(())
+    }
+
+    /// Returns the keys for which the tree needs `block`. A filter has none, and neither has a block
+    /// of a table that was compacted.
+    fn find_block_range(&mut self, block: &BlockReport) -> Result<Option<KeyRange>, CacheMiss> {
+        let Some((run, index)) = self.tree.find_table(block.extent.id) else { return Ok(None) };
+        let table = &run.tables[index];
+        if table.filter == Some(block.handle) {
+            return Ok(None);
+        }
+        let mut previous_key = run.tables[..index].last().map(|table| table.last_key.to_vec());
+        let mut last_key = table.last_key.to_vec();
+        let result = self.volume.visit_index(table, |key, handle| {
+            if handle.offset < block.handle.offset {
+                previous_key = Some(key.to_vec());
+            } else if handle == block.handle {
+                last_key = key.to_vec();
+            }
+        });
+        // Without an index, the range is that of the whole table.
+        if result != Err(CacheMiss(ReadToken::REPAIR)) {
+            result?;
+        }
+        let start = previous_key.map_or(Vec::new(), |key| [&key[..], &[0]].concat());
+        let start = start.max(run.start_key.clone());
+        Ok(Some(KeyRange { start, end: KeyBound::after(&last_key) }))
+    }
+
+    /// The dropped blocks, and the damaged ones with a known range.
+    pub(super) fn collect_unreadable_blocks(&self) -> BlockSet {
+        let damaged = self.repairs.ranges.iter().flat_map(|range| &range.blocks);
+        damaged.map(BlockReport::id).chain(self.tree.dropped_blocks.iter().copied()).collect()
+    }
+
+    /// Corrects a bounded number of records of the current page.
+    fn compare_page(&mut self) -> Result<(), CacheMiss> {
+        self.tree.memtable.sort_keys();
+        let skipped_blocks = &self.collect_unreadable_blocks();
+        let merge = Merge { skipped_blocks, ..self.tree.build_merge(SEQUENTIAL_READ_AHEAD_COUNT) };
+        let Some(Fetch { written_keys, page: Some(page), .. }) = &mut self.repairs.fetch else {
+            unreachable!("has_repair_work requires a page");
+        };
+        let Page { keys: KeyRange { start: next_key, end }, records, .. } = page;
+        let (mut corrections, mut record_count) = (WriteBatchBuilder::default(), 0);
+        let mut correct_record = |key: &[u8], value: Option<&[u8]>| {
+            let is_omitted = value.is_none() && Mutant::RepairKeepsAbsentKeys.is_active();
+            if !written_keys.contains(key) && !is_omitted {
+                corrections.push(key, value);
+            }
+        };
+        let result = merge.visit_range(&mut self.volume, next_key, end.as_key(), |key, value| {
+            while let Some((missing, value)) = records.pop_front_if(|(other, _)| **other < *key) {
+                correct_record(&missing, Some(&value));
+            }
+            let expected = records.pop_front_if(|(other, _)| other == key).map(|(_, value)| value);
+            if expected.as_deref() != value {
+                correct_record(key, expected.as_deref());
+            }
+            record_count += 1;
+            let should_stop = record_count == MAX_STEP_RECORDS;
+            if should_stop { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        let page_end = (result == Ok(ControlFlow::Continue(()))).then(|| {
+            records.iter().for_each(|(missing, value)| correct_record(missing, Some(value)));
+            end.clone()
+        });
+        self.tree.apply_batch(self.applied_position(), &corrections.finish());
+        if self.tree.memtable.size_bytes >= self.config.checkpoint_bytes {
+            self.checkpoint_corrections();
+        }
+        if let Some(page_end) = page_end {
+            self.finish_page(page_end);
+        }
+        result.map(drop)
+    }
+
+    fn finish_page(&mut self, page_end: KeyBound) {
+        self.repairs.fetch = None;
+        self.repairs.ranges[0].progress = match page_end {
+            KeyBound::Before(next_key) if self.repairs.ranges[0].keys.end.is_above(&next_key) => {
+                Progress::Comparing { next_key }
+            }
+            _ => Progress::Checkpointing(self.checkpoint_corrections()),
+        };
+    }
+
+    /// Returns the new `Repairs::awaited_checkpoint`.
+    fn checkpoint_corrections(&mut self) -> u64 {
+        self.rotate_memtable();
+        self.repairs.awaited_checkpoint =
+            self.tree.checkpointed_count + self.tree.immutable_memtables.len() as u64;
+        self.repairs.awaited_checkpoint
+    }
+
+    fn drop_blocks(&mut self, blocks: &[BlockReport]) {
+        self.tree.dropped_blocks.extend(blocks.iter().map(BlockReport::id));
+        self.repairs.repaired_count += 1;
+        self.committer.request_commit(None);
+        self.resume_after_repair();
+    }
+
+    fn resume_after_repair(&mut self) {
+        self.compactor.handle_runs_changed();
+        self.volume.io.push_output(StoreOutput::ReadReady(ReadToken::REPAIR));
+    }
+
+    /// Ends all repairs, because the tree was replaced.
+    pub(super) fn cancel_repairs(&mut self) {
+        if self.is_repairing() && self.is_open() {
+            self.resume_after_repair();
+        }
+        self.repairs =
+            Repairs { repaired_count: self.repairs.repaired_count, ..Repairs::default() };
+    }
+}
+
+impl Page {
+    /// Requires live records in ascending order within a range that is not empty.
+    fn decode(RangeContent { keys, lsn, data }: RangeContent) -> Option<Self> {
+        let block = data.slice_ref(verify_checksum(&data, lsn.0)?);
+        let (mut next_record, mut records) = (BlockCursor::seek(block, &[]).ok()?, VecDeque::new());
+        while let Some(mut cursor) = next_record {
+            records.push_back((cursor.key().to_vec(), cursor.value()?.to_vec()));
+            next_record = cursor.advance().ok()?.then_some(cursor);
+        }
+        let is_valid = !keys.is_empty()
+            && records.iter().all(|(key, _)| keys.contains(key))
+            && records.iter().is_sorted_by(|left, right| left.0 < right.0);
+        is_valid.then_some(Self { keys, lsn, records })
+    }
+}

@@ -1,0 +1,244 @@
+//! Repairs from a peer that leads or lags, under writes, crashes and transient damage.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use flushline_disk::Image;
+use flushline_protocol::{KeyRange, LogPosition, Lsn, RangeContent, Term};
+use flushline_random::Random;
+use flushline_store::{BlockingStore, LogEntry, ScrubProgress, WriteBatch, WriteBatchBuilder};
+
+use crate::fixture::{VALUE, build_config, flip_bit, list_keys, load_store, put_record};
+
+const KEY_COUNT: u64 = 400;
+const STEP_COUNT: usize = 1500;
+
+type Records = BTreeMap<Vec<u8>, Vec<u8>>;
+
+struct Shard {
+    random: Random,
+    /// By LSN, from 1.
+    batches: Vec<WriteBatch>,
+    damaged: BlockingStore<Image>,
+    peer: BlockingStore<Image>,
+    /// Responses stay in the network, so they arrive late and repeatedly.
+    responses: Vec<RangeContent>,
+    /// The offset of each damaged byte, and its sector as the damage left it.
+    flips: Vec<(u64, [u8; 512])>,
+    repaired_count: u64,
+}
+
+fn run_scrub(store: &mut BlockingStore<Image>) {
+    store.store.start_scrub();
+    while store.store.run_scrub_step() != ScrubProgress::Finished {
+        store.run_step().unwrap();
+    }
+}
+
+fn apply_next_entry(store: &mut BlockingStore<Image>, batches: &[WriteBatch]) -> bool {
+    let store = &mut store.store;
+    let lsn = Lsn(store.applied_position().lsn.0 + 1);
+    let Some(batch) = batches.get(lsn.0 as usize - 1) else { return false };
+    let position = LogPosition { term: Term(1), lsn };
+    if !store.log().contains(position) {
+        store.append(LogEntry { position, payload: batch.as_bytes().clone() });
+    }
+    store.apply(position, batch);
+    true
+}
+
+impl Shard {
+    fn compute_expected_records(&self) -> Records {
+        let initial = (0..KEY_COUNT).map(|key| (key.to_be_bytes().to_vec(), VALUE.to_vec()));
+        let mut records = Records::from_iter(initial);
+        let applied = &self.batches[..self.damaged.store.applied_position().lsn.0 as usize];
+        for (key, value) in applied.iter().flat_map(WriteBatch::iter) {
+            match value {
+                Some(value) => records.insert(key.to_vec(), value.to_vec()),
+                None => records.remove(key),
+            };
+        }
+        records
+    }
+
+    /// Every read must give the state at the applied position, or wait. Returns whether none waits.
+    fn check_reads(&mut self) -> bool {
+        let (expected, mut scanned) = (self.compute_expected_records(), Records::new());
+        for key in (0..KEY_COUNT).map(u64::to_be_bytes) {
+            if let Ok(value) = self.damaged.retry_read(|store| store.get(&key)) {
+                assert_eq!(value.as_deref(), expected.get(&key[..]).map(Vec::as_slice));
+            }
+        }
+        let result =
+            self.damaged.scan_all(|key, value| _ = scanned.insert(key.into(), value.into()));
+        assert!(result.is_err() || scanned == expected, "the scan has other records");
+        result.is_ok()
+    }
+
+    fn commit_entry(&mut self) {
+        let mut batch = WriteBatchBuilder::default();
+        batch.delete(&self.random.sample_below(KEY_COUNT).to_be_bytes());
+        for _ in 0..2 {
+            let value = self.random.next_u64().to_le_bytes().repeat(8);
+            batch.put(&self.random.sample_below(KEY_COUNT).to_be_bytes(), &value);
+        }
+        self.batches.push(batch.finish());
+    }
+
+    fn read_sector(&self, offset: u64) -> [u8; 512] {
+        let mut sector = [0; 512];
+        self.damaged.device.read_at(offset - offset % 512, &mut sector).unwrap();
+        sector
+    }
+
+    /// Leaves the manifest intact, because a store cannot open without it.
+    fn damage_table(&mut self) {
+        self.damaged.run_until_idle().unwrap();
+        let offset = 4096 + build_config().log_bytes + self.random.sample_below(100 << 10);
+        let mut image = self.damaged.device.clone();
+        flip_bit(&mut image, offset);
+        if BlockingStore::open(image.clone(), build_config()).is_ok() {
+            self.damaged.device = image;
+            self.flips.push((offset, self.read_sector(offset)));
+        }
+    }
+
+    fn request_range(&mut self) {
+        let Some(request) = self.damaged.store.create_range_request() else { return };
+        while self.peer.store.applied_position().lsn < request.min_lsn {
+            apply_next_entry(&mut self.peer, &self.batches);
+        }
+        let content = self.peer.retry_read(|store| store.read_range_content(&request.keys, 8192));
+        self.responses.push(content.unwrap());
+    }
+
+    fn deliver_response(&mut self, age: usize) {
+        if let Some(content) = self.responses.iter().nth_back(age) {
+            self.damaged.store.handle_range_content(content.clone()).unwrap();
+        }
+    }
+
+    fn run_random_step(&mut self) {
+        match self.random.sample_below(200) {
+            0..30 => self.commit_entry(),
+            30..62 => _ = apply_next_entry(&mut self.damaged, &self.batches),
+            62..94 => _ = apply_next_entry(&mut self.peer, &self.batches),
+            94..110 => self.request_range(),
+            110..135 => self.deliver_response(0),
+            age @ 135..140 => self.deliver_response(age as usize - 134),
+            140..144 => self.damage_table(),
+            144..147 => {
+                let flip =
+                    self.flips.pop().filter(|(offset, data)| self.read_sector(*offset) == *data);
+                flip.inspect(|(offset, _)| flip_bit(&mut self.damaged.device, *offset));
+            }
+            147..150 => self.damaged.store.handle_tick(),
+            150..152 => run_scrub(&mut self.damaged),
+            152..157 => _ = self.check_reads(),
+            157 => {
+                self.repaired_count += self.damaged.store.get_integrity_status().repaired_count;
+                let image = self.damaged.device.clone();
+                self.damaged = BlockingStore::open(image, build_config()).unwrap();
+                self.check_reads();
+            }
+            _ => _ = (self.damaged.run_step().unwrap(), self.peer.run_step().unwrap()),
+        }
+    }
+}
+
+/// Returns the number of repairs.
+fn run_seed(seed: u64) -> u64 {
+    let mut shard = Shard {
+        random: Random::new(seed),
+        batches: Vec::new(),
+        damaged: load_store(KEY_COUNT),
+        peer: load_store(KEY_COUNT),
+        responses: Vec::new(),
+        flips: Vec::new(),
+        repaired_count: 0,
+    };
+    (0..STEP_COUNT).for_each(|_| shard.run_random_step());
+    while apply_next_entry(&mut shard.damaged, &shard.batches) {}
+    shard.damaged.run_until_idle().unwrap();
+    run_scrub(&mut shard.damaged);
+    for _ in 0..200 {
+        shard.request_range();
+        shard.deliver_response(0);
+        shard.damaged.run_until_idle().unwrap();
+    }
+    assert!(!shard.damaged.store.is_repairing() && shard.check_reads(), "seed {seed}");
+    shard.repaired_count += shard.damaged.store.get_integrity_status().repaired_count;
+    shard.damaged = BlockingStore::open(shard.damaged.device.clone(), build_config()).unwrap();
+    run_scrub(&mut shard.damaged);
+    assert!(!shard.damaged.store.is_repairing(), "seed {seed}: a repair was not durable");
+    shard.repaired_count
+}
+
+#[test]
+fn reads_are_right_or_wait_and_all_damage_is_repaired() {
+    let repaired_count: u64 = (0..150).map(run_seed).sum();
+    assert!(repaired_count > 300, "only {repaired_count} repairs");
+}
+
+#[test]
+#[cfg(feature = "mutants")]
+fn each_repair_mutant_gives_a_wrong_read() {
+    use flushline_faults::Mutant::*;
+
+    for mutant in [RepairKeepsAbsentKeys, RepairFromLaggingPeer, RepairAheadOfApplied] {
+        let is_detected = |seed| std::panic::catch_unwind(|| run_seed(seed)).is_err();
+        assert!(mutant.activate_during(|| (0..150).any(is_detected)).unwrap(), "{mutant}");
+    }
+}
+
+#[test]
+fn scrub_replaces_a_damaged_superblock_manifest_or_log_frame() {
+    let mut store = load_store(0);
+    for key in 0..60 {
+        put_record(&mut store.store, key);
+        store.run_until_idle().unwrap();
+    }
+    let table_offset = 4096 + build_config().log_bytes;
+    let offsets = (9..16 << 10).step_by(512).chain((table_offset + 9..).step_by(4096).take(8));
+    let mut replaced_count = 0;
+    for offset in offsets {
+        let mut running = BlockingStore::open(store.device.clone(), build_config()).unwrap();
+        let entries = Vec::from_iter(running.store.log().iter().cloned());
+        for LogEntry { position, payload } in entries {
+            if position > running.store.applied_position() {
+                running.store.apply(position, &WriteBatch::decode(payload).unwrap());
+            }
+        }
+        flip_bit(&mut running.device, offset);
+        if BlockingStore::open(running.device.clone(), build_config()).is_err() {
+            run_scrub(&mut running);
+            running.run_until_idle().unwrap();
+            assert_eq!(running.store.get_integrity_status().repaired_count, 1, "offset {offset}");
+            let mut reopened = BlockingStore::open(running.device, build_config()).unwrap();
+            assert_eq!(list_keys(&mut reopened), Ok(Vec::from_iter(0..60)));
+            replaced_count += 1;
+        }
+    }
+    assert!(replaced_count > 10, "only {replaced_count} flips were fatal");
+}
+
+#[test]
+fn wrong_records_are_not_read_until_they_are_replaced() {
+    let (mut store, mut peer) = (load_store(10), load_store(10));
+    put_record(&mut store.store, 20);
+    put_record(&mut peer.store, 21);
+    store
+        .store
+        .report_wrong_records(KeyRange { start: 15u64.to_be_bytes().into(), ..Default::default() });
+    assert!(store.retry_read(|store| store.get(&20u64.to_be_bytes())).is_err());
+    assert!(store.store.scan(&[], None, |_, _| ControlFlow::Continue(())).is_err());
+    assert!(store.retry_read(|store| store.get(&5u64.to_be_bytes())).unwrap().is_some());
+    let request = store.store.create_range_request().unwrap();
+    let content = peer.retry_read(|peer| peer.read_range_content(&request.keys, 8192)).unwrap();
+    let misplaced =
+        RangeContent { keys: KeyRange::for_key(&request.keys.start), ..content.clone() };
+    assert!(store.store.handle_range_content(misplaced).is_err());
+    assert_eq!(store.store.handle_range_content(content), Ok(true));
+    store.run_until_idle().unwrap();
+    assert_eq!(list_keys(&mut store), Ok(Vec::from_iter((0..10).chain([21]))));
+}
