@@ -1,5 +1,5 @@
 use flushline_agent::ServerState;
-use flushline_operator::{ClusterReport, ReplicaReport};
+use flushline_operator::{ClusterReport, LinkReport, ReplicaReport};
 use flushline_protocol::{ReplicaId, Role};
 
 const HEADINGS: [&str; 11] = [
@@ -83,7 +83,19 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
     let lock_waits = lock_waits
         .map(|wait| format!("{} waits for {} on {}", wait.waiter, wait.blocker, wait.object));
     append_truncated(&mut details, lock_waits);
+    append_truncated(&mut details, replica.bad_links.iter().map(format_bad_link));
     details
+}
+
+fn format_bad_link(LinkReport { client, destination, path, detour }: &LinkReport) -> String {
+    let format_path = |relays: &Vec<String>| match relays[..] {
+        [] => "directly".to_owned(),
+        _ => format!("through {}", relays.join(" and ")),
+    };
+    let source = client.map_or(String::new(), |address| format!("a client at {address} "));
+    let detour =
+        detour.as_ref().map_or(String::new(), |it| format!(", and sends {}", format_path(it)));
+    format!("bad link: {source}cannot reach {destination} {}{detour}", format_path(path))
 }
 
 fn append_truncated(details: &mut Vec<String>, lines: impl ExactSizeIterator<Item = String>) {

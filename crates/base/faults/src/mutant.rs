@@ -87,6 +87,12 @@ pub enum Mutant {
     RepairFromLaggingPeer,
     /// A repair uses a peer's records before the replica has applied their position.
     RepairAheadOfApplied,
+    /// A sender keeps using a dead link.
+    NoDetour,
+    /// A frozen replica still relays messages and answers pings.
+    FrozenRelayForwards,
+    /// A replica confirms a freeze and keeps serving.
+    IgnoredFreeze,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -156,8 +162,10 @@ impl Mutant {
             Self::ReplyNotPersisted | Self::LateCopyExecutes => Promise::ExactlyOnce,
             Self::NoCycleCheck => Promise::Namespace,
             Self::StaleRead | Self::HiddenWatchGap => Promise::Linearizability,
-            Self::SuccessWhileFrozen => Promise::Barrier,
-            Self::WaiterLeaksLock => Promise::Liveness,
+            Self::SuccessWhileFrozen | Self::FrozenRelayForwards | Self::IgnoredFreeze => {
+                Promise::Barrier
+            }
+            Self::WaiterLeaksLock | Self::NoDetour => Promise::Liveness,
             Self::ReorderedOverwrite => Promise::Reachability,
         }
     }

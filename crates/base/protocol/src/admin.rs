@@ -7,8 +7,9 @@ use flushline_faults::CrashPoint;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClientId, IntegrityStatus, LogPosition, Lsn, Membership, MembershipChange, NamespaceRecord,
-    NetworkRule, RecordKey, ReplicaIndex, RequestId, ShardId, Term, TransactionId, Verification,
+    BadLink, ClientId, IntegrityStatus, LogPosition, Lsn, Membership, MembershipChange,
+    NamespaceRecord, NetworkRule, RecordKey, ReplicaIndex, RequestId, ShardId, Term, TransactionId,
+    Verification,
 };
 
 pub const MAX_SCAN_RECORDS: u32 = 8192;
@@ -95,6 +96,8 @@ pub struct ServerCounters {
     /// The part of `refusal_count` that a full queue caused.
     pub overload_count: u64,
     pub sent_peer_message_count: u64,
+    /// Pings, and messages forwarded for others.
+    pub relay_message_count: u64,
     pub disk_read_bytes: u64,
     pub disk_written_bytes: u64,
     pub flush_count: u64,
@@ -184,6 +187,8 @@ pub struct ReplicaStatus {
     pub in_doubt: Vec<InDoubtTransaction>,
     /// How often this process has reached each crash point.
     pub crash_point_counts: Vec<(CrashPoint, u64)>,
+    /// Only in a status with details.
+    pub bad_links: Vec<BadLink>,
 }
 
 impl std::fmt::Display for ReplicaStatus {

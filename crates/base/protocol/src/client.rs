@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Call, Child, ClientId, Errno, InodeId, LogPosition, Name, ReplicaIndex, RequestId, Sequence,
-    Success, Term,
+    BadLink, Call, Child, ClientEnvelope, ClientId, Errno, InodeId, LogPosition, Name,
+    ReplicaIndex, RequestId, Sequence, Success, Term,
 };
 
 /// The most mutations of one client whose reply records a shard keeps unacknowledged.
@@ -23,6 +23,12 @@ pub enum ClientMessage {
     Request(Request),
     /// Answered with [`ServerMessage::Leader`] at once, and again whenever the replica is elected.
     FindLeader,
+    /// The first message of a connection: an id that all connections of the process share. Injected
+    /// link faults select clients by it.
+    Identify(ClientId),
+    Relay(ClientEnvelope),
+    /// For `cluster status`. The server fills in the client's address.
+    ReportLink(BadLink),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +74,7 @@ pub enum ServerMessage {
     Refusal { id: RequestId, reason: Refusal },
     Notice(Notice),
     Leader(LeaderHint),
+    Relay(ClientEnvelope),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

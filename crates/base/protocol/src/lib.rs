@@ -20,6 +20,7 @@ mod network;
 mod operation;
 mod peer;
 mod received;
+mod relay;
 mod sent;
 mod time;
 
@@ -39,5 +40,6 @@ pub use network::*;
 pub use operation::*;
 pub use peer::*;
 pub use received::Received;
+pub use relay::*;
 pub use sent::{ReplyClass, Sent};
 pub use time::*;

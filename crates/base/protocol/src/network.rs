@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flushline_random::Random;
+use flushline_random::{Random, derive_seed};
 use serde::{Deserialize, Serialize};
 use strum::{IntoEnumIterator, VariantNames};
 
 use crate::{
-    ClientMessage, ConsensusMessage, OperationKind, PeerMessage, ReplicaId, RequestId,
-    ServerMessage, TransactionMessage,
+    ClientId, ClientMessage, ConsensusMessage, EnvelopeKind, OperationKind, PeerMessage,
+    RelayPayload, ReplicaId, RequestId, ServerMessage, TransactionMessage,
 };
 
 const REPLY_SUFFIX: &str = "-reply";
@@ -24,6 +24,14 @@ pub enum MessageRef<'a> {
     Peer(&'a PeerMessage),
 }
 
+/// What a rule with a type sees of a message.
+#[derive(Clone, Copy, Default)]
+struct Content {
+    type_name: &'static str,
+    /// Of a request or a reply.
+    request: Option<RequestId>,
+}
+
 impl MessageRef<'_> {
     /// Returns the accepted values of [`NetworkRule::message_type`].
     pub fn list_type_names() -> Vec<String> {
@@ -36,6 +44,40 @@ impl MessageRef<'_> {
             .collect()
     }
 
+    /// Looks inside one envelope.
+    fn classify(self) -> Content {
+        let from_client = |payload: &RelayPayload| {
+            Some(MessageRef::Client(&payload.decode_message()?).to_content())
+        };
+        let to_client = |payload: &RelayPayload| {
+            Some(MessageRef::Server(&payload.decode_message()?).to_content())
+        };
+        let enclosed = match self {
+            Self::Client(ClientMessage::Relay(envelope)) => from_client(&envelope.payload),
+            Self::Server(ServerMessage::Relay(envelope)) => to_client(&envelope.payload),
+            Self::Peer(PeerMessage::Relay(envelope)) => match envelope.kind {
+                EnvelopeKind::FromClient(_) => from_client(&envelope.payload),
+                EnvelopeKind::ToClient(_) => to_client(&envelope.payload),
+                EnvelopeKind::Peer => envelope
+                    .payload
+                    .decode_message()
+                    .map(|inner| MessageRef::Peer(&inner).to_content()),
+            },
+            _ => None,
+        };
+        enclosed.unwrap_or(self.to_content())
+    }
+
+    fn to_content(self) -> Content {
+        let request = match self {
+            Self::Client(ClientMessage::Request(request)) => Some(request.id),
+            Self::Server(ServerMessage::Reply(reply)) => Some(reply.id),
+            _ => None,
+        };
+        Content { type_name: self.type_name(), request }
+    }
+
+    /// Empty for a message that no rule can select by type.
     fn type_name(self) -> &'static str {
         match self {
             Self::Client(ClientMessage::Request(request)) => request.call.operation.kind().into(),
@@ -48,6 +90,7 @@ impl MessageRef<'_> {
                 "find-leader"
             }
             Self::Server(ServerMessage::Leader(_)) | Self::Peer(PeerMessage::Leader(_)) => "leader",
+            _ => "",
         }
     }
 }
@@ -55,7 +98,8 @@ impl MessageRef<'_> {
 /// The sender or the receiver of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Endpoint {
-    Client,
+    /// A client process, by the id in its [`ClientMessage::Identify`].
+    Client(ClientId),
     Replica(ReplicaId),
 }
 
@@ -73,7 +117,7 @@ pub enum EndpointSet {
 impl EndpointSet {
     pub fn contains(&self, endpoint: Endpoint) -> bool {
         match (self, endpoint) {
-            (Self::All, _) | (Self::Clients, Endpoint::Client) => true,
+            (Self::All, _) | (Self::Clients, Endpoint::Client(_)) => true,
             (Self::Replicas(replicas), Endpoint::Replica(id)) => replicas.contains(&id),
             (Self::ReplicasExcept(replicas), Endpoint::Replica(id)) => !replicas.contains(&id),
             (Self::ShardPeers(replicas), Endpoint::Replica(id)) => {
@@ -100,6 +144,26 @@ pub struct NetworkRule {
     pub message_type: Option<String>,
     /// The rule ends after a filter has applied it to this many messages.
     pub max_message_count: Option<u32>,
+    /// Restricts the rule to some of the links between `from` and `to`.
+    pub link_sample: Option<LinkSample>,
+}
+
+/// A seeded choice of links. Half of them are chosen in both directions, and the rest in one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkSample {
+    pub seed: u32,
+    pub percent: u8,
+}
+
+impl LinkSample {
+    pub fn contains(self, from: Endpoint, to: Endpoint) -> bool {
+        let [from, to] = [from, to].map(|endpoint| match endpoint {
+            Endpoint::Client(client) => !client.0,
+            Endpoint::Replica(id) => u64::from(id.shard.0) << 8 | u64::from(id.index.0),
+        });
+        let hash = derive_seed(derive_seed(self.seed.into(), from.min(to)), from.max(to));
+        hash % 100 < self.percent.into() && hash >> 62 != u64::from(from < to)
+    }
 }
 
 /// The delays after which copies of a message are delivered.
@@ -125,6 +189,10 @@ impl NetworkFilter {
         Self { rules: Vec::new(), random: Random::new(seed), tracked_requests: VecDeque::new() }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.rules.is_empty()
+    }
+
     /// A rule that was already set keeps its count of messages.
     pub fn set_rules(&mut self, rules: Vec<NetworkRule>) {
         let keep_count = |rule| {
@@ -143,7 +211,48 @@ impl NetworkFilter {
         to: Endpoint,
         message: MessageRef<'_>,
     ) -> Delivery {
-        self.track_request(message);
+        let content = match message {
+            // It matches at its first relay and at its destination, which receive it from a client.
+            MessageRef::Peer(PeerMessage::Relay(envelope))
+                if matches!(envelope.kind, EnvelopeKind::FromClient(_)) =>
+            {
+                None
+            }
+            _ => self.has_typed_rules().then(|| message.classify()),
+        };
+        self.apply_rules(from, to, content.unwrap_or_default(), true)
+    }
+
+    /// A driver also calls this when the replica `to` receives a message from a peer. To a rule with
+    /// a type, a client's request at the end of its relay path is a message from that client.
+    pub fn filter_relayed_request(&mut self, to: ReplicaId, message: &PeerMessage) -> Delivery {
+        match message {
+            PeerMessage::Relay(envelope)
+                if self.has_typed_rules()
+                    && envelope.destination == to
+                    && matches!(envelope.kind, EnvelopeKind::FromClient(_)) =>
+            {
+                let (from, content) =
+                    (Endpoint::Client(ClientId(0)), MessageRef::Peer(message).classify());
+                self.apply_rules(from, Endpoint::Replica(to), content, false)
+            }
+            _ => Delivery::Immediate,
+        }
+    }
+
+    fn has_typed_rules(&self) -> bool {
+        self.rules.iter().any(|(rule, _)| rule.message_type.is_some())
+    }
+
+    /// `is_link` says that `from` and `to` are the ends of one hop.
+    fn apply_rules(
+        &mut self,
+        from: Endpoint,
+        to: Endpoint,
+        content: Content,
+        is_link: bool,
+    ) -> Delivery {
+        self.track_request(content);
         let (mut applied_id, mut is_duplicated, mut max_delay) = (None, false, Duration::ZERO);
         for index in 0..self.rules.len() {
             let (rule, message_count) = &self.rules[index];
@@ -151,7 +260,8 @@ impl NetworkFilter {
                 && rule.max_message_count.is_none_or(|limit| *message_count < limit.into())
                 && rule.from.contains(from)
                 && rule.to.contains(to)
-                && rule.message_type.as_ref().is_none_or(|name| self.has_type(message, name));
+                && rule.link_sample.is_none_or(|sample| sample.contains(from, to))
+                && rule.message_type.as_ref().map_or(is_link, |name| self.has_type(content, name));
             if !is_match {
                 continue;
             }
@@ -175,21 +285,22 @@ impl NetworkFilter {
         }
     }
 
-    fn track_request(&mut self, message: MessageRef<'_>) {
-        let MessageRef::Client(ClientMessage::Request(request)) = message else { return };
+    fn track_request(&mut self, Content { type_name, request }: Content) {
         let mut names = self.rules.iter().filter_map(|(rule, _)| rule.message_type.as_ref());
-        if names.any(|name| name.strip_suffix(REPLY_SUFFIX) == Some(message.type_name())) {
-            self.tracked_requests.push_front((request.id, message.type_name()));
+        if let Some(id) = request
+            && names.any(|name| name.strip_suffix(REPLY_SUFFIX) == Some(type_name))
+        {
+            self.tracked_requests.push_front((id, type_name));
             self.tracked_requests.truncate(MAX_TRACKED_REQUESTS);
         }
     }
 
-    fn has_type(&self, message: MessageRef<'_>, name: &str) -> bool {
-        match (message, name.strip_suffix(REPLY_SUFFIX)) {
-            (MessageRef::Server(ServerMessage::Reply(reply)), Some(operation)) => {
-                self.tracked_requests.contains(&(reply.id, operation))
+    fn has_type(&self, content: Content, name: &str) -> bool {
+        match (content, name.strip_suffix(REPLY_SUFFIX)) {
+            (Content { type_name: "reply", request: Some(id) }, Some(operation)) => {
+                self.tracked_requests.contains(&(id, operation))
             }
-            _ => message.type_name() == name,
+            _ => content.type_name == name,
         }
     }
 }
@@ -198,6 +309,8 @@ impl NetworkFilter {
 mod tests {
     use super::*;
     use crate::*;
+
+    const CLIENT: Endpoint = Endpoint::Client(ClientId(1));
 
     #[test]
     fn shard_peers_exclude_targets_other_shards_and_clients() {
@@ -209,7 +322,7 @@ mod tests {
         assert!(peers.contains(Endpoint::Replica(build_id(0, 1))));
         assert!(!peers.contains(Endpoint::Replica(build_id(0, 0))));
         assert!(!peers.contains(Endpoint::Replica(build_id(1, 1))));
-        assert!(!peers.contains(Endpoint::Client));
+        assert!(!peers.contains(CLIENT));
     }
 
     #[test]
@@ -227,7 +340,7 @@ mod tests {
         let message = MessageRef::Peer(&PeerMessage::FindLeader);
         assert_eq!(filter.filter_message(isolated, peer, message), Delivery::Dropped);
         assert_eq!(filter.filter_message(peer, isolated, message), Delivery::Immediate);
-        assert_eq!(filter.filter_message(isolated, Endpoint::Client, message), Delivery::Immediate);
+        assert_eq!(filter.filter_message(isolated, CLIENT, message), Delivery::Immediate);
     }
 
     #[test]
@@ -258,11 +371,9 @@ mod tests {
             let outcome = Outcome::Failed(Errno::EINVAL);
             let reply =
                 ServerMessage::Reply(Reply { id, position: LogPosition::default(), outcome });
-            let delivery =
-                filter.filter_message(Endpoint::Client, server, MessageRef::Client(&request));
+            let delivery = filter.filter_message(CLIENT, server, MessageRef::Client(&request));
             assert_eq!(delivery, Delivery::Immediate);
-            let delivery =
-                filter.filter_message(server, Endpoint::Client, MessageRef::Server(&reply));
+            let delivery = filter.filter_message(server, CLIENT, MessageRef::Server(&reply));
             assert_eq!(delivery, expected);
         }
     }

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Child, ClientId, ConsensusMessage, FileTime, Inode, InodeId, LeaderHint, LogPosition, Lsn,
-    Name, Outcome, Request, RequestId, Sequence, ShardId, TransactionId,
+    Child, ClientId, ConsensusMessage, Envelope, FileTime, Inode, InodeId, LeaderHint, LogPosition,
+    Lsn, Name, Outcome, Request, RequestId, Sequence, ShardId, TransactionId,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,9 @@ pub enum PeerMessage {
     /// Answers `FindLeader`, or a transaction message that reached a replica that is not serving.
     /// The replica sends it again when it is next elected.
     Leader(LeaderHint),
+    Relay(Box<Envelope>),
+    /// How many transaction messages the sender's process has had from the receiver.
+    Receipt(u64),
 }
 
 #[derive(

@@ -84,7 +84,7 @@ impl Sent {
             ServerMessage::Notice(notice) => {
                 Self::Notice { client: notice.client, position: notice.position }
             }
-            ServerMessage::Leader(_) => Self::Advisory,
+            ServerMessage::Leader(_) | ServerMessage::Relay(_) => Self::Advisory,
         }
     }
 
@@ -97,7 +97,10 @@ impl Sent {
                 Self::Consensus { to: to.index, claim: message.to_claim() }
             }
             PeerMessage::Transaction(message) => Self::from_transaction_message(to.shard, message),
-            PeerMessage::FindLeader | PeerMessage::Leader(_) => Self::Advisory,
+            PeerMessage::FindLeader
+            | PeerMessage::Leader(_)
+            | PeerMessage::Relay(_)
+            | PeerMessage::Receipt(_) => Self::Advisory,
         }
     }
 

@@ -6,6 +6,7 @@ use flushline_protocol::{
     ClientEvent, ClientId, ClientMessage, Errno, InodeId, LogPosition, Notice, Operation,
     ReplicaId, RequestId, Sequence, ShardId, Success,
 };
+use flushline_relay::RelayConfig;
 
 /// As the `id` of a create, symlink or mkdir: the core takes a granted id. A file goes to the shard
 /// of its parent, and a directory to a shard chosen by a hash of its parent and name.
@@ -29,6 +30,7 @@ pub struct Config {
     /// How long batching in the transport may delay a result. Probes and retransmissions wait that
     /// much longer, or they would take more packets than the batching saves.
     pub batching_delay: Duration,
+    pub relay: RelayConfig,
     /// The limit on unresolved operations of all sessions; see [`Failure::QueueFull`].
     pub max_pending_operations: usize,
     /// Fail new operations with [`Failure::QueueFull`] while their shard is overloaded, instead of
@@ -51,6 +53,7 @@ impl Config {
             grant_client,
             operation_timeout: Self::DEFAULT_OPERATION_TIMEOUT,
             batching_delay: Duration::ZERO,
+            relay: RelayConfig::default(),
             max_pending_operations: 1 << 17,
             sheds_load: false,
             ids_per_grant: 1 << 14,

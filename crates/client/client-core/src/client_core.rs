@@ -1,19 +1,23 @@
 //! Routes inputs and timers to the sessions.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use flushline_protocol::{
-    Call, ClientId, Credentials, Durability, LeaderHint, Operation, Outcome, Refusal, ReplicaId,
-    RequestId, ServerMessage, ShardId, Timestamp,
+    Call, ClientId, ClusterConfig, ClusterMap, Credentials, Durability, LeaderHint, Operation,
+    Outcome, Refusal, ReplicaId, RequestId, ServerMessage, ShardId, Timestamp,
 };
 use flushline_random::derive_seed;
+use flushline_relay::{ClientRelay, ClientRelayAction};
 use rustc_hash::FxHashMap;
 
 use crate::leader::Confirmation;
 use crate::session::Session;
 use crate::shared::{GrantEvent, Shared, Timer};
 use crate::{Config, ConnectionGroup, Output, Route};
+
+const ALL_GROUPS: RangeInclusive<ConnectionGroup> = ConnectionGroup(0)..=ConnectionGroup(u32::MAX);
 
 /// Hosts any number of sessions, which share leader discovery and granted inode ids.
 ///
@@ -25,6 +29,7 @@ use crate::{Config, ConnectionGroup, Output, Route};
 /// `T` is a context that comes back with the result of an operation.
 pub struct ClientCore<T> {
     shared: Shared<T>,
+    relay: ClientRelay,
     sessions: FxHashMap<ClientId, Session<T>>,
     group_members: BTreeSet<(ConnectionGroup, ClientId)>,
 }
@@ -54,7 +59,10 @@ impl<T> ClientCore<T> {
     pub fn new(config: Config) -> Self {
         assert!(config.shard_count > 0 && config.ids_per_grant > 0, "invalid {config:?}");
         let grant_client = config.grant_client;
+        let cluster = ClusterConfig { shards: config.shard_count, replicas: config.replica_count };
+        let map = ClusterMap::without_addresses(cluster).into();
         let mut core = Self {
+            relay: ClientRelay::new(map, config.relay, grant_client),
             shared: Shared::new(config),
             sessions: FxHashMap::default(),
             group_members: BTreeSet::new(),
@@ -130,7 +138,9 @@ impl<T> ClientCore<T> {
 
     pub fn handle_message(&mut self, now: Timestamp, route: Route, message: ServerMessage) {
         self.shared.now = now;
-        let sender = route.replica;
+        let Some((sender, message)) = self.relay.unwrap_message(now, route.replica, message) else {
+            return self.run_relay_actions();
+        };
         match message {
             ServerMessage::Reply(reply) => {
                 if !matches!(reply.outcome, Outcome::Provisional(_)) {
@@ -161,6 +171,8 @@ impl<T> ClientCore<T> {
                 }
             }
             ServerMessage::Leader(hint) => self.handle_hint(sender, hint),
+            // No server nests envelopes.
+            ServerMessage::Relay(_) => {}
         }
         self.process_grant_events();
     }
@@ -168,8 +180,19 @@ impl<T> ClientCore<T> {
     /// The connection broke or could not be opened.
     pub fn handle_disconnect(&mut self, now: Timestamp, route: Route) {
         self.shared.now = now;
-        let Route { group, replica: ReplicaId { shard, index } } = route;
-        if group == ConnectionGroup::default() {
+        if self.relay.is_direct(route.replica) {
+            self.interrupt_sessions(route.replica, route.group..=route.group);
+        }
+        if route.group == ConnectionGroup::default() {
+            for server in self.relay.list_servers_behind(route.replica) {
+                self.interrupt_sessions(server, ALL_GROUPS);
+            }
+        }
+    }
+
+    fn interrupt_sessions(&mut self, server: ReplicaId, groups: RangeInclusive<ConnectionGroup>) {
+        let ReplicaId { shard, index } = server;
+        if groups.contains(&ConnectionGroup::default()) {
             self.shared.leader_mut(shard).end_subscription(index);
             self.shared.schedule_probe(shard);
         }
@@ -177,7 +200,7 @@ impl<T> ClientCore<T> {
             return;
         }
         self.shared.leader_mut(shard).suspect_leader(index);
-        let members = (group, ClientId(0))..=(group, ClientId(u64::MAX));
+        let members = (*groups.start(), ClientId(0))..=(*groups.end(), ClientId(u64::MAX));
         for (_, client) in self.group_members.range(members) {
             let session = self.sessions.get_mut(client).expect("group members are open");
             session.handle_interruption(&mut self.shared, shard);
@@ -188,7 +211,9 @@ impl<T> ClientCore<T> {
     /// Runs the timers that are due.
     pub fn advance(&mut self, now: Timestamp) {
         self.shared.now = now;
-        while self.next_deadline().is_some_and(|deadline| deadline <= now) {
+        self.relay.advance(now);
+        self.run_relay_actions();
+        while self.shared.timers.first().is_some_and(|&(deadline, _)| deadline <= now) {
             match self.shared.timers.pop_first().expect("a timer is due").1 {
                 Timer::Probe(shard) => self.shared.handle_probe_timer(shard),
                 Timer::Backlog(shard) => {
@@ -211,16 +236,39 @@ impl<T> ClientCore<T> {
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.shared.timers.first().map(|(time, _)| *time)
+        let deadline = self.shared.timers.first().map(|(time, _)| *time);
+        deadline.into_iter().chain(self.relay.next_deadline()).min()
     }
 
     pub fn poll_output(&mut self) -> Option<Output<T>> {
-        self.shared.outputs.pop_front()
+        let mut output = self.shared.outputs.pop_front()?;
+        // All sessions share one connection to a relay.
+        if let Output::Send { route, message } = &mut output
+            && let Some((replica, envelope)) =
+                self.relay.wrap_message(self.shared.now, route.replica, message)
+        {
+            (*route, *message) = (Route { group: ConnectionGroup::default(), replica }, envelope);
+        }
+        Some(output)
     }
 
     /// Unresolved operations, provisional and internal ones included.
     pub fn pending_count(&self) -> usize {
         self.shared.pending_count
+    }
+
+    fn run_relay_actions(&mut self) {
+        while let Some(action) = self.relay.poll_action() {
+            match action {
+                ClientRelayAction::Send(replica, message) => {
+                    let route = Route { group: ConnectionGroup::default(), replica };
+                    self.shared.outputs.push_back(Output::Send { route, message });
+                }
+                ClientRelayAction::Reconnected(server) => {
+                    self.interrupt_sessions(server, ALL_GROUPS)
+                }
+            }
+        }
     }
 
     fn handle_not_leader(&mut self, sender: ReplicaId, client: ClientId, hint: LeaderHint) {

@@ -64,6 +64,7 @@ pub enum DriverError {
 pub struct Driver<T, C = ClientCore<T>> {
     context: PhantomData<T>,
     core: C,
+    process_id: ClientId,
     cluster: Cluster,
     endpoint: Endpoint,
     connections: FxHashMap<Route, ConnectionId>,
@@ -91,6 +92,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         config.batching_delay = topology.linger.compute_operation_delay();
         Ok(Self {
             context: PhantomData,
+            process_id: config.grant_client,
             core: C::from_config(config),
             cluster,
             endpoint,
@@ -196,6 +198,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                 let address = address.expect("the core routes only to replicas of the topology");
                 let connection = self.endpoint.connect(address, &self.cluster.connector);
                 self.routes.insert(connection, route);
+                self.endpoint.send(connection, &ClientMessage::Identify(self.process_id));
                 *entry.insert(connection)
             }
         };

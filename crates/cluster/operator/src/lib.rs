@@ -8,4 +8,4 @@ pub mod verification;
 
 pub use maintenance::Operator;
 pub use metrics::{encode_metrics, serve_metrics};
-pub use status::{ClusterReport, ReplicaReport, ShardReport};
+pub use status::{ClusterReport, LinkReport, ReplicaReport, ShardReport};

@@ -1,13 +1,13 @@
 //! The state of a whole cluster. The serialized form is that of `cluster status --json`.
 
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use flushline_agent::{AgentError, Deployment, ServerProcessStatus, ServerState};
 use flushline_protocol::{
-    AdminReply, AdminRequest, InDoubtTransaction, LockWait, LogPosition, Lsn, ReplicaId,
-    ReplicaIndex, ReplicaStatus, Role, ServerCounters, ShardId, Term,
+    AdminReply, AdminRequest, BadLink, InDoubtTransaction, LockWait, LogPosition, Lsn, RelayPath,
+    ReplicaId, ReplicaIndex, ReplicaStatus, Role, ServerCounters, ShardId, Term,
 };
 use serde::{Serialize, Serializer};
 
@@ -53,6 +53,7 @@ pub struct ReplicaReport {
     pub in_doubt_count: u64,
     pub lock_waits: Vec<LockWait>,
     pub in_doubt: Vec<InDoubtTransaction>,
+    pub bad_links: Vec<LinkReport>,
     pub used_bytes: u64,
     pub capacity_bytes: u64,
     pub compaction_backlog_bytes: u64,
@@ -64,6 +65,34 @@ pub struct ReplicaReport {
     pub start_count: u32,
     pub last_exit: Option<String>,
     pub counters: ServerCounters,
+}
+
+/// A [`BadLink`] whose servers are names such as `s0r1`.
+#[derive(Serialize)]
+pub struct LinkReport {
+    pub client: Option<IpAddr>,
+    pub destination: String,
+    /// The relays of the path that fails.
+    pub path: Vec<String>,
+    /// The relays of the path in use instead.
+    pub detour: Option<Vec<String>>,
+}
+
+impl From<BadLink> for LinkReport {
+    fn from(BadLink { client, destination, path, detour }: BadLink) -> Self {
+        let list_names = |path: RelayPath| path.iter_relays().map(|id| id.to_string()).collect();
+        let destination = destination.to_string();
+        Self { client, destination, path: list_names(path), detour: detour.map(list_names) }
+    }
+}
+
+/// A server that is down or frozen answers no ping, and is reported by itself.
+fn remove_links_to_silent_servers(statuses: &mut Statuses) {
+    let active = statuses.iter().filter(|(_, status)| !status.is_frozen);
+    let active: BTreeSet<_> = active.map(|(&replica, _)| replica).collect();
+    for status in statuses.values_mut() {
+        status.bad_links.retain(|link| !status.is_frozen && active.contains(&link.destination));
+    }
 }
 
 fn serialize_role<S: Serializer>(role: &Option<Role>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -97,6 +126,7 @@ impl ClusterReport {
             processes.get(replica).is_none_or(|process| process.state == ServerState::Running)
         };
         let mut statuses = fetch_statuses(deployment, cluster.list_replicas().filter(may_answer))?;
+        remove_links_to_silent_servers(&mut statuses);
         let answering = statuses.keys().copied();
         let mut counters =
             deployment.call_servers(answering, &AdminRequest::GetCounters, STATUS_TIMEOUT)?;
@@ -154,6 +184,7 @@ impl ReplicaReport {
             in_doubt_count: status.in_doubt_count,
             lock_waits: status.lock_waits,
             in_doubt: status.in_doubt,
+            bad_links: status.bad_links.into_iter().map(LinkReport::from).collect(),
             used_bytes: status.log.used_bytes,
             capacity_bytes: status.log.capacity_bytes,
             compaction_backlog_bytes: status.log.compaction_backlog_bytes,

@@ -87,6 +87,18 @@ impl Replica {
         }
     }
 
+    /// This replica's replies or transaction messages do not arrive.
+    pub(crate) fn report_unreachable(&mut self, now: Timestamp) {
+        self.advance_clock(now);
+        if self.is_serving() {
+            let NodeConfig { index, replica_count, .. } = self.host.config.node;
+            let successor = flushline_protocol::ReplicaIndex((index.0 + 1) % replica_count);
+            let result = self.host.node.transfer_leadership(self.host.now, successor);
+            tracing::warn!(?result, "handing over, because messages do not arrive");
+            self.drain_node();
+        }
+    }
+
     /// Runs timers and resumed requests, and submits the log entries of all inputs as one batch.
     pub fn advance(&mut self, now: Timestamp) {
         self.advance_clock(now);
@@ -205,6 +217,8 @@ impl Replica {
                     }
                 }
             }
+            // The relay layer consumes the others, unless a client has nested them in an envelope.
+            Input::Client { .. } => {}
             Input::Peer { from, message } => self.handle_peer_message(from, message),
             Input::PeerReset(peer) => {
                 if peer.shard == host.config.shard {
@@ -240,7 +254,8 @@ impl Replica {
             (PeerMessage::Leader(hint), Some(leader)) => {
                 leader.handle_leader_hint(host, from.shard, hint)
             }
-            (PeerMessage::Leader(_), None) => {}
+            (PeerMessage::Leader(_), None)
+            | (PeerMessage::Relay(_) | PeerMessage::Receipt(_), _) => {}
             (PeerMessage::FindLeader | PeerMessage::Transaction(_), _) => {
                 self.announcer.peers.insert(from);
                 host.gate.send_hint_to_peer(from, host.leader_hint())

@@ -10,6 +10,7 @@ use flushline_device::{AsyncDevice, IoCompletion, IoRequest};
 use flushline_protocol::{
     AdminReply, AdminRequest, ConnectionId, Role, ServerEvent, ServerFault, Term, Timestamp,
 };
+use flushline_relay::RelayConfig;
 use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
 use flushline_store::StoreConfig;
 use flushline_transport::{ClusterDirectory, FileError, read_clock, read_toml};
@@ -48,6 +49,7 @@ impl Server {
         let topology = cluster.load_topology()?;
         let (shard_count, replica_count) = (topology.shard_count(), topology.replica_count());
         let batching_delay = topology.linger.compute_transaction_delay();
+        let map = topology.map.clone().into();
         let seed = RandomState::new().hash_one(replica);
         // The port is exclusive, so a second process of this replica fails before it has any effect.
         let network = Network::open(replica, topology, &cluster, seed)?;
@@ -65,7 +67,7 @@ impl Server {
             ReplicaConfig { shard: replica.shard, shard_count, batching_delay, is_test, node };
         tracing::info!(%replica, pid = std::process::id(), "server started");
         Ok(Self {
-            core: ServerCore::new(replica_config, read_clock()),
+            core: ServerCore::new(replica_config, map, RelayConfig::default(), read_clock()),
             network,
             disk,
             disk_requests: Vec::new(),

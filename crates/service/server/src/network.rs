@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
-    ClientMessage, ConnectionId, Delivery, Endpoint as Party, InputDelay, MessageRef,
+    ClientId, ClientMessage, ConnectionId, Delivery, Endpoint as Party, InputDelay, MessageRef,
     MonitorRequest, NetworkFilter, NetworkRule, PeerMessage, ReplicaId, ServerEvent, ServerMessage,
     Timestamp,
 };
@@ -27,6 +27,7 @@ const MAX_DELAYED_MESSAGES: usize = 1 << 16;
 #[derive(Clone)]
 pub(crate) enum Transfer {
     FromClient(ConnectionId, ClientMessage, InputDelay),
+    FromPeer(ReplicaId, PeerMessage, InputDelay),
     ToClient(ConnectionId, ServerMessage),
     ToPeer(ReplicaId, PeerMessage),
 }
@@ -48,6 +49,8 @@ pub(crate) struct Network {
     connector: Connector,
     peer_links: FxHashMap<ReplicaId, PeerLink>,
     outgoing_peers: FxHashMap<ConnectionId, ReplicaId>,
+    /// The process that each client connection has named.
+    client_processes: FxHashMap<ConnectionId, ClientId>,
     /// Keyed by delivery time and a tie-breaking sequence number.
     delayed_transfers: BTreeMap<(Timestamp, u64), Transfer>,
     delay_sequence: u64,
@@ -77,6 +80,7 @@ impl Network {
             connector: directory.load_connector(Identity::Peer(replica))?,
             peer_links: FxHashMap::default(),
             outgoing_peers: FxHashMap::default(),
+            client_processes: FxHashMap::default(),
             delayed_transfers: BTreeMap::new(),
             delay_sequence: 0,
             dropped_count: 0,
@@ -130,17 +134,33 @@ impl Network {
         }
     }
 
-    /// Returns an input if `transfer` comes from a client and no fault holds it back.
+    /// Returns an input if `transfer` was received and no fault holds it back.
     pub fn submit_transfer(&mut self, transfer: Transfer) -> Option<ServerInput> {
         let own = Party::Replica(self.replica);
+        let get_client =
+            |id| Party::Client(self.client_processes.get(id).copied().unwrap_or_default());
         let (from, to, message) = match &transfer {
-            Transfer::FromClient(_, message, _) => {
-                (Party::Client, own, MessageRef::Client(message))
+            _ if self.filter.is_empty() => return self.deliver_transfer(transfer),
+            Transfer::FromPeer(_, message, _) => {
+                let delivery = self.filter.filter_relayed_request(self.replica, message);
+                return self.apply_delivery(transfer, own, delivery);
             }
-            Transfer::ToClient(_, message) => (own, Party::Client, MessageRef::Server(message)),
+            Transfer::FromClient(id, message, _) => {
+                (get_client(id), own, MessageRef::Client(message))
+            }
+            Transfer::ToClient(id, message) => (own, get_client(id), MessageRef::Server(message)),
             Transfer::ToPeer(to, message) => (own, Party::Replica(*to), MessageRef::Peer(message)),
         };
         let delivery = self.filter.filter_message(from, to, message);
+        self.apply_delivery(transfer, to, delivery)
+    }
+
+    fn apply_delivery(
+        &mut self,
+        transfer: Transfer,
+        to: Party,
+        delivery: Delivery,
+    ) -> Option<ServerInput> {
         if !matches!(to, Party::Replica(peer) if peer.shard != self.replica.shard) {
             match delivery {
                 Delivery::Immediate => {}
@@ -173,6 +193,9 @@ impl Network {
                 // The replica must not see a request after the close of its connection.
                 let is_open = self.endpoint.is_open(connection);
                 return is_open.then_some(ServerInput::Client { connection, message, delay });
+            }
+            Transfer::FromPeer(from, message, delay) => {
+                return Some(ServerInput::Peer { from, message, delay });
             }
             Transfer::ToClient(connection, message) => self.endpoint.send(connection, &message),
             Transfer::ToPeer(peer, message) => {
@@ -215,17 +238,30 @@ impl Network {
     fn handle_decoded(
         &mut self,
         connection: ConnectionId,
-        result: Result<ServerInput, DecodeError>,
+        result: Result<Input, DecodeError>,
     ) -> Option<ServerInput> {
+        let delay = self.endpoint.get_frame_delay();
         match result {
-            Ok(ServerInput::Client { connection, message, .. }) => {
-                if let ClientMessage::Request(request) = &message {
-                    self.endpoint.record_session_input(connection, request.id.client);
+            Ok(Input::Client { connection, mut message }) => {
+                match &mut message {
+                    ClientMessage::Request(request) => {
+                        self.endpoint.record_session_input(connection, request.id.client)
+                    }
+                    ClientMessage::ReportLink(link) => {
+                        link.client = self.endpoint.get_remote_address(connection)
+                    }
+                    ClientMessage::Identify(process) => {
+                        self.client_processes.insert(connection, *process);
+                        return None;
+                    }
+                    _ => {}
                 }
-                let delay = self.endpoint.get_frame_delay();
                 self.submit_transfer(Transfer::FromClient(connection, message, delay))
             }
-            Ok(input) => Some(input),
+            Ok(Input::Peer { from, message }) => {
+                self.submit_transfer(Transfer::FromPeer(from, message, delay))
+            }
+            Ok(input) => Some(input.into()),
             Err(error) => {
                 self.endpoint.reject(connection, format!("invalid message: {error}"));
                 None
@@ -246,6 +282,7 @@ impl Network {
             tracing::warn!(?identity, %reason, "connection failed");
         }
         let Identity::Peer(peer) = identity else {
+            self.client_processes.remove(&connection);
             return Some(ServerInput::Local(Input::ConnectionClosed(connection)));
         };
         self.outgoing_peers.remove(&connection);
@@ -263,20 +300,13 @@ fn decode_input(
     connection: ConnectionId,
     identity: Identity,
     payload: &[u8],
-) -> Result<ServerInput, DecodeError> {
+) -> Result<Input, DecodeError> {
     Ok(match identity {
-        Identity::Client => ServerInput::Client {
-            connection,
-            message: codec::decode(payload)?,
-            delay: InputDelay::default(),
-        },
-        Identity::Admin => {
-            ServerInput::Local(Input::Admin { connection, request: codec::decode(payload)? })
-        }
+        Identity::Client => Input::Client { connection, message: codec::decode(payload)? },
+        Identity::Admin => Input::Admin { connection, request: codec::decode(payload)? },
         Identity::Monitor => {
-            let request = codec::decode::<MonitorRequest>(payload)?.into();
-            ServerInput::Local(Input::Admin { connection, request })
+            Input::Admin { connection, request: codec::decode::<MonitorRequest>(payload)?.into() }
         }
-        Identity::Peer(from) => ServerInput::Peer { from, message: codec::decode(payload)? },
+        Identity::Peer(from) => Input::Peer { from, message: codec::decode(payload)? },
     })
 }

@@ -103,11 +103,13 @@ pub enum StorePreset {
 pub struct NetworkConfig {
     /// One way.
     pub latency_ms: LatencyConfig,
+    /// Of the links of clients and between shards, for the whole run. It excuses no timeout.
+    pub dead_links_percent: f64,
 }
 
 impl Default for NetworkConfig {
     fn default() -> Self {
-        Self { latency_ms: LatencyConfig { median: 0.1, p99: 1.0 } }
+        Self { latency_ms: LatencyConfig { median: 0.1, p99: 1.0 }, dead_links_percent: 0.0 }
     }
 }
 
@@ -304,6 +306,7 @@ impl Campaign {
         check_choice("cluster.replicas", self.cluster.replicas.into(), &[1, 3, 5])?;
         check_choice("disk.atomic_write_bytes", self.disk.atomic_write_bytes, &[512, 4096])?;
         self.disk.flush_latency_ms.validate("disk.flush_latency_ms")?;
+        check_range("network.dead_links_percent", self.network.dead_links_percent, 0.0..=20.0)?;
         self.network.latency_ms.validate("network.latency_ms")?;
         self.namespace.validate()?;
         validate_store_config(self.build_store_config())?;

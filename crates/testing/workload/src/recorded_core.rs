@@ -108,12 +108,20 @@ impl<T> RecordedCore<T> {
         }
     }
 
+    fn derive_assignment(&mut self, message: &mut ClientMessage) -> Option<ClientEvent> {
+        let ClientMessage::Request(request) = message else { return None };
+        let inode = *request.call.operation.new_id_mut()?;
+        Some(ClientEvent::IdAssigned { id: self.unassigned_calls.take(&request.id)?, inode })
+    }
+
     fn derive_event(&mut self, output: &mut Output<T>) -> Option<ClientEvent> {
         Some(match output {
-            Output::Send { message: ClientMessage::Request(request), .. } => {
-                let inode = *request.call.operation.new_id_mut()?;
-                ClientEvent::IdAssigned { id: self.unassigned_calls.take(&request.id)?, inode }
+            Output::Send { message: ClientMessage::Relay(envelope), .. }
+                if !self.unassigned_calls.is_empty() =>
+            {
+                self.derive_assignment(&mut envelope.payload.decode_message()?)?
             }
+            Output::Send { message, .. } => self.derive_assignment(message)?,
             &mut Output::Returned { id, result: Ok(ref response), .. } => {
                 let Response { ref success, position, is_saved } = *response;
                 if is_saved {

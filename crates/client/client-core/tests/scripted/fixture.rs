@@ -199,6 +199,8 @@ impl Fixture {
                 Output::Send { message: ClientMessage::Request(request), .. } => {
                     self.requests.push(request)
                 }
+                // Pings get no answer, so every path stays direct.
+                Output::Send { .. } => {}
                 Output::Record(event) => self.history.push(event),
                 Output::ErrorPosition(_) => {}
                 Output::Returned { id, result, .. } => self.observed.push(match result {

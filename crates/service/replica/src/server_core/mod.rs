@@ -1,18 +1,24 @@
-//! Everything that a server does apart from I/O: batching, load shedding, counters and history.
+//! Everything that a server does apart from I/O: batching, load shedding, routing and history.
 //!
 //! Production servers, servers under test and the simulator all drive a [`ServerCore`], so they
 //! schedule alike. Its outputs are a function of its configuration, its start time and its inputs.
 
+mod delivery;
 mod recorder;
+mod routing;
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use flushline_faults::Mutant;
 use flushline_protocol::{
-    AdminReply, AdminRequest, ClientMessage, ConnectionId, InputDelay, PeerMessage, ReplicaId,
-    ReplicaStatus, ServerEvent, ServerFault, Timestamp,
+    AdminReply, AdminRequest, ClientMessage, ClusterMap, ConnectionId, InputDelay, PeerMessage,
+    Received, ReplicaId, ReplicaStatus, ServerEvent, ServerFault, Timestamp,
 };
+use flushline_relay::{RelayConfig, ServerRelay};
 use serde::{Deserialize, Serialize};
 
+use self::delivery::DeliveryMonitor;
 use self::recorder::Recorder;
 use crate::{Input, Output, Replica, ReplicaConfig};
 
@@ -34,6 +40,7 @@ pub enum ServerInput {
     Peer {
         from: ReplicaId,
         message: PeerMessage,
+        delay: InputDelay,
     },
     /// A disk completion, an admin request or the end of a connection.
     Local(Input),
@@ -47,7 +54,9 @@ impl From<Input> for ServerInput {
             Input::Client { connection, message } => {
                 Self::Client { connection, message, delay: InputDelay::default() }
             }
-            Input::Peer { from, message } => Self::Peer { from, message },
+            Input::Peer { from, message } => {
+                Self::Peer { from, message, delay: InputDelay::default() }
+            }
             input => Self::Local(input),
         }
     }
@@ -57,6 +66,8 @@ impl From<Input> for ServerInput {
 /// [`ServerInput::Advance`] before each wait and at [`next_deadline`](Self::next_deadline).
 pub struct ServerCore {
     replica: Replica,
+    relay: ServerRelay,
+    delivery: DeliveryMonitor,
     recorder: Recorder,
     /// Inputs whose records are prefetched together; at most `PREFETCH_INPUT_COUNT`.
     queued_inputs: Vec<Input>,
@@ -64,8 +75,16 @@ pub struct ServerCore {
 }
 
 impl ServerCore {
-    pub fn new(config: ReplicaConfig, now: Timestamp) -> Self {
+    pub fn new(
+        config: ReplicaConfig,
+        map: Arc<ClusterMap>,
+        relay_config: RelayConfig,
+        now: Timestamp,
+    ) -> Self {
+        let own_id = ReplicaId { shard: config.shard, index: config.node.index };
         Self {
+            relay: ServerRelay::new(own_id, map, relay_config, config.node.seed, now),
+            delivery: DeliveryMonitor::default(),
             recorder: Recorder::new(config.is_test),
             replica: Replica::new(config, now),
             queued_inputs: Vec::new(),
@@ -76,11 +95,10 @@ impl ServerCore {
     pub fn handle_input(&mut self, now: Timestamp, input: ServerInput) {
         match input {
             ServerInput::Client { connection, message, delay } => {
-                self.admit_client_message(now, connection, message, delay)
+                self.receive_client_message(now, connection, message, delay)
             }
-            ServerInput::Peer { from, message } => {
-                self.recorder.record_peer_message(from, &message);
-                self.queue_input(now, Input::Peer { from, message });
+            ServerInput::Peer { from, message, delay } => {
+                self.receive_peer_message(now, from, message, delay)
             }
             ServerInput::Local(Input::Admin { connection, request }) => {
                 match self.answer_admin_request(&request) {
@@ -88,8 +106,19 @@ impl ServerCore {
                     None => self.queue_input(now, Input::Admin { connection, request }),
                 }
             }
-            ServerInput::Local(input) => self.queue_input(now, input),
-            ServerInput::Advance => self.submit_batch(now),
+            ServerInput::Local(input) => {
+                match input {
+                    Input::ConnectionClosed(id) => self.relay.handle_connection_closed(id),
+                    Input::PeerReset(peer) => self.relay.handle_peer_reset(now, peer),
+                    _ => {}
+                }
+                self.queue_input(now, input);
+            }
+            ServerInput::Advance => {
+                self.relay.advance(now);
+                self.run_relay_actions(now, InputDelay::default());
+                self.submit_batch(now);
+            }
         }
     }
 
@@ -100,11 +129,12 @@ impl ServerCore {
 
     /// On the driver's clock. It may already have passed.
     pub fn next_deadline(&self) -> Timestamp {
-        self.replica.next_deadline()
+        self.replica.next_deadline().min(self.relay.next_deadline())
     }
 
     pub fn get_status(&self, with_details: bool) -> ReplicaStatus {
-        self.replica.get_status(with_details)
+        let bad_links = if with_details { self.relay.list_bad_links() } else { Vec::new() };
+        ReplicaStatus { bad_links, ..self.replica.get_status(with_details) }
     }
 
     pub fn is_frozen(&self) -> bool {
@@ -130,8 +160,13 @@ impl ServerCore {
                     return self.replica.refuse_as_overloaded(connection, request.id);
                 }
             }
+            // A retransmission that has waited here may have been sent before the reply.
+            if delay.duration < MAX_INPUT_DELAY / 2 && self.delivery.handle_request(now, request) {
+                self.replica.report_unreachable(now);
+            }
             self.batch_mutation_count += u32::from(is_mutation);
         }
+        self.recorder.record_input(|| Received::from_client_message(&message));
         self.queue_input(now, Input::Client { connection, message });
         if self.batch_mutation_count >= self.replica.host.config.node.store.batch_mutations.get() {
             self.submit_batch(now);
@@ -140,6 +175,7 @@ impl ServerCore {
 
     /// Returns `None` for a request that the replica answers or refuses.
     fn answer_admin_request(&mut self, request: &AdminRequest) -> Option<AdminReply> {
+        self.recorder.record_input(|| Received::from_admin_request(request));
         match request {
             AdminRequest::GetCounters => {
                 Some(AdminReply::Counters(Box::new(self.recorder.counters.clone())))
@@ -149,6 +185,9 @@ impl ServerCore {
             {
                 self.replica.clock.jump_forward(*forward);
                 self.recorder.push_output(Output::Event(ServerEvent::ClockJumped));
+                Some(AdminReply::Done)
+            }
+            AdminRequest::InjectFault(ServerFault::Freeze) if Mutant::IgnoredFreeze.is_active() => {
                 Some(AdminReply::Done)
             }
             _ => None,
@@ -172,7 +211,7 @@ impl ServerCore {
         self.replica.advance(now);
         self.batch_mutation_count = 0;
         while let Some(output) = self.replica.poll_output() {
-            self.recorder.push_output(output);
+            self.route_output(now, output);
         }
     }
 }

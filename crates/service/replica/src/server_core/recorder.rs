@@ -4,10 +4,8 @@
 use std::collections::VecDeque;
 
 use flushline_device::IoCommand;
-use flushline_protocol::{
-    ConsensusClaim, PeerMessage, Refusal, ReplicaId, Sent, ServerCounters, ServerEvent,
-    ServerMessage,
-};
+use flushline_faults::Mutant;
+use flushline_protocol::{Received, Refusal, Sent, ServerCounters, ServerEvent, ServerMessage};
 
 use crate::Output;
 
@@ -16,6 +14,9 @@ pub struct Recorder {
     pub counters: ServerCounters,
     emits_events: bool,
     outputs: VecDeque<Output>,
+    /// As of the end of `outputs`.
+    is_frozen: bool,
+    is_relaying_recorded: bool,
 }
 
 impl Recorder {
@@ -25,19 +26,19 @@ impl Recorder {
         recorder
     }
 
-    /// Must precede the delivery of `message` to the replica.
-    pub fn record_peer_message(&mut self, from: ReplicaId, message: &PeerMessage) {
-        if let PeerMessage::Consensus(message) = message
-            && let ConsensusClaim::Acknowledgement { term, lsn } = message.to_claim()
+    /// Must precede the delivery of the input to the replica.
+    pub fn record_input(&mut self, summarize: impl FnOnce() -> Option<Received>) {
+        if self.emits_events
+            && let Some(received) = summarize()
         {
-            let from = from.index;
-            self.record_event(|| ServerEvent::AcknowledgementReceived { from, term, lsn });
+            self.record_event(|| ServerEvent::Received(received));
         }
     }
 
-    pub fn push_output(&mut self, output: Output) {
+    /// Must precede [`Self::push_output`] for every output of the replica.
+    pub fn record_output(&mut self, output: &Output) {
         let counters = &mut self.counters;
-        match &output {
+        match output {
             Output::Client { message, .. } => {
                 counters.reply_count += u64::from(matches!(message, ServerMessage::Reply(_)));
                 if let ServerMessage::Refusal { reason, .. } = message {
@@ -55,8 +56,29 @@ impl Recorder {
                 IoCommand::Write { data, .. } => counters.disk_written_bytes += data.len() as u64,
                 IoCommand::Flush => counters.flush_count += 1,
             },
+            Output::Event(ServerEvent::Frozen { .. }) => {
+                (self.is_frozen, self.is_relaying_recorded) = (true, false);
+            }
+            Output::Event(ServerEvent::Thawed) => self.is_frozen = false,
             Output::Admin { .. } | Output::Event(_) | Output::Fatal(_) => {}
         }
+    }
+
+    pub fn push_output(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    /// Queues a ping or a forwarded message, unless it would follow a freeze. One event stands for
+    /// each run of them.
+    pub fn push_relay_output(&mut self, output: Output) {
+        if self.is_frozen && !Mutant::FrozenRelayForwards.is_active() {
+            return;
+        }
+        if !self.is_relaying_recorded {
+            self.record_event(|| ServerEvent::Sent(Sent::Advisory));
+            self.is_relaying_recorded = true;
+        }
+        self.counters.relay_message_count += 1;
         self.outputs.push_back(output);
     }
 
@@ -65,6 +87,7 @@ impl Recorder {
     }
 
     fn record_event(&mut self, build_event: impl FnOnce() -> ServerEvent) {
+        self.is_relaying_recorded = false;
         if self.emits_events {
             self.outputs.push_back(Output::Event(build_event()));
         }

@@ -12,7 +12,7 @@ mod listener;
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
@@ -117,6 +117,10 @@ impl Endpoint {
 
     pub fn is_open(&self, id: ConnectionId) -> bool {
         self.connections.contains_key(&id)
+    }
+
+    pub fn get_remote_address(&self, id: ConnectionId) -> Option<IpAddr> {
+        Some(self.connections.get(&id)?.stream.peer_addr().ok()?.ip())
     }
 
     pub fn connection_count(&self) -> usize {

@@ -133,6 +133,7 @@ impl FaultConfig {
                 | Partition(_)
                 | LossyNetwork(_)
                 | DegradeNetwork(_)
+                | CutLinks(_)
                 | Drop(_)
                 | Duplicate(_)
                 | JumpClock { .. }

@@ -80,6 +80,8 @@ pub enum Fault {
     LossyNetwork(Degradation),
     /// Like `lossy-network`, but by default no message is lost
     DegradeNetwork(Degradation),
+    /// Cut a seeded choice of the targets' links, half of them in one direction only
+    CutLinks(LinkCut),
     /// Lose the next messages of each given type that a replica sends, or receives from a client
     Drop(MessageLoss),
     /// Deliver the next message of one type twice, each copy after a random delay
@@ -250,6 +252,7 @@ impl Fault {
             Self::Partition(_)
             | Self::LossyNetwork(_)
             | Self::DegradeNetwork(_)
+            | Self::CutLinks(_)
             | Self::Drop(_)
             | Self::Duplicate(_)
             | Self::DeposedLeader { .. }
@@ -272,6 +275,10 @@ impl Fault {
             Self::Partition(links) => links.validate(cluster),
             Self::LossyNetwork(degradation) | Self::DegradeNetwork(degradation) => {
                 degradation.validate(cluster)
+            }
+            Self::CutLinks(LinkCut { links_percent, links }) => {
+                check_range("links_percent", *links_percent, 1..=100)?;
+                links.validate(cluster)
             }
             Self::Drop(loss) => check_message_types("message_types", &loss.message_types),
             Self::Duplicate(duplication) => {

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use clap::builder::PossibleValuesParser;
 use flushline_dataset::{ConfigError, check_range};
-use flushline_protocol::{EndpointSet, MessageRef, NetworkRule, ReplicaId, ReplicaIndex, ShardId};
+use flushline_protocol::{
+    EndpointSet, LinkSample, MessageRef, NetworkRule, ReplicaId, ReplicaIndex, ShardId,
+};
 use flushline_random::derive_seed;
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +96,17 @@ pub struct Degradation {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 #[serde(deny_unknown_fields)]
+pub struct LinkCut {
+    /// The share of the links that is cut. Each client process has links of its own
+    #[arg(long, value_name = "N")]
+    pub links_percent: u8,
+    #[command(flatten)]
+    #[serde(flatten)]
+    pub links: Links,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
+#[serde(deny_unknown_fields)]
 pub struct MessageLoss {
     #[arg(required = true, value_name = "MESSAGE_TYPE")]
     #[arg(value_parser = PossibleValuesParser::new(MessageRef::list_type_names()))]
@@ -124,6 +137,11 @@ impl Fault {
             }
             Self::LossyNetwork(degradation) => degradation.build_rules(scope, id, 5),
             Self::DegradeNetwork(degradation) => degradation.build_rules(scope, id, 0),
+            Self::CutLinks(LinkCut { links_percent, links }) => {
+                let link_sample =
+                    Some(LinkSample { seed: scope.seed as u32, percent: *links_percent });
+                links.build_rules(scope, Peers::All, &[], &NetworkRule { link_sample, ..loss })
+            }
             Self::Drop(MessageLoss { message_types, message_count }) => {
                 let effect = NetworkRule { max_message_count: message_count.or(Some(1)), ..loss };
                 build_typed_rules(scope.targets, message_types, &effect)
@@ -146,6 +164,7 @@ impl Fault {
     /// have the same kind, targets and `peers`, and count no messages.
     fn derive_rule_id(&self, scope: FaultScope) -> u64 {
         let (Self::Partition(links)
+        | Self::CutLinks(LinkCut { links, .. })
         | Self::LossyNetwork(Degradation { links, .. })
         | Self::DegradeNetwork(Degradation { links, .. })) = self
         else {

@@ -79,11 +79,12 @@ impl<T> Cluster<T> {
     }
 
     pub(super) fn start_process(&mut self, replica: ReplicaId, crash_points: Vec<CrashPoint>) {
-        let (now, seed) = (self.now(), self.random.next_u64());
+        let (now, seed, map) = (self.now(), self.random.next_u64(), self.map.clone());
         let machine = self.get_machine_mut(replica);
         machine.config.node.seed = seed;
         machine.process_number += 1;
-        machine.process = Some(Box::new(Process::new(machine.config, now)));
+        machine.process = Some(Box::new(Process::new(machine.config, map, now)));
+        self.network.handle_process_start(replica);
         self.inject_server_fault(replica, ServerFault::ArmCrashPoints(crash_points));
     }
 
@@ -131,7 +132,7 @@ impl<T> Cluster<T> {
             Action::JumpClock { replica, forward } => {
                 self.inject_server_fault(replica, ServerFault::JumpClock(forward));
             }
-            Action::SetNetworkRules(rules) => self.network.filter.set_rules(rules),
+            Action::SetNetworkRules(rules) => self.network.set_rules(rules),
             _ => match (action.replicas(), action.to_drive_fault(), action.to_admin_request()) {
                 (&[replica], Some(fault), _) => self.inject_drive_fault(replica, fault),
                 (&[replica], _, Some(request)) => _ = self.send_admin_request(replica, request),

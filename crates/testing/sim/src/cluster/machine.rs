@@ -1,12 +1,14 @@
 //! The event loop of one simulated server: a drive and, while it runs, a process.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_campaign::Observation;
 use flushline_drive::Drive;
 use flushline_faults::{ExitCause, ProcessExit};
 use flushline_history::{Event as HistoryEvent, Source};
-use flushline_protocol::{ConnectionId, InputDelay, ReplicaId, Timestamp};
+use flushline_protocol::{ClusterMap, ConnectionId, InputDelay, ReplicaId, Timestamp};
+use flushline_relay::RelayConfig;
 use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
 use rustc_hash::FxHashMap;
 
@@ -46,9 +48,9 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(config: ReplicaConfig, now: Timestamp) -> Self {
+    pub fn new(config: ReplicaConfig, map: Arc<ClusterMap>, now: Timestamp) -> Self {
         Self {
-            core: ServerCore::new(config, now),
+            core: ServerCore::new(config, map, RelayConfig::default(), now),
             inbox: Vec::new(),
             is_paused: false,
             busy_until: now,

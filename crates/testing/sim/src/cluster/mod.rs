@@ -3,6 +3,7 @@
 //! Everything that happens is a function of the campaign, its seed and the calls made. The cluster
 //! knows nothing of workloads or fault schedules.
 
+mod fabric;
 mod faults;
 mod final_state;
 mod machine;
@@ -23,7 +24,7 @@ use flushline_disk::{AtomicUnit, Image};
 use flushline_drive::{Drive, DriveConfig, Latency};
 use flushline_history::{Event as HistoryEvent, HarnessEvent, RunDirectory, Source};
 use flushline_protocol::{
-    AdminReply, AdminRequest, ConnectionId, ReplicaId, ReplicaStatus, Timestamp,
+    AdminReply, AdminRequest, ClusterMap, ConnectionId, ReplicaId, ReplicaStatus, Timestamp,
 };
 use flushline_random::{Random, derive_seed};
 use flushline_replica::{Input, ReplicaConfig};
@@ -62,6 +63,7 @@ pub enum ClusterEvent<T> {
 /// `T` is the context that the caller attaches to each operation.
 pub struct Cluster<T> {
     config: ClusterConfig,
+    map: Arc<ClusterMap>,
     dataset: Arc<Dataset>,
     queue: EventQueue<Event>,
     random: Random,
@@ -92,8 +94,9 @@ impl<T> Cluster<T> {
         let mut random = Random::new(derive_seed(campaign.seed, SEED_LABEL));
         let mut cluster = Self {
             config: campaign.cluster,
+            map: Arc::new(ClusterMap::without_addresses(campaign.cluster)),
             queue: EventQueue::new(),
-            network: Network::new(to_latency(campaign.network.latency_ms), &mut random),
+            network: Network::new(campaign, &mut random),
             machines: build_machines(campaign, &dataset, &mut random)?,
             random,
             client_cores: Vec::new(),

@@ -4,17 +4,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use flushline_campaign::Campaign;
 use flushline_client_core::Route;
 use flushline_drive::Latency;
 use flushline_protocol::{
-    ClientMessage, ConnectionId, Delivery, Endpoint, MessageRef, NetworkFilter, PeerMessage,
-    ReplicaId, ServerMessage, Timestamp,
+    ClientId, ClientMessage, ConnectionId, Delivery, Endpoint, MessageRef, NetworkFilter,
+    NetworkRule, PeerMessage, ReplicaId, ServerMessage, Timestamp,
 };
 use flushline_random::Random;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use super::Event;
+use super::fabric::Fabric;
+use super::{Event, to_latency};
 use crate::queue::EventQueue;
 
 #[derive(Clone, Debug, Serialize)]
@@ -60,10 +62,13 @@ pub struct Connection {
 }
 
 pub struct Network {
-    pub filter: NetworkFilter,
+    rules: Vec<NetworkRule>,
+    /// As on real machines, each server process applies the rules with counts of its own.
+    filters: BTreeMap<ReplicaId, NetworkFilter>,
     /// When every packet sent so far will have arrived.
     pub last_arrival: Timestamp,
     latency: Latency,
+    fabric: Fabric,
     random: Random,
     link_arrivals: FxHashMap<Link, Timestamp>,
     /// Indexed by id.
@@ -72,16 +77,27 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(latency: Latency, random: &mut Random) -> Self {
+    pub fn new(campaign: &Campaign, random: &mut Random) -> Self {
         Self {
-            filter: NetworkFilter::new(random.next_u64()),
+            rules: Vec::new(),
+            filters: BTreeMap::new(),
             last_arrival: Timestamp(0),
-            latency,
+            latency: to_latency(campaign.network.latency_ms),
+            fabric: Fabric::new(campaign, random.next_u64()),
             random: Random::new(random.next_u64()),
             link_arrivals: FxHashMap::default(),
             connections: Vec::new(),
             open_connections: BTreeMap::new(),
         }
+    }
+
+    pub fn set_rules(&mut self, rules: Vec<NetworkRule>) {
+        self.filters.values_mut().for_each(|filter| filter.set_rules(rules.clone()));
+        self.rules = rules;
+    }
+
+    pub fn handle_process_start(&mut self, replica: ReplicaId) {
+        self.filters.remove(&replica);
     }
 
     pub fn get_connection(&self, id: ConnectionId) -> Connection {
@@ -146,12 +162,13 @@ impl Network {
 
     fn route_packet(&mut self, packet: &Packet) -> (Link, Delivery) {
         let get_server = |id| Endpoint::Replica(self.get_connection(id).route.replica);
+        let get_client = |id| Endpoint::Client(ClientId(self.get_connection(id).core_index as u64));
         let (link, from, to, message) = match *packet {
             Packet::ToServer { connection: id, ref message } => {
-                (Link::ToServer(id), Endpoint::Client, get_server(id), MessageRef::Client(message))
+                (Link::ToServer(id), get_client(id), get_server(id), MessageRef::Client(message))
             }
             Packet::ToClient { connection: id, ref message } => {
-                (Link::ToClient(id), get_server(id), Endpoint::Client, MessageRef::Server(message))
+                (Link::ToClient(id), get_server(id), get_client(id), MessageRef::Server(message))
             }
             Packet::Peer { from, to, ref message } => {
                 let [sender, receiver] = [from, to].map(Endpoint::Replica);
@@ -161,6 +178,28 @@ impl Network {
             Packet::ClientClose(id) => return (Link::ToServer(id), Delivery::Immediate),
             Packet::PeerReset { from, to } => return (Link::Peer(from, to), Delivery::Immediate),
         };
-        (link, self.filter.filter_message(from, to, message))
+        let ((Endpoint::Replica(server), _) | (_, Endpoint::Replica(server))) = (from, to) else {
+            unreachable!("clients send only to servers")
+        };
+        if self.fabric.is_link_dead(from, to) {
+            return (link, Delivery::Dropped);
+        }
+        if self.rules.is_empty() {
+            return (link, Delivery::Immediate);
+        }
+        match (self.get_filter(server).filter_message(from, to, message), packet) {
+            (Delivery::Immediate, Packet::Peer { to, message, .. }) => {
+                (link, self.get_filter(*to).filter_relayed_request(*to, message))
+            }
+            (delivery, _) => (link, delivery),
+        }
+    }
+
+    fn get_filter(&mut self, server: ReplicaId) -> &mut NetworkFilter {
+        self.filters.entry(server).or_insert_with(|| {
+            let mut filter = NetworkFilter::new(self.random.next_u64());
+            filter.set_rules(self.rules.clone());
+            filter
+        })
     }
 }

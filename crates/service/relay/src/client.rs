@@ -1,0 +1,135 @@
+//! A client's end of the relay layer.
+
+use std::sync::Arc;
+
+use flushline_protocol::{
+    ClientEnvelope, ClientId, ClientMessage, ClusterMap, RelayPath, RelayPayload, ReplicaId,
+    ServerMessage, Timestamp,
+};
+use flushline_random::derive_seed;
+
+use crate::RelayConfig;
+use crate::layout::Layout;
+use crate::selector::{PathSelector, SelectorAction};
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum ClientRelayAction {
+    Send(ReplicaId, ClientMessage),
+    /// This server sees a new connection, and whatever was in flight may be lost.
+    Reconnected(ReplicaId),
+}
+
+pub struct ClientRelay {
+    selector: PathSelector,
+}
+
+impl ClientRelay {
+    /// `client` selects the relays of a large cluster.
+    pub fn new(map: Arc<ClusterMap>, config: RelayConfig, client: ClientId) -> Self {
+        let slot = derive_seed(client.0, 0) as u16;
+        Self { selector: PathSelector::new(Layout::new(map, config, None, slot)) }
+    }
+
+    pub fn set_cluster_map(&mut self, map: Arc<ClusterMap>) {
+        self.selector.layout.set_map(map);
+    }
+
+    /// Returns the first relay and the envelope, or `None` if `message` goes directly to `server`.
+    pub fn wrap_message(
+        &mut self,
+        now: Timestamp,
+        server: ReplicaId,
+        message: &ClientMessage,
+    ) -> Option<(ReplicaId, ClientMessage)> {
+        match message {
+            ClientMessage::FindLeader => self.selector.expect_answer(now, server),
+            ClientMessage::Relay(_) | ClientMessage::ReportLink(_) => return None,
+            _ => {}
+        }
+        let path = self.selector.select_path(now, server);
+        (path != RelayPath::Direct)
+            .then(|| build_envelope(server, path, RelayPayload::encode_message(message)))
+    }
+
+    /// Takes a message from the connection to `first_hop`. Returns its sender and its content,
+    /// unless it is only for this layer.
+    pub fn unwrap_message(
+        &mut self,
+        now: Timestamp,
+        first_hop: ReplicaId,
+        message: ServerMessage,
+    ) -> Option<(ReplicaId, ServerMessage)> {
+        let (server, path, message) = match message {
+            ServerMessage::Relay(ClientEnvelope { server, second_relay, payload }) => {
+                let path = match second_relay {
+                    Some(second_relay) => RelayPath::Two(first_hop, second_relay),
+                    None => RelayPath::from_relay(Some(first_hop).filter(|&hop| hop != server)),
+                };
+                if payload == RelayPayload::Pong {
+                    self.selector.handle_pong(now, server, path);
+                }
+                self.selector.layout.map().get_address(server)?;
+                (server, path, payload.decode_message()?)
+            }
+            message => (first_hop, RelayPath::Direct, message),
+        };
+        // A notice is no answer, and a late answer on an abandoned path must not restore that path.
+        if !matches!(message, ServerMessage::Notice(_)) {
+            self.selector.confirm_if_current(server, path);
+        }
+        if matches!(message, ServerMessage::Leader(hint) if hint.leader == Some(server.index)) {
+            self.selector.layout.handle_leader(server);
+        }
+        Some((server, message))
+    }
+
+    /// Lists the servers whose path starts with the relay `relay`.
+    pub fn list_servers_behind(&self, relay: ReplicaId) -> Vec<ReplicaId> {
+        let paths = self.selector.iter_paths();
+        let paths = paths.filter(|(_, path)| path.iter_relays().next() == Some(relay));
+        paths.map(|(server, _)| server).collect()
+    }
+
+    pub fn is_direct(&self, server: ReplicaId) -> bool {
+        self.selector.get_path(server) == RelayPath::Direct
+    }
+
+    pub fn advance(&mut self, now: Timestamp) {
+        self.selector.advance(now);
+    }
+
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        self.selector.next_deadline()
+    }
+
+    pub fn poll_action(&mut self) -> Option<ClientRelayAction> {
+        Some(match self.selector.poll_action()? {
+            SelectorAction::Ping { destination, path, is_search } => {
+                let (to, message) =
+                    build_envelope(destination, path, RelayPayload::Ping { is_search });
+                ClientRelayAction::Send(to, message)
+            }
+            SelectorAction::PathChanged(server) => ClientRelayAction::Reconnected(server),
+            SelectorAction::Report(link) => {
+                let relay = link.detour.and_then(|path| path.iter_relays().next());
+                ClientRelayAction::Send(
+                    relay.unwrap_or(link.destination),
+                    ClientMessage::ReportLink(link),
+                )
+            }
+        })
+    }
+}
+
+fn build_envelope(
+    server: ReplicaId,
+    path: RelayPath,
+    payload: RelayPayload,
+) -> (ReplicaId, ClientMessage) {
+    let mut relays = path.iter_relays();
+    let first_hop = relays.next().unwrap_or(server);
+    (
+        first_hop,
+        ClientMessage::Relay(ClientEnvelope { server, second_relay: relays.next(), payload }),
+    )
+}

@@ -1,0 +1,200 @@
+//! Which path a sender prefers, and which others it tries.
+//!
+//! A small cluster is a full mesh. A larger one is divided into about √S groups of consecutive
+//! shards, and a sender reaches a whole group through one of its followers. A client then has √S
+//! links, and a leader twice as many.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flushline_protocol::{ClusterMap, RelayPath, ReplicaId, ShardId};
+use flushline_random::derive_seed;
+
+/// How many other relays of the destination's group each round of a search tries.
+const BACKUP_RELAY_COUNT: u64 = 2;
+/// How many random servers each round but the first tries.
+const RANDOM_RELAY_COUNT: u64 = 3;
+/// Covers the time that aggregation adds to nearly all round trips through a relay.
+const GROUPED_BATCHING_DELAY: Duration = Duration::from_millis(120);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RelayConfig {
+    /// A cluster with more shards is divided into groups. Only simulations change it.
+    pub max_direct_shards: u16,
+}
+
+impl Default for RelayConfig {
+    fn default() -> Self {
+        Self { max_direct_shards: 32 }
+    }
+}
+
+impl RelayConfig {
+    pub fn is_grouped(self, shard_count: u16) -> bool {
+        shard_count > self.max_direct_shards
+    }
+
+    /// Returns how much longer probes and retransmissions wait in a cluster of this size.
+    pub fn get_batching_delay(self, shard_count: u16) -> Duration {
+        if self.is_grouped(shard_count) { GROUPED_BATCHING_DELAY } else { Duration::ZERO }
+    }
+}
+
+pub struct Layout {
+    map: Arc<ClusterMap>,
+    config: RelayConfig,
+    /// `None` for a client.
+    sender: Option<ReplicaId>,
+    /// Spreads the senders over the shards of each group.
+    slot: u64,
+    /// Indexed by group. Empty in a full mesh.
+    relays: Vec<ReplicaId>,
+}
+
+impl Layout {
+    pub fn new(
+        map: Arc<ClusterMap>,
+        config: RelayConfig,
+        sender: Option<ReplicaId>,
+        slot: u16,
+    ) -> Self {
+        let (slot, relays) = (slot.into(), Vec::new());
+        let mut layout = Self { map: map.clone(), config, sender, slot, relays };
+        layout.set_map(map);
+        layout
+    }
+
+    pub fn map(&self) -> &ClusterMap {
+        &self.map
+    }
+
+    /// Keeps each relay that is still a member of its group.
+    pub fn set_map(&mut self, map: Arc<ClusterMap>) {
+        let shard_count = map.shard_count();
+        let group_count = if self.config.is_grouped(shard_count) { shard_count.isqrt() } else { 0 };
+        let relays = vec![ReplicaId::default(); group_count.into()];
+        let previous_relays = std::mem::replace(&mut self.relays, relays);
+        self.map = map;
+        for group in 0..self.relays.len() {
+            let previous = previous_relays.get(group).copied().filter(|&relay| {
+                !self.map.is_removed(relay) && self.get_group(relay.shard) == group
+            });
+            self.relays[group] = previous.unwrap_or_else(|| self.select_relay(group, self.slot));
+        }
+    }
+
+    pub fn get_batching_delay(&self) -> Duration {
+        self.config.get_batching_delay(self.map.shard_count())
+    }
+
+    pub fn get_preferred_path(&self, destination: ReplicaId) -> RelayPath {
+        let relay = self.relays.get(self.get_group(destination.shard));
+        relay.map_or(RelayPath::Direct, |&relay| self.build_path(relay, destination))
+    }
+
+    /// A leader has enough packets of its own, so a relay that was elected is replaced.
+    pub fn handle_leader(&mut self, leader: ReplicaId) {
+        let group = self.get_group(leader.shard);
+        if let Some(relay) = self.relays.get_mut(group).filter(|relay| **relay == leader) {
+            *relay = self.map.get_next_member(leader);
+        }
+    }
+
+    /// Lists the paths that round `round` of a search tries. Round 0 has few, because most searches
+    /// are for a destination that is down.
+    pub fn list_candidates(&self, destination: ReplicaId, round: u32) -> Vec<RelayPath> {
+        let siblings = self.map.list_members(destination.shard).filter(|&it| it != destination);
+        let mut paths = vec![self.get_preferred_path(destination)];
+        let mut relays: Vec<_> = if self.relays.is_empty() {
+            siblings.clone().collect()
+        } else {
+            let group = self.get_group(destination.shard);
+            (1..=BACKUP_RELAY_COUNT)
+                .map(|step| self.select_relay(group, self.slot + step))
+                .collect()
+        };
+        if round > 0 || relays.is_empty() {
+            relays.extend(siblings.clone());
+            relays
+                .extend(self.sender.iter().flat_map(|sender| self.map.list_members(sender.shard)));
+            relays.extend((0..RANDOM_RELAY_COUNT).filter_map(|index| {
+                let seed = derive_seed(self.slot, u64::from(round) * RANDOM_RELAY_COUNT + index);
+                let shard = ShardId((seed % u64::from(self.map.shard_count())) as u16);
+                self.map.list_members(shard).cycle().nth((seed >> 60) as usize)
+            }));
+            paths.push(RelayPath::Direct);
+            for first in siblings.clone() {
+                let seconds = siblings.clone().filter(|&second| second != first);
+                let second = seconds.cycle().nth(round as usize % 12);
+                paths.extend(second.map(|second| RelayPath::Two(first, second)));
+            }
+        }
+        paths.extend(relays.into_iter().map(|relay| self.build_path(relay, destination)));
+        paths
+    }
+
+    fn build_path(&self, relay: ReplicaId, destination: ReplicaId) -> RelayPath {
+        let is_end = relay == destination || Some(relay) == self.sender;
+        if is_end { RelayPath::Direct } else { RelayPath::One(relay) }
+    }
+
+    fn get_group(&self, shard: ShardId) -> usize {
+        usize::from(shard.0) * self.relays.len() / usize::from(self.map.shard_count())
+    }
+
+    fn list_group_shards(&self, group: usize) -> Range<u64> {
+        let get_start = |group: usize| {
+            (group * usize::from(self.map.shard_count())).div_ceil(self.relays.len()) as u64
+        };
+        get_start(group)..get_start(group + 1)
+    }
+
+    /// Takes the member that campaigns last, which is the one before the preferred leader.
+    fn select_relay(&self, group: usize, slot: u64) -> ReplicaId {
+        let shards = self.list_group_shards(group);
+        let shard = ShardId((shards.start + slot % (shards.end - shards.start)) as u16);
+        let leader =
+            ReplicaId { shard, index: shard.get_preferred_leader(self.map.replica_count()) };
+        let members = self.map.list_members(shard);
+        members.max_by_key(|&member| (member < leader, member)).unwrap_or(leader)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use flushline_protocol::ClusterConfig;
+
+    use super::*;
+
+    /// Returns the most servers that any server exchanges messages between leaders with.
+    fn compute_max_degree(shards: u16) -> usize {
+        let config = ClusterConfig { shards, replicas: 3 };
+        let map = Arc::new(ClusterMap::without_addresses(config));
+        let get_leader =
+            |shard| ReplicaId { shard, index: ShardId::get_preferred_leader(shard, 3) };
+        let mut neighbours = BTreeMap::<_, BTreeSet<_>>::new();
+        for sender in config.list_shards().map(get_leader) {
+            let layout =
+                Layout::new(map.clone(), RelayConfig::default(), Some(sender), sender.shard.0);
+            for destination in config.list_shards().map(get_leader).filter(|&it| it != sender) {
+                let relays = layout.get_preferred_path(destination).iter_relays();
+                assert!(relays.clone().all(|relay| relay != get_leader(relay.shard)));
+                let hops: Vec<_> =
+                    [sender].into_iter().chain(relays).chain([destination]).collect();
+                for link in hops.windows(2) {
+                    neighbours.entry(link[0]).or_default().insert(link[1]);
+                    neighbours.entry(link[1]).or_default().insert(link[0]);
+                }
+            }
+        }
+        neighbours.values().map(BTreeSet::len).max().unwrap()
+    }
+
+    #[test]
+    fn the_degree_grows_with_the_square_root_of_the_shard_count() {
+        assert_eq!([16, 32, 33, 64, 250, 256].map(compute_max_degree), [15, 31, 13, 16, 32, 31]);
+    }
+}

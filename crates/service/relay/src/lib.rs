@@ -1,0 +1,23 @@
+//! Routing through other servers: around dead links, and with few links per machine in a large
+//! cluster. `docs/routing.md` describes it.
+//!
+//! The layer lies below the replica and the client's sessions, which address their messages as if
+//! every link worked. Those messages tolerate loss, repetition and reordering, and have passed their
+//! sender's output gate, so a relay keeps no durable state and cannot affect safety.
+//!
+//! Invariants:
+//! - Consensus messages are never relayed.
+//! - The first relay sets an envelope's source and kind from the authenticated connection.
+//! - A path is adopted only after a ping has returned on it. The failure of a relay is no evidence
+//!   about a destination.
+
+mod client;
+mod layout;
+mod link_status;
+mod selector;
+mod server;
+mod virtual_connections;
+
+pub use client::{ClientRelay, ClientRelayAction};
+pub use layout::RelayConfig;
+pub use server::{RelayAction, ServerRelay};

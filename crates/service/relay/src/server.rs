@@ -1,0 +1,287 @@
+//! A server's three roles in the relay layer: source, relay and destination.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use flushline_protocol::{
+    BadLink, ClientEnvelope, ClientMessage, ClusterMap, ConnectionId, Envelope, EnvelopeKind,
+    PeerMessage, RelayPath, RelayPayload, RelayToken, ReplicaId, ServerMessage, Timestamp,
+};
+
+use crate::RelayConfig;
+use crate::layout::Layout;
+use crate::link_status::LinkStatus;
+use crate::selector::{PathSelector, SelectorAction};
+use crate::virtual_connections::{VirtualConnection, VirtualConnections, is_virtual};
+
+/// How often the links within the shard are pinged, and idle state expires.
+const TICK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum RelayAction {
+    SendToClient(ConnectionId, ServerMessage),
+    SendToPeer(ReplicaId, PeerMessage),
+    /// The remaining variants are inputs for the local replica.
+    DeliverFromClient(ConnectionId, ClientMessage),
+    DeliverFromPeer(ReplicaId, PeerMessage),
+    DeliverClose(ConnectionId),
+}
+
+pub struct ServerRelay {
+    own_id: ReplicaId,
+    /// Added to a connection's id to form its token, so that a reply to the client of an earlier
+    /// process cannot reach another client.
+    token_offset: u64,
+    selector: PathSelector,
+    /// The servers to which each local connection has sent, with the second relay of its path.
+    forwarded_clients: BTreeMap<ConnectionId, BTreeMap<ReplicaId, Option<ReplicaId>>>,
+    virtual_connections: VirtualConnections,
+    link_status: LinkStatus,
+    tick_time: Timestamp,
+    actions: VecDeque<RelayAction>,
+}
+
+impl ServerRelay {
+    /// `seed` must differ between the processes of `own_id`.
+    pub fn new(
+        own_id: ReplicaId,
+        map: Arc<ClusterMap>,
+        config: RelayConfig,
+        seed: u64,
+        now: Timestamp,
+    ) -> Self {
+        Self {
+            own_id,
+            token_offset: seed,
+            selector: PathSelector::new(Layout::new(map, config, Some(own_id), own_id.shard.0)),
+            forwarded_clients: BTreeMap::new(),
+            virtual_connections: VirtualConnections::default(),
+            link_status: LinkStatus::default(),
+            tick_time: now + TICK_INTERVAL,
+            actions: VecDeque::new(),
+        }
+    }
+
+    pub fn set_cluster_map(&mut self, map: Arc<ClusterMap>) {
+        self.selector.layout.set_map(map);
+    }
+
+    /// Whether a message for `connection` needs [`Self::wrap_client_message`].
+    pub fn is_relayed(connection: ConnectionId) -> bool {
+        is_virtual(connection)
+    }
+
+    /// Returns the first hop and the envelope, or `None` if `connection` has closed.
+    pub fn wrap_client_message(
+        &self,
+        connection: ConnectionId,
+        message: &ServerMessage,
+    ) -> Option<(ReplicaId, PeerMessage)> {
+        let VirtualConnection { relay, token, path, .. } =
+            self.virtual_connections.get(connection)?;
+        let payload = RelayPayload::encode_message(message);
+        Some(self.build_envelope(path, relay, EnvelopeKind::ToClient(token), payload))
+    }
+
+    /// Returns the first hop towards `to`, and `message` in an envelope if that hop is a relay.
+    pub fn route_peer_message(
+        &mut self,
+        now: Timestamp,
+        to: ReplicaId,
+        message: PeerMessage,
+    ) -> (ReplicaId, PeerMessage) {
+        if to.shard == self.own_id.shard {
+            return (to, message);
+        }
+        if message == PeerMessage::FindLeader {
+            self.selector.expect_answer(now, to);
+        }
+        match self.selector.select_path(now, to) {
+            RelayPath::Direct => (to, message),
+            path => {
+                let payload = RelayPayload::encode_message(&message);
+                self.build_envelope(path, to, EnvelopeKind::Peer, payload)
+            }
+        }
+    }
+
+    /// Learns from a message that is about to be delivered to the replica.
+    pub fn observe_peer_message(&mut self, from: ReplicaId, message: &PeerMessage) {
+        match message {
+            // Other messages are no answers, so they say nothing about the way to `from`.
+            PeerMessage::Leader(hint) => {
+                self.selector.confirm_if_current(from, self.selector.get_path(from));
+                if hint.leader == Some(from.index) {
+                    self.selector.layout.handle_leader(from);
+                }
+            }
+            PeerMessage::Transaction(_) => self.selector.layout.handle_leader(from),
+            _ => {}
+        }
+    }
+
+    pub fn handle_client_envelope(&mut self, connection: ConnectionId, envelope: ClientEnvelope) {
+        let ClientEnvelope { server, second_relay, payload } = envelope;
+        if server == self.own_id && matches!(payload, RelayPayload::Ping { .. }) {
+            let payload = RelayPayload::Pong;
+            self.send_to_client(connection, ClientEnvelope { server, second_relay: None, payload });
+        } else if second_relay.into_iter().chain([server]).all(|hop| self.is_peer(hop))
+            && second_relay != Some(server)
+        {
+            self.forwarded_clients.entry(connection).or_default().insert(server, second_relay);
+            self.forward_from_client(connection, server, second_relay, payload);
+        }
+    }
+
+    pub fn handle_client_report(&mut self, now: Timestamp, link: BadLink) {
+        self.link_status.add_client_report(now, link);
+    }
+
+    pub fn handle_connection_closed(&mut self, connection: ConnectionId) {
+        for (server, second_relay) in self.forwarded_clients.remove(&connection).unwrap_or_default()
+        {
+            self.forward_from_client(connection, server, second_relay, RelayPayload::Close);
+        }
+    }
+
+    pub fn handle_peer_reset(&mut self, now: Timestamp, peer: ReplicaId) {
+        self.close_stale_connections(now, Some(peer));
+    }
+
+    pub fn handle_envelope(&mut self, now: Timestamp, from: ReplicaId, envelope: Box<Envelope>) {
+        if envelope.find_next_hop(from) != Some(self.own_id) || !self.is_peer(envelope.source) {
+            return tracing::debug!(%from, "dropped an envelope with an invalid path");
+        }
+        if envelope.destination != self.own_id {
+            return self.send_envelope(envelope);
+        }
+        match (envelope.kind, &envelope.payload) {
+            (EnvelopeKind::ToClient(token), _) => self.forward_to_client(token, *envelope),
+            (kind, &RelayPayload::Ping { is_search }) => {
+                if is_search && kind == EnvelopeKind::Peer {
+                    self.selector.schedule_search(now, envelope.source, Duration::ZERO);
+                }
+                self.send_envelope(envelope.build_answer(RelayPayload::Pong).into());
+            }
+            (EnvelopeKind::FromClient(token), _) => self.receive_from_client(now, token, &envelope),
+            (EnvelopeKind::Peer, _) => self.receive_from_peer(now, &envelope),
+        }
+    }
+
+    pub fn advance(&mut self, now: Timestamp) {
+        if now >= self.tick_time {
+            self.tick_time = now + TICK_INTERVAL;
+            self.close_stale_connections(now, None);
+            let members = self.selector.layout.map().list_members(self.own_id.shard);
+            let peers: Vec<_> = members.filter(|&member| member != self.own_id).collect();
+            self.link_status.start_round(now, &peers);
+            peers.into_iter().for_each(|peer| self.send_ping(peer, RelayPath::Direct, false));
+        }
+        self.selector.advance(now);
+        while let Some(action) = self.selector.poll_action() {
+            if let SelectorAction::Ping { destination, path, is_search } = action {
+                self.send_ping(destination, path, is_search);
+            }
+        }
+    }
+
+    pub fn next_deadline(&self) -> Timestamp {
+        self.selector.next_deadline().map_or(self.tick_time, |time| time.min(self.tick_time))
+    }
+
+    pub fn poll_action(&mut self) -> Option<RelayAction> {
+        self.actions.pop_front()
+    }
+
+    pub fn list_bad_links(&self) -> Vec<BadLink> {
+        self.selector.iter_bad_links().chain(self.link_status.iter_bad_links()).collect()
+    }
+
+    /// A member that the map does not list yet is accepted, because the map may be stale.
+    fn is_peer(&self, server: ReplicaId) -> bool {
+        server != self.own_id && server.shard.0 < self.selector.layout.map().shard_count()
+    }
+
+    fn close_stale_connections(&mut self, now: Timestamp, lost_relay: Option<ReplicaId>) {
+        let closed = self.virtual_connections.close_stale(now, lost_relay);
+        self.actions.extend(closed.into_iter().map(RelayAction::DeliverClose));
+    }
+
+    fn receive_from_peer(&mut self, now: Timestamp, envelope: &Envelope) {
+        let source = envelope.source;
+        if envelope.payload == RelayPayload::Pong {
+            self.link_status.clear_peer(source);
+            self.selector.handle_pong(now, source, envelope.path.reverse());
+        } else if source.shard != self.own_id.shard {
+            let message = envelope.payload.decode_message();
+            self.actions
+                .extend(message.map(|message| RelayAction::DeliverFromPeer(source, message)));
+        }
+    }
+
+    fn receive_from_client(&mut self, now: Timestamp, token: RelayToken, envelope: &Envelope) {
+        let (relay, path) = (envelope.source, envelope.path.reverse());
+        let connection = VirtualConnection { relay, token, path, last_input: now };
+        if envelope.payload == RelayPayload::Close {
+            let closed = self.virtual_connections.close(relay, token);
+            self.actions.extend(closed.map(RelayAction::DeliverClose));
+        } else if let Some(message) = envelope.payload.decode_message()
+            && let Some(id) = self.virtual_connections.open(connection)
+        {
+            self.actions.push_back(RelayAction::DeliverFromClient(id, message));
+        }
+    }
+
+    fn forward_from_client(
+        &mut self,
+        connection: ConnectionId,
+        server: ReplicaId,
+        second_relay: Option<ReplicaId>,
+        payload: RelayPayload,
+    ) {
+        let kind =
+            EnvelopeKind::FromClient(RelayToken(connection.0.wrapping_add(self.token_offset)));
+        let (to, message) =
+            self.build_envelope(RelayPath::from_relay(second_relay), server, kind, payload);
+        self.actions.push_back(RelayAction::SendToPeer(to, message));
+    }
+
+    fn forward_to_client(&mut self, token: RelayToken, envelope: Envelope) {
+        let connection = ConnectionId(token.0.wrapping_sub(self.token_offset));
+        if !self.forwarded_clients.contains_key(&connection) {
+            return self.send_envelope(envelope.build_answer(RelayPayload::Close).into());
+        }
+        let Envelope { source: server, path, payload, .. } = envelope;
+        let second_relay = path.iter_relays().next();
+        self.send_to_client(connection, ClientEnvelope { server, second_relay, payload });
+    }
+
+    fn send_to_client(&mut self, connection: ConnectionId, envelope: ClientEnvelope) {
+        self.actions
+            .push_back(RelayAction::SendToClient(connection, ServerMessage::Relay(envelope)));
+    }
+
+    fn send_ping(&mut self, destination: ReplicaId, path: RelayPath, is_search: bool) {
+        let payload = RelayPayload::Ping { is_search };
+        let (to, message) = self.build_envelope(path, destination, EnvelopeKind::Peer, payload);
+        self.actions.push_back(RelayAction::SendToPeer(to, message));
+    }
+
+    fn send_envelope(&mut self, envelope: Box<Envelope>) {
+        if let Some(to) = envelope.find_next_hop(self.own_id) {
+            self.actions.push_back(RelayAction::SendToPeer(to, PeerMessage::Relay(envelope)));
+        }
+    }
+
+    fn build_envelope(
+        &self,
+        path: RelayPath,
+        destination: ReplicaId,
+        kind: EnvelopeKind,
+        payload: RelayPayload,
+    ) -> (ReplicaId, PeerMessage) {
+        let envelope = Envelope { source: self.own_id, path, destination, kind, payload };
+        (path.iter_relays().next().unwrap_or(destination), PeerMessage::Relay(Box::new(envelope)))
+    }
+}

@@ -1,0 +1,148 @@
+//! Detects that a leader's messages do not arrive, although its clients and peers reach it.
+//!
+//! No route helps against that, so the leader hands over. Silence is no evidence, because the other
+//! side may be down or idle. Only a retransmission of an answered request is, or a peer's own count.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flushline_protocol::{Operation, Outcome, ReplicaId, Reply, Request, RequestId, Timestamp};
+
+/// Fewer transaction messages may have been lost by chance.
+const MIN_UNCONFIRMED_MESSAGES: u64 = 3;
+/// For how long everything must be lost. It lets the other side find a detour first.
+const MIN_LOSS_TIME: Duration = Duration::from_millis(1500);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// A message that was sent more recently may still be in flight.
+const TRANSIT_TIME: Duration = Duration::from_millis(200);
+/// A client without a reply first retransmits within this time.
+const FIRST_RETRANSMISSION_TIME: Duration = Duration::from_millis(900);
+/// The same for later retransmissions.
+const RETRANSMISSION_TIME: Duration = Duration::from_millis(2500);
+const MAX_SAMPLES: usize = 16;
+
+struct Sample {
+    id: RequestId,
+    /// Of the request's arrival or of its latest reply.
+    time: Timestamp,
+    is_answered: bool,
+    is_retransmitted: bool,
+}
+
+/// Consecutive losses.
+#[derive(Clone, Copy, Default)]
+struct Losses {
+    count: u64,
+    first_time: Timestamp,
+    last_time: Timestamp,
+}
+
+impl Losses {
+    fn add_loss(&mut self, now: Timestamp) {
+        if self.count == 0 || now - self.last_time > RETRANSMISSION_TIME {
+            *self = Self { count: 0, first_time: now, last_time: now };
+        }
+        (self.count, self.last_time) = (self.count + 1, now);
+    }
+
+    fn is_persistent(self) -> bool {
+        self.last_time - self.first_time >= MIN_LOSS_TIME
+    }
+}
+
+#[derive(Default)]
+struct PeerCounts {
+    received_count: u64,
+    /// The latest count that the peer has reported.
+    reported_count: u64,
+    report_time: Timestamp,
+    /// The messages sent since `reported_count` last changed.
+    unconfirmed: Losses,
+}
+
+#[derive(Default)]
+pub struct DeliveryMonitor {
+    samples: Vec<Sample>,
+    next_sample_time: Timestamp,
+    lost_replies: Losses,
+    /// Counts transaction messages.
+    peers: BTreeMap<ReplicaId, PeerCounts>,
+}
+
+impl DeliveryMonitor {
+    /// Returns whether `request` shows that replies reach no client.
+    pub fn handle_request(&mut self, now: Timestamp, request: &Request) -> bool {
+        if let Some(sample) = self.samples.iter_mut().find(|sample| sample.id == request.id) {
+            if !sample.is_answered || now - sample.time < TRANSIT_TIME {
+                return false;
+            }
+            (sample.is_answered, sample.is_retransmitted) = (false, true);
+            self.lost_replies.add_loss(now);
+            return self.lost_replies.is_persistent();
+        }
+        let is_first_attempt = Duration::from_millis(request.age_ms) < TRANSIT_TIME;
+        let is_fsync = matches!(request.call.operation, Operation::Fsync { .. });
+        if now >= self.next_sample_time && !is_fsync {
+            self.expire_samples(now);
+            self.next_sample_time = now + SAMPLE_INTERVAL;
+            if self.samples.len() == MAX_SAMPLES {
+                self.samples.remove(0);
+            }
+            self.samples.push(Sample {
+                id: request.id,
+                time: now,
+                is_answered: false,
+                is_retransmitted: !is_first_attempt,
+            });
+        }
+        false
+    }
+
+    pub fn handle_reply(&mut self, now: Timestamp, reply: &Reply) {
+        if let Some(sample) = self.samples.iter_mut().find(|sample| sample.id == reply.id)
+            && !matches!(reply.outcome, Outcome::Provisional(_))
+        {
+            (sample.time, sample.is_answered) = (now, true);
+        }
+    }
+
+    pub fn count_sent_message(&mut self, now: Timestamp, to: ReplicaId) {
+        self.peers.entry(to).or_default().unconfirmed.add_loss(now);
+    }
+
+    pub fn count_received_message(&mut self, from: ReplicaId) {
+        self.peers.entry(from).or_default().received_count += 1;
+    }
+
+    pub fn get_received_count(&self, from: ReplicaId) -> u64 {
+        self.peers.get(&from).map_or(0, |counts| counts.received_count)
+    }
+
+    /// Returns whether the count that `from` reports shows that no transaction message reaches it.
+    pub fn handle_receipt(&mut self, now: Timestamp, from: ReplicaId, received_count: u64) -> bool {
+        let counts = self.peers.entry(from).or_default();
+        // Messages sent while the peer was silent may have met a process that was down.
+        let was_silent =
+            now - std::mem::replace(&mut counts.report_time, now) > FIRST_RETRANSMISSION_TIME;
+        if std::mem::replace(&mut counts.reported_count, received_count) != received_count
+            || was_silent
+        {
+            counts.unconfirmed = Losses::default();
+        }
+        counts.unconfirmed.count >= MIN_UNCONFIRMED_MESSAGES
+            && counts.unconfirmed.is_persistent()
+            && now - counts.unconfirmed.last_time < RETRANSMISSION_TIME
+    }
+
+    fn expire_samples(&mut self, now: Timestamp) {
+        self.samples.retain(|sample| {
+            let age = now - sample.time;
+            let is_delivered =
+                sample.is_answered && !sample.is_retransmitted && age >= FIRST_RETRANSMISSION_TIME;
+            if is_delivered && sample.time >= self.lost_replies.first_time {
+                self.lost_replies = Losses::default();
+            }
+            !is_delivered && age < RETRANSMISSION_TIME
+        });
+    }
+}

@@ -1,0 +1,121 @@
+//! Passes messages between the network, the relay layer and the replica.
+
+use flushline_protocol::{
+    ClientMessage, ConnectionId, InputDelay, PeerMessage, Received, ReplicaId, ServerMessage,
+    Timestamp,
+};
+use flushline_relay::{RelayAction, ServerRelay};
+
+use super::ServerCore;
+use crate::{Input, Output};
+
+impl ServerCore {
+    pub(super) fn receive_client_message(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        message: ClientMessage,
+        delay: InputDelay,
+    ) {
+        match message {
+            ClientMessage::Relay(envelope) => {
+                self.relay.handle_client_envelope(connection, envelope)
+            }
+            ClientMessage::ReportLink(link) => self.relay.handle_client_report(now, link),
+            message => return self.admit_client_message(now, connection, message, delay),
+        }
+        self.run_relay_actions(now, delay);
+    }
+
+    pub(super) fn receive_peer_message(
+        &mut self,
+        now: Timestamp,
+        from: ReplicaId,
+        message: PeerMessage,
+        delay: InputDelay,
+    ) {
+        let PeerMessage::Relay(envelope) = message else {
+            return self.admit_peer_message(now, from, message);
+        };
+        self.relay.handle_envelope(now, from, envelope);
+        self.run_relay_actions(now, delay);
+    }
+
+    /// `delay` is that of the envelope that caused the actions.
+    pub(super) fn run_relay_actions(&mut self, now: Timestamp, delay: InputDelay) {
+        while let Some(action) = self.relay.poll_action() {
+            match action {
+                RelayAction::SendToClient(connection, message) => {
+                    self.recorder.push_relay_output(Output::Client { connection, message })
+                }
+                RelayAction::SendToPeer(to, message) => {
+                    self.recorder.push_relay_output(Output::Peer { to, message })
+                }
+                RelayAction::DeliverFromClient(connection, message) => {
+                    self.admit_client_message(now, connection, message, delay)
+                }
+                RelayAction::DeliverFromPeer(from, message) => {
+                    self.admit_peer_message(now, from, message)
+                }
+                RelayAction::DeliverClose(connection) => {
+                    self.queue_input(now, Input::ConnectionClosed(connection))
+                }
+            }
+        }
+    }
+
+    /// Queues an output of the replica, in an envelope if it needs a relay.
+    pub(super) fn route_output(&mut self, now: Timestamp, output: Output) {
+        self.recorder.record_output(&output);
+        match output {
+            Output::Client { connection, ref message } => {
+                if let ServerMessage::Reply(reply) = message {
+                    self.delivery.handle_reply(now, reply);
+                }
+                if !ServerRelay::is_relayed(connection) {
+                    self.recorder.push_output(output);
+                } else if let Some((to, message)) =
+                    self.relay.wrap_client_message(connection, message)
+                {
+                    self.recorder.push_output(Output::Peer { to, message });
+                }
+            }
+            Output::Peer { to, message } => {
+                match message {
+                    PeerMessage::Transaction(_) => self.delivery.count_sent_message(now, to),
+                    // Either of them means that one side is missing an answer.
+                    PeerMessage::FindLeader | PeerMessage::Leader(_)
+                        if self.replica.is_serving() =>
+                    {
+                        let receipt = PeerMessage::Receipt(self.delivery.get_received_count(to));
+                        self.send_peer_message(now, to, receipt);
+                    }
+                    _ => {}
+                }
+                self.send_peer_message(now, to, message);
+            }
+            output => self.recorder.push_output(output),
+        }
+    }
+
+    fn send_peer_message(&mut self, now: Timestamp, to: ReplicaId, message: PeerMessage) {
+        let (to, message) = self.relay.route_peer_message(now, to, message);
+        self.recorder.push_output(Output::Peer { to, message });
+    }
+
+    fn admit_peer_message(&mut self, now: Timestamp, from: ReplicaId, message: PeerMessage) {
+        match message {
+            PeerMessage::Receipt(received_count) => {
+                if self.delivery.handle_receipt(now, from, received_count) {
+                    self.replica.report_unreachable(now);
+                }
+                return;
+            }
+            PeerMessage::Transaction(_) => self.delivery.count_received_message(from),
+            _ => {}
+        }
+        self.relay.observe_peer_message(from, &message);
+        self.recorder.record_input(|| Received::from_peer_message(from, &message));
+        self.queue_input(now, Input::Peer { from, message });
+    }
+}
