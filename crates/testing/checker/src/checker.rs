@@ -8,7 +8,7 @@ use std::time::Duration;
 use flushline_history::{
     InitialNamespace, Record, RunDirectory, Source, StreamError, StreamFollower,
 };
-use flushline_protocol::{ShardId, Timestamp};
+use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::audit::TransactionAudit;
@@ -69,6 +69,11 @@ pub struct Checker {
     cluster: Stage<Cluster>,
     progress: Progress,
     expected_record_count: u64,
+    /// The directory of the followed streams, and whether those of replicas are audit streams.
+    followed: Option<(RunDirectory, bool)>,
+    is_following: bool,
+    /// New members whose streams do not exist yet.
+    learners: BTreeSet<ReplicaId>,
 }
 
 type ShardBatches = Vec<(ShardId, Batch<ShardInput>)>;
@@ -100,9 +105,15 @@ impl Checker {
             shard_batches: None,
             queued_windows: Vec::new(),
             router: Stage::new(Router::new(&config)),
-            cluster: Stage::new(Cluster { shards, transactions: TransactionAudit::default() }),
+            cluster: Stage::new(Cluster {
+                shards,
+                transactions: TransactionAudit::new(config.clock_uncertainty),
+            }),
             progress: Progress::default(),
             expected_record_count: 0,
+            followed: None,
+            is_following: true,
+            learners: BTreeSet::new(),
             config,
             spill,
         }
@@ -132,19 +143,52 @@ impl Checker {
     }
 
     /// Reads the streams of `sources` while they are written. They need not exist yet. A replica has
-    /// either its audit stream or its server and disk streams.
+    /// either its audit stream or its server and disk streams. Those of new members are added.
     pub fn follow_streams(
         &mut self,
         directory: &RunDirectory,
         sources: impl IntoIterator<Item = Source>,
     ) {
         for source in sources {
+            self.followed.get_or_insert_with(|| (directory.clone(), false)).1 |=
+                matches!(source, Source::Audit(_));
             self.add_stream(source, directory.stream_path(source));
         }
     }
 
+    /// Returns whether the streams of a new member have appeared.
+    fn follow_learners(&mut self) -> bool {
+        self.learners.extend(
+            self.partitions
+                .iter_mut()
+                .flat_map(|partition| partition.decoder.outputs.learners.drain(..)),
+        );
+        let is_followed = |replica| {
+            self.partitions
+                .binary_search_by_key(&Source::Server(replica), |partition| partition.key)
+                .is_ok()
+        };
+        self.learners.retain(|&replica| !is_followed(replica));
+        let Some((directory, is_audited)) = &self.followed else { return false };
+        let mut streams = Vec::new();
+        for &replica in &self.learners {
+            // A disk's stream exists before that of its server, if at all.
+            let sources = if *is_audited {
+                &[Source::Audit(replica)][..]
+            } else {
+                &[Source::Server(replica), Source::Disk(replica)]
+            };
+            let paths = sources.iter().map(|&source| (source, directory.stream_path(source)));
+            streams.extend(paths.take_while(|(_, path)| path.exists()));
+        }
+        let has_appeared = !streams.is_empty();
+        streams.into_iter().for_each(|(source, path)| self.add_stream(source, path));
+        has_appeared
+    }
+
     /// Declares that the writers of the followed streams have stopped.
     pub fn stop_following(&mut self) {
+        self.is_following = false;
         self.partitions.iter_mut().for_each(|partition| partition.streams.stop_following());
     }
 
@@ -172,7 +216,11 @@ impl Checker {
     }
 
     fn add_stream(&mut self, source: Source, path: PathBuf) {
-        self.find_partition(source).streams.add_stream(source, StreamFollower::new(path));
+        let mut stream = StreamFollower::new(path);
+        if !self.is_following {
+            stream.stop_following();
+        }
+        self.find_partition(source).streams.add_stream(source, stream);
     }
 
     fn find_partition(&mut self, source: Source) -> &mut Partition {
@@ -192,6 +240,9 @@ impl Checker {
         let mut next_time = END_OF_TIME;
         for time in self.input_workers.map_items(&mut self.partitions, read_partition) {
             next_time = next_time.min(time?);
+        }
+        if self.follow_learners() {
+            return self.read_window();
         }
         if next_time >= end {
             self.start_window(next_time);
@@ -306,6 +357,8 @@ impl Cluster {
             self.shards[usize::from(shard.0)].inbox.push(batch);
         }
         workers.map_items(&mut self.shards, |shard| shard.process_inbox(now));
+        self.transactions
+            .add_retirements(self.shards.iter_mut().flat_map(|shard| shard.retirements.drain(..)));
         for entry in self.shards.iter_mut().flat_map(|shard| shard.transaction_entries.drain(..)) {
             self.transactions.add_entry(entry);
         }

@@ -33,11 +33,7 @@ impl fmt::Display for Violation {
             writeln!(formatter, "  {offset_ms:>10.3} ms  {actors:<width$}  {}", step.text)?;
         }
         self.crash.iter().try_for_each(|crash| {
-            writeln!(
-                formatter,
-                "\n  Last crash of the shard, {:.3?} earlier: {crash}",
-                *time - crash.time
-            )
+            writeln!(formatter, "\n  Last crash, {:.3?} earlier: {crash}", *time - crash.time)
         })
     }
 }

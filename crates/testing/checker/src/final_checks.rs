@@ -1,5 +1,6 @@
 //! The checks that need the whole history, and the assembly of the report.
 
+use flushline_faults::Promise;
 use flushline_history::Source;
 use flushline_protocol::ShardId;
 
@@ -10,7 +11,7 @@ use crate::shard::ShardChecker;
 use crate::spill::SpillContext;
 use crate::tree::check_tree;
 use crate::workers::Workers;
-use crate::{CheckReport, Config, CrashSummary, Measurements, Violation};
+use crate::{Actor, CheckReport, Config, CrashSummary, Measurements, Rule, Violation};
 
 /// The stages after their last batch.
 pub(crate) struct FinalChecks {
@@ -54,6 +55,7 @@ impl FinalChecks {
             self.transactions
                 .check_remainder(self.router.now, |shard| statuses.claims_nothing_in_doubt(shard));
         }
+        self.router.freezes.check_freezes(self.config.clock_uncertainty, &mut self.findings);
         let is_drained = self.shards.iter().all(|shard| shard.executor.is_drained());
         if !is_drained && !self.spill.has_error() {
             let reason = "re-execution ended at a violation or an unresolved transaction, so later \
@@ -65,8 +67,9 @@ impl FinalChecks {
         }
         // A result after the end of an incomplete log has nothing to be compared with.
         if is_drained && !self.shards.iter().any(lacks_entries) {
-            let mut parts =
-                self.workers.map_items(&mut self.shards, ShardChecker::check_final_state);
+            let mut parts = self.workers.map_items(&mut self.shards, |shard| {
+                shard.check_final_state(statuses.list_members(shard.executor.state.shard))
+            });
             let states: Vec<_> = self.shards.iter().map(|shard| &shard.executor.state).collect();
             parts.push(check_tree(&states, self.router.now, &self.workers));
             if !self.spill.has_error() {
@@ -121,7 +124,15 @@ impl FinalChecks {
         let Some(shard) = violation.shard else { return };
         let is_earlier =
             |crash: &&CrashSummary| crash.replica.shard == shard && crash.time <= violation.time;
-        let earlier = crashes.iter().filter(is_earlier);
+        // These rules concern one disk, which is named by their last step.
+        let is_local =
+            violation.rule == Rule::WrongRecovery || violation.promise == Promise::Reachability;
+        let actor = violation.evidence.last().map(|step| step.actor).filter(|_| is_local);
+        let earlier = crashes.iter().filter(is_earlier).filter(|crash| {
+            actor.is_none_or(|actor| {
+                [Actor::Server(crash.replica), Actor::Disk(crash.replica)].contains(&actor)
+            })
+        });
         violation.crash = earlier.max_by_key(|crash| (crash.time, !crash.is_reachable)).cloned();
         let start = violation.evidence.first().map_or(violation.time, |step| step.time);
         let mut evidence = self.router.faults.explain_actions(shard, start..=violation.time);

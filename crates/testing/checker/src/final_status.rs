@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use flushline_protocol::{Lsn, ReplicaId, ReplicaIndex, ReplicaStatus, ShardId, Timestamp};
+use flushline_protocol::{
+    Configuration, Lsn, ReplicaId, ReplicaIndex, ReplicaStatus, ShardId, Timestamp,
+};
 
 use crate::rule::Findings;
 use crate::{Actor, Rule, Step};
@@ -11,13 +13,35 @@ use crate::{Actor, Rule, Step};
 const EXPLAINED_ITEM_COUNT: usize = 4;
 
 pub(crate) struct FinalStatuses {
-    replica_count: u8,
+    initial: Configuration,
+    /// The latest that each replica adopted.
+    configurations: BTreeMap<ReplicaId, Configuration>,
     statuses: BTreeMap<ReplicaId, (Timestamp, ReplicaStatus)>,
 }
 
 impl FinalStatuses {
     pub fn new(replica_count: u8) -> Self {
-        Self { replica_count, statuses: BTreeMap::new() }
+        Self {
+            initial: Configuration::new(replica_count),
+            configurations: BTreeMap::new(),
+            statuses: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_configuration(&mut self, replica: ReplicaId, configuration: &Configuration) {
+        self.configurations.insert(replica, configuration.clone());
+    }
+
+    /// Yields the replicas that must hold the shard's data, according to its most advanced replica.
+    pub fn list_members(&self, shard: ShardId) -> impl Iterator<Item = ReplicaId> {
+        let to_replica = move |index| ReplicaId { shard, index };
+        let statuses =
+            self.statuses.range(to_replica(ReplicaIndex(0))..=to_replica(ReplicaIndex(u8::MAX)));
+        let latest =
+            statuses.max_by_key(|(_, (_, status))| (status.log.frontier, status.is_serving));
+        let configuration = latest.and_then(|(replica, _)| self.configurations.get(replica));
+        let membership = &configuration.unwrap_or(&self.initial).membership;
+        membership.voters.union(&membership.excluded).copied().map(to_replica)
     }
 
     pub fn add_status(&mut self, time: Timestamp, replica: ReplicaId, status: ReplicaStatus) {
@@ -34,13 +58,11 @@ impl FinalStatuses {
         &self,
         shard: ShardId,
     ) -> Result<Vec<(Timestamp, ReplicaId, &ReplicaStatus)>, ReplicaId> {
-        let replicas =
-            (0..self.replica_count).map(|index| ReplicaId { shard, index: ReplicaIndex(index) });
         let find_status = |replica| {
             let (time, status) = self.statuses.get(&replica).ok_or(replica)?;
             Ok((*time, replica, status))
         };
-        replicas.map(find_status).collect()
+        self.list_members(shard).map(find_status).collect()
     }
 
     /// Returns the highest frontier that a replica of `shard` reported.

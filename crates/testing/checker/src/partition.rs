@@ -3,7 +3,8 @@
 //! Partitions share no state, so they run in parallel, and that of a replica also on its agent.
 
 use flushline_history::{
-    Event, RunDirectory, Source, StreamError, StreamFollower, StreamReader, StreamWriter,
+    Event, RunDirectory, ServerEvent, Source, StreamError, StreamFollower, StreamReader,
+    StreamWriter,
 };
 use flushline_protocol::{ReplicaId, Timestamp, codec};
 
@@ -93,6 +94,8 @@ pub(crate) struct Outputs {
     pub router: Batch<RouterInput>,
     /// For the shard of the partition's replica.
     pub shard: Batch<ShardInput>,
+    /// The learners that the replica has heard of, whose streams a live check must follow too.
+    pub learners: Vec<ReplicaId>,
 }
 
 impl Outputs {
@@ -107,6 +110,14 @@ impl Outputs {
                 self.shard.push((time, ShardInput::Replica(replica, event)))
             }
             AuditEvent::Cluster(event) => {
+                if let ClusterEvent::Server(ServerEvent::ConfigurationAdopted(configuration)) =
+                    &event
+                {
+                    let indexes = configuration
+                        .iter_memberships()
+                        .flat_map(|membership| membership.learners.keys());
+                    self.learners.extend(indexes.map(|&index| ReplicaId { index, ..replica }));
+                }
                 self.router.push((time, RouterInput::Replica(replica, Box::new(event))));
             }
         }
@@ -119,9 +130,7 @@ impl Partition {
             Source::Server(replica) | Source::Scan(replica) => Some(replica),
             _ => None,
         };
-        let replica = replica.filter(|replica| {
-            replica.shard.0 < config.shard_count && replica.index.0 < config.replica_count
-        });
+        let replica = replica.filter(|replica| replica.shard.0 < config.shard_count);
         let audit = replica.filter(|&replica| key == Source::Server(replica));
         let decoder = Decoder {
             key,
@@ -166,7 +175,7 @@ impl Decoder {
                 );
             }
             (Source::Scan(_), Some(replica), _, Event::Scan(event)) => {
-                outputs.shard.push((time, ShardInput::Scan(replica.index, Box::new(event))));
+                outputs.shard.push((time, ShardInput::Scan(replica, Box::new(event))));
             }
             (Source::Harness, _, _, Event::Harness(event)) => {
                 outputs.router.push((time, RouterInput::Harness(Box::new(event))));

@@ -41,7 +41,7 @@ pub struct Violation {
     pub occurrence_count: u64,
     /// In causal order.
     pub evidence: Vec<Step>,
-    /// The latest earlier crash on `shard`.
+    /// The latest earlier crash on `shard` or, if the rule concerns one disk, of that disk.
     pub crash: Option<CrashSummary>,
 }
 

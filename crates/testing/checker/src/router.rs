@@ -7,7 +7,7 @@ use flushline_history::{HarnessEvent, Sent, ServerEvent, Source};
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use rustc_hash::FxHashMap;
 
-use crate::audit::{AuditSummary, ClusterEvent};
+use crate::audit::{AuditSummary, ClusterEvent, FreezeAudit};
 use crate::clients::{ClientInput, Clients};
 use crate::faults::FaultTimeline;
 use crate::final_status::FinalStatuses;
@@ -50,6 +50,7 @@ pub(crate) struct Router {
     pub final_statuses: FinalStatuses,
     failovers: Vec<FailoverTracker>,
     waits: WaitGraph,
+    pub freezes: FreezeAudit,
 }
 
 /// Drops the input if an operation names a shard that does not exist. No server can execute it.
@@ -77,6 +78,7 @@ impl Router {
             final_statuses: FinalStatuses::new(config.replica_count),
             failovers: shards.map(|_| FailoverTracker::new(config.replica_count)).collect(),
             waits: WaitGraph::default(),
+            freezes: FreezeAudit::default(),
         }
     }
 
@@ -150,7 +152,12 @@ impl Router {
 
     fn observe_server_event(&mut self, time: Timestamp, replica: ReplicaId, event: &ServerEvent) {
         let failovers = &mut self.failovers[usize::from(replica.shard.0)];
+        self.freezes.add_event(time, replica, event);
         match *event {
+            ServerEvent::ConfigurationAdopted(ref configuration) => {
+                self.final_statuses.add_configuration(replica, configuration);
+                failovers.remove_former_members(&configuration.membership);
+            }
             ServerEvent::Sent(
                 Sent::Vote { to, request, .. } | Sent::Decision { to, request, .. },
             ) => {
@@ -225,6 +232,7 @@ impl Router {
                 if action.ends_process() {
                     self.waits.remove_waits(|other| other == replica);
                 }
+                self.freezes.add_action(time, replica, action);
                 self.faults.add_action(time, fault_id, replica, action);
             }
             HarnessEvent::ClocksCompared { .. } => {}

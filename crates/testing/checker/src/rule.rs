@@ -72,6 +72,13 @@ pub enum Rule {
 
     HiddenGap,
     ReusedId,
+    WrongElection,
+    WrongMembership,
+    EarlyApply,
+    UnconfirmedRead,
+    WrongDiskRead,
+    IgnoredFreeze,
+    WrongRetirement,
 }
 
 impl Rule {
@@ -82,6 +89,9 @@ impl Rule {
             | UnflushedClaim
             | WrongRecovery
             | TwoLeaders
+            | WrongElection
+            | WrongMembership
+            | EarlyApply
             | DivergentLogs
             | MissingOperation
             | LostOperationExecuted
@@ -93,14 +103,12 @@ impl Rule {
             | EarlyTransactionMessage
             | UnsavedPosition
             | ClientOrder => Promise::Dependency,
-            InconsistentOutcome | ForgottenPrepare | InDoubtConflict | MissingParticipant => {
-                Promise::Atomicity
-            }
-            UnreachableState | InvalidTrace => Promise::Reachability,
-            OutputWhileFrozen => Promise::Barrier,
-            WrongResult | StaleRead | RealTimeOrder | WrongNotice | SkippedNotice | HiddenGap => {
-                Promise::Linearizability
-            }
+            InconsistentOutcome | ForgottenPrepare | InDoubtConflict | MissingParticipant
+            | WrongRetirement => Promise::Atomicity,
+            UnreachableState | InvalidTrace | WrongDiskRead => Promise::Reachability,
+            OutputWhileFrozen | IgnoredFreeze => Promise::Barrier,
+            WrongResult | StaleRead | RealTimeOrder | WrongNotice | SkippedNotice | HiddenGap
+            | UnconfirmedRead => Promise::Linearizability,
             RepeatedExecution | UnexpectedExecution => Promise::ExactlyOnce,
             EarlyGrant | WrongGrant | ReusedId => Promise::UniqueIds,
             TreeShape | LinkCount => Promise::Namespace,
@@ -129,6 +137,8 @@ impl Rule {
                 | InconsistentOutcome
                 | ForgottenPrepare
                 | UnexpectedExecution
+                | IgnoredFreeze
+                | WrongRetirement
         ) || self.promise() == Promise::Liveness
     }
 }
@@ -165,6 +175,21 @@ impl Findings {
             }
         });
         violation.occurrence_count += 1;
+    }
+
+    /// Reports a violation whose message is `step` and `reason`, and which `step` completes.
+    pub fn report_step(
+        &mut self,
+        rule: Rule,
+        shard: ShardId,
+        step: Step,
+        reason: &str,
+        earlier_steps: impl IntoIterator<Item = Step>,
+    ) {
+        self.report_violation(rule, step.time, shard, || {
+            let message = format!("{} {}, {reason}", step.actor, step.text);
+            (message, earlier_steps.into_iter().chain([step]).collect())
+        });
     }
 
     pub fn report_gap(&mut self, reason: String) {

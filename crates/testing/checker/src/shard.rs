@@ -1,12 +1,14 @@
 //! Everything that is checked within one shard. Shards share no state, so they run in parallel.
 
+use std::collections::BTreeMap;
+
 use flushline_history::{Completion, ScanEvent};
-use flushline_protocol::{
-    ClientId, InodeId, Notice, ReplicaId, ReplicaIndex, RequestId, Term, Timestamp,
-};
+use flushline_protocol::{ClientId, InodeId, Notice, ReplicaId, RequestId, Term, Timestamp};
 use rustc_hash::FxHashMap;
 
-use crate::audit::{CommittedLog, Entry, ProvisionalSend, ShardEvent, TransactionAudit};
+use crate::audit::{
+    CommittedLog, Entry, ProvisionalSend, ResolutionAudit, Retirement, ShardEvent, TransactionAudit,
+};
 use crate::execution::{Executor, WatchInterruption};
 use crate::merge::{Batch, merge_batches};
 use crate::model::ShardState;
@@ -25,7 +27,7 @@ pub(crate) enum ShardInput {
     Notice(Box<Notice>),
     Watch(ClientId, InodeId, WatchInterruption),
     Replica(ReplicaId, ShardEvent),
-    Scan(ReplicaIndex, Box<ScanEvent>),
+    Scan(ReplicaId, Box<ScanEvent>),
 }
 
 pub(crate) struct ShardChecker {
@@ -34,25 +36,26 @@ pub(crate) struct ShardChecker {
     pub executor: Executor,
     /// New entries for the transaction audit, which spans shards.
     pub transaction_entries: Vec<Entry>,
+    pub retirements: Vec<Retirement>,
+    resolutions: ResolutionAudit,
     pub findings: Findings,
     pub log: CommittedLog,
-    scans: Vec<ScanAudit>,
+    scans: BTreeMap<ReplicaId, ScanAudit>,
     /// With the number of the replica's process.
     leaders: FxHashMap<Term, (Timestamp, ReplicaId, u32)>,
 }
 
 impl ShardChecker {
     pub fn new(state: ShardState, config: &Config) -> Self {
-        let shard = state.shard;
-        let replicas =
-            (0..config.replica_count).map(|index| ReplicaId { shard, index: ReplicaIndex(index) });
         Self {
             inbox: Vec::new(),
             executor: Executor::new(state, config.clock_uncertainty),
             transaction_entries: Vec::new(),
             findings: Findings::default(),
             log: CommittedLog::default(),
-            scans: replicas.map(ScanAudit::new).collect(),
+            scans: BTreeMap::new(),
+            retirements: Vec::new(),
+            resolutions: ResolutionAudit::default(),
             leaders: FxHashMap::default(),
         }
     }
@@ -62,7 +65,7 @@ impl ShardChecker {
         let mut inbox = std::mem::take(&mut self.inbox);
         merge_batches(&mut inbox, |time, input| self.handle_input(time, input));
         self.executor.update_limit(now);
-        for scan in &mut self.scans {
+        for scan in self.scans.values_mut() {
             scan.compare_events(&self.executor);
         }
     }
@@ -82,9 +85,11 @@ impl ShardChecker {
                 .subscriptions
                 .interrupt_watch(time, client, directory, interruption),
             ShardInput::Replica(replica, event) => self.handle_replica_event(time, replica, event),
-            ShardInput::Scan(index, event) => {
-                self.scans[usize::from(index.0)].add_event(time, *event)
-            }
+            ShardInput::Scan(replica, event) => self
+                .scans
+                .entry(replica)
+                .or_insert_with(|| ScanAudit::new(replica))
+                .add_event(time, *event),
         }
     }
 
@@ -97,6 +102,7 @@ impl ShardChecker {
                 }
                 self.log.add_entry(entry, &mut self.findings, |entry| {
                     if TransactionAudit::is_relevant(&entry.label) {
+                        self.resolutions.add_entry(&entry);
                         self.transaction_entries.push(entry.clone());
                     }
                     self.executor.add_entry(entry);
@@ -117,6 +123,25 @@ impl ShardChecker {
             ShardEvent::OutOfSpace(position) => {
                 self.executor.out_of_space_entries.insert(position);
             }
+            ShardEvent::PreparesResolved { lsn, position } => {
+                let prepare = self.resolutions.find_first_unresolved(position.lsn);
+                if let Some(prepare) =
+                    prepare.filter(|&prepare| prepare < lsn && position.lsn <= self.log.last_lsn)
+                {
+                    let text =
+                        format!("reports that {position} resolves its prepares below LSN {lsn}");
+                    let step = Step::new(time, Actor::Server(replica), text);
+                    let reason = format!("but the one at LSN {prepare} is unresolved there");
+                    self.findings.report_step(
+                        Rule::WrongRetirement,
+                        replica.shard,
+                        step,
+                        &reason,
+                        [],
+                    );
+                }
+            }
+            ShardEvent::Retired(transaction) => self.retirements.push((transaction, time, replica)),
             ShardEvent::DiskMayBeFull => self.executor.may_be_full = true,
         }
     }
@@ -147,9 +172,11 @@ impl ShardChecker {
 
     /// Runs the checks that need the model to have executed every log to its end. Returns the
     /// findings of the scans.
-    pub fn check_final_state(&mut self) -> Findings {
+    pub fn check_final_state(&mut self, members: impl Iterator<Item = ReplicaId>) -> Findings {
         self.executor.check_remainder();
-        let scans = std::mem::take(&mut self.scans);
+        let scans = members
+            .map(|member| self.scans.remove(&member).unwrap_or_else(|| ScanAudit::new(member)))
+            .collect();
         finish_scans(scans, &self.executor, self.log.last_lsn)
     }
 }

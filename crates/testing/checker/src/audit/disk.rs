@@ -1,4 +1,4 @@
-//! `reachability`: verifies every crash of one simulated disk against its trace.
+//! `reachability`: verifies every crash and every read of one simulated disk against its trace.
 
 use flushline_history::{DiskEvent, Event, Record, SectorState};
 use flushline_protocol::{LogPosition, ReplicaId, Timestamp};
@@ -18,6 +18,8 @@ pub(crate) struct DiskAudit {
     image_checksums: SectorMap<u32>,
     /// Damaged by a labelled fault since the last power-on.
     corrupted_sectors: FxHashSet<u64>,
+    /// The checksums that a read must return. 0 stands for any.
+    contents: SectorMap<u32>,
     pub crashes: Vec<CrashSummary>,
     spill_timer: SpillTimer,
 }
@@ -30,6 +32,7 @@ impl DiskAudit {
             log: FlushedLog::new(replica),
             image_checksums: SectorMap::default(),
             corrupted_sectors: FxHashSet::default(),
+            contents: SectorMap::default(),
             crashes: Vec::new(),
             spill_timer: SpillTimer::new(spill),
         }
@@ -57,6 +60,9 @@ impl DiskAudit {
         match event {
             DiskEvent::WriteSubmitted { id, sector, checksums, fua, mark } => {
                 let index = self.trace.submit_checksummed_write(id, sector, checksums, fua)?;
+                for (sector, _) in self.trace.list_checksums(id) {
+                    *self.contents.get_mut(sector) = 0;
+                }
                 if let Some(mark) = mark {
                     self.log.submit_frame(time, index, mark, &self.trace, findings);
                 }
@@ -66,14 +72,20 @@ impl DiskAudit {
                 self.log.submit_flush(time, id);
             }
             DiskEvent::Completed { id, is_success } => {
+                for (sector, checksum) in self.trace.list_checksums(id).filter(|_| is_success) {
+                    *self.contents.get_mut(sector) = checksum;
+                }
                 self.trace.complete_command(id, is_success)?;
                 self.log.complete_command(time, id, is_success, &self.trace);
             }
             DiskEvent::FlushFailedDroppingWrites { id } => {
+                self.contents = SectorMap::default();
                 self.trace.fail_flush_dropping_writes(id)?;
                 self.log.complete_command(time, id, false, &self.trace);
             }
-            DiskEvent::ReadCompleted { .. } => {}
+            DiskEvent::ReadCompleted { sector, checksums } => {
+                self.check_read(time, sector, &checksums, findings)
+            }
             DiskEvent::PowerLost { crash_id, sectors } => {
                 self.verify_crash(time, crash_id, &sectors, findings);
                 self.log.abandon_pending_frames();
@@ -81,6 +93,7 @@ impl DiskAudit {
             DiskEvent::Replaced => {
                 self.trace = Trace::default();
                 self.image_checksums = SectorMap::default();
+                self.contents = SectorMap::default();
                 self.corrupted_sectors.clear();
                 self.log.is_damaged = true;
                 self.discard_log();
@@ -88,10 +101,39 @@ impl DiskAudit {
             DiskEvent::Corrupted { sector } => {
                 self.corrupted_sectors.insert(sector);
                 *self.image_checksums.get_mut(sector) = 0;
+                *self.contents.get_mut(sector) = 0;
                 self.log.is_damaged = true;
             }
         }
         Ok(())
+    }
+
+    /// A read returns the last completed write, or what the last power loss is recorded to have left.
+    fn check_read(
+        &self,
+        time: Timestamp,
+        first_sector: u64,
+        checksums: &[u32],
+        findings: &mut Findings,
+    ) {
+        for (sector, &actual) in (first_sector..=u64::MAX).zip(checksums) {
+            let expected = self.contents.get(sector);
+            if ![0, actual].contains(&expected)
+                && !self.corrupted_sectors.contains(&sector)
+                && !self.spill_timer.context.has_error()
+            {
+                let text = format!("returns sector {sector} with the checksum {actual:08x}");
+                let step = Step::new(time, Actor::Disk(self.replica), text);
+                let reason = format!("but its last write or power loss left {expected:08x}");
+                return findings.report_step(
+                    Rule::WrongDiskRead,
+                    self.replica.shard,
+                    step,
+                    &reason,
+                    [],
+                );
+            }
+        }
     }
 
     /// The next frame starts another log.
@@ -111,6 +153,9 @@ impl DiskAudit {
         let corrupted = std::mem::take(&mut self.corrupted_sectors);
         let reachability = verifier.verify_image(image, |sector| corrupted.contains(&sector));
         let result = reachability.and(self.replace_image(image));
+        for &SectorState { sector, checksum, .. } in image {
+            *self.contents.get_mut(sector) = if corrupted.contains(&sector) { 0 } else { checksum };
+        }
         if self.spill_timer.context.has_error() {
             return;
         }

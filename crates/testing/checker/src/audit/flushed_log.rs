@@ -158,7 +158,9 @@ impl FlushedLog {
             ConsensusClaim::Vote { term } => {
                 flushed_term > term || (flushed_term == term && vote == Some(to))
             }
-            ConsensusClaim::Leadership { term } => flushed_term >= term,
+            ConsensusClaim::Leadership { term } => {
+                self.supports_claim(self.replica.index, ConsensusClaim::Vote { term })
+            }
             ConsensusClaim::FlushedState { term, position } => {
                 flushed_term >= term && position <= self.highest_position.max(self.get_position())
             }

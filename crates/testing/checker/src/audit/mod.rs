@@ -1,15 +1,22 @@
 //! The checks that follow the history in time order and need no namespace model.
 
 mod disk;
+mod elections;
 mod flushed_log;
+mod freezes;
 mod log;
+mod membership;
 mod output;
+mod read_rounds;
 mod replica;
+mod resolutions;
 mod transactions;
 
 pub(crate) use self::disk::DiskAudit;
+pub(crate) use self::freezes::FreezeAudit;
 pub(crate) use self::log::{CommittedLog, Entry};
 pub(crate) use self::output::ProvisionalSend;
 pub(crate) use self::replica::{AuditEvent, AuditSummary, ClusterEvent, ReplicaAudit, ShardEvent};
-pub(crate) use self::transactions::TransactionAudit;
+pub(crate) use self::resolutions::ResolutionAudit;
+pub(crate) use self::transactions::{Retirement, TransactionAudit};
 pub use disk::find_flushed_positions;

@@ -6,11 +6,15 @@
 
 use flushline_history::{ReplyClass, Sent};
 use flushline_protocol::{
-    ConsensusClaim, LogPosition, Lsn, ReplicaId, ReplicaIndex, RequestId, Term, Timestamp,
+    Configuration, ConsensusClaim, LogPosition, Lsn, ReadRound, Received, ReplicaId, ReplicaIndex,
+    RequestId, Term, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::elections::Elections;
+use super::membership::{find_change_error, find_quorum_value};
+use super::read_rounds::ReadRounds;
 use super::replica::convert_times;
 use super::{CommittedLog, DiskAudit};
 use crate::request::Request;
@@ -38,8 +42,8 @@ pub(crate) struct UnverifiedSend {
 
 struct Acknowledgement {
     from: ReplicaIndex,
-    term: Term,
-    lsn: Lsn,
+    flushed: LogPosition,
+    read_round: ReadRound,
     time: Timestamp,
 }
 
@@ -48,75 +52,207 @@ struct Acknowledgement {
 pub(crate) struct Process {
     pub frozen_since: Option<Timestamp>,
     pub is_leading: bool,
+    /// The latest term in which it acted as the leader.
+    pub led_term: Term,
+    configuration: Configuration,
     /// The latest from each peer.
     acknowledgements: SmallVec<[Acknowledgement; 4]>,
     applied: Lsn,
     /// The first entry that the process applied in the term of its last one.
     term_start: LogPosition,
+    /// What a quorum of an earlier configuration had flushed of the log of `led_term`.
+    earlier_quorum: LogPosition,
     /// The highest LSN that the evidence has ever shown to be saved.
     frontier: Lsn,
+    elections: Elections,
+    read_rounds: ReadRounds,
+}
+
+impl Process {
+    fn find_acknowledgement(&self, from: ReplicaIndex) -> Option<&Acknowledgement> {
+        self.acknowledgements.iter().find(|latest| latest.from == from)
+    }
 }
 
 pub(crate) struct OutputAudit {
     pub replica: ReplicaId,
-    quorum_size: usize,
+    replica_count: u8,
     /// Absent on a real file. The replica's own flushes are then trusted.
     pub disk: Option<DiskAudit>,
     pub process: Process,
+    /// The highest LSN that a peer has called saved or flushed, to any process. Absent if the history
+    /// records no inputs.
+    reported_lsn: Option<Lsn>,
 }
 
 impl OutputAudit {
     pub fn new(replica: ReplicaId, replica_count: u8) -> Self {
-        let quorum_size = usize::from(replica_count) / 2 + 1;
-        Self { replica, quorum_size, disk: None, process: Process::default() }
+        let mut audit = Self {
+            replica,
+            replica_count,
+            disk: None,
+            process: Process::default(),
+            reported_lsn: None,
+        };
+        audit.start_process();
+        audit
+    }
+
+    pub fn start_process(&mut self) {
+        self.process =
+            Process { configuration: Configuration::new(self.replica_count), ..Process::default() };
+    }
+
+    pub fn receive_input(&mut self, time: Timestamp, input: Received) {
+        let reported_lsn = self.reported_lsn.get_or_insert_default();
+        match input {
+            Received::Read(id) => self.process.read_rounds.receive_read(time, id),
+            Received::Acknowledgement { from, term, lsn, read_round } => {
+                *reported_lsn = lsn.max(*reported_lsn);
+                self.receive_acknowledgement(time, from, LogPosition { term, lsn }, read_round);
+            }
+            Received::Frontier(lsn) => *reported_lsn = lsn.max(*reported_lsn),
+            Received::VoteRequest { from, term, last } => {
+                self.process.elections.receive_request(
+                    from,
+                    term,
+                    last,
+                    self.get_flushed_position(),
+                );
+            }
+            Received::Vote { from, term } => self.process.elections.receive_vote(from, term),
+            Received::EvictionRequest(_) => {}
+        }
     }
 
     pub fn receive_acknowledgement(
         &mut self,
         time: Timestamp,
         from: ReplicaIndex,
-        term: Term,
-        lsn: Lsn,
+        flushed: LogPosition,
+        read_round: ReadRound,
     ) {
-        let received = Acknowledgement { from, term, lsn, time };
-        let acknowledgements = &mut self.process.acknowledgements;
-        match acknowledgements.iter_mut().find(|latest| latest.from == from) {
-            Some(latest) if (latest.term, latest.lsn) < (term, lsn) => *latest = received,
-            None if from != self.replica.index => acknowledgements.push(received),
-            _ => {}
+        let Process { acknowledgements, led_term, .. } = &mut self.process;
+        // The rounds of an earlier term may be those of an earlier process.
+        let read_round = if flushed.term == *led_term { read_round } else { ReadRound(0) };
+        let Some(latest) = acknowledgements.iter_mut().find(|latest| latest.from == from) else {
+            return acknowledgements.push(Acknowledgement { from, flushed, read_round, time });
+        };
+        latest.read_round = latest.read_round.max(read_round);
+        if latest.flushed < flushed {
+            (latest.flushed, latest.time) = (flushed, time);
         }
     }
 
-    pub fn apply_entry(&mut self, position: LogPosition) {
+    pub fn apply_entry(&mut self, time: Timestamp, position: LogPosition, findings: &mut Findings) {
         self.process.applied = position.lsn;
         if position.term != self.process.term_start.term {
             self.process.term_start = position;
         }
         self.advance_frontier(position.lsn);
+        let Some(reported) = self.reported_lsn.filter(|&lsn| lsn < position.lsn) else { return };
+        // A shard that was created with one replica may have saved the entry without a peer.
+        if self.replica_count > 1 {
+            let step = self.build_step(time, format!("applies {position}"));
+            let reason = format!("although no peer has reported more than LSN {reported} to it");
+            findings.report_step(Rule::EarlyApply, self.replica.shard, step, &reason, []);
+        }
+    }
+
+    pub fn adopt_configuration(
+        &mut self,
+        time: Timestamp,
+        new: Configuration,
+        findings: &mut Findings,
+    ) {
+        let term = self.process.led_term;
+        let flushed = LogPosition { term, lsn: self.find_quorum_lsn(term) };
+        self.process.earlier_quorum = flushed;
+        self.confirm_read_rounds();
+        let old = &self.process.configuration;
+        // Any other entry was appended, and is audited, by another leader.
+        if new.position.term == term && new.position > old.position {
+            let reason = find_change_error(old, &new, self.replica_count)
+                .or((flushed.lsn < old.position.lsn).then_some("before the previous one is saved"));
+            if let Some(reason) = reason {
+                let step =
+                    self.build_step(time, format!("appends a configuration at {}", new.position));
+                findings.report_step(
+                    Rule::WrongMembership,
+                    self.replica.shard,
+                    step,
+                    reason,
+                    self.explain_frontier(),
+                );
+            }
+        }
+        self.process.configuration = new;
+    }
+
+    fn get_flushed_position(&self) -> LogPosition {
+        self.disk.as_ref().map(|disk| disk.log.get_position()).unwrap_or_default()
+    }
+
+    /// Returns how far a quorum has flushed the log of the leader of `term`.
+    fn find_quorum_lsn(&self, term: Term) -> Lsn {
+        let process = &self.process;
+        let to_lsn = |flushed: LogPosition| if flushed.term == term { flushed.lsn } else { Lsn(0) };
+        let own =
+            if self.disk.is_some() { to_lsn(self.get_flushed_position()) } else { Lsn(u64::MAX) };
+        let lsn = find_quorum_value(&process.configuration, |voter| {
+            let peer = process.find_acknowledgement(voter).map(|latest| to_lsn(latest.flushed));
+            if voter == self.replica.index { own } else { peer.unwrap_or_default() }
+        });
+        lsn.max(to_lsn(process.earlier_quorum))
     }
 
     /// Returns the frontier, after bringing it up to date if it is below `needed`. As in Raft, a
     /// quorum counts only from the first entry of the leader's term.
     pub fn advance_frontier(&mut self, needed: Lsn) -> Lsn {
+        let Process { frontier, term_start, applied, .. } = self.process;
+        if frontier < needed {
+            let lsn = self.find_quorum_lsn(term_start.term);
+            let lsn = if self.disk.is_some() { lsn } else { lsn.min(applied) };
+            if lsn >= term_start.lsn {
+                self.process.frontier = frontier.max(lsn);
+            }
+        }
+        self.process.frontier
+    }
+
+    /// Returns the latest round that a quorum has confirmed.
+    fn confirm_read_rounds(&mut self) -> ReadRound {
         let process = &mut self.process;
-        if process.frontier >= needed {
-            return process.frontier;
-        }
-        let term = process.term_start.term;
-        let own = match &self.disk {
-            Some(disk) => disk.log.get_position(),
-            None => LogPosition { term, lsn: process.applied },
-        };
-        let peers = process.acknowledgements.iter().map(|latest| (latest.term, latest.lsn));
-        let in_term = peers.chain([(own.term, own.lsn)]).filter(|flushed| flushed.0 == term);
-        let mut flushed: SmallVec<[Lsn; 5]> = in_term.map(|(_, lsn)| lsn).collect();
-        flushed.sort_unstable();
-        if let Some(&lsn) = flushed.iter().nth_back(self.quorum_size - 1)
-            && lsn >= process.term_start.lsn
+        let own = ReadRound(process.read_rounds.sent.0.saturating_add(1));
+        let round = find_quorum_value(&process.configuration, |voter| {
+            let peer = process.find_acknowledgement(voter).map(|latest| latest.read_round);
+            if voter == self.replica.index { own } else { peer.unwrap_or_default() }
+        });
+        process.read_rounds.confirmed = process.read_rounds.confirmed.max(round);
+        process.read_rounds.confirmed
+    }
+
+    fn check_read_round(&mut self, time: Timestamp, id: RequestId, findings: &mut Findings) {
+        if let Some(read) = self.process.read_rounds.answer_read(id)
+            && self.process.read_rounds.confirmed <= read.round
+            && self.confirm_read_rounds() <= read.round
         {
-            process.frontier = process.frontier.max(lsn);
+            let arrival = self
+                .build_step(read.time, format!("receives {id} after read round {}", read.round.0));
+            let step = self.build_step(time, format!("answers the read {id}"));
+            let reason = "although no quorum has confirmed its leadership since the read arrived";
+            findings.report_step(
+                Rule::UnconfirmedRead,
+                self.replica.shard,
+                step,
+                reason,
+                [arrival],
+            );
         }
-        process.frontier
+    }
+
+    fn build_step(&self, time: Timestamp, text: String) -> Step {
+        Step::new(time, Actor::Server(self.replica), text)
     }
 
     /// Returns what the shard must judge, unless the message is certain to be in order.
@@ -138,12 +274,17 @@ impl OutputAudit {
                 self.check_claim(time, to, claim, findings);
                 return None;
             }
-            Sent::Append { to, term, .. } => {
+            Sent::Append { to, term, read_round } => {
+                let rounds = &mut self.process.read_rounds;
+                rounds.sent = rounds.sent.max(read_round);
                 self.check_claim(time, to, ConsensusClaim::Leadership { term }, findings);
                 return None;
             }
-            Sent::Reply { position, .. }
-            | Sent::PreparesResolved { position, .. }
+            Sent::Reply { id, position, .. } => {
+                self.check_read_round(time, id, findings);
+                position
+            }
+            Sent::PreparesResolved { position, .. }
             | Sent::Notice { position, .. }
             | Sent::Vote { position, .. }
             | Sent::Decision { position, .. }
@@ -171,13 +312,39 @@ impl OutputAudit {
         });
     }
 
-    fn check_claim(
-        &self,
+    fn check_election(
+        &mut self,
         time: Timestamp,
         to: ReplicaIndex,
         claim: ConsensusClaim,
         findings: &mut Findings,
     ) {
+        let flushed = self.get_flushed_position();
+        let Process { elections, led_term, configuration, .. } = &mut self.process;
+        let reason = match claim {
+            ConsensusClaim::Vote { term } => elections.grant_vote(to, term, flushed),
+            ConsensusClaim::Leadership { term } if term > *led_term => {
+                *led_term = term;
+                (self.reported_lsn.is_some()
+                    && !elections.is_elected(self.replica.index, term, configuration))
+                .then(|| "although no quorum voted for it".into())
+            }
+            _ => None,
+        };
+        if let Some(reason) = reason {
+            let step = self.build_step(time, format!("sends r{to} {}", describe_claim(claim)));
+            findings.report_step(Rule::WrongElection, self.replica.shard, step, &reason, []);
+        }
+    }
+
+    fn check_claim(
+        &mut self,
+        time: Timestamp,
+        to: ReplicaIndex,
+        claim: ConsensusClaim,
+        findings: &mut Findings,
+    ) {
+        self.check_election(time, to, claim, findings);
         let Some(DiskAudit { log, .. }) = &self.disk else { return };
         if !log.supports_claim(to, claim) {
             findings.report_violation(Rule::UnflushedClaim, time, self.replica.shard, || {
@@ -194,7 +361,8 @@ impl OutputAudit {
     fn explain_frontier(&self) -> Vec<Step> {
         let flushes = self.disk.iter().flat_map(|disk| disk.log.explain_flushes());
         let acknowledgements = self.process.acknowledgements.iter().map(|latest| {
-            let claim = ConsensusClaim::Acknowledgement { term: latest.term, lsn: latest.lsn };
+            let LogPosition { term, lsn } = latest.flushed;
+            let claim = ConsensusClaim::Acknowledgement { term, lsn };
             let text = format!("{} (its last)", describe_claim(claim));
             Step::new(latest.time, to_peer(self.replica, latest.from), text)
                 .with_peer(Actor::Server(self.replica))

@@ -4,14 +4,14 @@
 //! on several machines it executes on the replica's agent, and its events form the audit stream.
 
 use flushline_history::{DiskEvent, EntryLabel, ReplyClass, Sent, ServerEvent};
-use flushline_protocol::{LogPosition, Lsn, Received, ReplicaId, Term, Timestamp};
+use flushline_protocol::{LogPosition, Lsn, ReplicaId, Term, Timestamp, TransactionId};
 use serde::{Deserialize, Serialize};
 
 use super::DiskAudit;
 use super::output::{OutputAudit, UnverifiedSend};
 use crate::rule::Findings;
 use crate::spill::SpillContext;
-use crate::{Config, CrashSummary, Violation};
+use crate::{Actor, Config, CrashSummary, Rule, Step, Violation};
 
 /// A record of an audit stream. A change of its encoding needs a new history format version.
 #[derive(Serialize, Deserialize)]
@@ -40,6 +40,11 @@ pub(crate) enum ShardEvent {
     OutOfSpace(LogPosition),
     /// A failed write, or the first one beyond `min_full_sector`.
     DiskMayBeFull,
+    PreparesResolved {
+        lsn: Lsn,
+        position: LogPosition,
+    },
+    Retired(TransactionId),
 }
 
 /// For the router.
@@ -128,7 +133,11 @@ impl ReplicaAudit {
                 }
             }
             &DiskEvent::Completed { id, is_success: false }
-                if self.output.disk.as_ref().is_some_and(|disk| disk.trace.is_writing(id)) =>
+                if self
+                    .output
+                    .disk
+                    .as_ref()
+                    .is_some_and(|disk| disk.trace.list_checksums(id).next().is_some()) =>
             {
                 emit(AuditEvent::Shard(ShardEvent::DiskMayBeFull));
             }
@@ -158,32 +167,45 @@ impl ReplicaAudit {
                 if let Some(send) = output.check_message(time, sent, &mut self.findings) {
                     emit_to_shard(ShardEvent::UnverifiedSent(send));
                 }
-                if let Sent::Reply { position, class: ReplyClass::Provisional, .. } = sent {
-                    let frontier = output.advance_frontier(position.lsn);
-                    emit_to_shard(ShardEvent::ProvisionalSent { position, frontier });
+                match sent {
+                    Sent::Reply { position, class: ReplyClass::Provisional, .. } => {
+                        let frontier = output.advance_frontier(position.lsn);
+                        emit_to_shard(ShardEvent::ProvisionalSent { position, frontier });
+                    }
+                    Sent::PreparesResolved { lsn, position } => {
+                        emit_to_shard(ShardEvent::PreparesResolved { lsn, position })
+                    }
+                    Sent::Retired { transaction, .. } => {
+                        emit_to_shard(ShardEvent::Retired(transaction))
+                    }
+                    _ => {}
                 }
                 if !matches!(sent, Sent::Vote { .. } | Sent::Decision { .. }) {
                     return;
                 }
             }
-            ServerEvent::AcknowledgementReceived { from, term, lsn }
-            | ServerEvent::Received(Received::Acknowledgement { from, term, lsn, .. }) => {
-                return output.receive_acknowledgement(time, from, term, lsn);
+            ServerEvent::AcknowledgementReceived { from, term, lsn } => {
+                let flushed = LogPosition { term, lsn };
+                return output.receive_acknowledgement(time, from, flushed, Default::default());
+            }
+            ServerEvent::Received(input) => return output.receive_input(time, input),
+            ServerEvent::ConfigurationAdopted(ref configuration) => {
+                output.adopt_configuration(time, (**configuration).clone(), &mut self.findings);
             }
             ServerEvent::Applied { position, entry: label } => {
-                output.apply_entry(position);
+                output.apply_entry(time, position, &mut self.findings);
                 let is_leading = output.process.is_leading;
                 return emit_to_shard(ShardEvent::Applied { position, label, is_leading });
             }
-            ServerEvent::Received(_) | ServerEvent::FactsSent { .. } => return,
+            ServerEvent::FactsSent { .. } => return,
             ServerEvent::Started => {
-                output.process = Default::default();
+                output.start_process();
                 self.process_count += 1;
             }
             ServerEvent::Frozen { .. } => output.process.frozen_since = Some(time),
             ServerEvent::Thawed => output.process.frozen_since = None,
             ServerEvent::StartedLeading { term } => {
-                output.process.is_leading = true;
+                (output.process.is_leading, output.process.led_term) = (true, term);
                 let process_number = self.process_count;
                 emit_to_shard(ShardEvent::StartedLeading { term, process_number });
             }
@@ -192,11 +214,15 @@ impl ReplicaAudit {
                 output.disk.iter_mut().for_each(DiskAudit::discard_log)
             }
             ServerEvent::OutOfSpace { position } => emit_to_shard(ShardEvent::OutOfSpace(position)),
+            ServerEvent::RecordsDiffer { lsn } => {
+                let text = format!("finds that a peer has other records at LSN {lsn}");
+                let step = Step::new(time, Actor::Server(output.replica), text);
+                let reason = "which no injected fault can cause";
+                self.findings.report_step(Rule::WrongScan, output.replica.shard, step, reason, []);
+            }
             ServerEvent::LockWaitStarted { .. }
             | ServerEvent::LockWaitEnded { .. }
             | ServerEvent::MessagesFiltered { .. }
-            | ServerEvent::ConfigurationAdopted(_)
-            | ServerEvent::RecordsDiffer { .. }
             | ServerEvent::ClockJumped => {}
         }
         emit(AuditEvent::Cluster(ClusterEvent::Server(event)));

@@ -1,13 +1,15 @@
 //! `atomicity`, as far as the logs alone show it: every prepare ends as its decision says.
 
+use std::time::Duration;
+
 use flushline_history::EntryLabel;
-use flushline_protocol::{LogPosition, ShardId, Timestamp, TransactionId};
+use flushline_protocol::{LogPosition, ReplicaId, ShardId, Timestamp, TransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Entry;
-use crate::Rule;
 use crate::describe::describe_label;
 use crate::rule::Findings;
+use crate::{Actor, Rule, Step};
 
 type PrepareKey = (TransactionId, ShardId, LogPosition);
 
@@ -55,8 +57,14 @@ impl Participation {
     }
 }
 
+/// A replica told another shard at this time that every participant has saved the outcome.
+pub(crate) type Retirement = (TransactionId, Timestamp, ReplicaId);
+
 #[derive(Default)]
 pub(crate) struct TransactionAudit {
+    clock_uncertainty: Duration,
+    /// The first of each transaction that may still have an unresolved prepare.
+    retirements: FxHashMap<TransactionId, (Timestamp, ReplicaId)>,
     /// A committed prepare leaves once it is applied, and an aborted one at the saved abort.
     participations: FxHashMap<PrepareKey, Participation>,
     abort_decisions: FxHashSet<PrepareKey>,
@@ -65,9 +73,41 @@ pub(crate) struct TransactionAudit {
 }
 
 impl TransactionAudit {
+    pub fn new(clock_uncertainty: Duration) -> Self {
+        Self { clock_uncertainty, ..Self::default() }
+    }
+
     pub fn is_relevant(label: &EntryLabel) -> bool {
         use EntryLabel::*;
         matches!(label, Prepared { .. } | Decided { .. } | Resolved { .. })
+    }
+
+    /// Call it before the entries of the same window.
+    pub fn add_retirements(&mut self, retirements: impl Iterator<Item = Retirement>) {
+        if !self.retirements.is_empty() {
+            let unresolved: FxHashSet<_> = self.unresolved.keys().map(|key| key.0).collect();
+            self.retirements.retain(|transaction, _| unresolved.contains(transaction));
+        }
+        for (transaction, time, replica) in retirements {
+            self.retirements.entry(transaction).or_insert((time, replica));
+        }
+    }
+
+    fn check_retirement(&mut self, transaction: TransactionId, resolution: &Entry) {
+        if let Some(&(time, replica)) = self.retirements.get(&transaction)
+            && resolution.time - time > self.clock_uncertainty
+        {
+            let report =
+                Step::new(time, Actor::Server(replica), format!("calls {transaction} retired"));
+            let reason = format!("after {replica} reported that every participant had saved it");
+            self.findings.report_step(
+                Rule::WrongRetirement,
+                replica.shard,
+                resolution.to_step(),
+                &reason,
+                [report],
+            );
+        }
     }
 
     pub fn add_entry(&mut self, entry: Entry) {
@@ -99,8 +139,12 @@ impl TransactionAudit {
                     self.compare_outcomes(time, key);
                 }
             }
-            EntryLabel::Resolved { transaction, .. } => {
+            EntryLabel::Resolved { transaction, is_executed } => {
                 let position = self.unresolved.remove(&(transaction, shard));
+                // Any other abort may end a prepare that a repeated vote caused.
+                if is_executed || transaction.shard == shard {
+                    self.check_retirement(transaction, &entry);
+                }
                 let key = (transaction, shard, position.unwrap_or(entry.position));
                 self.participations.entry(key).or_default().resolution = Some(entry);
                 self.compare_outcomes(time, key);

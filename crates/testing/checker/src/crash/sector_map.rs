@@ -17,6 +17,13 @@ pub(crate) struct SectorMap<T> {
 }
 
 impl<T: Copy + Default + Serialize + DeserializeOwned> SectorMap<T> {
+    pub fn get(&self, sector: u64) -> T {
+        let (number, offset) = (sector / PAGE_SECTORS, (sector % PAGE_SECTORS) as usize);
+        let read_page = || self.cold.as_ref()?.get_value::<Page<T>>(|| ColdKey::new([number], &[]));
+        let hot = self.hot.get(&number).map(|page| page[offset]);
+        hot.or_else(|| Some(read_page()?[offset])).unwrap_or_default()
+    }
+
     pub fn get_mut(&mut self, sector: u64) -> &mut T {
         let number = sector / PAGE_SECTORS;
         let read_page = || self.cold.as_ref()?.get_value(|| ColdKey::new([number], &[]));

@@ -168,8 +168,15 @@ impl Trace {
         index.checked_sub(self.window_start).is_none_or(|offset| self.window[offset].is_durable)
     }
 
-    pub(crate) fn is_writing(&self, id: u64) -> bool {
-        matches!(self.in_flight.get(&id), Some(Command::Write(_)))
+    /// Yields each sector of the write `id` with its checksum, if that write is in flight.
+    pub(crate) fn list_checksums(&self, id: u64) -> impl Iterator<Item = (u64, u32)> {
+        let write = match self.in_flight.get(&id) {
+            Some(Command::Write(index)) => Some(&self.window[index - self.window_start]),
+            _ => None,
+        };
+        write
+            .into_iter()
+            .flat_map(|write| write.sectors.clone().zip(write.checksums.iter().copied()))
     }
 
     pub(crate) fn is_lost(&self, index: WriteIndex) -> bool {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_faults::ActionKind;
-use flushline_protocol::{ReplicaId, Term, Timestamp};
+use flushline_protocol::{Membership, ReplicaId, Term, Timestamp};
 
 use crate::{LeaderChange, Stall};
 
@@ -92,6 +92,10 @@ impl FailoverTracker {
 
     pub fn resume_replica(&mut self, replica: ReplicaId) {
         self.stopped_replicas.remove(&replica);
+    }
+
+    pub fn remove_former_members(&mut self, membership: &Membership) {
+        self.stopped_replicas.retain(|replica, _| !membership.is_removed(replica.index));
     }
 
     pub fn is_leader(&self, replica: ReplicaId) -> bool {

@@ -11,8 +11,8 @@ use flushline_history::{
 };
 use flushline_protocol::{
     Call, ClientId, ConsensusClaim, Durability, InodeId, LogPosition, Lsn, Operation,
-    OperationResult, Prepare, ReplicaId, ReplicaIndex, ReplicaStatus, RequestId, Sequence, ShardId,
-    Success, Term, Timestamp, TransactionId,
+    OperationResult, Prepare, Received, ReplicaId, ReplicaIndex, ReplicaStatus, RequestId,
+    Sequence, ShardId, Success, Term, Timestamp, TransactionId,
 };
 
 use crate::namespace::{B, FIRST_FREE_NUMBER, S0, S1, SmallNamespace, get_initial_attributes};
@@ -96,6 +96,10 @@ impl History {
         self.record_server(replica, ServerEvent::Sent(sent));
     }
 
+    pub fn receive_input(&mut self, replica: ReplicaId, input: Received) {
+        self.record_server(replica, ServerEvent::Received(input));
+    }
+
     /// Returns a number that no other record uses.
     fn allocate_id(&self) -> u64 {
         self.records.len() as u64 + 1
@@ -160,9 +164,13 @@ impl History {
 
     /// Writes the whole log of the shard to sector 0.
     pub fn write_log(&mut self, replica: ReplicaId) -> u64 {
+        self.write_log_in_term(replica, Term(1))
+    }
+
+    pub fn write_log_in_term(&mut self, replica: ReplicaId, term: Term) -> u64 {
         let frame_number =
             *self.frame_counts.entry(replica).and_modify(|count| *count += 1).or_default();
-        let (term, vote) = (Term(1), Some(ReplicaIndex(0)));
+        let vote = Some(ReplicaIndex(0));
         let last = self.get_last_position(replica.shard);
         self.write_sector(
             replica,

@@ -3,12 +3,14 @@
 use flushline_history::{DiskEvent, LogMark, Sent, ServerEvent};
 use flushline_protocol::{ConsensusClaim, LogPosition, Lsn, ReplicaIndex, Term};
 
-use crate::builder::{FOLLOWER, History, to_position};
+use crate::builder::{FOLLOWER, History, LEADER, to_position};
 use crate::namespace::*;
 
 super::define_scenarios! {
+    WrongDiskRead: read_write_that_power_loss_lost,
     UnflushedClaim: acknowledge_write_after_flush_submission,
     UnflushedClaim: acknowledge_after_failed_flush,
+    UnflushedClaim: acknowledge_dropped_write,
     UnflushedClaim: acknowledge_overwritten_suffix,
     UnflushedClaim: send_unflushed_vote,
     UnflushedClaim: report_unflushed_position,
@@ -57,6 +59,17 @@ fn acknowledge_after_failed_flush(history: &mut History, is_faulty: bool) {
     let id = history.submit_flush(FOLLOWER);
     history.record_disk(FOLLOWER, DiskEvent::Completed { id, is_success: !is_faulty });
     history.acknowledge_log(FOLLOWER);
+}
+
+/// Only a repetition of the write lets a later flush cover it.
+fn acknowledge_dropped_write(history: &mut History, is_faulty: bool) {
+    write_frame(history, (1, 1), 1, to_position(1, 2));
+    let id = history.submit_flush(FOLLOWER);
+    history.record_disk(FOLLOWER, DiskEvent::FlushFailedDroppingWrites { id });
+    if !is_faulty {
+        write_frame(history, (1, 1), 1, to_position(1, 2));
+    }
+    send_claim(history, ConsensusClaim::Acknowledgement { term: Term(1), lsn: Lsn(2) }, true);
 }
 
 fn acknowledge_overwritten_suffix(history: &mut History, is_faulty: bool) {
@@ -126,4 +139,23 @@ fn complete_flush_twice(history: &mut History, is_faulty: bool) {
     for _ in 0..=u8::from(is_faulty) {
         history.record_disk(FOLLOWER, DiskEvent::Completed { id, is_success: true });
     }
+}
+
+fn read_write_that_power_loss_lost(history: &mut History, is_faulty: bool) {
+    let kept = history.write_sector(FOLLOWER, 0, None);
+    let lost = history.write_sector(FOLLOWER, 0, None);
+    history.cut_power(FOLLOWER, kept, kept);
+    let checksums = vec![if is_faulty { lost } else { kept } as u32, 7];
+    history.record_disk(FOLLOWER, DiskEvent::ReadCompleted { sector: 0, checksums });
+}
+
+#[test]
+fn wrong_recovery_names_the_crash_of_its_own_replica() {
+    let mut history = History::new();
+    for replica in [FOLLOWER, LEADER] {
+        let id = history.write_sector(replica, 0, None);
+        history.cut_power(replica, id, id);
+    }
+    recover_less_than_flushed(&mut history, true);
+    assert_eq!(history.check_history().violations[0].crash.as_ref().unwrap().replica, FOLLOWER);
 }

@@ -1,6 +1,7 @@
 //! Every rule has a history that breaks it, and a nearly equal one that breaks nothing.
 
 mod client_order;
+mod consensus;
 mod disks;
 mod notices;
 mod output;
@@ -55,6 +56,7 @@ fn every_rule_has_a_scenario() {
         &[Rule::ServerExit, Rule::RecoveryTimeout, Rule::ScenarioResult, Rule::ScenarioTimeout];
     let covered = [
         client_order::RULES,
+        consensus::RULES,
         disks::RULES,
         notices::RULES,
         output::RULES,

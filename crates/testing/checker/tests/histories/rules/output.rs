@@ -1,6 +1,7 @@
 //! Messages that leave too early, and logs that disagree.
 
-use flushline_history::{EntryLabel, ReplyClass, Sent, ServerEvent};
+use flushline_faults::ActionKind;
+use flushline_history::{EntryLabel, HarnessEvent, ReplyClass, Sent, ServerEvent};
 use flushline_protocol::{
     ClientId, Errno, InodeId, LogPosition, Operation, RequestId, Success, Term,
 };
@@ -20,6 +21,8 @@ super::define_scenarios! {
     EarlyProvisionalReply: reuse_name_of_unsaved_unlink,
     EarlyProvisionalReply: depend_through_own_operation,
     OutputWhileFrozen: reply_while_frozen,
+    IgnoredFreeze: ignore_freeze,
+    IgnoredFreeze: thaw_without_request,
     TwoLeaders: lead_same_term,
     TwoLeaders: lead_same_term_after_restart,
     DivergentLogs: overwrite_committed_entry,
@@ -163,4 +166,27 @@ fn apply_other_label(history: &mut History, is_faulty: bool) {
     let (id, position) = history.run_mutation(build_unlink(A, "f"), REMOVED);
     let entry = if is_faulty { EntryLabel::Lost(id) } else { EntryLabel::Executed(id) };
     history.record_server(FOLLOWER, ServerEvent::Applied { position, entry });
+}
+
+fn apply_action(history: &mut History, action: ActionKind) {
+    history.record_harness(HarnessEvent::ActionApplied { fault_id: 1, replica: LEADER, action });
+}
+
+fn ignore_freeze(history: &mut History, is_faulty: bool) {
+    thaw_without_request(history, false);
+    apply_action(history, ActionKind::Freeze);
+    history.record_server(
+        if is_faulty { FOLLOWER } else { LEADER },
+        ServerEvent::Frozen { crash_point: None },
+    );
+}
+
+fn thaw_without_request(history: &mut History, is_faulty: bool) {
+    apply_action(history, ActionKind::Freeze);
+    history.record_server(LEADER, ServerEvent::Frozen { crash_point: None });
+    if !is_faulty {
+        apply_action(history, ActionKind::Thaw);
+    }
+    history.record_server(LEADER, ServerEvent::Thawed);
+    apply_action(history, ActionKind::PowerOff);
 }

@@ -34,6 +34,7 @@ super::define_scenarios! {
     WrongScan: keep_removed_entry,
     WrongScan: lose_untouched_inode,
     WrongScan: differ_in_internal_records,
+    WrongScan: report_different_records,
     UnexplainedTimeout: time_out_on_healthy_shard,
     NoResult: leave_live_client_waiting,
     NotIdle: leak_lock,
@@ -223,4 +224,10 @@ fn differ_in_internal_records(history: &mut History, is_faulty: bool) {
         history.record_event(Source::Scan(replica), Event::Scan(event));
     }
     history.end_run(0, &[]);
+}
+
+fn report_different_records(history: &mut History, is_faulty: bool) {
+    if is_faulty {
+        history.record_server(FOLLOWER, ServerEvent::RecordsDiffer { lsn: to_position(1, 1).lsn });
+    }
 }

@@ -1,11 +1,11 @@
 //! Cross-shard transactions.
 
-use flushline_history::EntryLabel;
+use flushline_history::{EntryLabel, Sent};
 use flushline_protocol::{
     Child, DirectoryEntry, Errno, InodeId, Lsn, Operation, Success, TransactionId,
 };
 
-use crate::builder::History;
+use crate::builder::{History, LEADER, to_position, to_replica};
 use crate::namespace::*;
 
 super::define_scenarios! {
@@ -17,6 +17,8 @@ super::define_scenarios! {
     InDoubtConflict: list_source_of_committed_rename,
     InDoubtConflict: end_page_before_source_of_committed_rename,
     MissingParticipant: rename_without_destination_shard,
+    WrongRetirement: retire_unresolved_transaction,
+    WrongRetirement: report_resolution_at_earlier_position,
     TreeShape: move_directory_below_itself,
 }
 
@@ -104,4 +106,18 @@ fn move_directory_below_itself(history: &mut History, is_faulty: bool) {
     history.run_transaction(build_rename(ROOT, "a", B, "a"), to_success(A));
     let result = if is_faulty { to_success(B) } else { Err(Errno::EINVAL) };
     history.run_transaction(build_rename(ROOT, "b", A, "b"), result);
+}
+
+fn retire_unresolved_transaction(history: &mut History, is_faulty: bool) {
+    history.clock_uncertainty = std::time::Duration::from_millis((!is_faulty).into());
+    let id = history.invoke_sync(build_rename(A, "f", B, "g"));
+    let transaction = history.decide_transaction(id);
+    history.send_message(to_replica(S1, 0), Sent::Retired { to: S0, transaction });
+    history.resolve_transaction(id, transaction, MOVED);
+}
+
+fn report_resolution_at_earlier_position(history: &mut History, is_faulty: bool) {
+    history.run_transaction(build_rename(A, "f", B, "g"), MOVED);
+    let position = to_position(1, 3 - u64::from(is_faulty));
+    history.send_message(LEADER, Sent::PreparesResolved { lsn: Lsn(3), position });
 }

@@ -1,0 +1,50 @@
+//! `linearizability`: a leader answers a read only after a quorum has confirmed its leadership in a
+//! round that started after the read arrived. A stale result would need a partition as well.
+
+use std::time::Duration;
+
+use flushline_protocol::{ReadRound, RequestId, Timestamp};
+use rustc_hash::FxHashMap;
+
+/// A refused read gets no reply. It is forgotten this long after its last copy arrived.
+const MAX_READ_AGE: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy)]
+pub(super) struct ArrivedRead {
+    /// The latest round that had been sent when the first copy arrived.
+    pub round: ReadRound,
+    pub time: Timestamp,
+    /// A reply may answer any of the copies.
+    unanswered_count: u32,
+}
+
+#[derive(Default)]
+pub(super) struct ReadRounds {
+    pub sent: ReadRound,
+    pub confirmed: ReadRound,
+    reads: FxHashMap<RequestId, ArrivedRead>,
+    next_expiry: Timestamp,
+}
+
+impl ReadRounds {
+    pub fn receive_read(&mut self, time: Timestamp, id: RequestId) {
+        if time >= self.next_expiry {
+            self.reads.retain(|_, read| time - read.time < MAX_READ_AGE);
+            self.next_expiry = time + MAX_READ_AGE;
+        }
+        let read = self.reads.entry(id).or_insert(ArrivedRead {
+            round: self.sent,
+            time,
+            unanswered_count: 0,
+        });
+        read.time = time;
+        read.unanswered_count += 1;
+    }
+
+    pub fn answer_read(&mut self, id: RequestId) -> Option<ArrivedRead> {
+        let mut read = self.reads.remove(&id)?;
+        read.unanswered_count -= 1;
+        self.reads.extend((read.unanswered_count > 0).then_some((id, read)));
+        Some(read)
+    }
+}

@@ -1,0 +1,150 @@
+//! Elections, read rounds, and quorums across membership changes.
+
+use flushline_history::{EntryLabel, Sent, ServerEvent};
+use flushline_protocol::{
+    Configuration, ConsensusClaim, Lsn, Membership, ReadRound, Received, ReplicaId, ReplicaIndex,
+    Term,
+};
+
+use crate::builder::{FOLLOWER, History, LEADER, to_position, to_replica};
+use crate::namespace::*;
+
+super::define_scenarios! {
+    EarlyReply: count_excluded_member,
+    EarlyReply: ignore_old_half_of_joint_quorum,
+    EarlyReply: count_replaced_member,
+    WrongMembership: skip_joint_configuration,
+    WrongMembership: leave_unsaved_joint_configuration,
+    WrongMembership: shrink_below_replica_count,
+    WrongMembership: reuse_removed_index,
+    WrongElection: vote_for_shorter_log,
+    WrongElection: vote_twice,
+    WrongElection: lead_without_quorum,
+    EarlyApply: apply_beyond_reported_frontier,
+    UnconfirmedRead: answer_read_in_earlier_round,
+}
+
+/// Has no disk stream, so its own flushes are trusted.
+const DISKLESS: ReplicaId = to_replica(S0, 2);
+
+fn build_membership(epoch: u64, voters: &[u8]) -> Membership {
+    let voters = voters.iter().copied().map(ReplicaIndex).collect();
+    Membership { epoch, voters, index_count: 4, ..Default::default() }
+}
+
+fn append_configuration(history: &mut History, membership: Membership, next: Option<Membership>) {
+    let position = history.append_entry(S0, EntryLabel::Internal);
+    let configuration = Configuration { position, membership, next };
+    history.record_server(LEADER, ServerEvent::ConfigurationAdopted(configuration.into()));
+}
+
+fn change_membership(history: &mut History, next: Membership) {
+    append_configuration(history, Membership::new(3), Some(next.clone()));
+    history.commit_log(S0);
+    append_configuration(history, next, None);
+    history.commit_log(S0);
+}
+
+/// Replies to a mutation that the leader and `followers` have flushed.
+fn reply_after_flushes(history: &mut History, followers: &[u8]) {
+    let (id, position) = history.execute_mutation(build_unlink(A, "f"));
+    history.write_log(LEADER);
+    history.flush_disk(LEADER);
+    for &index in followers {
+        history.acknowledge_log(to_replica(S0, index));
+    }
+    history.apply_log(S0);
+    history.send_reply(id, position, REMOVED);
+}
+
+fn count_excluded_member(history: &mut History, is_faulty: bool) {
+    if is_faulty {
+        let excluded = [ReplicaIndex(2)].into();
+        change_membership(history, Membership { excluded, ..build_membership(1, &[0, 1]) });
+    }
+    reply_after_flushes(history, &[2]);
+}
+
+fn ignore_old_half_of_joint_quorum(history: &mut History, is_faulty: bool) {
+    append_configuration(history, Membership::new(3), Some(build_membership(1, &[0, 1, 3])));
+    reply_after_flushes(history, if is_faulty { &[3] } else { &[2, 3] });
+}
+
+fn count_replaced_member(history: &mut History, is_faulty: bool) {
+    change_membership(history, build_membership(1, &[0, 1, 3]));
+    reply_after_flushes(history, &[3 - u8::from(is_faulty)]);
+}
+
+fn skip_joint_configuration(history: &mut History, is_faulty: bool) {
+    let next = build_membership(1, &[0, 1, 3]);
+    if is_faulty {
+        append_configuration(history, next, None)
+    } else {
+        change_membership(history, next)
+    }
+}
+
+fn leave_unsaved_joint_configuration(history: &mut History, is_faulty: bool) {
+    let next = build_membership(1, &[0, 2, 3]);
+    append_configuration(history, Membership::new(3), Some(next.clone()));
+    history.commit_log(S0);
+    if !is_faulty {
+        history.acknowledge_log(DISKLESS);
+    }
+    append_configuration(history, next, None);
+}
+
+fn shrink_below_replica_count(history: &mut History, is_faulty: bool) {
+    change_membership(history, build_membership(1, if is_faulty { &[0, 1] } else { &[0, 1, 3] }));
+}
+
+fn reuse_removed_index(history: &mut History, is_faulty: bool) {
+    let current = build_membership(1, &[0, 1, 3]);
+    change_membership(history, current.clone());
+    let next = build_membership(2, &[0, 1, if is_faulty { 2 } else { 4 }]);
+    append_configuration(history, current, Some(Membership { index_count: 5, ..next }));
+}
+
+fn grant_vote(history: &mut History, voter: ReplicaId, to: ReplicaIndex, term: Term) {
+    history.send_message(voter, Sent::Consensus { to, claim: ConsensusClaim::Vote { term } });
+}
+
+fn vote_for_shorter_log(history: &mut History, is_faulty: bool) {
+    history.commit_entry(S0, EntryLabel::Internal);
+    let (from, term, last) = (LEADER.index, Term(2), to_position(1, 2 - u64::from(is_faulty)));
+    history.receive_input(FOLLOWER, Received::VoteRequest { from, term, last });
+    history.write_log_in_term(FOLLOWER, term);
+    history.flush_disk(FOLLOWER);
+    grant_vote(history, FOLLOWER, from, term);
+}
+
+fn vote_twice(history: &mut History, is_faulty: bool) {
+    for index in [0, is_faulty.into()] {
+        grant_vote(history, DISKLESS, ReplicaIndex(index), Term(2));
+    }
+}
+
+fn lead_without_quorum(history: &mut History, is_faulty: bool) {
+    let (to, term) = (FOLLOWER.index, Term(2 + u64::from(is_faulty)));
+    history.receive_input(DISKLESS, Received::Vote { from: to, term: Term(2) });
+    history.send_message(DISKLESS, Sent::Append { to, term, read_round: ReadRound(0) });
+}
+
+fn apply_beyond_reported_frontier(history: &mut History, is_faulty: bool) {
+    history.receive_input(FOLLOWER, Received::Frontier(Lsn(2 - u64::from(is_faulty))));
+    history.commit_entry(S0, EntryLabel::Internal);
+}
+
+fn answer_read_in_earlier_round(history: &mut History, is_faulty: bool) {
+    let (to, term) = (FOLLOWER.index, Term(1));
+    let id = history.invoke_sync(build_lookup(A, "f"));
+    history.send_message(LEADER, Sent::Append { to, term, read_round: ReadRound(1) });
+    history.receive_input(LEADER, Received::Read(id));
+    history.send_message(LEADER, Sent::Append { to, term, read_round: ReadRound(2) });
+    let read_round = ReadRound(2 - u64::from(is_faulty));
+    history.receive_input(
+        LEADER,
+        Received::Acknowledgement { from: to, term, lsn: Lsn(1), read_round },
+    );
+    history.send_reply(id, to_position(1, 1), build_found(A));
+}
