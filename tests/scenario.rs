@@ -45,3 +45,15 @@ fn failed_case_keeps_a_run_directory_on_both_drivers() {
         }
     }
 }
+
+#[test]
+fn every_action_in_every_state_has_the_same_result_on_both_drivers() {
+    for driver in ["sim", "process"] {
+        let output_directory = tempfile::tempdir().unwrap();
+        let path = "scenarios/harness/every-action-in-every-state.scenario";
+        let mut command =
+            build_command(&format!("scenario {path} --driver {driver} --jobs 2 --output"));
+        let output = run_command(command.arg(output_directory.path()), 0);
+        assert!(output.contains(" passed, 0 failed"), "{output}");
+    }
+}

@@ -9,6 +9,7 @@ use flushline_history::HarnessEvent;
 use flushline_protocol::{
     AdminRequest, NetworkRule, ReplicaId, ReplicaIndex, ReplicaStatus, ServerFault, ShardId,
 };
+use flushline_workload::LoadRequest;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -174,6 +175,15 @@ impl Action {
             }
             _ => return None,
         }))
+    }
+
+    /// Returns what to send to the load, if the action concerns its clients.
+    pub fn to_load_request(&self) -> Option<LoadRequest> {
+        match *self {
+            Self::KillClients { count, seed } => Some(LoadRequest::KillClients { count, seed }),
+            Self::SkewClientClocks { offset_ms } => Some(LoadRequest::SkewClocks { offset_ms }),
+            _ => None,
+        }
     }
 
     /// Returns the actions that end the effect of this one, in the order in which they must run.

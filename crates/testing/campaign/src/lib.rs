@@ -2,16 +2,20 @@
 
 mod action;
 mod config;
+mod driver;
 mod fault;
 mod file;
 mod health;
 mod report;
+mod run;
 mod scheduler;
 
 pub use action::*;
 pub use config::*;
+pub use driver::*;
 pub use fault::*;
 pub use file::{CampaignError, Override};
 pub use health::*;
 pub use report::*;
+pub use run::drive_campaign;
 pub use scheduler::*;

@@ -7,13 +7,17 @@ use flushline_campaign::{
 };
 use flushline_checker::{FaultCoverage, Latency, TIMELINE_INTERVAL};
 use flushline_protocol::{Errno, OperationKind};
+use flushline_workload::LoadCounts;
 
 fn build_results() -> RunResults {
     let mut results = RunResults {
-        scheduled_operation_count: 1000,
-        offered_operation_count: 990,
+        load: LoadCounts {
+            scheduled: 1000,
+            offered: 990,
+            patterns: [0, 0, 7, 0, 0],
+            ..LoadCounts::default()
+        },
         max_server_thread_count: 4,
-        pattern_counts: [0, 0, 7, 0, 0],
         resource_growth: Some(ResourceGrowth { thread_count: 1, descriptor_count: 2 }),
         ..RunResults::default()
     };

@@ -34,6 +34,7 @@ fn run_schedule(
     let campaign = Campaign::parse_text("test.toml", CAMPAIGN, &[]).unwrap();
     let (mut now, mut term) = (Timestamp(0), 1);
     let mut scheduler = Scheduler::new(&campaign, None, now);
+    scheduler.start_faults(now);
     while !scheduler.is_finished() {
         now = now + Duration::from_millis(10);
         assert!(now - Timestamp(0) < Duration::from_secs(100), "the schedule does not end");

@@ -5,7 +5,7 @@
 //! the controller's connection closes, so no way of ending the controller leaves one behind.
 
 mod action_order;
-mod controller;
+mod driver;
 mod live_check;
 mod load_group;
 mod observer;
@@ -14,11 +14,12 @@ mod progress;
 mod recorder;
 mod resources;
 mod run;
+mod scripted_clients;
 mod watchdog;
 
-pub use live_check::check_finished_history;
+pub use driver::ProcessDriver;
 pub use preflight::Resources;
-pub use run::{RunOptions, run_campaign};
+pub use run::{RunOptions, run_campaign, run_script};
 pub use watchdog::RunLimits;
 
 /// The campaign that `flushline run` runs without a file.

@@ -1,7 +1,7 @@
 //! Feeds the history to the checker while it is written, so that the verdict follows the run closely.
 
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use flushline_campaign::Campaign;
@@ -21,7 +21,7 @@ const OPS_PER_THREAD_PAIR: f64 = 60_000.0;
 pub struct LiveCheck<'a> {
     pub campaign: &'a Campaign,
     pub directory: &'a RunDirectory,
-    pub load_process_count: u32,
+    pub client_stream_count: u32,
     /// Whether the agents audit their replicas, and send audit streams during the run.
     pub has_agent_audits: bool,
     pub progress: &'a Progress,
@@ -67,7 +67,7 @@ impl LiveCheck<'_> {
 
     fn list_live_sources(&self) -> Vec<Source> {
         let mut sources = vec![Source::Harness];
-        sources.extend((0..self.load_process_count).map(Source::Clients));
+        sources.extend((0..self.client_stream_count).map(Source::Clients));
         for replica in self.campaign.cluster.list_replicas() {
             if self.has_agent_audits {
                 sources.push(Source::Audit(replica));
@@ -79,16 +79,4 @@ impl LiveCheck<'_> {
         }
         sources
     }
-}
-
-/// Checks the complete history of a run on this machine whose clients share one stream.
-pub fn check_finished_history(
-    campaign: &Campaign,
-    directory: &RunDirectory,
-) -> anyhow::Result<CheckReport> {
-    let progress = &Progress::new(std::time::Instant::now());
-    let check =
-        LiveCheck { campaign, directory, load_process_count: 1, has_agent_audits: false, progress };
-    let (_, end) = mpsc::channel();
-    check.check_history(Duration::ZERO, end)
 }

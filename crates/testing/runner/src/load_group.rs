@@ -2,8 +2,8 @@
 
 use flushline_agent::AgentError;
 use flushline_campaign::Campaign;
-use flushline_testbed::{LoadProcessConfig, LoadRequest, LoadStatus, Testbed};
-use flushline_workload::{ConnectionMode, LoadShare};
+use flushline_testbed::{LoadProcessConfig, Testbed};
+use flushline_workload::{ConnectionMode, LoadRequest, LoadShare, LoadStatus};
 use rayon::prelude::*;
 
 /// Leaves a process the spare CPU time to catch up after a failover.
@@ -34,17 +34,8 @@ impl LoadGroup<'_> {
 
     /// Sends `request` to every process, and returns the sum of their statuses.
     pub fn call_all(self, request: LoadRequest) -> Result<LoadStatus, AgentError> {
-        let requests = self.list_shares().map(|share| match request {
-            LoadRequest::KillClients { count, seed } => {
-                (share.index, LoadRequest::KillClients { count: share.divide_total(count), seed })
-            }
-            _ => (share.index, request),
-        });
-        let statuses = self.deployment.call_loads(requests)?;
-        Ok(LoadStatus {
-            counts: statuses.iter().map(|status| status.counts).sum(),
-            pending_count: statuses.iter().map(|status| status.pending_count).sum(),
-        })
+        let requests = (0..self.process_count).map(|index| (index, request));
+        Ok(self.deployment.call_loads(requests)?.into_iter().sum())
     }
 
     fn list_shares(self) -> impl Iterator<Item = LoadShare> {

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::sync::Mutex;
 use std::time::Instant;
 
-use flushline_testbed::LoadStatus;
+use flushline_workload::LoadStatus;
 
 use crate::watchdog::Watchdog;
 
@@ -19,12 +19,13 @@ pub struct Counts {
 
 pub struct Progress {
     pub watchdog: Watchdog,
-    start_time: Instant,
+    /// `None` prints nothing.
+    start_time: Option<Instant>,
     counts: Mutex<Counts>,
 }
 
 impl Progress {
-    pub fn new(start_time: Instant) -> Self {
+    pub fn new(start_time: Option<Instant>) -> Self {
         Self { watchdog: Watchdog::default(), start_time, counts: Mutex::default() }
     }
 
@@ -47,7 +48,8 @@ impl Progress {
     }
 
     pub fn print_line(&self, text: impl Display) {
-        let line = format!("{:6.1} s  {text}\n", self.start_time.elapsed().as_secs_f64());
+        let Some(start_time) = self.start_time else { return };
+        let line = format!("{:6.1} s  {text}\n", start_time.elapsed().as_secs_f64());
         // A closed standard error must not end the run.
         _ = std::io::stderr().write_all(line.as_bytes());
     }

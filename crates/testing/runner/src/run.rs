@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
 use flushline_agent::{Inventory, ProcessStatistics};
-use flushline_campaign::{Campaign, Report, RunResults};
+use flushline_campaign::{Campaign, Driver, Report, RunResults, drive_campaign};
 use flushline_disk::{CrashSummary, list_crash_chains};
 use flushline_faults::Mutant;
 use flushline_history::{HarnessEvent, RunDirectory};
@@ -16,7 +16,7 @@ use flushline_testbed::Testbed;
 use flushline_transport::{raise_descriptor_limit, read_clock};
 use rayon::prelude::*;
 
-use crate::controller::control_run;
+use crate::driver::ProcessDriver;
 use crate::live_check::LiveCheck;
 use crate::load_group::{LoadGroup, count_load_processes};
 use crate::progress::Progress;
@@ -25,6 +25,7 @@ use crate::watchdog::{RunLimits, Task};
 
 const DOWNLOAD_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_HUGE_PAGE_RUN_S: f64 = 180.0;
+const SCRIPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone)]
@@ -49,6 +50,46 @@ impl RunOptions {
         ensure!(!self.is_interrupted.load(Ordering::Relaxed), "the run was interrupted");
         Ok(())
     }
+}
+
+/// What all threads of a run share.
+#[derive(Clone, Copy)]
+pub(crate) struct Run<'a> {
+    pub campaign: &'a Campaign,
+    pub options: &'a RunOptions,
+    pub progress: &'a Progress,
+    pub has_load: bool,
+    pub has_scripted_clients: bool,
+}
+
+/// Starts the cluster of `campaign` on this machine, lets `script` drive it on the calling thread, and
+/// checks the history. `directory` must exist. If `has_load`, the script must spawn the load.
+pub fn run_script(
+    campaign: &Campaign,
+    mutant: Option<Mutant>,
+    directory: &RunDirectory,
+    has_load: bool,
+    script: impl FnOnce(&mut ProcessDriver) -> anyhow::Result<()>,
+) -> anyhow::Result<RunResults> {
+    let options = &RunOptions {
+        command: String::new(),
+        start_time: Instant::now(),
+        directory: directory.clone(),
+        inventory: None,
+        mutant,
+        continues_after_violation: true,
+        limits: RunLimits { hang_timeout: Duration::MAX, max_output_bytes: u64::MAX },
+        is_interrupted: Arc::default(),
+    };
+    let (progress, mut results) = (&Progress::new(None), RunResults::default());
+    let run = Run { campaign, options, progress, has_load, has_scripted_clients: true };
+    collect_results(run, &mut results, drop, |driver| {
+        for shard in campaign.cluster.list_shards() {
+            driver.set_poll_interval(shard, SCRIPT_POLL_INTERVAL);
+        }
+        script(driver)
+    })?;
+    Ok(results)
 }
 
 /// Runs the resolved `campaign`, and writes its report. Every failure is in the report.
@@ -82,7 +123,7 @@ fn disable_huge_pages() {
 
 /// Returns the results that the run saved last, which are partial if the watchdog abandoned it.
 fn collect_supervised_results(campaign: &Campaign, options: &RunOptions) -> RunResults {
-    let progress = Arc::new(Progress::new(options.start_time));
+    let progress = Arc::new(Progress::new(Some(options.start_time)));
     let saved = Arc::new(Mutex::new(RunResults::default()));
     let run = {
         let (campaign, options) = (campaign.clone(), options.clone());
@@ -90,8 +131,12 @@ fn collect_supervised_results(campaign: &Campaign, options: &RunOptions) -> RunR
         move || {
             let save_results = |results| *saved.lock().expect("no holder panics") = results;
             let mut results = RunResults::default();
-            let result =
-                collect_results(&campaign, &options, &progress, &mut results, save_results);
+            let (campaign, options, progress) = (&campaign, &options, &*progress);
+            let run =
+                Run { campaign, options, progress, has_load: true, has_scripted_clients: false };
+            let result = collect_results(run, &mut results, save_results, |driver| {
+                drive_campaign(campaign, driver.deployment.get_placement(), driver)
+            });
             results.errors.extend(result.err().map(|error| format!("{error:#}")));
             save_results(results);
         }
@@ -105,12 +150,12 @@ fn collect_supervised_results(campaign: &Campaign, options: &RunOptions) -> RunR
 }
 
 fn collect_results(
-    campaign: &Campaign,
-    options: &RunOptions,
-    progress: &Progress,
+    run: Run,
     results: &mut RunResults,
     save_results: impl Fn(RunResults),
+    drive_cluster: impl FnOnce(&mut ProcessDriver) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
+    let Run { campaign, options, progress, .. } = run;
     let (directory, inventory) = (&options.directory, options.inventory.as_ref());
     let start_task = progress.watchdog.watch_agent_task("the start of the cluster");
     progress.print_line(format_args!(
@@ -127,6 +172,7 @@ fn collect_results(
     drop(start_task);
     let agent_count = inventory.map_or(1, Inventory::count_load_agents);
     let process_count = count_load_processes(campaign, agent_count, raise_descriptor_limit());
+    let process_count = if run.has_load { process_count } else { 0 };
     let loads = LoadGroup { deployment, process_count };
 
     let clock_uncertainty = deployment.get_clock_uncertainty();
@@ -137,14 +183,14 @@ fn collect_results(
     let check = LiveCheck {
         campaign,
         directory,
-        load_process_count: process_count,
+        client_stream_count: process_count + u32::from(run.has_scripted_clients),
         has_agent_audits,
         progress,
     };
     std::thread::scope(|scope| {
         let (end_sender, end_receiver) = mpsc::channel();
         let checker = scope.spawn(|| check.check_history(clock_uncertainty, end_receiver));
-        record_history(campaign, options, loads, progress, recorder, results);
+        record_history(run, loads, recorder, results, drive_cluster);
         save_results(results.clone());
         drop(end_sender);
         progress.print_line("completing the check");
@@ -192,12 +238,11 @@ fn count_replayed_crashes(
 
 /// Controls the run, and ends every process and stream even if that fails.
 fn record_history(
-    campaign: &Campaign,
-    options: &RunOptions,
+    run: Run,
     loads: LoadGroup,
-    progress: &Progress,
     mut recorder: Recorder,
     results: &mut RunResults,
+    drive_cluster: impl FnOnce(&mut ProcessDriver) -> anyhow::Result<()>,
 ) {
     let deployment = loads.deployment;
     let mut stop_task = None;
@@ -212,8 +257,11 @@ fn record_history(
             }
             anyhow::Ok(())
         });
-        let result = control_run(campaign, options, loads, progress, &mut recorder, results);
-        stop_task = Some(progress.watchdog.watch_task("the shutdown of the cluster"));
+        let result = std::thread::scope(|scope| {
+            let mut driver = ProcessDriver::new(scope, run, loads, &mut recorder, results)?;
+            drive_cluster(&mut driver).and(driver.finish())
+        });
+        stop_task = Some(run.progress.watchdog.watch_task("the shutdown of the cluster"));
         result?;
         drop(stop_sender);
         join_thread(downloader)

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use flushline_campaign::{Campaign, Override};
 
 use crate::expansion::{Matrix, Row, expand_ranges, substitute_parameters};
-use crate::statement::{Statement, StatementParser};
+use crate::statement::{ClusterCommand, Statement, StatementParser};
 
 const FILE_EXTENSION: &str = "scenario";
 /// What `set` lines change.
@@ -138,6 +138,12 @@ impl<'a> Sections<'a> {
 }
 
 impl Case {
+    pub(crate) fn has_load(&self) -> bool {
+        let is_start =
+            |line: &Line| matches!(line.statement, Statement::Cluster(ClusterCommand::StartLoad));
+        self.lines.iter().any(is_start)
+    }
+
     fn add_lines(
         &mut self,
         parser: &mut StatementParser,

@@ -4,7 +4,6 @@
 //! driver, and the checker judges the history as it does for a campaign.
 
 mod case;
-mod driver;
 mod expansion;
 mod interpreter;
 mod outcome;

@@ -1,18 +1,15 @@
 //! Runs one case on one driver, and keeps its run directory if it fails.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, anyhow};
 use flushline_campaign::{Campaign, Report, RunResults, Verdict};
-use flushline_dataset::Dataset;
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
-use flushline_sim::{Cluster, catch_panic};
+use flushline_sim::catch_panic;
 
 use crate::Case;
-use crate::driver::ProcessDriver;
 use crate::interpreter::Interpreter;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, strum::Display)]
@@ -94,16 +91,20 @@ fn collect_results(
     options: RunOptions,
     directory: Option<&RunDirectory>,
 ) -> anyhow::Result<RunResults> {
-    let dataset =
-        Arc::new(Dataset::new(&campaign.namespace, campaign.cluster.shards, campaign.seed));
     if options.driver == DriverKind::Process {
         let directory = directory.expect("processes always have a run directory");
-        let driver = ProcessDriver::start(campaign, options.mutant, directory)?;
-        return Interpreter::new(case, campaign, dataset, driver).run_case();
+        return flushline_runner::run_script(
+            campaign,
+            options.mutant,
+            directory,
+            case.has_load(),
+            |driver| Interpreter::new(case, campaign, driver).run_case(),
+        );
     }
     let simulate = || {
-        let cluster = Cluster::new(campaign, dataset.clone(), directory.cloned())?;
-        Interpreter::new(case, campaign, dataset, cluster).run_case()
+        flushline_sim::run_script(campaign, directory.cloned(), |driver| {
+            Interpreter::new(case, campaign, driver).run_case()
+        })
     };
     match options.mutant {
         Some(mutant) => mutant.activate_during(simulate)?,

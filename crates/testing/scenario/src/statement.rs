@@ -4,7 +4,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::{Command, Subcommand};
-use flushline_campaign::{ClusterConfig, CrashPointPattern, FaultCommand};
+use flushline_campaign::{ActionResult, ClusterConfig, CrashPointPattern, FaultCommand};
 use flushline_protocol::{Name, parse_mode};
 
 use crate::expansion::is_name_character;
@@ -12,8 +12,16 @@ use crate::outcome::Expectation;
 use crate::target::{Target, is_target, parse_targets};
 
 pub enum Statement {
-    Client { name: String, call: ClientCall },
-    Replicas { targets: Vec<Target>, command: ReplicaCommand, is_optional: bool },
+    Client {
+        name: String,
+        call: ClientCall,
+    },
+    Replicas {
+        targets: Vec<Target>,
+        command: ReplicaCommand,
+        /// `None` after `try`.
+        expected: Option<ActionResult>,
+    },
     Cluster(ClusterCommand),
 }
 
@@ -237,14 +245,29 @@ impl StatementParser {
         words.drain(..usize::from(is_optional));
         if is_target(subject) {
             let targets = parse_targets(subject, cluster)?;
+            let result = words
+                .iter()
+                .position(|word| word == "->")
+                .map(|index| words.split_off(index)[1..].join(" "));
             let command = parse_command(&mut self.replicas, &words)?;
+            let has_result = matches!(command, ReplicaCommand::Fault(_)) && !is_optional;
+            let expected = match result.as_deref() {
+                None => (!is_optional).then_some(ActionResult::Applied),
+                Some("ok") if has_result => Some(ActionResult::Applied),
+                Some("skipped") if has_result => Some(ActionResult::Skipped),
+                Some(_) => {
+                    return Err(
+                        "only a fault without `try` has a result: `ok` or `skipped`".to_owned()
+                    );
+                }
+            };
             if let ReplicaCommand::Fault(fault) = &command {
                 fault.validate(cluster)?;
             }
             if is_optional && matches!(command, ReplicaCommand::Wait(_)) {
                 return Err("`try` does not apply to `wait`".to_owned());
             }
-            Ok(Statement::Replicas { targets, command, is_optional })
+            Ok(Statement::Replicas { targets, command, expected })
         } else if !subject.is_empty() && subject.chars().all(is_name_character) {
             Ok(Statement::Client {
                 name: subject.to_owned(),

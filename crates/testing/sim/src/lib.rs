@@ -5,6 +5,7 @@
 
 mod campaign;
 mod cluster;
+mod driver;
 mod inputs;
 mod panics;
 mod queue;
@@ -13,7 +14,9 @@ mod sweep;
 mod watchdog;
 
 pub use campaign::{EMBEDDED_CAMPAIGN, RunOptions, is_mutant_detected, record_inputs, run_seed};
-pub use cluster::{Cluster, ClusterEvent};
+pub use cluster::Cluster;
+pub use driver::{Simulation, run_script};
+pub use flushline_campaign::ClusterEvent;
 pub use inputs::{InputTrace, RunInput};
 pub use panics::catch_panic;
 pub use sweep::{SweepReport, run_seeds};

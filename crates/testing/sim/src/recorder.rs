@@ -23,7 +23,7 @@ pub struct Recorder {
     files: Option<RunFiles>,
     /// Present only for [`crate::record_inputs`].
     pub inputs: Option<InputTrace>,
-    results: RunResults,
+    pub results: RunResults,
     trace_digest: u64,
     encoding_buffer: Vec<u8>,
 }

@@ -192,6 +192,8 @@ fn run_random_calls(seed: u64, errnos: &mut BTreeSet<String>) -> CheckReport {
             }
         }
     }
+    cluster.stop_clients();
+    cluster.wait_until_idle();
     cluster.record_final_state();
     cluster.finish().check
 }

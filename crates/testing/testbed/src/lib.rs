@@ -11,5 +11,6 @@ mod message;
 
 pub use config::TestConfig;
 pub use controller::{ActionOutcome, Testbed};
-pub use load::{LoadProcessConfig, LoadRequest, LoadStatus, run_load_process};
+use flushline_workload::{LoadRequest, LoadStatus};
+pub use load::{LoadProcessConfig, run_load_process};
 pub use machine::create_extension;

@@ -5,6 +5,7 @@
 //! checker computes latency.
 
 mod config;
+mod control;
 mod generator;
 mod patterns;
 mod pool;
@@ -15,5 +16,6 @@ mod targets;
 mod workload;
 
 pub use config::*;
+pub use control::{LoadRequest, LoadStatus};
 pub use recorded_core::RecordedCore;
 pub use workload::{Context, LoadCounts, LoadShare, Workload};

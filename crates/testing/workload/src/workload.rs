@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 use crate::generator::{Effect, Generator, Submission, build_fsync};
 use crate::schedule::{Schedule, Step};
 use crate::targets::Targets;
-use crate::{ConnectionMode, LoadConfig, PatternCounts, PhaseConfig, RecordedCore};
+use crate::{
+    ConnectionMode, LoadConfig, LoadRequest, LoadStatus, PatternCounts, PhaseConfig, RecordedCore,
+};
 
 /// While the client core has this many unresolved operations, arrivals are dropped and counted.
 const MAX_PENDING_OPERATIONS: usize = 1 << 18;
@@ -171,9 +173,30 @@ impl Workload {
         indexes.into_iter().filter_map(|index| self.get_private_group(index)).collect()
     }
 
-    /// Offsets the wall clock of every second client, so that the clients disagree by `offset_ms`.
-    pub fn skew_clocks(&mut self, offset_ms: i64) {
-        self.clock_offset_ms = offset_ms;
+    /// `wall_time` is the clients' wall clock at `now`. Also returns the groups whose connections the
+    /// driver should close.
+    pub fn handle_request(
+        &mut self,
+        now: Timestamp,
+        wall_time: FileTime,
+        request: LoadRequest,
+        core: &mut RecordedCore<Context>,
+    ) -> (LoadStatus, Vec<ConnectionGroup>) {
+        let mut closed_groups = Vec::new();
+        match request {
+            LoadRequest::GetStatus => {}
+            LoadRequest::Start => self.start_load(now, wall_time),
+            LoadRequest::KillClients { count, seed } => {
+                closed_groups = self.kill_clients(self.share.divide_total(count), seed, core);
+            }
+            LoadRequest::SkewClocks { offset_ms } => self.clock_offset_ms = offset_ms,
+            LoadRequest::Stop | LoadRequest::Finish => {
+                self.stop_load(now);
+                core.stop_renewals();
+            }
+        }
+        let pending_count = core.pending_count() as u64;
+        (LoadStatus { counts: self.counts(), pending_count }, closed_groups)
     }
 
     pub fn counts(&self) -> LoadCounts {

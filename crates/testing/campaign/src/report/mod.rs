@@ -12,7 +12,7 @@ use flushline_checker::{CheckReport, Latency, Measurements, Violation};
 use flushline_disk::CrashSummary;
 use flushline_history::RunDirectory;
 use flushline_protocol::Timestamp;
-use flushline_workload::{PatternCounts, RenamePattern};
+use flushline_workload::{LoadCounts, RenamePattern};
 use serde::{Deserialize, Serialize};
 use strum::IntoEnumIterator;
 
@@ -47,11 +47,7 @@ pub struct RunResults {
     pub load_start: Timestamp,
     /// For how long the load ran.
     pub load_time: Duration,
-    /// The arrivals of the open-loop schedule.
-    pub scheduled_operation_count: u64,
-    /// The arrivals that were submitted to a client.
-    pub offered_operation_count: u64,
-    pub pattern_counts: PatternCounts,
+    pub load: LoadCounts,
     pub schedule: ScheduleReport,
     pub check: CheckReport,
     pub crashes: Vec<CrashSummary>,
@@ -165,7 +161,7 @@ impl Coverage {
             pending_writes: pending_writes.max().unwrap_or(0),
             pending_overwrites: overwrites.max().unwrap_or(0),
             crash_points: crash_points.map(|(point, &count)| (point.to_string(), count)).collect(),
-            rename_patterns: RenamePattern::iter().zip(results.pattern_counts).collect(),
+            rename_patterns: RenamePattern::iter().zip(results.load.patterns).collect(),
         }
     }
 }
@@ -241,8 +237,8 @@ impl Report {
             failover_count: results.schedule.failover_count,
             spurious_election_count: elections.count() as u64,
             operations: Operations {
-                scheduled: results.scheduled_operation_count,
-                offered: results.offered_operation_count,
+                scheduled: results.load.scheduled,
+                offered: results.load.offered,
                 refused: operations.refused,
                 completed: operations.completed,
                 checked: operations.checked,

@@ -85,19 +85,19 @@ pub struct ScheduleReport {
 struct QueuedFault {
     config: Arc<FaultConfig>,
     fixed_targets: Option<Vec<ReplicaId>>,
-    /// Set for a fault on the timetable, which ignores the limits of `[schedule]`.
-    start_time: Option<Timestamp>,
+    /// From the start of the load. A timed fault, which has one, ignores the limits of `[schedule]`.
+    due_offset: Option<Duration>,
     attempt_count: u32,
 }
 
 pub struct Scheduler {
     cluster: ClusterConfig,
     config: ScheduleConfig,
-    start_time: Timestamp,
-    /// When the last phase of the load ends.
-    earliest_end_time: Timestamp,
+    has_started: bool,
+    /// The sum of the phases of the load.
+    min_load_time: Duration,
     now: Timestamp,
-    /// The faults of the timetable by time, then the others in seeded order.
+    /// The timed faults by due time, then the others in seeded order.
     queue: VecDeque<QueuedFault>,
     running: Vec<RunningFault>,
     started_fault_count: u32,
@@ -107,7 +107,8 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    /// `now` is the start of the load. The default placement is [`Placement::new`].
+    /// Until [`Self::start_faults`], it only requires that the shards become healthy and stay so.
+    /// The default placement is [`Placement::new`].
     pub fn new(campaign: &Campaign, placement: Option<Placement>, now: Timestamp) -> Self {
         let cluster = campaign.cluster;
         let placement = placement.unwrap_or_else(|| Placement::new(cluster));
@@ -116,10 +117,10 @@ impl Scheduler {
         Self {
             cluster,
             config: campaign.schedule.clone(),
-            start_time: now,
-            earliest_end_time: now + sum_phase_durations(&campaign.phases),
+            has_started: false,
+            min_load_time: sum_phase_durations(&campaign.phases),
             now,
-            queue: build_queue(campaign, &placement, now, &mut random).into(),
+            queue: build_queue(campaign, &placement, &mut random).into(),
             running: Vec::new(),
             started_fault_count: 0,
             outages: OutageTracker::new(&placement),
@@ -130,12 +131,31 @@ impl Scheduler {
                 network_rules: BTreeMap::new(),
                 action_count: 0,
             },
-            report: ScheduleReport { load_start_time: now, ..ScheduleReport::default() },
+            report: ScheduleReport::default(),
         }
+    }
+
+    /// `now` is the start of the load.
+    pub fn start_faults(&mut self, now: Timestamp) {
+        (self.has_started, self.report.load_start_time, self.now) = (true, now, now);
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.has_started
+    }
+
+    pub fn has_failed(&self) -> bool {
+        !self.report.violations.is_empty()
+    }
+
+    pub fn is_cluster_healthy(&self) -> bool {
+        self.context.monitor.0.iter().all(|shard| shard.is_healthy)
     }
 
     pub fn handle_observation(&mut self, now: Timestamp, observation: Observation) {
         match observation {
+            Observation::Unreachable { .. } | Observation::Restarted { .. }
+                if !self.has_started => {}
             Observation::Status { replica, status } => {
                 for fault in &mut self.running {
                     fault.handle_status(now, replica, &status);
@@ -175,10 +195,10 @@ impl Scheduler {
     /// Call after a batch of observations and at [`Self::next_deadline`].
     pub fn advance(&mut self, now: Timestamp) {
         self.now = now;
-        if !self.report.violations.is_empty() {
+        if self.has_failed() {
             return;
         }
-        if self.config.external_faults {
+        if self.config.external_faults && self.has_started {
             self.advance_outages();
         }
         self.restart_exited_replicas();
@@ -186,7 +206,7 @@ impl Scheduler {
             let context = &mut self.context;
             let ended = self.running.extract_if(.., |fault| fault.advance(now, context));
             ended.collect::<Vec<_>>().into_iter().for_each(|fault| self.end_fault(fault));
-            if !self.start_next_fault() {
+            if !self.has_started || !self.start_next_fault() {
                 break;
             }
         }
@@ -196,7 +216,10 @@ impl Scheduler {
     pub fn next_deadline(&self) -> Timestamp {
         let min_healthy = Duration::from_secs_f64(self.config.min_healthy_s);
         let step_times = self.running.iter().filter_map(RunningFault::next_deadline);
-        let start_times = self.queue.iter().map_while(|fault| fault.start_time);
+        let start_times = self
+            .queue
+            .iter()
+            .map_while(|fault| Some(self.report.load_start_time + fault.due_offset?));
         let healthy_times = self.context.monitor.0.iter().map(|it| it.stable_since + min_healthy);
         let times = step_times.chain(start_times).chain(healthy_times);
         times.filter(|&time| time > self.now).fold(self.now + MAX_ADVANCE_INTERVAL, Timestamp::min)
@@ -218,13 +241,15 @@ impl Scheduler {
         let min_healthy_s =
             if self.config.external_faults { self.config.min_healthy_s } else { 0.0 };
         let is_stable = |shard: &ShardMonitor| {
-            shard.is_healthy && (self.now - shard.stable_since).as_secs_f64() >= min_healthy_s
+            shard.is_healthy
+                && self.get_load_time().min(self.now - shard.stable_since).as_secs_f64()
+                    >= min_healthy_s
         };
         let is_complete = self.remaining_fault_count() == 0
             && !self.outages.has_outage()
-            && self.now >= self.earliest_end_time
+            && self.get_load_time() >= self.min_load_time
             && self.context.monitor.0.iter().all(is_stable);
-        is_complete || !self.report.violations.is_empty()
+        is_complete || self.has_failed()
     }
 
     pub fn remaining_fault_count(&self) -> usize {
@@ -235,11 +260,15 @@ impl Scheduler {
     pub fn cancel_remaining_faults(&mut self) {
         self.queue.clear();
         self.config.min_healthy_s = 0.0;
-        (self.earliest_end_time, self.config.max_attempts) = (self.now, 0);
+        (self.min_load_time, self.config.max_attempts) = (Duration::ZERO, 0);
     }
 
     pub fn get_report(&self) -> &ScheduleReport {
         &self.report
+    }
+
+    fn get_load_time(&self) -> Duration {
+        self.now - self.report.load_start_time
     }
 
     /// Starts the first queued fault whose shards are available, and returns whether there was one.
@@ -249,7 +278,7 @@ impl Scheduler {
             let Some(targets) = self.select_targets(index) else { continue };
             let fault = &self.queue[index];
             let faulted_count = reserved_count + list_shards(&targets).len();
-            let is_paced = fault.start_time.is_none() && !fault.config.is_background();
+            let is_paced = fault.due_offset.is_none() && !fault.config.is_background();
             if is_paced
                 && reserved_count > 0
                 && faulted_count > self.config.max_faulted_shards.into()
@@ -265,16 +294,18 @@ impl Scheduler {
     }
 
     fn select_targets(&mut self, index: usize) -> Option<Vec<ReplicaId>> {
-        let fault = &self.queue[index];
+        let (fault, load_time) = (&self.queue[index], self.get_load_time());
         let Context { monitor, random, .. } = &mut self.context;
-        let min_healthy = match fault.start_time {
-            Some(start_time) if start_time > self.now => return None,
+        let min_healthy = match fault.due_offset {
+            Some(due_offset) if due_offset > load_time => return None,
             Some(_) => Duration::ZERO,
             None => Duration::from_secs_f64(self.config.min_healthy_s),
         };
         let is_available = |shard| {
             let shard = monitor.get_shard(shard);
-            !shard.is_reserved && shard.is_healthy && self.now - shard.stable_since >= min_healthy
+            !shard.is_reserved
+                && shard.is_healthy
+                && load_time.min(self.now - shard.stable_since) >= min_healthy
         };
         if let Some(targets) = &fault.fixed_targets {
             return targets
@@ -297,7 +328,7 @@ impl Scheduler {
             name: fault.name.clone(),
             description: fault.to_string(),
             targets: targets.clone(),
-            start_s: (now - self.start_time).as_secs_f64(),
+            start_s: (now - self.report.load_start_time).as_secs_f64(),
             ..FaultRecord::default()
         };
         let shards = list_shards(&targets);
@@ -343,14 +374,14 @@ impl Scheduler {
         let event = HarnessEvent::FaultEnded { fault_id: record.id };
         self.context.outputs.push_back(SchedulerOutput::Record(event));
 
-        record.end_s = (self.now - self.start_time).as_secs_f64();
+        record.end_s = self.get_load_time().as_secs_f64();
         record.failover_count = if queued.config.can_cause_failover() { failover_count } else { 0 };
         record.is_ineffective =
             fault.has_missed_trigger || failover_count < fault.expected_failover_count;
         queued.attempt_count += 1;
         if record.is_ineffective && queued.attempt_count < self.config.max_attempts {
-            let timetable_length = self.queue.partition_point(|fault| fault.start_time.is_some());
-            self.queue.insert(timetable_length, queued);
+            let timed_count = self.queue.partition_point(|fault| fault.due_offset.is_some());
+            self.queue.insert(timed_count, queued);
         }
         self.report.failover_count += record.failover_count;
         self.report.faults.push(record);
@@ -412,7 +443,6 @@ impl Scheduler {
 fn build_queue(
     campaign: &Campaign,
     placement: &Placement,
-    now: Timestamp,
     random: &mut Random,
 ) -> Vec<QueuedFault> {
     let mut queue = Vec::new();
@@ -421,7 +451,7 @@ fn build_queue(
             let delay_s = f64::from(occurrence) * config.every_s.unwrap_or(0.0);
             queue.push(QueuedFault {
                 fixed_targets: select_fixed_targets(&config, campaign.cluster, placement, random),
-                start_time: config.at_s.map(|at_s| now + Duration::from_secs_f64(at_s + delay_s)),
+                due_offset: config.at_s.map(|at_s| Duration::from_secs_f64(at_s + delay_s)),
                 config: config.clone(),
                 attempt_count: 0,
             });
@@ -429,6 +459,6 @@ fn build_queue(
     }
     random.shuffle(&mut queue);
     queue.truncate(campaign.schedule.sampled_faults.map_or(usize::MAX, |count| count as usize));
-    queue.sort_by_key(|fault| (fault.start_time.is_none(), fault.start_time));
+    queue.sort_by_key(|fault| (fault.due_offset.is_none(), fault.due_offset));
     queue
 }

@@ -121,7 +121,7 @@ impl Scheduler {
                 shards: vec![shard],
             }));
             let (description, start_s) =
-                (DESCRIPTION.into(), (now - self.start_time).as_secs_f64());
+                (DESCRIPTION.into(), (now - self.report.load_start_time).as_secs_f64());
             let record = FaultRecord { id, description, start_s, ..FaultRecord::default() };
             Outage { record, ..Outage::default() }
         })
@@ -136,7 +136,7 @@ impl Scheduler {
     fn close_outage(&mut self, shard: ShardId, replaced_leader: Option<ReplicaId>) {
         let Some(outage) = self.outages.outages.remove(&shard) else { return };
         let mut record = outage.record;
-        record.end_s = (self.now - self.start_time).as_secs_f64();
+        record.end_s = (self.now - self.report.load_start_time).as_secs_f64();
         record.failover_count =
             replaced_leader.is_some_and(|leader| record.targets.contains(&leader)).into();
         let is_whole_shard = outage.max_unreachable_count.min(outage.restarted.len())

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use flushline_campaign::Driver;
 use flushline_client_core::{Config, ConnectionGroup, Failure, Output, WatchEvent};
 use flushline_protocol::{AdminReply, AdminRequest, ClientId, Errno, RequestId};
+use flushline_workload::LoadRequest;
 
 use super::requests::{KnownNames, NameChange};
 use super::{Interpreter, LineResult, Stop};
-use crate::driver::Driver;
 use crate::outcome::{Expectation, Outcome};
-use crate::statement::{ClientCall, ClientCommand, ClusterCommand, Path, Statement};
+use crate::statement::{ClientCall, ClientCommand, Path, Statement};
 
 /// How long `pending` requires that no result arrives. It exceeds the interval of retransmissions.
 const PENDING_DURATION: Duration = Duration::from_millis(300);
@@ -78,6 +79,9 @@ impl Clients {
 impl<D: Driver> Interpreter<'_, D> {
     /// Starts every client before the first fault, so that no create waits for an id grant.
     pub(super) fn start_clients(&mut self) -> LineResult {
+        if self.case.has_load() {
+            self.driver.spawn_load()?;
+        }
         for line in &self.case.lines {
             if let Statement::Client { name, .. } = &line.statement {
                 self.get_or_start_client(name)?;
@@ -98,11 +102,8 @@ impl<D: Driver> Interpreter<'_, D> {
         for client in std::mem::take(&mut self.clients.live).into_values() {
             self.kill_client(client);
         }
-        if let Some((core_index, workload)) = &mut self.load {
-            let count = self.campaign.load.clients;
-            self.driver.call_core(*core_index, |_, core| workload.kill_clients(count, 0, core));
-        }
-        self.sleep(Duration::ZERO)
+        self.sleep(Duration::ZERO)?;
+        self.call_load(LoadRequest::Finish)
     }
 
     pub(super) fn run_client_call(&mut self, name: &str, call: &ClientCall) -> LineResult {
@@ -161,9 +162,7 @@ impl<D: Driver> Interpreter<'_, D> {
         if let Some(&client) = self.clients.live.get(name) {
             return Ok(client);
         }
-        let mut statements = self.case.lines.iter().map(|line| &line.statement);
-        let has_load =
-            statements.any(|it| matches!(it, Statement::Cluster(ClusterCommand::StartLoad)));
+        let has_load = self.case.has_load();
         self.clients.started_count += 1;
         let id = ClientId(self.clients.started_count + u64::from(has_load) * CLIENT_ID_STRIDE);
         let (grant_id, cluster) = (ClientId(id.0 + CLIENT_ID_STRIDE), self.campaign.cluster);
@@ -247,17 +246,16 @@ impl<D: Driver> Interpreter<'_, D> {
     }
 
     fn wait_until_drained(&mut self) -> LineResult {
-        let mut cores: Vec<_> =
-            self.clients.live.values().map(|client| client.core_index).collect();
-        cores.extend(self.load.as_ref().map(|(core_index, _)| core_index));
-        self.wait_until("every operation has a result", |this| {
+        let cores: Vec<_> = self.clients.live.values().map(|client| client.core_index).collect();
+        self.try_wait_until("every operation has a result", |this| {
+            let load_count = this.driver.call_load(LoadRequest::GetStatus)?.pending_count;
             let counts = cores
                 .iter()
                 .map(|&index| this.driver.call_core(index, |_, core| core.pending_count()));
-            match counts.sum::<usize>() {
+            Ok(match load_count + counts.sum::<usize>() as u64 {
                 0 => Ok(()),
                 count => Err(format!("{count} operations are pending")),
-            }
+            })
         })
     }
 }

@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flushline_campaign::{
-    Action, ActionResult, CatchUpTarget, FaultScope, is_shard_idle, rank_replicas,
+    Action, ActionId, ActionResult, CatchUpTarget, Driver, FaultScope, find_busy_shard,
+    rank_replicas,
 };
 use flushline_checker::Rule;
 use flushline_faults::{ExitCause, ProcessExit};
@@ -14,7 +15,6 @@ use flushline_history::HarnessEvent;
 use flushline_protocol::{AdminRequest, NetworkRule, ReplicaId, Role, ShardId};
 
 use super::{Interpreter, LineResult, Stop};
-use crate::driver::Driver;
 use crate::statement::{Condition, ReplicaCommand};
 use crate::target::{Selector, Target};
 
@@ -65,7 +65,7 @@ impl<D: Driver> Interpreter<'_, D> {
         &mut self,
         targets: &[Target],
         command: &ReplicaCommand,
-        is_optional: bool,
+        expected: Option<ActionResult>,
         description: String,
     ) -> LineResult {
         // The leader may have changed since the start of the fault that this line ends.
@@ -77,7 +77,7 @@ impl<D: Driver> Interpreter<'_, D> {
                 self.start_fault(targets, description)?;
                 replicas
                     .into_iter()
-                    .try_for_each(|replica| self.transfer_leadership(replica, is_optional))
+                    .try_for_each(|replica| self.transfer_leadership(replica, expected.is_none()))
             }
             ReplicaCommand::Fault(fault) => {
                 self.start_fault(targets, description)?;
@@ -89,10 +89,12 @@ impl<D: Driver> Interpreter<'_, D> {
                 {
                     is_applied |= self.apply_action(action)? == ActionResult::Applied;
                 }
-                (is_applied || is_optional).then_some(()).ok_or_else(|| {
-                    let expected = format!("{fault} applies to a replica");
-                    Stop::from_mismatch(expected, self.describe_replicas(replicas))
-                })
+                let expected = match (expected, is_applied) {
+                    (Some(ActionResult::Applied), false) => format!("{fault} applies to a replica"),
+                    (Some(ActionResult::Skipped), true) => format!("{fault} applies to no replica"),
+                    _ => return Ok(()),
+                };
+                Err(Stop::from_mismatch(expected, self.describe_replicas(replicas)))
             }
         }
     }
@@ -118,7 +120,7 @@ impl<D: Driver> Interpreter<'_, D> {
         while self.faults.ended_count < self.faults.started_count {
             self.faults.ended_count += 1;
             self.driver
-                .record_event(HarnessEvent::FaultEnded { fault_id: self.faults.ended_count })?;
+                .record_event(HarnessEvent::FaultEnded { fault_id: self.faults.ended_count });
         }
         Ok(())
     }
@@ -126,13 +128,9 @@ impl<D: Driver> Interpreter<'_, D> {
     pub(super) fn wait_until_idle(&mut self) -> LineResult {
         let cluster = self.campaign.cluster;
         self.driver.discard_statuses();
-        self.wait_until("every shard has a leader, and no lock or waiter", |this| {
-            let busy_shard = cluster.list_shards().find(|&shard| {
-                !is_shard_idle(
-                    cluster.list_shard_replicas(shard).map(|it| this.driver.get_status(it)),
-                )
-            });
-            busy_shard.map_or(Ok(()), |shard| Err(this.describe_shard(shard)))
+        self.try_wait_until("every shard has a leader, and no lock or waiter", |this| {
+            let busy_shard = find_busy_shard(this.driver, cluster)?;
+            Ok(busy_shard.map_or(Ok(()), |shard| Err(this.describe_shard(shard))))
         })
     }
 
@@ -248,17 +246,16 @@ impl<D: Driver> Interpreter<'_, D> {
         self.faults.started_count += 1;
         let shards = targets.iter().map(|target| target.shard).collect();
         let fault_id = self.faults.started_count;
-        Ok(self.driver.record_event(HarnessEvent::FaultStarted {
-            fault_id,
-            description,
-            shards,
-        })?)
+        self.driver.record_event(HarnessEvent::FaultStarted { fault_id, description, shards });
+        Ok(())
     }
 
     fn apply_action(&mut self, action: Action) -> LineResult<ActionResult> {
         self.faults.track_action(&action);
         let name: &str = (&action).into();
-        self.driver.start_action(self.faults.started_count, action);
+        // The timeout of a trigger that has fired must not match the action of a later line.
+        let fault_id = self.faults.started_count;
+        self.driver.start_action(ActionId(fault_id.into()), fault_id, action);
         let mut wait_for_result = || {
             self.wait_until(format!("{name} completes"), |this| {
                 this.action_result.take().ok_or_else(|| "it has no result".to_owned())

@@ -7,20 +7,17 @@ mod clients;
 mod faults;
 mod requests;
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_campaign::{ActionResult, Campaign, Observation, RunResults};
+use flushline_campaign::{ActionResult, Campaign, ClusterEvent, Driver, Observation};
 use flushline_checker::{Actor, Rule, Step, Violation};
-use flushline_dataset::Dataset;
 use flushline_protocol::{FileTime, Timestamp};
 use flushline_random::{Random, derive_seed};
-use flushline_workload::{LoadShare, Workload};
+use flushline_workload::LoadRequest;
 
 use self::clients::Clients;
 use self::faults::Faults;
 use crate::case::{Case, Line};
-use crate::driver::{Driver, Event};
 use crate::statement::{ClusterCommand, Statement};
 
 /// How often a wait examines its condition if no event occurs.
@@ -61,14 +58,12 @@ type LineResult<T = ()> = Result<T, Stop>;
 pub struct Interpreter<'a, D> {
     case: &'a Case,
     campaign: &'a Campaign,
-    dataset: Arc<Dataset>,
-    driver: D,
+    driver: &'a mut D,
     random: Random,
     start_time: Timestamp,
     clients: Clients,
     faults: Faults,
-    /// The background load and the index of its core.
-    load: Option<(usize, Workload)>,
+    has_started_load: bool,
     action_result: Option<ActionResult>,
     executed_lines: Vec<Step>,
     violations: Vec<Violation>,
@@ -76,24 +71,23 @@ pub struct Interpreter<'a, D> {
 
 impl<'a, D: Driver> Interpreter<'a, D> {
     /// `campaign` is that of `case`, resolved for a seed.
-    pub fn new(case: &'a Case, campaign: &'a Campaign, dataset: Arc<Dataset>, driver: D) -> Self {
+    pub fn new(case: &'a Case, campaign: &'a Campaign, driver: &'a mut D) -> Self {
         Self {
             case,
             campaign,
-            dataset,
             random: Random::new(derive_seed(campaign.seed, case.row_number as u64)),
             start_time: driver.now(),
             driver,
             clients: Clients::default(),
             faults: Faults::default(),
-            load: None,
+            has_started_load: false,
             action_result: None,
             executed_lines: Vec::new(),
             violations: Vec::new(),
         }
     }
 
-    pub fn run_case(mut self) -> anyhow::Result<RunResults> {
+    pub fn run_case(mut self) -> anyhow::Result<()> {
         let (case, mut location) = (self.case, "start".to_owned());
         let result = self.wait_until_idle().and_then(|()| self.start_clients()).and_then(|()| {
             case.lines.iter().try_for_each(|line| {
@@ -104,7 +98,7 @@ impl<'a, D: Driver> Interpreter<'a, D> {
         let has_passed = result.is_ok();
         self.report_stop(&location, result)?;
 
-        self.stop_load();
+        self.driver.call_load(LoadRequest::Stop)?;
         let recovery = self.recover_cluster();
         if has_passed && recovery.is_ok() {
             let result = self.join_remaining_jobs();
@@ -118,9 +112,8 @@ impl<'a, D: Driver> Interpreter<'a, D> {
             self.report_stop("end", result)?;
             self.driver.record_final_state()?;
         }
-        let mut results = self.driver.finish()?;
-        results.schedule.violations = self.violations;
-        Ok(results)
+        self.driver.get_results_mut().schedule.violations = self.violations;
+        Ok(())
     }
 
     fn run_line(&mut self, line: &Line) -> LineResult {
@@ -128,16 +121,13 @@ impl<'a, D: Driver> Interpreter<'a, D> {
         self.executed_lines.push(Step::new(self.driver.now(), Actor::Harness, &text));
         match &line.statement {
             Statement::Client { name, call } => self.run_client_call(name, call),
-            Statement::Replicas { targets, command, is_optional } => {
-                self.run_replica_command(targets, command, *is_optional, text)
+            Statement::Replicas { targets, command, expected } => {
+                self.run_replica_command(targets, command, *expected, text)
             }
             Statement::Cluster(ClusterCommand::Recover) => self.recover_cluster(),
             Statement::Cluster(ClusterCommand::Sleep { duration }) => self.sleep(*duration),
             Statement::Cluster(ClusterCommand::StartLoad) => self.start_load(),
-            Statement::Cluster(ClusterCommand::StopLoad) => {
-                self.stop_load();
-                Ok(())
-            }
+            Statement::Cluster(ClusterCommand::StopLoad) => self.call_load(LoadRequest::Stop),
             Statement::Cluster(ClusterCommand::Nothing) => Ok(()),
         }
     }
@@ -167,23 +157,14 @@ impl<'a, D: Driver> Interpreter<'a, D> {
     }
 
     fn start_load(&mut self) -> LineResult {
-        if self.load.is_some() {
+        if std::mem::replace(&mut self.has_started_load, true) {
             return Err(Stop::from_mismatch("one `start-load` in a scenario", "a second"));
         }
-        let Campaign { load, phases, seed, cluster, .. } = self.campaign;
-        let mut workload =
-            Workload::new(load, phases, self.dataset.clone(), LoadShare::WHOLE, *seed);
-        let core_index = self.driver.add_core(workload.build_client_config(cluster.replicas))?;
-        self.driver.call_core(core_index, |now, core| workload.open_sessions(now, core));
-        workload.start_load(self.driver.now(), self.get_wall_time());
-        self.load = Some((core_index, workload));
-        Ok(())
+        self.call_load(LoadRequest::Start)
     }
 
-    fn stop_load(&mut self) {
-        if let Some((_, workload)) = &mut self.load {
-            workload.stop_load(self.driver.now());
-        }
+    fn call_load(&mut self, request: LoadRequest) -> LineResult {
+        Ok(self.driver.call_load(request).map(drop)?)
     }
 
     fn get_wall_time(&self) -> FileTime {
@@ -206,10 +187,19 @@ impl<'a, D: Driver> Interpreter<'a, D> {
         expected: impl ToString,
         mut probe: impl FnMut(&mut Self) -> Result<T, String>,
     ) -> LineResult<T> {
+        self.try_wait_until(expected, |this| Ok(probe(this)))
+    }
+
+    /// Like [`Self::wait_until`], for a `probe` in which the driver can fail.
+    fn try_wait_until<T>(
+        &mut self,
+        expected: impl ToString,
+        mut probe: impl FnMut(&mut Self) -> anyhow::Result<Result<T, String>>,
+    ) -> LineResult<T> {
         let timeout = Duration::from_secs_f64(self.campaign.schedule.recovery_timeout_s);
         let deadline = self.driver.now() + timeout;
         loop {
-            match probe(self) {
+            match probe(self)? {
                 Ok(value) => return Ok(value),
                 Err(state) if self.driver.now() >= deadline => {
                     let (expected, actual) =
@@ -221,24 +211,21 @@ impl<'a, D: Driver> Interpreter<'a, D> {
         }
     }
 
-    /// Advances the load, sends what clients have submitted, and handles at most one event.
-    fn run_step(&mut self, mut deadline: Timestamp) -> LineResult {
-        if let Some((core_index, workload)) = &mut self.load {
-            self.driver.call_core(*core_index, |now, core| workload.advance(now, core));
-            deadline = workload.next_deadline().map_or(deadline, |due| due.min(deadline));
+    /// Sends what clients have submitted, and handles the next events.
+    fn run_step(&mut self, deadline: Timestamp) -> LineResult {
+        let mut result = Ok(());
+        for event in self.driver.wait_for_events(deadline)? {
+            match event {
+                ClusterEvent::Client { output, .. } => self.clients.handle_output(output),
+                ClusterEvent::Observation(Observation::ActionFinished { result, .. }) => {
+                    self.action_result = Some(result);
+                }
+                ClusterEvent::Observation(Observation::Exited { replica, exit }) => {
+                    result = result.and(self.faults.handle_exit(replica, exit));
+                }
+                ClusterEvent::Observation(_) => {}
+            }
         }
-        match self.driver.poll_event(deadline)? {
-            None => {}
-            Some(Event::Client { core_index, output }) => match &mut self.load {
-                Some((index, workload)) if *index == core_index => workload.handle_output(output),
-                _ => self.clients.handle_output(output),
-            },
-            Some(Event::Observation(observation)) => match observation {
-                Observation::ActionFinished { result, .. } => self.action_result = Some(result),
-                Observation::Exited { replica, exit } => self.faults.handle_exit(replica, exit)?,
-                _ => {}
-            },
-        }
-        Ok(())
+        result
     }
 }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use flushline_campaign::Driver;
 use flushline_client_core::{AUTOMATIC_ID, Failure, Response, select_shard};
 use flushline_protocol::{
     AttributeChanges, Call, ClientId, Credentials, Durability, Errno, FileKind, FileTime, InodeId,
@@ -14,7 +15,6 @@ use flushline_protocol::{
 
 use super::clients::{Client, Job};
 use super::{Interpreter, LineResult, Stop};
-use crate::driver::Driver;
 use crate::statement::{ClientCall, Path, Request};
 
 const READ_ACCESS: u8 = 4;

@@ -142,7 +142,7 @@ impl<T> Cluster<T> {
         self.finish_action(id, ActionResult::Applied);
     }
 
-    fn finish_action(&mut self, id: ActionId, result: ActionResult) {
+    pub(crate) fn finish_action(&mut self, id: ActionId, result: ActionResult) {
         self.events
             .push_back(ClusterEvent::Observation(Observation::ActionFinished { id, result }));
     }

@@ -29,10 +29,8 @@ impl<T> Cluster<T> {
         true
     }
 
-    /// Call once all faults have ended. The clients stop for good.
+    /// Call after [`Self::stop_clients`], once the cluster has had time to become idle.
     pub fn record_final_state(&mut self) {
-        self.stop_clients();
-        self.wait_until_idle();
         for replica in self.config.list_replicas() {
             if let Some(status) = self.get_status(replica, true).map(Box::new) {
                 self.record_harness_event(HarnessEvent::FinalStatus { replica, status });
@@ -65,7 +63,7 @@ impl<T> Cluster<T> {
 
     /// Clients renew subscriptions and resend timed-out mutations by themselves, and the network
     /// may hold delayed copies. Any of these could otherwise take effect during the scans.
-    fn stop_clients(&mut self) {
+    pub fn stop_clients(&mut self) {
         let deadline = self.now() + IDLE_TIMEOUT;
         while self.count_pending_operations() > 0 && self.run_next_event(deadline) {}
         self.are_clients_stopped = true;

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_campaign::{
-    ActionId, Campaign, ClusterConfig, LatencyConfig, Observation, RunResults,
+    ActionId, Campaign, ClusterConfig, ClusterEvent, LatencyConfig, RunResults,
 };
 use flushline_client_core::{Config as ClientConfig, Output as ClientOutput};
 use flushline_consensus::NodeConfig;
@@ -50,14 +50,6 @@ enum Event {
     MachineTimer(ReplicaId),
     ClientTimer(usize),
     TriggerTimeout(ActionId),
-}
-
-#[derive(Debug)]
-pub enum ClusterEvent<T> {
-    /// An output for the application; never a message or a record.
-    Client { core_index: usize, output: ClientOutput<T> },
-    /// An action finished, or a process exited or panicked.
-    Observation(Observation),
 }
 
 /// `T` is the context that the caller attaches to each operation.
@@ -173,6 +165,10 @@ impl<T> Cluster<T> {
     pub fn run_until(&mut self, deadline: Timestamp) -> Option<ClusterEvent<T>> {
         while self.events.is_empty() && self.run_next_event(deadline) {}
         self.events.pop_front()
+    }
+
+    pub(crate) fn has_queued_event(&self) -> bool {
+        !self.events.is_empty()
     }
 
     /// Takes no time and has no effect. A process that is paused or not running has no status.

@@ -14,7 +14,7 @@ use flushline_protocol::{ClientEvent, FileTime, Timestamp};
 use flushline_transport::{raise_descriptor_limit, read_clock};
 use flushline_workload::{Context, RecordedCore, Workload};
 
-use super::{LoadProcessConfig, LoadRequest, LoadStatus};
+use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
 
 /// Bounds the delay of a request from the parent, and the lag of the history's watermark.
 const MAX_POLL_TIMEOUT: Duration = Duration::from_millis(10);
@@ -93,26 +93,10 @@ impl LoadRunner {
     }
 
     fn handle_request(&mut self, request: LoadRequest) -> LoadStatus {
-        match request {
-            LoadRequest::GetStatus => {}
-            LoadRequest::Start => {
-                let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-                self.workload.start_load(read_clock(), FileTime(wall_time.as_nanos() as i64));
-            }
-            LoadRequest::KillClients { count, seed } => {
-                for group in self.workload.kill_clients(count, seed, self.driver.core_mut()) {
-                    self.driver.close_group(group);
-                }
-            }
-            LoadRequest::SkewClocks { offset_ms } => self.workload.skew_clocks(offset_ms),
-            LoadRequest::Stop | LoadRequest::Finish => {
-                self.workload.stop_load(read_clock());
-                self.driver.core_mut().stop_renewals();
-            }
-        }
-        LoadStatus {
-            counts: self.workload.counts(),
-            pending_count: self.driver.core().pending_count() as u64,
-        }
+        let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let (wall_time, core) = (FileTime(wall_time.as_nanos() as i64), self.driver.core_mut());
+        let (status, groups) = self.workload.handle_request(read_clock(), wall_time, request, core);
+        groups.into_iter().for_each(|group| self.driver.close_group(group));
+        status
     }
 }

@@ -10,7 +10,7 @@ mod parent;
 pub use child::run_load_process;
 use flushline_dataset::NamespaceConfig;
 use flushline_faults::Mutant;
-use flushline_workload::{LoadConfig, LoadCounts, LoadShare, PhaseConfig};
+use flushline_workload::{LoadConfig, LoadShare, PhaseConfig};
 pub use parent::LoadProcess;
 use serde::{Deserialize, Serialize};
 
@@ -24,28 +24,4 @@ pub struct LoadProcessConfig {
     pub load: LoadConfig,
     pub phases: Vec<PhaseConfig>,
     pub mutant: Option<Mutant>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LoadRequest {
-    GetStatus,
-    Start,
-    KillClients {
-        count: u32,
-        seed: u64,
-    },
-    SkewClocks {
-        offset_ms: i64,
-    },
-    /// Ends the arrivals and the renewals of subscriptions. Pending operations continue.
-    Stop,
-    /// Ends the history stream and the process.
-    Finish,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LoadStatus {
-    pub counts: LoadCounts,
-    /// Unresolved operations, provisional ones included.
-    pub pending_count: u64,
 }

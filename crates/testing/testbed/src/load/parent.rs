@@ -10,7 +10,7 @@ use std::time::Duration;
 use flushline_history::{RunDirectory, Source};
 use serde::Serialize;
 
-use super::{LoadProcessConfig, LoadRequest, LoadStatus};
+use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 

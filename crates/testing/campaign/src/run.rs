@@ -1,0 +1,161 @@
+//! The one loop that takes a cluster through a campaign: its start, the load with the faults, and the
+//! final scan.
+
+use std::time::Duration;
+
+use anyhow::bail;
+use flushline_faults::ExitCause;
+use flushline_protocol::Timestamp;
+use flushline_workload::LoadRequest;
+
+use crate::{
+    Campaign, ClusterEvent, Driver, IDLE_TIMEOUT, Observation, Placement, Scheduler,
+    SchedulerOutput, find_busy_shard,
+};
+
+const FAULTED_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const HEALTHY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a run may take to end after a violation, which may have left a shard unable to recover.
+const VIOLATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Runs the resolved `campaign` on a cluster whose servers have started. Even after an error, the
+/// driver's results have what was collected.
+pub fn drive_campaign(
+    campaign: &Campaign,
+    placement: Option<Placement>,
+    driver: &mut impl Driver,
+) -> anyhow::Result<()> {
+    let scheduler = Scheduler::new(campaign, placement, driver.now());
+    let mut run = CampaignRun { campaign, driver, scheduler, abort_time: None };
+    let result = run.run_stages();
+    run.driver.get_results_mut().schedule = run.scheduler.get_report().clone();
+    result
+}
+
+struct CampaignRun<'a, D> {
+    campaign: &'a Campaign,
+    driver: &'a mut D,
+    scheduler: Scheduler,
+    abort_time: Option<Timestamp>,
+}
+
+impl<D: Driver> CampaignRun<'_, D> {
+    fn run_stages(&mut self) -> anyhow::Result<()> {
+        // The scheduler ends this wait if a shard elects no leader.
+        self.wait_until(Duration::MAX, |run| Ok(run.scheduler.is_cluster_healthy()))?;
+        self.wait_until_idle()?;
+        self.driver.spawn_load()?;
+        self.wait_until_drained()?;
+        self.run_load()?;
+        self.wait_until_drained()?;
+        if self.is_aborted() {
+            // Their operations cannot complete, which the checker must not report as well.
+            let count = self.campaign.load.clients;
+            self.driver.call_load(LoadRequest::KillClients { count, seed: 0 })?;
+        }
+        self.driver.call_load(LoadRequest::Finish)?;
+        self.wait_until_idle()?;
+        if !self.is_aborted() {
+            self.driver.record_final_state()?;
+            // A server may have exited during the scan.
+            self.run_step(self.driver.now())?;
+        }
+        Ok(())
+    }
+
+    /// Runs the load until the faults and the phases have ended.
+    fn run_load(&mut self) -> anyhow::Result<()> {
+        self.driver.call_load(LoadRequest::Start)?;
+        let start_time = self.driver.now();
+        self.scheduler.start_faults(start_time);
+        let result = self.wait_until(Duration::MAX, |run| Ok(run.scheduler.is_finished()));
+        let status = self.driver.call_load(LoadRequest::Stop);
+        let load_time = self.driver.now() - start_time;
+        let results = self.driver.get_results_mut();
+        (results.load_start, results.load_time) = (start_time, load_time);
+        result.and(status.map(|status| results.load = status.counts))
+    }
+
+    /// An operation that outlives its deadline is left for the checker to report.
+    fn wait_until_drained(&mut self) -> anyhow::Result<bool> {
+        let timeout = Duration::from_secs_f64(2.0 * self.campaign.load.operation_deadline_s + 1.0);
+        let mut poll_time = self.driver.now();
+        self.wait_until(timeout, |run| {
+            if run.driver.now() < poll_time {
+                return Ok(false);
+            }
+            let pending_count = run.driver.call_load(LoadRequest::GetStatus)?.pending_count;
+            poll_time = run.driver.now() + HEALTHY_POLL_INTERVAL;
+            Ok(pending_count == 0)
+        })
+    }
+
+    fn wait_until_idle(&mut self) -> anyhow::Result<()> {
+        self.driver.discard_statuses();
+        let is_idle = self.wait_until(IDLE_TIMEOUT, |run| {
+            Ok(find_busy_shard(run.driver, run.campaign.cluster)?.is_none())
+        })?;
+        if is_idle { Ok(()) } else { self.driver.report_busy_cluster() }
+    }
+
+    /// Returns false at the timeout, or once the run is aborted.
+    fn wait_until(
+        &mut self,
+        timeout: Duration,
+        mut is_reached: impl FnMut(&mut Self) -> anyhow::Result<bool>,
+    ) -> anyhow::Result<bool> {
+        let deadline = self.driver.now() + timeout;
+        while !self.is_aborted() {
+            // The condition comes first, because this process may have been suspended.
+            if is_reached(self)? {
+                return Ok(true);
+            }
+            if self.driver.now() >= deadline {
+                break;
+            }
+            self.run_step(deadline.min(self.scheduler.next_deadline()))?;
+        }
+        Ok(false)
+    }
+
+    /// Whether a shard has failed, or the run has not ended soon after a violation.
+    fn is_aborted(&self) -> bool {
+        self.scheduler.has_failed() || self.abort_time.is_some_and(|time| time <= self.driver.now())
+    }
+
+    fn run_step(&mut self, deadline: Timestamp) -> anyhow::Result<()> {
+        let Self { campaign, driver, scheduler, .. } = self;
+        let events = driver.wait_for_events(deadline)?;
+        let now = driver.now();
+        for event in events {
+            let ClusterEvent::Observation(observation) = event else { continue };
+            if let Observation::Exited { replica, exit } = &observation
+                && !scheduler.has_started()
+                && exit.cause != ExitCause::Panic
+            {
+                bail!("{replica} exited before the load started: {exit}");
+            }
+            scheduler.handle_observation(now, observation);
+        }
+        if driver.should_cancel_faults() {
+            scheduler.cancel_remaining_faults();
+            self.abort_time.get_or_insert(now + VIOLATION_TIMEOUT);
+        }
+        scheduler.advance(now);
+        while let Some(output) = scheduler.poll_output() {
+            match output {
+                SchedulerOutput::Record(event) => driver.record_event(event),
+                SchedulerOutput::Apply { id, fault_id, action } => {
+                    driver.start_action(id, fault_id, action)
+                }
+            }
+        }
+        for shard in campaign.cluster.list_shards() {
+            let is_faulted = scheduler.has_started() && scheduler.is_faulted(shard);
+            let interval = if is_faulted { FAULTED_POLL_INTERVAL } else { HEALTHY_POLL_INTERVAL };
+            driver.set_poll_interval(shard, interval);
+        }
+        driver.report_progress(scheduler);
+        Ok(())
+    }
+}

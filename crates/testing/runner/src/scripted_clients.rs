@@ -1,0 +1,51 @@
+//! The clients of a scenario, which run on the controller's thread and share one history stream.
+
+use std::time::Duration;
+
+use flushline_campaign::{ClusterEvent, Core};
+use flushline_client::{Cluster, Driver};
+use flushline_client_core::{Config, Output};
+use flushline_history::{Event, RunDirectory, Source, StreamWriter};
+use flushline_transport::read_clock;
+use flushline_workload::Context;
+
+pub struct ScriptedClients {
+    cluster: Cluster,
+    pub drivers: Vec<Driver<Context, Core>>,
+    stream: StreamWriter,
+}
+
+impl ScriptedClients {
+    pub fn open(directory: &RunDirectory, stream_index: u32) -> anyhow::Result<Self> {
+        Ok(Self {
+            cluster: Cluster::load(directory.path())?,
+            drivers: Vec::new(),
+            stream: StreamWriter::open(directory, Source::Clients(stream_index))?,
+        })
+    }
+
+    pub fn add_core(&mut self, config: Config) -> anyhow::Result<usize> {
+        self.drivers.push(Driver::with_host(config, self.cluster.clone())?);
+        Ok(self.drivers.len() - 1)
+    }
+
+    /// Does not block.
+    pub fn poll_events(&mut self, events: &mut Vec<ClusterEvent>) -> anyhow::Result<()> {
+        let mut results = Vec::new();
+        let start_time = read_clock();
+        for (core_index, driver) in self.drivers.iter_mut().enumerate() {
+            driver.poll(Some(Duration::ZERO), |_, time, output| match output {
+                Output::Record(event) => {
+                    results.push(self.stream.append(time, &Event::Client(event)))
+                }
+                output => events.push(ClusterEvent::Client { core_index, output }),
+            })?;
+        }
+        self.stream.advance_watermark(start_time);
+        Ok(results.into_iter().collect::<Result<(), _>>()?)
+    }
+
+    pub fn finish(self) -> anyhow::Result<()> {
+        Ok(self.stream.finish()?)
+    }
+}

@@ -1,0 +1,210 @@
+//! The [`Driver`] for virtual time: a [`Cluster`] with the load of a campaign.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flushline_campaign::{
+    Action, ActionId, ActionResult, Campaign, ClusterEvent, Core, Driver, Observation, RunResults,
+};
+use flushline_client_core::Config;
+use flushline_dataset::Dataset;
+use flushline_history::{HarnessEvent, RunDirectory};
+use flushline_protocol::{
+    AdminReply, AdminRequest, FileTime, ReplicaId, ReplicaStatus, ShardId, Timestamp,
+};
+use flushline_workload::{Context, LoadRequest, LoadShare, LoadStatus, Workload};
+
+use crate::Cluster;
+
+/// Several, so that one client can still trust a leader that another has seen replaced.
+const MAX_LOAD_SHARE_COUNT: u32 = 3;
+/// Far below the default, so that id grants happen throughout a run.
+const GRANTED_IDS_PER_CLIENT: u32 = 4;
+const START_WALL_TIME: FileTime = FileTime(1_800_000_000_000_000_000);
+
+pub struct Simulation<'a> {
+    campaign: &'a Campaign,
+    dataset: Arc<Dataset>,
+    pub(crate) cluster: Cluster<Context>,
+    /// By the index of the client core.
+    workloads: BTreeMap<usize, Workload>,
+    /// Each shard is polled at the multiples of its interval.
+    poll_intervals: BTreeMap<ShardId, Duration>,
+    next_poll_time: Timestamp,
+}
+
+/// Starts the cluster of the resolved `campaign`, lets `script` drive it, and checks the history.
+/// `output_directory` must exist.
+pub fn run_script(
+    campaign: &Campaign,
+    output_directory: Option<RunDirectory>,
+    script: impl FnOnce(&mut Simulation) -> anyhow::Result<()>,
+) -> anyhow::Result<RunResults> {
+    let dataset =
+        Arc::new(Dataset::new(&campaign.namespace, campaign.cluster.shards, campaign.seed));
+    let mut simulation = Simulation {
+        campaign,
+        cluster: Cluster::new(campaign, dataset.clone(), output_directory)?,
+        dataset,
+        workloads: BTreeMap::new(),
+        poll_intervals: BTreeMap::new(),
+        next_poll_time: Timestamp(u64::MAX),
+    };
+    script(&mut simulation)?;
+    Ok(simulation.cluster.finish())
+}
+
+impl Simulation<'_> {
+    fn poll_statuses(&mut self, events: &mut Vec<ClusterEvent>) {
+        for (&shard, interval) in &self.poll_intervals {
+            if self.next_poll_time.0.is_multiple_of(interval.as_nanos() as u64) {
+                events.extend(self.campaign.cluster.list_shard_replicas(shard).filter_map(
+                    |replica| {
+                        let status = Box::new(self.get_status(replica)?);
+                        Some(ClusterEvent::Observation(Observation::Status { replica, status }))
+                    },
+                ));
+            }
+        }
+        self.schedule_next_poll();
+    }
+
+    fn schedule_next_poll(&mut self) {
+        let round_up =
+            |interval: &Duration| (self.now().0 + 1).next_multiple_of(interval.as_nanos() as u64);
+        self.next_poll_time =
+            Timestamp(self.poll_intervals.values().map(round_up).min().unwrap_or(u64::MAX));
+    }
+}
+
+impl Driver for Simulation<'_> {
+    fn now(&self) -> Timestamp {
+        self.cluster.now()
+    }
+
+    fn wait_for_events(&mut self, deadline: Timestamp) -> anyhow::Result<Vec<ClusterEvent>> {
+        let mut events = Vec::new();
+        while events.is_empty() || self.cluster.has_queued_event() {
+            let load_deadlines = self.workloads.values().filter_map(Workload::next_deadline);
+            let step_deadline =
+                load_deadlines.fold(deadline.min(self.next_poll_time), Timestamp::min);
+            match self.cluster.run_until(step_deadline) {
+                Some(ClusterEvent::Client { core_index, output }) => {
+                    match self.workloads.get_mut(&core_index) {
+                        Some(workload) => workload.handle_output(output),
+                        None => events.push(ClusterEvent::Client { core_index, output }),
+                    }
+                }
+                Some(event) => events.push(event),
+                None => {
+                    let now = self.now();
+                    for (&core_index, workload) in &mut self.workloads {
+                        if workload.next_deadline().is_some_and(|deadline| deadline <= now) {
+                            self.cluster.call_client_core(core_index, |now, core| {
+                                workload.advance(now, core)
+                            });
+                        }
+                    }
+                    if now >= self.next_poll_time {
+                        self.poll_statuses(&mut events);
+                    }
+                    if now >= deadline {
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(events)
+    }
+
+    fn start_action(&mut self, id: ActionId, fault_id: u32, action: Action) {
+        let Some(request) = action.to_load_request() else {
+            return self.cluster.apply_action(id, fault_id, action);
+        };
+        self.call_load(request).expect("a simulated load cannot fail");
+        self.cluster.finish_action(id, ActionResult::Applied);
+    }
+
+    fn set_poll_interval(&mut self, shard: ShardId, interval: Duration) {
+        if self.poll_intervals.insert(shard, interval) != Some(interval) {
+            self.schedule_next_poll();
+        }
+    }
+
+    fn get_status(&self, replica: ReplicaId) -> Option<ReplicaStatus> {
+        self.cluster.get_status(replica, false)
+    }
+
+    fn fetch_statuses(&mut self) -> anyhow::Result<BTreeMap<ReplicaId, ReplicaStatus>> {
+        let replicas = self.campaign.cluster.list_replicas();
+        Ok(replicas.filter_map(|replica| Some((replica, self.get_status(replica)?))).collect())
+    }
+
+    fn call_admin(&mut self, replica: ReplicaId, request: AdminRequest) -> Option<AdminReply> {
+        self.cluster.call_admin(replica, request)
+    }
+
+    fn spawn_load(&mut self) -> anyhow::Result<()> {
+        let Campaign { cluster, seed, ref load, ref phases, .. } = *self.campaign;
+        let count = load.clients.min(MAX_LOAD_SHARE_COUNT);
+        let ids_per_grant = (GRANTED_IDS_PER_CLIENT * load.clients.div_ceil(count)).min(1 << 14);
+        for index in 0..count {
+            let mut workload =
+                Workload::new(load, phases, self.dataset.clone(), LoadShare { index, count }, seed);
+            let config = workload.build_client_config(cluster.replicas);
+            let core_index = self.add_core(Config { ids_per_grant, ..config })?;
+            self.call_core(core_index, |now, core| workload.open_sessions(now, core));
+            self.workloads.insert(core_index, workload);
+        }
+        Ok(())
+    }
+
+    fn call_load(&mut self, request: LoadRequest) -> anyhow::Result<LoadStatus> {
+        let statuses = self.workloads.iter_mut().map(|(&core_index, workload)| {
+            let (status, _) = self.cluster.call_client_core(core_index, |now, core| {
+                workload.handle_request(now, START_WALL_TIME, request, core)
+            });
+            // All connections close, so that servers cancel the waiters of the killed clients and
+            // the remaining clients resend their requests.
+            if matches!(request, LoadRequest::KillClients { .. }) {
+                self.cluster.close_client_connections(core_index);
+            }
+            status
+        });
+        let status = statuses.sum();
+        if request == LoadRequest::Finish {
+            self.cluster.stop_clients();
+        }
+        Ok(status)
+    }
+
+    fn add_core(&mut self, config: Config) -> anyhow::Result<usize> {
+        Ok(self.cluster.add_client_core(config))
+    }
+
+    fn call_core<R>(
+        &mut self,
+        index: usize,
+        function: impl FnOnce(Timestamp, &mut Core) -> R,
+    ) -> R {
+        self.cluster.call_client_core(index, function)
+    }
+
+    fn close_connections(&mut self, core_index: usize) {
+        self.cluster.close_client_connections(core_index);
+    }
+
+    fn record_event(&mut self, event: HarnessEvent) {
+        self.cluster.record_harness_event(event);
+    }
+
+    fn record_final_state(&mut self) -> anyhow::Result<()> {
+        self.cluster.record_final_state();
+        Ok(())
+    }
+
+    fn get_results_mut(&mut self) -> &mut RunResults {
+        &mut self.cluster.recorder.results
+    }
+}
