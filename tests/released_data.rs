@@ -107,3 +107,28 @@ fn bundle_reproduces_its_violation() {
     let arguments = "bundle --verify violation.bundle --output unpacked";
     assert!(run_in_directory(unpack_archive().path(), arguments).contains("divergent-logs"));
 }
+
+#[test]
+fn upgrade_stops_at_a_disk_of_another_shard_which_stays_foreign_afterwards() {
+    let (archive, cluster) = (unpack_archive(), TestCluster::create());
+    copy_secrets(archive.path(), TOKEN_NAMES, &archive.path().join("file-cluster"));
+    fs::rename(archive.path().join("file-cluster"), cluster.path()).unwrap();
+    let run_on_disks = |program: &str, arguments: &str| {
+        let mut command = Command::new(program);
+        run_command(command.args(arguments.split(' ')).current_dir(cluster.path().join("disks")), 0)
+    };
+    run_on_disks("cp", "--sparse=always s1r2.disk wrong");
+    run_on_disks("cp", "--sparse=always wrong s0r2.disk");
+    let output = build_command("cluster up --cluster").arg(cluster.path()).output().unwrap();
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(message.contains("replicas 0 and 2 hold different entries"), "{message}");
+
+    run_on_disks("rm", "s0r2.disk");
+    cluster.run("cluster up");
+    cluster.run("cluster down");
+    run_on_disks("cp", "--sparse=always wrong s0r2.disk");
+    build_command("cluster up --timeout 1 --cluster").arg(cluster.path()).output().unwrap();
+    cluster.run("fs stat /a/linked");
+    cluster.run("cluster down");
+    run_on_disks("cmp", "--bytes=80M wrong s0r2.disk");
+}

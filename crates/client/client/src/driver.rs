@@ -196,7 +196,9 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             Entry::Vacant(entry) => {
                 let address = self.cluster.topology.get_address(route.replica);
                 let address = address.expect("the core routes only to replicas of the topology");
-                let connection = self.endpoint.connect(address, &self.cluster.connector);
+                let connector =
+                    self.cluster.connector.with_destination(&self.cluster.topology, route.replica);
+                let connection = self.endpoint.connect(address, &connector);
                 self.routes.insert(connection, route);
                 self.endpoint.send(connection, &ClientMessage::Identify(self.process_id));
                 *entry.insert(connection)

@@ -17,6 +17,10 @@ pub struct DeploymentConfig {
 }
 
 impl DeploymentConfig {
+    pub fn require_cluster_id(&self) -> anyhow::Result<ClusterId> {
+        self.cluster_id.ok_or(anyhow::anyhow!(flushline_transport::UPGRADE_REQUIRED))
+    }
+
     pub fn new(cluster: ClusterConfig, store: StoreConfig) -> Self {
         let cluster_id = Some(ClusterId(RandomState::new().hash_one(())));
         Self { cluster_id, cluster, store, extension: Default::default() }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flushline_faults::ProcessExit;
 use flushline_protocol::{ReplicaId, ReplicaStatus, ShardId, Timestamp, codec};
+use flushline_store::upgrade::DiskSummary;
 use flushline_transport::{FileError, Topology};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -107,6 +108,9 @@ define_requests! {
     /// Creates each disk that does not exist. It gets the initial namespace only if
     /// `is_new_cluster`.
     PrepareDisks { is_new_cluster: bool } -> ();
+    /// Reads a disk of release 0.1.0. Returns `None` for one that is missing or blank.
+    InspectDisk { replica: ReplicaId } -> Option<DiskSummary>;
+    UpgradeDisk { replica: ReplicaId } -> ();
     /// Starts the servers that have no process. A changed topology restarts the others.
     StartServers { topology: Topology } -> ();
     StopServers {} -> ();

@@ -13,7 +13,7 @@ use flushline_protocol::{
 use flushline_relay::RelayConfig;
 use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
 use flushline_store::StoreConfig;
-use flushline_transport::{ClusterDirectory, FileError, read_clock, read_toml};
+use flushline_transport::{ClusterDirectory, FileError, UPGRADE_REQUIRED, read_clock, read_toml};
 
 use crate::network::{Network, Transfer};
 use crate::{EventSink, ServerConfig, ServerError, get_store_config_path};
@@ -47,6 +47,8 @@ impl Server {
         let ServerConfig { replica, is_test, .. } = config;
         let cluster = ClusterDirectory::new(&config.cluster_directory);
         let topology = cluster.load_topology()?;
+        let cluster_id =
+            topology.cluster_id.ok_or_else(|| FileError::new(cluster.path(), UPGRADE_REQUIRED))?;
         let (shard_count, replica_count) = (topology.shard_count(), topology.replica_count());
         let batching_delay = topology.linger.compute_transaction_delay();
         let map = topology.map.clone().into();
@@ -59,6 +61,7 @@ impl Server {
         let store = read_toml(&get_store_config_path(cluster.path()))?;
         let store = StoreConfig { capacity_bytes: disk.capacity_bytes(), ..store };
         let node = NodeConfig {
+            cluster: cluster_id,
             preferred_leader: replica.shard.get_preferred_leader(replica_count),
             override_restart_rule: config.override_restart_rule,
             ..NodeConfig::new(replica.index, replica_count, seed, store)

@@ -70,7 +70,7 @@ impl Network {
         let mut endpoint = Endpoint::new()?;
         endpoint.set_linger(topology.linger);
         endpoint
-            .listen(address, directory.load_acceptor()?)
+            .listen(address, directory.load_acceptor()?.with_destination(&topology, replica))
             .map_err(|error| ServerError::Listen { address, error })?;
         Ok(Self {
             endpoint,
@@ -212,7 +212,8 @@ impl Network {
             Some(&PeerLink::Closed { retry_time }) if read_clock() < retry_time => return None,
             _ => {}
         }
-        let connection = self.endpoint.connect(self.topology.get_address(peer)?, &self.connector);
+        let connector = self.connector.with_destination(&self.topology, peer);
+        let connection = self.endpoint.connect(self.topology.get_address(peer)?, &connector);
         self.outgoing_peers.insert(connection, peer);
         self.open_link(peer, connection);
         Some(connection)

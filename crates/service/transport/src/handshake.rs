@@ -3,11 +3,11 @@
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
-use flushline_protocol::ReplicaId;
 use flushline_protocol::codec::{self, WIRE_VERSION};
+use flushline_protocol::{ClusterId, ReplicaId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Secrets, TlsError, Token, frame, tls};
+use crate::{Secrets, TlsError, Token, Topology, frame, tls};
 
 /// A connection that has not authenticated by then is closed.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -24,11 +24,28 @@ pub enum Identity {
     Monitor,
 }
 
+/// The server that the opener of a connection expects. Clusters can share their secrets, and an
+/// address can pass to another server, so neither identifies it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Destination {
+    /// `None` for a client whose `topology.toml` is from release 0.1.0.
+    cluster: Option<ClusterId>,
+    replica: ReplicaId,
+}
+
+impl std::fmt::Display for Destination {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}", self.replica)?;
+        self.cluster.map_or(Ok(()), |cluster| write!(formatter, " of cluster {cluster}"))
+    }
+}
+
 /// What is needed to open connections. Cheap to clone.
 #[derive(Clone)]
 pub struct Connector {
     identity: Identity,
     token: Token,
+    destination: Option<Destination>,
     pub(crate) tls: Option<Arc<rustls::ClientConfig>>,
 }
 
@@ -39,11 +56,23 @@ impl Connector {
         token: Token,
         certificate: Option<&str>,
     ) -> Result<Self, TlsError> {
-        Ok(Self { identity, token, tls: certificate.map(tls::create_client_config).transpose()? })
+        Ok(Self {
+            identity,
+            token,
+            destination: None,
+            tls: certificate.map(tls::create_client_config).transpose()?,
+        })
+    }
+
+    /// Returns a connector whose connections only `replica` of the cluster of `topology` accepts.
+    pub fn with_destination(&self, topology: &Topology, replica: ReplicaId) -> Self {
+        let destination = Some(Destination { cluster: topology.cluster_id, replica });
+        Self { destination, ..self.clone() }
     }
 
     pub(crate) fn append_hello(&self, buffer: &mut Vec<u8>) {
-        let hello = (MAGIC, WIRE_VERSION.to_le_bytes(), self.identity, &self.token);
+        let hello =
+            (MAGIC, WIRE_VERSION.to_le_bytes(), self.identity, &self.token, self.destination);
         frame::append_message(&hello, buffer);
     }
 }
@@ -52,6 +81,8 @@ impl Connector {
 #[derive(Clone)]
 pub struct Acceptor {
     keys: Arc<RwLock<AcceptorKeys>>,
+    /// `None` on a listener that is not a server.
+    destination: Option<Destination>,
 }
 
 #[derive(Clone)]
@@ -69,6 +100,8 @@ pub(crate) enum HandshakeError {
     UnsupportedVersion(u16),
     #[error("the token is not valid for role {0:?}")]
     InvalidToken(Identity),
+    #[error("this address belongs to {actual}, not to {expected}")]
+    WrongDestination { expected: Destination, actual: Destination },
 }
 
 impl Acceptor {
@@ -77,7 +110,15 @@ impl Acceptor {
             generations.iter().filter_map(|secrets| secrets.tls.as_ref()).collect();
         let tls =
             (!identities.is_empty()).then(|| tls::create_server_config(&identities)).transpose()?;
-        Ok(Self { keys: Arc::new(RwLock::new(AcceptorKeys { generations, tls })) })
+        Ok(Self {
+            keys: Arc::new(RwLock::new(AcceptorKeys { generations, tls })),
+            destination: None,
+        })
+    }
+
+    /// Refuses connections that are meant for another server than `replica` of `topology`.
+    pub fn with_destination(self, topology: &Topology, replica: ReplicaId) -> Self {
+        Self { destination: Some(Destination { cluster: topology.cluster_id, replica }), ..self }
     }
 
     /// Applies the secrets of `other` to later handshakes.
@@ -101,10 +142,19 @@ impl Acceptor {
         if version != WIRE_VERSION {
             return Err(HandshakeError::UnsupportedVersion(version));
         }
-        let (identity, token): (Identity, Token) =
+        let (identity, token, destination): (Identity, Token, Option<Destination>) =
             codec::decode(fields).map_err(|_| HandshakeError::Malformed)?;
         let is_valid =
             self.read_keys().generations.iter().any(|secrets| token == secrets.get_token(identity));
-        is_valid.then_some(identity).ok_or(HandshakeError::InvalidToken(identity))
+        match destination.zip(self.destination) {
+            _ if !is_valid => Err(HandshakeError::InvalidToken(identity)),
+            Some((expected, actual))
+                if expected.replica != actual.replica
+                    || expected.cluster.is_some_and(|id| Some(id) != actual.cluster) =>
+            {
+                Err(HandshakeError::WrongDestination { expected, actual })
+            }
+            _ => Ok(identity),
+        }
     }
 }

@@ -26,4 +26,4 @@ pub use handshake::{Acceptor, Connector, HANDSHAKE_TIMEOUT, Identity};
 pub use secrets::{Credentials, Secrets, TlsIdentity, Token};
 pub use socket::{PortReservation, raise_descriptor_limit};
 pub use tls::TlsError;
-pub use topology::Topology;
+pub use topology::{Topology, UPGRADE_REQUIRED};

@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Linger;
 
+/// The error for a directory that has no cluster id.
+pub const UPGRADE_REQUIRED: &str =
+    "this cluster was created by release 0.1.0; run `flushline cluster up` once to upgrade it";
+
 /// Dereferences to its map.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Topology {

@@ -28,7 +28,7 @@ fn encode_frame(message: &impl serde::Serialize) -> Vec<u8> {
 }
 
 fn encode_hello(version: u16, identity: Identity, token: &Token) -> Vec<u8> {
-    encode_frame(&(b"FLSH", version.to_le_bytes(), identity, token))
+    encode_frame(&(b"FLSH", version.to_le_bytes(), identity, token, None::<()>))
 }
 
 /// Answers `(text, count)` with `text` repeated `count` times.
@@ -334,4 +334,45 @@ fn cluster_directory_keeps_secrets_in_private_files() {
     fs::write(&token_path, "").unwrap();
     let error = directory.load_connector(Identity::Client).err().unwrap().to_string();
     assert!(error.ends_with("client.token: expected 64 hexadecimal digits"), "{error}");
+}
+
+#[test]
+fn listener_with_the_same_secrets_refuses_a_connection_meant_for_another_server() {
+    use flushline_protocol::{ClusterId, ReplicaId, ReplicaIndex, ShardId};
+    use flushline_transport::Topology;
+
+    let build_topology =
+        |id: Option<u64>| Topology { cluster_id: id.map(ClusterId), ..Default::default() };
+    let (secrets, mut endpoint) = (Secrets::generate(None), Endpoint::new().unwrap());
+    let acceptor = secrets.create_acceptor().unwrap();
+    let acceptor = acceptor.with_destination(&build_topology(Some(1)), ReplicaId::default());
+    let address = endpoint.listen(get_any_port(), acceptor).unwrap();
+    let connector = secrets.create_connector(Identity::Client).unwrap();
+    for (cluster_id, shard, index, expected) in [
+        (Some(1), 0, 0, true),
+        (None, 0, 0, true),
+        (Some(2), 0, 0, false),
+        (Some(1), 1, 0, false),
+        (None, 0, 1, false),
+    ] {
+        let replica = ReplicaId { shard: ShardId(shard), index: ReplicaIndex(index) };
+        endpoint
+            .connect(address, &connector.with_destination(&build_topology(cluster_id), replica));
+        let is_accepted = loop {
+            endpoint.flush();
+            endpoint.wait(Some(TIMEOUT)).unwrap();
+            match endpoint.next_event() {
+                Some(Event::Accepted { .. }) => break true,
+                Some(Event::Closed { reason, .. }) => {
+                    assert!(
+                        reason.to_string().contains("this address belongs to s0r0"),
+                        "{reason}"
+                    );
+                    break false;
+                }
+                _ => {}
+            }
+        };
+        assert_eq!(is_accepted, expected, "{replica} of cluster {cluster_id:?}");
+    }
 }

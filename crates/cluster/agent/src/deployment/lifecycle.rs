@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 
-use flushline_protocol::ClusterMap;
+use flushline_protocol::{ClusterId, ClusterMap};
 use flushline_transport::{ClusterDirectory, FileError, Identity, Secrets, Topology};
 
 use super::Deployment;
@@ -60,8 +60,14 @@ impl Deployment {
             return Err(AgentError::InvalidRequest(message.into()));
         }
         manifest.config = config;
+        // The id is stored only after the upgrade, so a repeated attempt must choose the same one.
+        let needs_upgrade = manifest.config.cluster_id.is_none();
+        manifest.config.cluster_id.get_or_insert(ClusterId(manifest.id.0));
         let deployment = Self::open(directory, manifest).map_err(AgentError::from_failure)?;
         deployment.check_disks_exist()?;
+        if needs_upgrade {
+            deployment.upgrade_disks()?;
+        }
         deployment.start_servers(false).map(|()| deployment)
     }
 

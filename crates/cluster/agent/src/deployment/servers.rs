@@ -18,7 +18,8 @@ impl Deployment {
     ) -> Result<BlockingConnection, AgentError> {
         let address =
             self.topology.get_address(replica).ok_or_else(|| self.reject_replica(replica))?;
-        BlockingConnection::new(address, &self.connector).map_err(AgentError::from_failure)
+        BlockingConnection::new(address, &self.connector.with_destination(&self.topology, replica))
+            .map_err(AgentError::from_failure)
     }
 
     pub fn call_server(
@@ -58,7 +59,8 @@ impl Deployment {
         for replica in replicas {
             let address =
                 self.topology.get_address(replica).ok_or_else(|| self.reject_replica(replica))?;
-            let connection = endpoint.connect(address, &self.connector);
+            let connection = endpoint
+                .connect(address, &self.connector.with_destination(&self.topology, replica));
             endpoint.send(connection, request);
             pending.insert(connection, replica);
         }

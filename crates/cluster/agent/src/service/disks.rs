@@ -6,8 +6,11 @@ use std::path::Path;
 use anyhow::Context;
 use flushline_device::FileDevice;
 use flushline_namespace::value::{encode_counters, encode_record};
-use flushline_protocol::{Attributes, FileKind, FileTime, InodeId, NamespaceRecord, ShardId};
-use flushline_store::{BulkLoader, StoreConfig};
+use flushline_protocol::{
+    Attributes, ClusterId, FileKind, FileTime, InodeId, NamespaceRecord, ReplicaId, ShardId,
+};
+use flushline_store::upgrade::{DiskSummary, inspect_disk, upgrade_disk};
+use flushline_store::{BulkLoader, DiskIdentity, StoreConfig, StoreError};
 
 use super::{Machine, ManagedServer, run_in_parallel};
 
@@ -37,7 +40,12 @@ impl Machine {
                 return server.create_blank_disk();
             }
             create_disk_file(&server.disk_path(), store.capacity_bytes, |file| {
-                write_empty_namespace(file, store, server.replica.shard)
+                write_empty_namespace(
+                    file,
+                    store,
+                    self.context.config.require_cluster_id()?,
+                    server.replica.shard,
+                )
             })
         })?;
         Ok(())
@@ -45,6 +53,26 @@ impl Machine {
 }
 
 impl ManagedServer {
+    pub(super) fn inspect_disk(&self) -> anyhow::Result<Option<DiskSummary>> {
+        if !self.disk_path().exists() {
+            return Ok(None);
+        }
+        let mut device = self.context.extension.open_stopped_disk(self)?;
+        match inspect_disk(&mut *device, self.context.config.store) {
+            Err(StoreError::Unformatted) => Ok(None),
+            result => Ok(Some(result?)),
+        }
+    }
+
+    pub(super) fn upgrade_disk(&self) -> anyhow::Result<()> {
+        let (config, ReplicaId { shard, index }) = (&self.context.config, self.replica);
+        let identity =
+            DiskIdentity { cluster: config.require_cluster_id()?, shard, member: Some(index) };
+        let mut device = self.context.extension.open_stopped_disk(self)?;
+        let store = StoreConfig { capacity_bytes: device.capacity_bytes(), ..config.store };
+        Ok(upgrade_disk(&mut *device, store, identity)?)
+    }
+
     /// The replica must have no process.
     pub fn create_blank_disk(&self) -> anyhow::Result<()> {
         create_disk_file(&self.disk_path(), self.context.config.store.capacity_bytes, |_| Ok(()))
@@ -54,9 +82,10 @@ impl ManagedServer {
 fn write_empty_namespace(
     file: &mut FileDevice,
     store: StoreConfig,
+    cluster: ClusterId,
     shard: ShardId,
 ) -> anyhow::Result<()> {
-    let mut loader = BulkLoader::new(file, store, Default::default(), shard);
+    let mut loader = BulkLoader::new(file, store, cluster, shard);
     let inode_count = u64::from(shard == InodeId::ROOT.shard());
     if inode_count > 0 {
         let parent = NamespaceRecord::Parent { directory: InodeId::ROOT, parent: InodeId::ROOT };

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::process::Command;
 
 use bytes::Bytes;
+use flushline_device::{BlockDevice, FileDevice};
 
 use super::{Machine, ManagedServer, reject_request};
 use crate::DeploymentConfig;
@@ -27,6 +28,11 @@ pub trait Extension: Send + Sync {
 
     fn prepare_disks(&self, machine: &Machine, is_new_cluster: bool) -> anyhow::Result<()> {
         machine.create_missing_disks(is_new_cluster)
+    }
+
+    /// Opens the disk that an earlier deployment left, before `prepare_disks`.
+    fn open_stopped_disk(&self, server: &ManagedServer) -> anyhow::Result<Box<dyn BlockDevice>> {
+        Ok(Box::new(FileDevice::open(&server.disk_path())?))
     }
 
     /// Runs before each start of a process of `server`, when the previous one has ended.

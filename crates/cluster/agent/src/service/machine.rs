@@ -91,6 +91,12 @@ impl Machine {
             WorkRequest::PrepareDisks(call) => {
                 call.answer_with(|call| extension.prepare_disks(self, call.is_new_cluster))
             }
+            WorkRequest::InspectDisk(call) => {
+                call.answer_with(|call| self.get_server(call.replica)?.inspect_disk())
+            }
+            WorkRequest::UpgradeDisk(call) => {
+                call.answer_with(|call| self.get_server(call.replica)?.upgrade_disk())
+            }
             WorkRequest::StartServers(call) => {
                 call.answer_with(|call| self.start_servers(&call.topology))
             }

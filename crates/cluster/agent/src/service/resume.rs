@@ -72,6 +72,10 @@ impl Agent {
             "{}: `format_version` must be {FORMAT_VERSION}",
             path.display()
         );
+        if let Err(error) = config.require_cluster_id() {
+            tracing::warn!("not resuming the deployment: {error}");
+            return Ok(());
+        }
         let deadline = read_clock() + PORT_TIMEOUT;
         for &(_, address) in &replicas {
             while PortReservation::new(address).is_err() && read_clock() < deadline {

@@ -37,6 +37,31 @@ impl BlockDevice for ProgressDevice<'_> {
     }
 }
 
+/// The saved image of a stopped drive. A flush saves it again.
+pub(super) struct SavedDrive {
+    image: Image,
+    path: PathBuf,
+}
+
+impl SavedDrive {
+    pub fn load(path: PathBuf) -> anyhow::Result<Self> {
+        Ok(Self { image: Image::load(&path)?, path })
+    }
+}
+
+impl BlockDevice for SavedDrive {
+    fn capacity_bytes(&self) -> u64 {
+        self.image.capacity_bytes()
+    }
+
+    fn execute_command(&mut self, command: IoCommand) -> Result<Bytes, IoError> {
+        if command == IoCommand::Flush {
+            self.image.save(&self.path).map_err(|error| IoError::Failed(error.to_string()))?;
+        }
+        self.image.execute_command(command)
+    }
+}
+
 impl TestExtension {
     pub(super) fn load_disks(&self, machine: &Machine, is_new_cluster: bool) -> anyhow::Result<()> {
         let (context, dataset) = (&*machine.context, self.build_dataset(machine));
@@ -76,7 +101,13 @@ impl TestExtension {
         let store = context.config.store;
         create_disk_file(path, store.capacity_bytes, |file| {
             let device = &mut ProgressDevice { file, context };
-            flushline_dataset::load_shard(dataset, shard, device, store, Default::default())?;
+            flushline_dataset::load_shard(
+                dataset,
+                shard,
+                device,
+                store,
+                context.config.require_cluster_id()?,
+            )?;
             Ok(())
         })
     }

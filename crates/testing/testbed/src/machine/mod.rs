@@ -19,6 +19,7 @@ use flushline_agent::{
 };
 use flushline_checker::AuditWriter;
 use flushline_dataset::{Dataset, NamespaceConfig};
+use flushline_disk::BlockDevice;
 use flushline_drive::{DriveFault, DriveHost};
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_history::{RunDirectory, Source, StreamWriter};
@@ -87,6 +88,13 @@ impl Extension for TestExtension {
 
     fn prepare_disks(&self, machine: &Machine, is_new_cluster: bool) -> anyhow::Result<()> {
         self.load_disks(machine, is_new_cluster)
+    }
+
+    fn open_stopped_disk(&self, server: &ManagedServer) -> anyhow::Result<Box<dyn BlockDevice>> {
+        match self.config.drive {
+            Some(_) => Ok(Box::new(drives::SavedDrive::load(server.disk_path())?)),
+            None => NoExtension.open_stopped_disk(server),
+        }
     }
 
     fn prepare_start(
