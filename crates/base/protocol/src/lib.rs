@@ -10,6 +10,7 @@ mod consensus;
 pub mod decimal;
 mod errno;
 mod event;
+pub mod golden;
 mod ids;
 mod inode;
 mod integrity;

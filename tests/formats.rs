@@ -1,0 +1,25 @@
+//! Golden bytes for the public types of stored and wire formats. The store and the replica pin their
+//! private types in their own tests.
+//!
+//! The lines of a stored type never change. Those of a wire type change only with `WIRE_VERSION`.
+
+use flushline_protocol::golden::assert_golden_encodings;
+use flushline_protocol::*;
+
+macro_rules! pin_encodings {
+    ($($name:ident: $type:ty,)*) => {$(
+        #[test]
+        fn $name() {
+            assert_golden_encodings::<$type>(include_str!(concat!("data/formats/", stringify!($name), ".txt")));
+        }
+    )*};
+}
+
+// Stored types.
+pin_encodings! {
+    history_event: flushline_history::Event,
+    history_source: flushline_history::Source,
+    entry_label: EntryLabel,
+    proposal: Proposal,
+    decision: Decision,
+}
