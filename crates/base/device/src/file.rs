@@ -38,18 +38,28 @@ impl FileDevice {
         file.and_then(Self::from_file).map_err(|error| add_path(path, error))
     }
 
-    fn from_file(mut file: File) -> io::Result<Self> {
+    /// Takes no lock, so another process may be writing. Only reads succeed.
+    pub fn open_read_only(path: &Path) -> io::Result<Self> {
+        File::open(path).and_then(Self::from_unlocked_file).map_err(|error| add_path(path, error))
+    }
+
+    fn from_file(file: File) -> io::Result<Self> {
         file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => {
                 io::Error::new(io::ErrorKind::ResourceBusy, "another process has locked this disk")
             }
             TryLockError::Error(error) => error,
         })?;
+        Self::from_unlocked_file(file)
+    }
+
+    fn from_unlocked_file(mut file: File) -> io::Result<Self> {
         let capacity_bytes = file.seek(SeekFrom::End(0))?;
         Ok(Self { file, capacity_bytes, flush_result: Mutex::new(Ok(())) })
     }
 
-    pub(crate) fn execute_shared(&self, command: IoCommand) -> Result<Bytes, IoError> {
+    /// Like [`BlockDevice::execute_command`], for several threads at once.
+    pub fn execute_shared(&self, command: IoCommand) -> Result<Bytes, IoError> {
         command.validate(AtomicUnit::Bytes512, self.capacity_bytes)?;
         match command {
             IoCommand::Read { offset, length } => {

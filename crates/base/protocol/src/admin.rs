@@ -40,6 +40,8 @@ pub enum AdminRequest {
     /// Hashes the applied records that `Scan` leaves out: counters, handles, sessions and
     /// transactions.
     DigestInternalRecords,
+    /// Starts a checkpoint of all applied entries. `Done` does not wait for it.
+    Checkpoint,
     /// Starts to verify and hash everything that this replica stores, or reports the progress of
     /// this connection's verification.
     Verify,

@@ -27,6 +27,11 @@ impl Replica {
             AdminRequest::DigestInternalRecords => {
                 return self.scans.start_internal_digest(host, connection);
             }
+            AdminRequest::Checkpoint if host.node.has_data() => {
+                host.node.store_mut().request_checkpoint();
+                AdminReply::Done
+            }
+            AdminRequest::Checkpoint => refuse("this replica has no data"),
             AdminRequest::Verify => self.scans.poll_verification(host, connection),
             AdminRequest::ReadLabels { after } => AdminReply::Labels(Box::new(LabelPage {
                 process_id: host.config.node.seed,

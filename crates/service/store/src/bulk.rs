@@ -1,14 +1,48 @@
-//! Writes a new store from sorted records, with the memory of one table.
+//! Writes a new store from sorted records, whose tables several threads may build.
 
 use std::sync::Arc;
 
 use flushline_device::{BlockDevice, IoCommand};
 use flushline_protocol::{ClusterId, ShardId};
+use flushline_random::derive_seed;
 
 use crate::manifest::{Manifest, Superblock};
-use crate::space::Allocator;
-use crate::table::{Run, TableBuilder};
+use crate::space::{Allocator, Extent};
+use crate::table::{BuiltTable, Run, TableBuilder};
 use crate::{DiskIdentity, StoreConfig, StoreError};
+
+/// The tables of consecutive records, built in memory. Only their location is not final.
+pub struct TableBatch {
+    builder: TableBuilder,
+    /// Provides the ids and sizes of the tables.
+    allocator: Allocator,
+    tables: Vec<BuiltTable>,
+}
+
+impl TableBatch {
+    /// `index` must differ between the batches of one load.
+    pub fn new(config: StoreConfig, cluster: ClusterId, index: u64) -> Self {
+        let superblock = Superblock::new(&config, derive_seed(cluster.0, index), 0);
+        let mut allocator = superblock.build_allocator(&Manifest::default(), &config);
+        Self { builder: TableBuilder::new(config, &mut allocator, true), allocator, tables: Vec::new() }
+    }
+
+    /// Panics unless `key` is greater than the previous key.
+    #[inline]
+    pub fn add_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
+        assert!(self.builder.is_in_order(key), "key {key:?} is not greater than the previous key");
+        if self.builder.is_full_for(key, Some(value)) {
+            self.finish_table()?;
+        }
+        self.builder.add_record(key, Some(value));
+        Ok(())
+    }
+
+    fn finish_table(&mut self) -> Result<(), StoreError> {
+        self.tables.extend(self.builder.finish_table(&mut self.allocator)?);
+        Ok(())
+    }
+}
 
 /// Formats a device with sorted records, an empty log and applied position 0:0.
 pub struct BulkLoader<'a> {
@@ -16,7 +50,7 @@ pub struct BulkLoader<'a> {
     config: StoreConfig,
     superblock: Superblock,
     allocator: Allocator,
-    builder: TableBuilder,
+    last_batch: Option<TableBatch>,
     run: Run,
 }
 
@@ -31,37 +65,36 @@ impl<'a> BulkLoader<'a> {
     ) -> Self {
         let identity = Some(DiskIdentity { cluster, shard, member: None });
         let superblock = Superblock { identity, ..Superblock::new(&config, cluster.0, 0) };
-        let mut allocator = superblock.build_allocator(&Manifest::default(), &config);
-        let builder = TableBuilder::new(config, &mut allocator, true);
-        Self { device, config, superblock, allocator, builder, run: Run::default() }
+        let allocator = superblock.build_allocator(&Manifest::default(), &config);
+        Self { device, config, superblock, allocator, last_batch: None, run: Run::default() }
     }
 
-    /// Panics unless `key` is greater than the previous key.
-    pub fn add_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
-        assert!(self.builder.is_in_order(key), "key {key:?} is not greater than the previous key");
-        if self.builder.is_full_for(key, Some(value)) {
-            self.write_table()?;
+    /// The keys of `batch` must be greater than those of all earlier batches.
+    pub fn write_batch(&mut self, mut batch: TableBatch) -> Result<(), StoreError> {
+        batch.finish_table()?;
+        for BuiltTable { mut table, data, .. } in batch.tables {
+            let Extent { id, length, .. } = *table.extent;
+            table.extent = self.allocator.allocate_table(id, length as usize)?;
+            write_padded(self.device, self.config, table.extent.offset, data)?;
+            self.run.tables.push(table);
         }
-        self.builder.add_record(key, Some(value));
         Ok(())
+    }
+
+    /// Panics unless `key` is greater than the previous key. The records are written by `finish`.
+    pub fn add_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
+        let cluster = ClusterId(self.superblock.ring.nonce);
+        self.last_batch.get_or_insert_with(|| TableBatch::new(self.config, cluster, u64::MAX)).add_record(key, value)
     }
 
     /// Flushes the device and returns the bytes written.
     pub fn finish(mut self) -> Result<u64, StoreError> {
-        self.write_table()?;
+        self.last_batch.take().map_or(Ok(()), |batch| self.write_batch(batch))?;
         let runs = vec![Arc::new(std::mem::take(&mut self.run))];
         let manifest = Manifest { runs, ..Manifest::default() };
         let Self { device, config, superblock, mut allocator, .. } = self;
         let superblock = commit_manifest(device, config, &mut allocator, superblock, &manifest)?;
         Ok(allocator.used_bytes() - superblock.ring.size_bytes)
-    }
-
-    fn write_table(&mut self) -> Result<(), StoreError> {
-        if let Some(built) = self.builder.finish_table(&mut self.allocator)? {
-            write_padded(self.device, self.config, built.table.extent.offset, built.data)?;
-            self.run.tables.push(built.table);
-        }
-        Ok(())
     }
 }
 

@@ -9,6 +9,7 @@ mod block;
 mod blocking;
 mod bulk;
 mod cache;
+mod checkpoint_reader;
 mod compaction;
 mod config;
 mod cpu_cache;
@@ -40,7 +41,8 @@ mod volume;
 
 pub use batch::{WriteBatch, WriteBatchBuilder};
 pub use blocking::BlockingStore;
-pub use bulk::BulkLoader;
+pub use bulk::{BulkLoader, TableBatch};
+pub use checkpoint_reader::CheckpointReader;
 pub use config::{MAX_ENTRY_BYTES, StoreConfig};
 pub use identity::{DiskIdentity, ForeignContent};
 pub use log::Log;

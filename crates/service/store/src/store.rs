@@ -323,6 +323,14 @@ impl Store {
         self.configurations.last()
     }
 
+    /// Starts a checkpoint of all applied entries.
+    pub fn request_checkpoint(&mut self) {
+        let newest = self.tree.immutable_memtables.front();
+        if self.applied_position() != newest.map_or(self.tree.checkpoint, |memtable| memtable.position) {
+            self.rotate_memtable();
+        }
+    }
+
     fn rotate_memtable(&mut self) {
         self.tree.rotate_memtable();
         self.memtable_offset = self.log_writer.find_replay_offset(self.applied_position().lsn);

@@ -55,6 +55,8 @@ pub fn check_percent_sum(
 pub struct NamespaceConfig {
     /// The exact number of regular files. With 0, only the root exists.
     pub files: u64,
+    /// By default, the seed of the campaign. Runs with equal namespaces share their base images.
+    pub seed: Option<u32>,
     /// Path components of a file, its own name included.
     pub depth: Spread,
     /// The length of a file's name.
@@ -83,6 +85,7 @@ impl Default for NamespaceConfig {
     fn default() -> Self {
         Self {
             files: 10_000,
+            seed: None,
             depth: Spread { min: 3, median: 12, max: 18 },
             name_bytes: Spread { min: 4, median: 60, max: 255 },
             directory_sizes: vec![
@@ -95,6 +98,10 @@ impl Default for NamespaceConfig {
 }
 
 impl NamespaceConfig {
+    pub fn select_seed(&self, campaign_seed: u64) -> u64 {
+        self.seed.map_or(campaign_seed, u64::from)
+    }
+
     /// The default shape with `files` files.
     pub fn with_files(files: u64) -> Self {
         Self { files, ..Self::default() }

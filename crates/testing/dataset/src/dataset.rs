@@ -4,7 +4,7 @@
 
 use flushline_history::InitialNamespace;
 use flushline_protocol::{
-    Attributes, Child, DirectoryEntry, FileKind, Inode, InodeId, Name, NamespaceRecord, ShardId,
+    Attributes, Child, DirectoryEntry, FileKind, Inode, InodeId, Name, ShardId,
 };
 use flushline_random::{Random, derive_seed};
 
@@ -45,7 +45,7 @@ impl LeafDirectory {
 }
 
 /// The entries of one directory.
-struct Listing {
+pub(crate) struct Listing {
     names: NameSequence,
     children: Children,
 }
@@ -65,11 +65,9 @@ impl Listing {
         }
     }
 
-    fn into_entries(self, first_index: u64) -> impl Iterator<Item = DirectoryEntry> {
-        (first_index..self.names.count).map(move |index| DirectoryEntry {
-            name: self.names.get_name(index),
-            child: self.get_child(index),
-        })
+    #[inline]
+    pub fn get_entry(&self, index: u64) -> DirectoryEntry {
+        DirectoryEntry { name: self.names.get_name(index), child: self.get_child(index) }
     }
 }
 
@@ -77,6 +75,7 @@ impl Dataset {
     /// `config` must be valid.
     pub fn new(config: &NamespaceConfig, shard_count: u16, seed: u64) -> Self {
         assert!(shard_count > 0, "shard_count must be positive");
+        let seed = config.select_seed(seed);
         let mut random = Random::new(seed);
         let files_per_shard = config.files / u64::from(shard_count);
         let mut sizes = SizeTable::new(&config.directory_sizes, files_per_shard, &mut random);
@@ -124,26 +123,21 @@ impl Dataset {
         self.get_file_names(leaf).get_name(index)
     }
 
-    /// Streams the records of `shard` in [`RecordKey`](flushline_protocol::RecordKey) order.
-    pub fn stream_records(&self, shard: ShardId) -> impl Iterator<Item = NamespaceRecord> + Send {
-        let root = (shard == InodeId::ROOT.shard()).then_some(InodeId::ROOT);
-        let numbers = self.tree.numbers.clone();
-        let directories =
-            root.into_iter().chain(numbers.map(move |number| InodeId::new(shard, number)));
+    pub(crate) fn count_directories(&self, shard: ShardId) -> u64 {
+        u64::from(shard == InodeId::ROOT.shard()) + self.tree.numbers.end - self.tree.numbers.start
+    }
 
-        let entries = directories.clone().flat_map(|parent| {
-            let listing = self.get_listing(parent).expect("the tree contains its own numbers");
-            listing.into_entries(0).map(move |entry| NamespaceRecord::Entry { parent, entry })
-        });
-        let files = (0..self.sizes.leaf_count).flat_map(move |leaf_index| {
-            let files = self.get_file_run(shard, leaf_index);
-            (0..files.count).map(move |index| files.get_attributes(index).into())
-        });
-        let inodes = directories.clone().filter_map(|id| self.get_inode(id)).chain(files);
-        let parents = directories.filter_map(|directory| {
-            Some(NamespaceRecord::Parent { directory, parent: self.get_parent(directory)? })
-        });
-        entries.chain(inodes.map(NamespaceRecord::Inode)).chain(parents)
+    /// Ids ascend with `index`.
+    pub(crate) fn get_directory_id(&self, shard: ShardId, index: u64) -> InodeId {
+        let offset = index.checked_sub((shard == InodeId::ROOT.shard()).into());
+        offset.map_or(InodeId::ROOT, |offset| InodeId::new(shard, self.tree.numbers.start + offset))
+    }
+
+    pub(crate) fn count_entries(&self, directory: InodeId) -> u64 {
+        self.get_children(directory).map_or(0, |children| match children {
+            Children::Directories(run) => run.count,
+            Children::Files(leaf) => leaf.files.count,
+        })
     }
 
     fn count_files(&self, shard: ShardId) -> u64 {
@@ -153,7 +147,7 @@ impl Dataset {
         self.file_count.saturating_sub(shard.0.into()).div_ceil(self.shard_count.into())
     }
 
-    fn get_file_run(&self, shard: ShardId, leaf_index: u64) -> FileRun {
+    pub(crate) fn get_file_run(&self, shard: ShardId, leaf_index: u64) -> FileRun {
         let files = self.sizes.get_files(leaf_index);
         let first_id = InodeId::new(shard, self.tree.numbers.end + files.start);
         let count = files.end.min(self.count_files(shard)) - files.start;
@@ -176,7 +170,7 @@ impl Dataset {
         NameSequence::for_files(seed, count, name_bytes as usize)
     }
 
-    fn get_listing(&self, directory: InodeId) -> Option<Listing> {
+    pub(crate) fn get_listing(&self, directory: InodeId) -> Option<Listing> {
         let children = self.get_children(directory)?;
         let names = match &children {
             Children::Directories(run) => {
@@ -224,12 +218,11 @@ impl InitialNamespace for Dataset {
     ) -> Vec<DirectoryEntry> {
         let Some(listing) = self.get_listing(directory) else { return Vec::new() };
         let first_index = after.map_or(0, |name| listing.names.count_through(name));
-        listing.into_entries(first_index).take(limit).collect()
+        (first_index..listing.names.count).take(limit).map(|index| listing.get_entry(index)).collect()
     }
 
     fn count_inodes(&self, shard: ShardId) -> u64 {
-        let root_count = u64::from(shard == InodeId::ROOT.shard());
-        root_count + (self.tree.numbers.end - self.tree.numbers.start) + self.count_files(shard)
+        self.count_directories(shard) + self.count_files(shard)
     }
 
     fn get_next_number(&self, shard: ShardId) -> u64 {

@@ -9,6 +9,7 @@ mod dataset;
 mod loader;
 mod names;
 mod scan_diff;
+mod section;
 mod sizes;
 mod spread;
 mod tree;
@@ -18,6 +19,7 @@ pub use config::*;
 pub use dataset::{Dataset, LeafDirectory};
 pub use loader::load_shard;
 pub use scan_diff::ScanDiff;
+pub use section::{SECTION_RECORD_COUNT, Section};
 
 /// As `slice::partition_point`, over the indexes below `length`.
 fn find_partition_point(length: u64, is_before: impl Fn(u64) -> bool) -> u64 {

@@ -1,14 +1,19 @@
 //! Writes the initial namespace to a disk, as ordinary stored records.
 
-use crate::Dataset;
 use flushline_device::BlockDevice;
 use flushline_history::InitialNamespace;
 use flushline_namespace::value::{encode_counters, encode_record};
 use flushline_protocol::{ClusterId, ShardId};
-use flushline_store::{BulkLoader, StoreConfig, StoreError};
+use flushline_store::{BulkLoader, StoreConfig, StoreError, TableBatch};
+use rayon::prelude::*;
+
+use crate::{Dataset, SECTION_RECORD_COUNT, Section};
+
+/// This many sections are built while as many are written, which bounds the memory of a load.
+const SECTIONS_PER_ROUND: usize = 16;
 
 /// Formats `device` with the initial records of `shard`, flushes it, and returns the bytes written.
-/// `cluster` is as for [`BulkLoader::new`].
+/// `cluster` is as for [`BulkLoader::new`]. The bytes do not depend on the number of threads.
 pub fn load_shard(
     dataset: &Dataset,
     shard: ShardId,
@@ -16,16 +21,34 @@ pub fn load_shard(
     config: StoreConfig,
     cluster: ClusterId,
 ) -> Result<u64, StoreError> {
+    let build_tables = |(index, section): (u64, Section)| {
+        let (mut batch, mut value) = (TableBatch::new(config, cluster, index), Vec::new());
+        let mut result = Ok(());
+        section.visit_records(|record| {
+            value.clear();
+            let key = encode_record(&record, &mut value);
+            if let Err(error) = batch.add_record(&key, &value) {
+                result = Err(error);
+            }
+        });
+        if section.last.is_none() {
+            let counters = encode_counters(dataset.get_next_number(shard), dataset.count_inodes(shard));
+            counters.iter().try_for_each(|(key, value)| batch.add_record(key, value))?;
+        }
+        result.map(|()| batch)
+    };
     let mut loader = BulkLoader::new(device, config, cluster, shard);
-    let mut value = Vec::new();
-    dataset.stream_records(shard).try_for_each(|record| {
-        value.clear();
-        let key = encode_record(&record, &mut value);
-        loader.add_record(&key, &value)
-    })?;
-    for (key, value) in encode_counters(dataset.get_next_number(shard), dataset.count_inodes(shard))
-    {
-        loader.add_record(&key, &value)?;
+    let mut sections = (0..).zip(dataset.list_sections(shard, SECTION_RECORD_COUNT)).peekable();
+    // A single section stays on this thread: a simulation must not run another seed while it waits.
+    let mut batches = Vec::from_iter(sections.next().map(build_tables));
+    while sections.peek().is_some() {
+        let next_sections = Vec::from_iter(sections.by_ref().take(SECTIONS_PER_ROUND));
+        let built_batches = std::mem::take(&mut batches);
+        rayon::in_place_scope(|scope| {
+            scope.spawn(|_| next_sections.into_par_iter().map(build_tables).collect_into_vec(&mut batches));
+            built_batches.into_iter().try_for_each(|batch| loader.write_batch(batch?))
+        })?;
     }
+    batches.into_iter().try_for_each(|batch| loader.write_batch(batch?))?;
     loader.finish()
 }

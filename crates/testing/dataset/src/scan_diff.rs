@@ -1,62 +1,88 @@
 //! The final scan as a merge of two sorted streams: the replica's records and the initial ones.
+//!
+//! Nearly all records are unchanged, so they are compared in their stored form, and only a record
+//! that differs is decoded.
 
-use std::iter::Peekable;
+use std::cmp::Ordering;
 
+use flushline_namespace::value::{MalformedRecord, decode_record, encode_record};
 use flushline_history::ScanEvent;
-use flushline_protocol::{Inode, Lsn, NamespaceRecord, ShardId};
+use flushline_protocol::{Lsn, NamespaceRecord, ShardId};
 
-use crate::Dataset;
+use crate::section::EncodedRecords;
+use crate::{Dataset, SECTION_RECORD_COUNT, Section};
 
-/// Compares the pages of one replica's final scan with the initial namespace.
+/// Compares the records of one replica with consecutive sections of the initial namespace.
 pub struct ScanDiff<'a> {
-    initial_records: Peekable<Box<dyn Iterator<Item = NamespaceRecord> + Send + 'a>>,
+    later_sections: Box<dyn Iterator<Item = Section<'a>> + Send + 'a>,
+    initial_records: EncodedRecords,
+    next_index: usize,
     record_count: u64,
 }
 
 impl<'a> ScanDiff<'a> {
     pub fn new(dataset: &'a Dataset, shard: ShardId) -> Self {
-        let records: Box<dyn Iterator<Item = _> + Send> = Box::new(dataset.stream_records(shard));
-        Self { initial_records: records.peekable(), record_count: 0 }
+        let mut sections = dataset.list_sections(shard, SECTION_RECORD_COUNT);
+        let first = Self::for_section(&sections.next().expect("a shard has a section"));
+        Self { later_sections: Box::new(sections), ..first }
     }
 
-    /// Emits the differences up to the last of `records`. A record that is repeated or out of order
-    /// is emitted as changed, and is counted.
+    pub fn for_section(section: &Section) -> Self {
+        Self { later_sections: Box::new(std::iter::empty()), initial_records: section.encode_records(), next_index: 0, record_count: 0 }
+    }
+
+    /// Emits the differences up to the last of `records`.
     pub fn compare_page(&mut self, records: Vec<NamespaceRecord>, mut emit: impl FnMut(ScanEvent)) {
-        self.record_count += records.len() as u64;
+        let mut value = Vec::new();
         for record in records {
-            if self.initial_records.next_if(|next| is_same_record(next, &record)).is_some() {
-                continue;
-            }
-            let key = record.to_key();
-            while let Some(missing) = self.initial_records.next_if(|next| next.to_key() < key) {
-                emit(ScanEvent::Missing(missing.to_key()));
-            }
-            let initial_record = self.initial_records.next_if(|next| next.to_key() == key);
-            if initial_record.as_ref() != Some(&record) {
+            value.clear();
+            let key = encode_record(&record, &mut value);
+            if !self.match_record(&key, &value, &mut emit) {
                 emit(ScanEvent::Changed(record));
             }
         }
     }
 
-    /// Emits the initial records after the last page as missing, then [`ScanEvent::Finished`].
-    pub fn finish(self, applied: Lsn, mut emit: impl FnMut(ScanEvent)) {
-        self.initial_records.for_each(|record| emit(ScanEvent::Missing(record.to_key())));
-        emit(ScanEvent::Finished { applied, record_count: self.record_count });
-    }
-}
-
-/// Equivalent to `==`, which passes the dangling pointers of two empty symlink targets to `memcmp`.
-/// With AVX-512, its masked loads from an unmapped page take longer than decoding the record.
-fn is_same_record(left: &NamespaceRecord, right: &NamespaceRecord) -> bool {
-    match (left, right) {
-        (NamespaceRecord::Inode(left), NamespaceRecord::Inode(right))
-            if left.symlink_target.is_empty() =>
-        {
-            let Inode { attributes, open_count, symlink_target, xattrs } = right;
-            symlink_target.is_empty()
-                && (attributes, open_count, xattrs)
-                    == (&left.attributes, &left.open_count, &left.xattrs)
+    /// Emits the differences up to a stored record, whose key is in a table of the namespace.
+    #[inline]
+    pub fn compare_stored_record(&mut self, key: &[u8], value: &[u8], mut emit: impl FnMut(ScanEvent)) -> Result<(), MalformedRecord> {
+        if !self.match_record(key, value, &mut emit) {
+            emit(ScanEvent::Changed(decode_record(key, value)?.ok_or(MalformedRecord)?));
         }
-        _ => left == right,
+        Ok(())
+    }
+
+    /// Emits the remaining initial records as missing, and returns the number of compared records.
+    pub fn emit_remainder(mut self, mut emit: impl FnMut(ScanEvent)) -> u64 {
+        let record_count = self.record_count;
+        self.match_record(&[u8::MAX], &[], &mut emit);
+        record_count
+    }
+
+    /// Emits the remaining initial records as missing, then [`ScanEvent::Finished`].
+    pub fn finish(self, applied: Lsn, mut emit: impl FnMut(ScanEvent)) {
+        let record_count = self.emit_remainder(&mut emit);
+        emit(ScanEvent::Finished { applied, record_count });
+    }
+
+    /// Emits the initial records below `key` as missing, and returns whether the next one equals the
+    /// record. A record that is repeated or out of order never does, and is counted.
+    #[inline]
+    fn match_record(&mut self, key: &[u8], value: &[u8], emit: &mut impl FnMut(ScanEvent)) -> bool {
+        self.record_count += 1;
+        loop {
+            let Some((initial_key, initial_value)) = self.initial_records.get_record(self.next_index) else {
+                let Some(section) = self.later_sections.next() else { return false };
+                (self.initial_records, self.next_index) = (section.encode_records(), 0);
+                continue;
+            };
+            let ordering = initial_key.cmp(key);
+            self.next_index += usize::from(ordering.is_le());
+            if ordering != Ordering::Less {
+                return ordering.is_eq() && initial_value == value;
+            }
+            let missing = decode_record(initial_key, initial_value).ok().flatten();
+            emit(ScanEvent::Missing(missing.expect("an initial record decodes").to_key()));
+        }
     }
 }

@@ -56,10 +56,16 @@ impl TestConfig {
 
     /// Replaces the extension's keys in `config`.
     pub fn store_in(&self, config: &mut DeploymentConfig) {
-        let Ok(Value::Object(keys)) = serde_json::to_value(self) else {
+        let Ok(Value::Object(mut keys)) = serde_json::to_value(self) else {
             unreachable!("a struct is serialized as an object")
         };
-        // TOML has no null.
-        config.extension = keys.into_iter().filter(|(_, value)| !value.is_null()).collect();
+        remove_nulls(&mut keys);
+        config.extension = keys.into_iter().collect();
     }
+}
+
+/// TOML has no null.
+fn remove_nulls(keys: &mut serde_json::Map<String, Value>) {
+    keys.retain(|_, value| !value.is_null());
+    keys.values_mut().filter_map(Value::as_object_mut).for_each(remove_nulls);
 }

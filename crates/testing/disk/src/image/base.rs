@@ -7,11 +7,20 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 
 use super::chunk::{CHUNK_BYTES, SECTOR_BYTES};
 use super::digest::hash_chunk;
+
+/// The chunks that one thread reads in sequence.
+const CHUNKS_PER_TASK: usize = 256;
+
+/// The sum of the hashes of a base's chunks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BaseChecksum(pub(super) u128);
 
 #[derive(Clone)]
 pub enum Base {
@@ -27,8 +36,8 @@ pub struct BaseFile {
 }
 
 impl Base {
-    /// Returns the base and its length.
-    pub fn open(path: &Path, record_progress: impl Fn()) -> io::Result<(Self, u64)> {
+    /// Returns the base and its length. Without a `checksum`, it reads the whole file.
+    pub fn open(path: &Path, checksum: Option<BaseChecksum>, record_progress: impl Fn() + Sync) -> io::Result<(Self, u64)> {
         let file = File::open(path)?;
         let length = file.metadata()?.len();
         if length % SECTOR_BYTES as u64 != 0 {
@@ -36,12 +45,7 @@ impl Base {
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         let mut base = BaseFile { file, path: path.canonicalize()?, length, hash_sum: 0 };
-        let mut buffer = vec![0; CHUNK_BYTES];
-        for index in base.list_allocated_chunks()? {
-            base.read_at(index * CHUNK_BYTES as u64, &mut buffer)?;
-            base.hash_sum = base.hash_sum.wrapping_add(hash_chunk(index, &buffer));
-            record_progress();
-        }
+        base.hash_sum = checksum.map_or_else(|| base.hash_chunks(record_progress), |sum| Ok(sum.0))?;
         Ok((Self::File(Arc::new(base)), length))
     }
 
@@ -74,6 +78,19 @@ impl Base {
 }
 
 impl BaseFile {
+    fn hash_chunks(&self, record_progress: impl Fn() + Sync) -> io::Result<u128> {
+        let indexes = Vec::from_iter(self.list_allocated_chunks()?);
+        let sums = indexes.par_chunks(CHUNKS_PER_TASK).map(|indexes| {
+            record_progress();
+            let mut buffer = vec![0; CHUNK_BYTES];
+            indexes.iter().try_fold(0u128, |sum, &index| {
+                self.read_at(index * CHUNK_BYTES as u64, &mut buffer)?;
+                Ok(sum.wrapping_add(hash_chunk(index, &buffer)))
+            })
+        });
+        sums.try_reduce(|| 0, |left, right| Ok(left.wrapping_add(right)))
+    }
+
     /// The part of the last chunk that lies past the end of the file reads as zeros.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let stored_length = (self.length - offset).min(buffer.len() as u64);

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::base::Base;
+pub use self::base::BaseChecksum;
 use self::chunk::{CHUNK_BYTES, Chunk, SECTOR_BYTES};
 pub use self::digest::ImageDigest;
 pub use self::spill::SpillFile;
@@ -51,9 +52,22 @@ impl Image {
         Self::open_base_with_progress(path, || ())
     }
 
-    /// Like [`Self::open_base`], and calls `record_progress` after each chunk.
-    pub fn open_base_with_progress(path: &Path, record_progress: impl Fn()) -> io::Result<Self> {
-        let (base, capacity_bytes) = Base::open(path, record_progress)
+    /// Like [`Self::open_base`], and calls `record_progress` while it reads.
+    pub fn open_base_with_progress(path: &Path, record_progress: impl Fn() + Sync) -> io::Result<Self> {
+        Self::open_file(path, None, record_progress)
+    }
+
+    /// Reads nothing. `checksum` is the [`Self::base_checksum`] of an earlier opening of the file.
+    pub fn open_base_with_checksum(path: &Path, checksum: BaseChecksum) -> io::Result<Self> {
+        Self::open_file(path, Some(checksum), || ())
+    }
+
+    pub fn base_checksum(&self) -> BaseChecksum {
+        BaseChecksum(self.base.hash_sum())
+    }
+
+    fn open_file(path: &Path, checksum: Option<BaseChecksum>, record_progress: impl Fn() + Sync) -> io::Result<Self> {
+        let (base, capacity_bytes) = Base::open(path, checksum, record_progress)
             .map_err(|error| flushline_device::add_path(path, error))?;
         Ok(Self { capacity_bytes, base, deltas: Arc::default() })
     }

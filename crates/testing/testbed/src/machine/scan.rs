@@ -1,17 +1,31 @@
 //! The final scan. It runs beside the servers, and only the differences leave the machine.
+//!
+//! Each replica checkpoints its applied state. All cores then read that checkpoint from the replica's
+//! disk, section by section. A section that cannot be read there, because it is damaged or has been
+//! compacted meanwhile, is requested from the server instead.
 
 use std::time::Duration;
 
 use anyhow::{Context, bail};
+use bytes::Bytes;
 use flushline_agent::{Machine, ManagedServer, run_in_parallel};
 use flushline_campaign::IDLE_TIMEOUT;
-use flushline_dataset::{Dataset, ScanDiff};
-use flushline_history::{Event, RunDirectory, ScanEvent, Source, StreamWriter};
-use flushline_protocol::{AdminReply, AdminRequest, MAX_SCAN_RECORDS};
+use flushline_dataset::{Dataset, SECTION_RECORD_COUNT, ScanDiff, Section};
+use flushline_disk::{BlockDevice, FileDevice, IoCommand, IoError};
+use flushline_history::{Event, ScanEvent, Source, StreamWriter};
+use flushline_protocol::{AdminReply, AdminRequest, Lsn, MAX_SCAN_RECORDS};
+use flushline_store::CheckpointReader;
 use flushline_transport::{BlockingConnection, read_clock};
+use parking_lot::Mutex;
+use rayon::prelude::*;
 
 use super::TestExtension;
 
+type DiskReader = Box<dyn Fn(IoCommand) -> Result<Bytes, IoError> + Sync>;
+
+/// A replica whose disk is full may be unable to checkpoint.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
+const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -19,77 +33,106 @@ impl TestExtension {
     pub fn scan_replicas(&self, machine: &Machine) -> anyhow::Result<()> {
         let dataset = self.build_dataset(machine);
         run_in_parallel(machine.list_servers(), |server| {
-            scan_replica(&server, &dataset, &self.directory)
+            self.scan_replica(&server, &dataset)
                 .with_context(|| format!("cannot scan {}", server.replica))
         })?;
         Ok(())
     }
-}
 
-fn scan_replica(
-    server: &ManagedServer,
-    dataset: &Dataset,
-    directory: &RunDirectory,
-) -> anyhow::Result<()> {
-    anyhow::ensure!(server.is_running(), "its process is not running");
-    let mut stream = StreamWriter::open(directory, Source::Scan(server.replica))?;
-    let mut write_result = Ok(());
-    let mut record_event = |event| {
-        if write_result.is_ok() {
-            write_result = stream.append(read_clock(), &Event::Scan(event));
-        }
-    };
-    let mut diff = ScanDiff::new(dataset, server.replica.shard);
-    let mut connection = server.create_connection()?;
-    let mut request = AdminRequest::DigestInternalRecords;
-    connection.send_request(&request);
-    match receive_accepted_reply(&mut connection, &request)? {
-        AdminReply::Digest { applied, digest, counts } => {
-            record_event(ScanEvent::InternalDigest { applied, digest });
-            record_event(ScanEvent::InternalCounts(counts))
-        }
-        reply => bail!("expected a digest, received {reply:?}"),
-    }
-    request = AdminRequest::Scan { after: None, limit: MAX_SCAN_RECORDS };
-    connection.send_request(&request);
-    // The last page's LSN would hide that the replica applied a change after an earlier page.
-    let mut first_applied = None;
-    let applied = loop {
-        let (applied, records, is_last) = match receive_accepted_reply(&mut connection, &request)? {
-            AdminReply::Records { applied, records, is_last } => (applied, records, is_last),
-            reply => bail!("expected records, received {reply:?}"),
+    fn scan_replica(&self, server: &ManagedServer, dataset: &Dataset) -> anyhow::Result<()> {
+        anyhow::ensure!(server.is_running(), "its process is not running");
+        let stream = Mutex::new(StreamWriter::open(&self.directory, Source::Scan(server.replica))?);
+        let record_events = |events: Vec<ScanEvent>| {
+            let mut stream = stream.lock();
+            events.into_iter().try_for_each(|event| stream.append(read_clock(), &Event::Scan(event)))
         };
-        let applied = *first_applied.get_or_insert(applied);
-        if !is_last {
-            // The server reads the next page while this one is compared.
-            let after = Some(records.last().context("a page before the last is empty")?.to_key());
-            request = AdminRequest::Scan { after, limit: MAX_SCAN_RECORDS };
-            connection.send_request(&request);
+        let mut connection = server.create_connection()?;
+        // The LSN of a later reply would hide that the replica applied a change during the scan.
+        let reply = call_until_accepted(&mut connection, &AdminRequest::DigestInternalRecords)?;
+        let AdminReply::Digest { applied, digest, counts } = reply else {
+            bail!("expected a digest, received {reply:?}")
+        };
+        record_events(vec![ScanEvent::InternalDigest { applied, digest }, ScanEvent::InternalCounts(counts)])?;
+        call_until_accepted(&mut connection, &AdminRequest::Checkpoint)?;
+        let checkpoint = self.open_checkpoint(server, applied)?;
+
+        let connection = Mutex::new(connection);
+        let sections = dataset.list_sections(server.replica.shard, SECTION_RECORD_COUNT);
+        let record_counts = sections.par_bridge().map(|section| {
+            let stored = checkpoint.as_ref().and_then(|checkpoint| compare_stored_section(checkpoint, &section));
+            let (events, record_count) = match stored {
+                Some(difference) => difference,
+                None => compare_served_section(&mut connection.lock(), &section)?,
+            };
+            record_events(events)?;
+            server.context.record_progress();
+            Ok(record_count)
+        });
+        let record_count = record_counts.sum::<anyhow::Result<u64>>()?;
+        record_events(vec![ScanEvent::Finished { applied, record_count }])?;
+        Ok(stream.into_inner().finish()?)
+    }
+
+    /// Waits for a durable checkpoint that includes `applied`. Returns `None` after a timeout.
+    fn open_checkpoint(&self, server: &ManagedServer, applied: Lsn) -> anyhow::Result<Option<CheckpointReader<DiskReader>>> {
+        let deadline = read_clock() + CHECKPOINT_TIMEOUT;
+        while read_clock() < deadline {
+            let disk_reader: DiskReader = if let Ok(drive) = self.get_drive(server.replica) {
+                let image = drive.clone_model()?.durable_image().clone();
+                Box::new(move |command| image.clone().execute_command(command))
+            } else {
+                let file = FileDevice::open_read_only(&server.disk_path())?;
+                Box::new(move |command| file.execute_shared(command))
+            };
+            match CheckpointReader::open(disk_reader, server.context.config.store.sector_bytes) {
+                Ok(checkpoint) if checkpoint.position().lsn >= applied => return Ok(Some(checkpoint)),
+                _ => std::thread::sleep(CHECKPOINT_POLL_INTERVAL),
+            }
         }
-        diff.compare_page(records, &mut record_event);
-        server.context.record_progress();
-        if is_last {
-            break applied;
-        }
-    };
-    diff.finish(applied, &mut record_event);
-    Ok(write_result.and_then(|()| stream.finish())?)
+        tracing::warn!(replica = %server.replica, %applied, "no checkpoint is readable, so the server is scanned");
+        Ok(None)
+    }
 }
 
-/// Receives the reply to `request`, which has been sent, and repeats the request while it is refused.
-///
-/// A scan may be the first to read a corrupted block. The replica then refuses it until it has
-/// installed a snapshot. The shard is idle, so the scan resumes on the same records.
-fn receive_accepted_reply(
-    connection: &mut BlockingConnection,
-    request: &AdminRequest,
-) -> anyhow::Result<AdminReply> {
+/// Returns the differences and the number of records, or `None` if a record is unreadable.
+fn compare_stored_section(checkpoint: &CheckpointReader<DiskReader>, section: &Section) -> Option<(Vec<ScanEvent>, u64)> {
+    let (mut diff, mut events, mut is_decoded) = (ScanDiff::for_section(section), Vec::new(), true);
+    let keys = section.get_key_range();
+    let result = checkpoint.scan_range(&keys.start..&keys.end, |key, value| {
+        is_decoded &= diff.compare_stored_record(key, value, |event| events.push(event)).is_ok();
+    });
+    result.inspect_err(|error| tracing::info!(%error, "a section is scanned on its server")).ok()?;
+    let record_count = diff.emit_remainder(|event| events.push(event));
+    is_decoded.then_some((events, record_count))
+}
+
+fn compare_served_section(connection: &mut BlockingConnection, section: &Section) -> anyhow::Result<(Vec<ScanEvent>, u64)> {
+    let (mut diff, mut events) = (ScanDiff::for_section(section), Vec::new());
+    let (mut after, mut is_finished) = (section.after.clone(), false);
+    while !is_finished {
+        let reply = call_until_accepted(connection, &AdminRequest::Scan { after, limit: MAX_SCAN_RECORDS })?;
+        let AdminReply::Records { mut records, is_last, .. } = reply else {
+            bail!("expected records, received {reply:?}")
+        };
+        anyhow::ensure!(is_last || !records.is_empty(), "a page before the last is empty");
+        after = records.last().map(|record| record.to_key());
+        is_finished = is_last || section.last.is_some() && after >= section.last;
+        records.retain(|record| section.last.as_ref().is_none_or(|last| record.to_key() <= *last));
+        diff.compare_page(records, |event| events.push(event));
+    }
+    let record_count = diff.emit_remainder(|event| events.push(event));
+    Ok((events, record_count))
+}
+
+/// A scan may be the first to read a damaged block. The replica then refuses it until it has
+/// repaired that block. The shard is idle, so the scan resumes on the same records.
+fn call_until_accepted(connection: &mut BlockingConnection, request: &AdminRequest) -> anyhow::Result<AdminReply> {
     let deadline = read_clock() + IDLE_TIMEOUT;
     loop {
+        connection.send_request(request);
         match connection.receive_reply(PAGE_TIMEOUT)? {
             AdminReply::Refused(_) if read_clock() < deadline => std::thread::sleep(RETRY_INTERVAL),
             reply => return Ok(reply),
         }
-        connection.send_request(request);
     }
 }

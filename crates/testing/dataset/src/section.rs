@@ -1,0 +1,140 @@
+//! Divides the records of a shard into sections, which threads load or verify independently.
+
+use std::iter::from_fn;
+use std::ops::Range;
+
+use flushline_history::InitialNamespace;
+use flushline_namespace::key::{Key, Table};
+use flushline_namespace::value::encode_record;
+use flushline_protocol::{InodeId, NamespaceRecord, RecordKey, ShardId};
+
+use crate::Dataset;
+use crate::attributes::FileRun;
+
+/// About 8 MB on disk: four tables, so that few of them are partly filled.
+pub const SECTION_RECORD_COUNT: u64 = 1 << 18;
+
+/// A numbered series of records with consecutive keys.
+#[derive(Clone, Copy)]
+enum Series {
+    Entries(InodeId),
+    DirectoryInodes,
+    FileInodes(FileRun),
+    Parents,
+}
+
+/// A key range of one shard, with its initial records.
+pub struct Section<'a> {
+    dataset: &'a Dataset,
+    shard: ShardId,
+    spans: Vec<(Series, Range<u64>)>,
+    /// The last key of the previous section.
+    pub after: Option<RecordKey>,
+    /// `None` in the last section, which extends to the end of the namespace.
+    pub last: Option<RecordKey>,
+}
+
+/// Stored keys and values, in order.
+#[derive(Default)]
+pub(crate) struct EncodedRecords {
+    data: Vec<u8>,
+    /// For each record, the offsets in `data` of its key, of its value and of its end.
+    offsets: Vec<[u32; 3]>,
+}
+
+impl EncodedRecords {
+    #[inline]
+    pub fn get_record(&self, index: usize) -> Option<(&[u8], &[u8])> {
+        let [key, value, end] = self.offsets.get(index)?.map(|offset| offset as usize);
+        Some((&self.data[key..value], &self.data[value..end]))
+    }
+}
+
+impl Dataset {
+    /// Streams the records of `shard` in [`RecordKey`] order.
+    pub fn stream_records(&self, shard: ShardId) -> impl Iterator<Item = NamespaceRecord> + Send {
+        self.list_sections(shard, 1024).flat_map(|section| {
+            let mut records = Vec::new();
+            section.visit_records(|record| records.push(record));
+            records
+        })
+    }
+
+    /// Lists at least one section. Together they cover every namespace key of `shard`, in order.
+    pub fn list_sections(&self, shard: ShardId, max_record_count: u64) -> impl Iterator<Item = Section<'_>> + Send {
+        let directories = 0..self.count_directories(shard);
+        let entries = directories.clone().map(move |index| {
+            let id = self.get_directory_id(shard, index);
+            (Series::Entries(id), 0..self.count_entries(id))
+        });
+        let files = (0..self.leaves_per_shard()).map(move |leaf_index| {
+            let files = self.get_file_run(shard, leaf_index);
+            (Series::FileInodes(files), 0..files.count)
+        });
+        let spans = entries.chain([(Series::DirectoryInodes, directories.clone())]).chain(files).chain([(Series::Parents, directories)]);
+        let mut spans = spans.filter(|(_, indexes)| !indexes.is_empty()).peekable();
+        let mut next_after = Some(None);
+        from_fn(move || {
+            let mut section = Section { dataset: self, shard, spans: Vec::new(), after: next_after.take()?, last: None };
+            let mut free_count = max_record_count;
+            while free_count > 0
+                && let Some((series, indexes)) = spans.peek_mut()
+            {
+                let count = free_count.min(indexes.end - indexes.start);
+                section.spans.push((*series, indexes.start..indexes.start + count));
+                (indexes.start, free_count) = (indexes.start + count, free_count - count);
+                spans.next_if(|(_, indexes)| indexes.is_empty());
+            }
+            if let Some((series, indexes)) = spans.peek().and(section.spans.last()) {
+                section.visit_span(*series, indexes.end - 1..indexes.end, |record| next_after = Some(Some(record.to_key())));
+                section.last = next_after.clone().flatten();
+            }
+            Some(section)
+        })
+    }
+}
+
+impl Section<'_> {
+    pub fn get_key_range(&self) -> Range<Key> {
+        let get_bound = |key: &Option<RecordKey>, table| {
+            key.as_ref().map_or(Key::new(table), |key| Key::for_record(key).into_successor())
+        };
+        get_bound(&self.after, Table::Entry)..get_bound(&self.last, Table::NextNumber)
+    }
+
+    pub(crate) fn encode_records(&self) -> EncodedRecords {
+        let record_count = self.spans.iter().map(|(_, indexes)| (indexes.end - indexes.start) as usize).sum();
+        let (mut data, mut value) = (Vec::with_capacity(96 * record_count), Vec::new());
+        let mut offsets = Vec::with_capacity(record_count);
+        self.visit_records(|record| {
+            value.clear();
+            let (key, start) = (encode_record(&record, &mut value), data.len());
+            data.extend_from_slice(&key);
+            data.extend_from_slice(&value);
+            offsets.push([start, start + key.len(), data.len()].map(|offset| offset as u32));
+        });
+        assert!(u32::try_from(data.len()).is_ok(), "a section has {} bytes", data.len());
+        EncodedRecords { data, offsets }
+    }
+
+    pub(crate) fn visit_records(&self, mut visit: impl FnMut(NamespaceRecord)) {
+        for (series, indexes) in &self.spans {
+            self.visit_span(*series, indexes.clone(), &mut visit);
+        }
+    }
+
+    fn visit_span(&self, series: Series, indexes: Range<u64>, visit: impl FnMut(NamespaceRecord)) {
+        const IS_DIRECTORY: &str = "the tree contains its own numbers";
+        let dataset = self.dataset;
+        let directories = indexes.clone().map(|index| dataset.get_directory_id(self.shard, index));
+        match series {
+            Series::Entries(parent) => {
+                let listing = dataset.get_listing(parent).expect(IS_DIRECTORY);
+                indexes.map(|index| NamespaceRecord::Entry { parent, entry: listing.get_entry(index) }).for_each(visit);
+            }
+            Series::DirectoryInodes => directories.map(|id| NamespaceRecord::Inode(dataset.get_inode(id).expect(IS_DIRECTORY))).for_each(visit),
+            Series::FileInodes(files) => indexes.map(|index| NamespaceRecord::Inode(files.get_attributes(index).into())).for_each(visit),
+            Series::Parents => directories.map(|directory| NamespaceRecord::Parent { directory, parent: dataset.get_parent(directory).expect(IS_DIRECTORY) }).for_each(visit),
+        }
+    }
+}
