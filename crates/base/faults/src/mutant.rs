@@ -69,6 +69,8 @@ pub enum Mutant {
     OldDiskVotes,
     /// A crash state holds a version that a durable write had replaced.
     ReorderedOverwrite,
+    /// A drive records a crash state, but keeps all of its cache.
+    CacheSurvivesPowerLoss,
     /// A delayed copy of a request executes after its reply record was released.
     LateCopyExecutes,
     /// A leader, even a deposed one, rejects a vote as retired from a report that it has not saved.
@@ -166,7 +168,7 @@ impl Mutant {
                 Promise::Barrier
             }
             Self::WaiterLeaksLock | Self::NoDetour => Promise::Liveness,
-            Self::ReorderedOverwrite => Promise::Reachability,
+            Self::ReorderedOverwrite | Self::CacheSurvivesPowerLoss => Promise::Reachability,
         }
     }
 }

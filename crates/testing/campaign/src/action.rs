@@ -54,6 +54,8 @@ pub enum Action {
     ResumeFlush(ReplicaId),
     /// The next flush fails.
     FailFlush(ReplicaId),
+    /// The next flush fails, and no later one covers its writes.
+    FailFlushDroppingWrites(ReplicaId),
     /// While `is_full`, writes fail with `NoSpace`.
     SetDiskFull {
         replica: ReplicaId,
@@ -143,6 +145,7 @@ impl Action {
             Self::StallFlush(_) => DriveFault::StallFlushes,
             Self::ResumeFlush(_) => DriveFault::ResumeFlushes,
             Self::FailFlush(_) => DriveFault::FailNextFlush,
+Self::FailFlushDroppingWrites(_) => DriveFault::FailNextFlushDroppingWrites,
             Self::SetDiskFull { is_full, .. } => DriveFault::SetFull(is_full),
             Self::CorruptBlock { seed, .. } => DriveFault::CorruptSector { seed },
             Self::FlipBit { seed, .. } => {
@@ -235,7 +238,7 @@ impl Action {
             Self::ArmCrashPoints { .. } => ActionKind::ArmCrashPoints,
             Self::StallFlush { .. } => ActionKind::StallFlush,
             Self::ResumeFlush { .. } => ActionKind::ResumeFlush,
-            Self::FailFlush { .. } => ActionKind::FailFlush,
+            Self::FailFlush(_) | Self::FailFlushDroppingWrites(_) => ActionKind::FailFlush,
             Self::SetDiskFull { .. } => ActionKind::SetDiskFull,
             Self::CorruptBlock { .. } => ActionKind::CorruptBlock,
             Self::FlipBit { .. } => ActionKind::FlipBit,
@@ -264,7 +267,7 @@ impl Action {
             | Self::ArmCrashPoints { replica, .. }
             | Self::StallFlush(replica)
             | Self::ResumeFlush(replica)
-            | Self::FailFlush(replica)
+            | Self::FailFlush(replica) | Self::FailFlushDroppingWrites(replica)
             | Self::SetDiskFull { replica, .. }
             | Self::CorruptBlock { replica, .. }
             | Self::FlipBit { replica, .. }

@@ -118,6 +118,12 @@ impl DiskModel {
         }
     }
 
+    /// Fails flush `id` as Linux does, by marking its pages clean: the writes that it would have
+    /// covered stay readable, and no later flush makes them durable.
+    pub fn fail_flush_dropping_writes(&mut self, id: CommandId) {
+        self.tracker.fail_flush_dropping_writes(id);
+    }
+
     /// Returns the set of states that a power loss could leave now.
     pub fn build_window(&self) -> Window {
         Window::new(self.tracker.list_pending_writes().collect())

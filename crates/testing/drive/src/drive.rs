@@ -10,14 +10,16 @@ use flushline_disk::{
     AtomicUnit, CommandId, Crash, DiskModel, Image, IoCommand, IoCompletion, IoError, IoId,
     IoRequest, SpillFile, Strategy,
 };
+use flushline_faults::Mutant;
 use flushline_history::DiskEvent;
 use flushline_protocol::Timestamp;
 use flushline_random::Random;
+use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::Latency;
 use crate::damage::{ReadTracker, SectorDamage};
-use crate::report::{describe_crash, describe_submission};
+use crate::report::{describe_crash, describe_read, describe_submission};
 use crate::ring::Delegation;
 
 /// Further commands fail with [`IoError::InvalidCommand`].
@@ -53,6 +55,8 @@ pub enum DriveFault {
     /// Ends withholding, or cancels its trigger.
     ReleaseCompletions,
     FailNextFlush,
+    /// See [`DiskModel::fail_flush_dropping_writes`].
+    FailNextFlushDroppingWrites,
     /// While true, writes fail with [`IoError::NoSpace`].
     SetFull(bool),
     /// No read completes. Other commands do.
@@ -91,12 +95,13 @@ struct ActiveFaults {
     /// Pending writes cannot decrease while nothing completes, so once met, this stays met.
     withholding_threshold: Option<u64>,
     fails_next_flush: bool,
+    drops_writes_of_next_flush: bool,
     is_full: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum CommandKind {
-    Read { is_readable: bool },
+    Read { sector: u64, is_readable: bool },
     Write,
     Flush,
 }
@@ -114,6 +119,8 @@ pub struct Drive {
     model: DiskModel,
     power_on_image: Image,
     saved_image: Image,
+    /// The dirty sectors of the last power loss. The checker verifies every read of them.
+    crashed_sectors: RangeSet<u64>,
     is_powered: bool,
     faults: ActiveFaults,
     read_tracker: ReadTracker,
@@ -131,6 +138,7 @@ impl Drive {
             random: Random::new(config.seed),
             power_on_image: image.clone(),
             saved_image: image.clone(),
+            crashed_sectors: RangeSet::new(),
             model: DiskModel::new(image, config.atomic_unit),
             is_powered: true,
             faults: ActiveFaults::default(),
@@ -169,7 +177,7 @@ impl Drive {
             let command = self.transfers.remove(&key).or_else(|| self.flushes.remove(&key));
             let (io_id, kind) = command.expect("the next command is in a schedule");
             let error = match kind {
-                CommandKind::Read { is_readable: false } => {
+                CommandKind::Read { is_readable: false, .. } => {
                     Some(IoError::Failed("injected read error".into()))
                 }
                 CommandKind::Write if self.faults.is_full => Some(IoError::NoSpace),
@@ -178,7 +186,13 @@ impl Drive {
                 }
                 _ => None,
             };
-            let result = self.end_command(id, kind, error);
+            let result = if kind == CommandKind::Flush && std::mem::take(&mut self.faults.drops_writes_of_next_flush) {
+                self.events.push_back(DiskEvent::FlushFailedDroppingWrites { id: id.0 });
+                self.model.fail_flush_dropping_writes(id);
+                Err(IoError::Failed("injected write-back failure".into()))
+            } else {
+                self.end_command(id, kind, error)
+            };
             self.completions.push_back(IoCompletion { id: io_id, result });
         }
     }
@@ -204,6 +218,7 @@ impl Drive {
             }
             DriveFault::ReleaseCompletions => self.faults.withholding_threshold = None,
             DriveFault::FailNextFlush => self.faults.fails_next_flush = true,
+            DriveFault::FailNextFlushDroppingWrites => self.faults.drops_writes_of_next_flush = true,
             DriveFault::SetFull(is_full) => self.faults.is_full = is_full,
             DriveFault::CorruptSector { seed } => {
                 self.damage_sector(SectorDamage::Inverted, None, seed)?
@@ -242,6 +257,10 @@ impl Drive {
     ) -> io::Result<Crash> {
         let written_sectors = self.model.list_written_sectors();
         let crash = self.model.power_off(crash_id, seed, strategy)?;
+        if Mutant::CacheSurvivesPowerLoss.is_active() {
+            self.model.replace_image(crash.build_image(&crash.window.sample_state(Strategy::KeepAll, 0)));
+        }
+        self.crashed_sectors = crash.window.writes().iter().map(|write| write.sectors.clone()).collect();
         self.is_powered = false;
         self.faults = ActiveFaults::default();
         self.transfers.clear();
@@ -323,7 +342,7 @@ impl Drive {
         let (kind, waits_for_medium) = match request.command {
             IoCommand::Read { offset, length } => {
                 let is_readable = self.read_tracker.record_read(to_sectors(offset, length.into()));
-                (CommandKind::Read { is_readable }, false)
+                (CommandKind::Read { sector: offset / unit_bytes, is_readable }, false)
             }
             IoCommand::Write { offset, ref data, fua } => {
                 self.read_tracker.record_write(to_sectors(offset, data.len() as u64));
@@ -361,9 +380,15 @@ impl Drive {
         if !matches!(kind, CommandKind::Read { .. }) {
             self.events.push_back(DiskEvent::Completed { id: id.0, is_success: error.is_none() });
         }
-        let Some(error) = error else { return self.model.complete(id) };
-        self.model.fail(id);
-        Err(error)
+        if let Some(error) = error {
+            self.model.fail(id);
+            return Err(error);
+        }
+        let data = self.model.complete(id)?;
+        if let CommandKind::Read { sector, .. } = kind {
+            self.events.extend(describe_read(self.config.atomic_unit, sector, &data, &self.crashed_sectors));
+        }
+        Ok(data)
     }
 
     fn replace_image(&mut self, image: Image) {

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use flushline_disk::{AtomicUnit, CommandId, Crash, Image, IoCommand};
 use flushline_history::{DiskEvent, LogMark, SectorState};
+use rangemap::RangeSet;
 
 const MAX_SECTORS_PER_READ: usize = 256;
 
@@ -50,6 +51,17 @@ pub fn describe_crash(
         sectors.push(SectorState { sector, write_id: id.0, checksum, initial_checksum });
     }
     Ok(DiskEvent::PowerLost { crash_id: crash.summary.id, sectors })
+}
+
+/// Describes the parts of a read that lie in `sectors`.
+pub fn describe_read<'a>(unit: AtomicUnit, first_sector: u64, data: &'a [u8], sectors: &'a RangeSet<u64>) -> impl Iterator<Item = DiskEvent> + 'a {
+    let end_sector = first_sector + data.len() as u64 / unit.bytes();
+    sectors.overlapping(first_sector..end_sector).map(move |range| {
+        let [start, end] = [range.start, range.end].map(|bound| bound.clamp(first_sector, end_sector));
+        let to_offset = |sector| ((sector - first_sector) * unit.bytes()) as usize;
+        let checksums = compute_checksums(unit, &data[to_offset(start)..to_offset(end)]).collect();
+        DiskEvent::ReadCompleted { sector: start, checksums }
+    })
 }
 
 fn read_checksums(image: &Image, unit: AtomicUnit, sectors: Range<u64>) -> io::Result<Vec<u32>> {

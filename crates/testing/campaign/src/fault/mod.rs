@@ -55,7 +55,12 @@ pub enum Fault {
     /// Fail the next flush
     #[command(visible_alias = "fail-flush")]
     #[serde(alias = "fail-flush")]
-    FlushFailure {},
+    FlushFailure {
+        /// As on Linux, the writes of the failed flush stay readable, and no later flush covers them
+        #[arg(long)]
+        #[serde(default)]
+        drops_writes: bool,
+    },
     /// Fail every write for lack of space
     #[command(visible_alias = "fill-disk")]
     #[serde(alias = "fill-disk")]
@@ -223,7 +228,8 @@ impl Fault {
                 })
             }
             Self::FlushStall {} => scope.map_targets(Action::StallFlush),
-            Self::FlushFailure {} => scope.map_targets(Action::FailFlush),
+            Self::FlushFailure { drops_writes: false } => scope.map_targets(Action::FailFlush),
+Self::FlushFailure { drops_writes: true } => scope.map_targets(Action::FailFlushDroppingWrites),
             Self::DiskFull {} => {
                 scope.map_targets(|replica| Action::SetDiskFull { replica, is_full: true })
             }
