@@ -25,11 +25,16 @@ const MAX_VARIANT_INDEX: u8 = 64;
 pub fn assert_golden_encodings<T: Serialize + DeserializeOwned + Debug>(golden: &str) {
     let mut pinned_names = BTreeSet::new();
     for line in golden.lines() {
-        let [digits, expected_hash, ..] = line.split(' ').collect::<Vec<_>>()[..] else { panic!("line {line:?} lacks its bytes or its hash") };
+        let [digits, expected_hash, ..] = line.split(' ').collect::<Vec<_>>()[..] else {
+            panic!("line {line:?} lacks its bytes or its hash")
+        };
         let bytes = hex::decode(digits).expect("a line starts with hexadecimal digits");
         let value = codec::decode::<T>(&bytes).unwrap_or_else(|error| panic!("{line}: {error}"));
         let text = format!("{value:?}");
-        assert!(hash_text(&text) == expected_hash && codec::encode(&value) == bytes, "{line} now means {text}");
+        assert!(
+            hash_text(&text) == expected_hash && codec::encode(&value) == bytes,
+            "{line} now means {text}"
+        );
         add_names(&mut pinned_names, &text);
     }
     let mut missing_lines = String::new();

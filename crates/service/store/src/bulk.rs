@@ -24,7 +24,11 @@ impl TableBatch {
     pub fn new(config: StoreConfig, cluster: ClusterId, index: u64) -> Self {
         let superblock = Superblock::new(&config, derive_seed(cluster.0, index), 0);
         let mut allocator = superblock.build_allocator(&Manifest::default(), &config);
-        Self { builder: TableBuilder::new(config, &mut allocator, true), allocator, tables: Vec::new() }
+        Self {
+            builder: TableBuilder::new(config, &mut allocator, true),
+            allocator,
+            tables: Vec::new(),
+        }
     }
 
     /// Panics unless `key` is greater than the previous key.
@@ -84,7 +88,9 @@ impl<'a> BulkLoader<'a> {
     /// Panics unless `key` is greater than the previous key. The records are written by `finish`.
     pub fn add_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
         let cluster = ClusterId(self.superblock.ring.nonce);
-        self.last_batch.get_or_insert_with(|| TableBatch::new(self.config, cluster, u64::MAX)).add_record(key, value)
+        self.last_batch
+            .get_or_insert_with(|| TableBatch::new(self.config, cluster, u64::MAX))
+            .add_record(key, value)
     }
 
     /// Flushes the device and returns the bytes written.

@@ -39,10 +39,23 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
     }
 
     /// Visits the records in `keys` in order. Their blocks stay in memory until it returns.
-    pub fn scan_range(&self, keys: Range<&[u8]>, mut visit: impl FnMut(&[u8], &[u8])) -> Result<(), StoreError> {
+    pub fn scan_range(
+        &self,
+        keys: Range<&[u8]>,
+        mut visit: impl FnMut(&[u8], &[u8]),
+    ) -> Result<(), StoreError> {
         let Manifest { runs, dropped_blocks: skipped_blocks, .. } = &self.manifest;
-        let merge = Merge { memtables: Vec::new(), runs, skipped_blocks, read_ahead_count: SEQUENTIAL_READ_AHEAD_COUNT };
-        let mut volume = Volume { io: IoQueue::new(self.sector_bytes), cache: Default::default(), allocator: Default::default() };
+        let merge = Merge {
+            memtables: Vec::new(),
+            runs,
+            skipped_blocks,
+            read_ahead_count: SEQUENTIAL_READ_AHEAD_COUNT,
+        };
+        let mut volume = Volume {
+            io: IoQueue::new(self.sector_bytes),
+            cache: Default::default(),
+            allocator: Default::default(),
+        };
         let mut visit_record = |key: &[u8], value: Option<&[u8]>| {
             if key >= keys.end {
                 return ControlFlow::Break(());
@@ -56,8 +69,13 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
                 let StoreOutput::Io(request) = output else { continue };
                 let data = (self.execute_read)(request.command)?;
                 let reports = volume.cache.handle_completion(&mut volume.io, request.id, &data);
-                if let Some(report) = reports.iter().find(|report| !skipped_blocks.contains(&report.id())) {
-                    return Err(StoreError::Corrupt { structure: "table", offset: report.extent.offset });
+                if let Some(report) =
+                    reports.iter().find(|report| !skipped_blocks.contains(&report.id()))
+                {
+                    return Err(StoreError::Corrupt {
+                        structure: "table",
+                        offset: report.extent.offset,
+                    });
                 }
             }
             volume.io.take_error().map_or(Ok(()), Err)?;

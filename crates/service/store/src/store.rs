@@ -326,7 +326,9 @@ impl Store {
     /// Starts a checkpoint of all applied entries.
     pub fn request_checkpoint(&mut self) {
         let newest = self.tree.immutable_memtables.front();
-        if self.applied_position() != newest.map_or(self.tree.checkpoint, |memtable| memtable.position) {
+        if self.applied_position()
+            != newest.map_or(self.tree.checkpoint, |memtable| memtable.position)
+        {
             self.rotate_memtable();
         }
     }

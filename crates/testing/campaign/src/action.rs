@@ -145,7 +145,7 @@ impl Action {
             Self::StallFlush(_) => DriveFault::StallFlushes,
             Self::ResumeFlush(_) => DriveFault::ResumeFlushes,
             Self::FailFlush(_) => DriveFault::FailNextFlush,
-Self::FailFlushDroppingWrites(_) => DriveFault::FailNextFlushDroppingWrites,
+            Self::FailFlushDroppingWrites(_) => DriveFault::FailNextFlushDroppingWrites,
             Self::SetDiskFull { is_full, .. } => DriveFault::SetFull(is_full),
             Self::CorruptBlock { seed, .. } => DriveFault::CorruptSector { seed },
             Self::FlipBit { seed, .. } => {
@@ -267,7 +267,8 @@ Self::FailFlushDroppingWrites(_) => DriveFault::FailNextFlushDroppingWrites,
             | Self::ArmCrashPoints { replica, .. }
             | Self::StallFlush(replica)
             | Self::ResumeFlush(replica)
-            | Self::FailFlush(replica) | Self::FailFlushDroppingWrites(replica)
+            | Self::FailFlush(replica)
+            | Self::FailFlushDroppingWrites(replica)
             | Self::SetDiskFull { replica, .. }
             | Self::CorruptBlock { replica, .. }
             | Self::FlipBit { replica, .. }

@@ -218,7 +218,10 @@ impl InitialNamespace for Dataset {
     ) -> Vec<DirectoryEntry> {
         let Some(listing) = self.get_listing(directory) else { return Vec::new() };
         let first_index = after.map_or(0, |name| listing.names.count_through(name));
-        (first_index..listing.names.count).take(limit).map(|index| listing.get_entry(index)).collect()
+        (first_index..listing.names.count)
+            .take(limit)
+            .map(|index| listing.get_entry(index))
+            .collect()
     }
 
     fn count_inodes(&self, shard: ShardId) -> u64 {

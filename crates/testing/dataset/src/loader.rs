@@ -32,7 +32,8 @@ pub fn load_shard(
             }
         });
         if section.last.is_none() {
-            let counters = encode_counters(dataset.get_next_number(shard), dataset.count_inodes(shard));
+            let counters =
+                encode_counters(dataset.get_next_number(shard), dataset.count_inodes(shard));
             counters.iter().try_for_each(|(key, value)| batch.add_record(key, value))?;
         }
         result.map(|()| batch)
@@ -45,7 +46,9 @@ pub fn load_shard(
         let next_sections = Vec::from_iter(sections.by_ref().take(SECTIONS_PER_ROUND));
         let built_batches = std::mem::take(&mut batches);
         rayon::in_place_scope(|scope| {
-            scope.spawn(|_| next_sections.into_par_iter().map(build_tables).collect_into_vec(&mut batches));
+            scope.spawn(|_| {
+                next_sections.into_par_iter().map(build_tables).collect_into_vec(&mut batches)
+            });
             built_batches.into_iter().try_for_each(|batch| loader.write_batch(batch?))
         })?;
     }

@@ -5,8 +5,8 @@
 
 use std::cmp::Ordering;
 
-use flushline_namespace::value::{MalformedRecord, decode_record, encode_record};
 use flushline_history::ScanEvent;
+use flushline_namespace::value::{MalformedRecord, decode_record, encode_record};
 use flushline_protocol::{Lsn, NamespaceRecord, ShardId};
 
 use crate::section::EncodedRecords;
@@ -28,7 +28,12 @@ impl<'a> ScanDiff<'a> {
     }
 
     pub fn for_section(section: &Section) -> Self {
-        Self { later_sections: Box::new(std::iter::empty()), initial_records: section.encode_records(), next_index: 0, record_count: 0 }
+        Self {
+            later_sections: Box::new(std::iter::empty()),
+            initial_records: section.encode_records(),
+            next_index: 0,
+            record_count: 0,
+        }
     }
 
     /// Emits the differences up to the last of `records`.
@@ -45,7 +50,12 @@ impl<'a> ScanDiff<'a> {
 
     /// Emits the differences up to a stored record, whose key is in a table of the namespace.
     #[inline]
-    pub fn compare_stored_record(&mut self, key: &[u8], value: &[u8], mut emit: impl FnMut(ScanEvent)) -> Result<(), MalformedRecord> {
+    pub fn compare_stored_record(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        mut emit: impl FnMut(ScanEvent),
+    ) -> Result<(), MalformedRecord> {
         if !self.match_record(key, value, &mut emit) {
             emit(ScanEvent::Changed(decode_record(key, value)?.ok_or(MalformedRecord)?));
         }
@@ -71,7 +81,9 @@ impl<'a> ScanDiff<'a> {
     fn match_record(&mut self, key: &[u8], value: &[u8], emit: &mut impl FnMut(ScanEvent)) -> bool {
         self.record_count += 1;
         loop {
-            let Some((initial_key, initial_value)) = self.initial_records.get_record(self.next_index) else {
+            let Some((initial_key, initial_value)) =
+                self.initial_records.get_record(self.next_index)
+            else {
                 let Some(section) = self.later_sections.next() else { return false };
                 (self.initial_records, self.next_index) = (section.encode_records(), 0);
                 continue;

@@ -61,7 +61,11 @@ impl Dataset {
     }
 
     /// Lists at least one section. Together they cover every namespace key of `shard`, in order.
-    pub fn list_sections(&self, shard: ShardId, max_record_count: u64) -> impl Iterator<Item = Section<'_>> + Send {
+    pub fn list_sections(
+        &self,
+        shard: ShardId,
+        max_record_count: u64,
+    ) -> impl Iterator<Item = Section<'_>> + Send {
         let directories = 0..self.count_directories(shard);
         let entries = directories.clone().map(move |index| {
             let id = self.get_directory_id(shard, index);
@@ -71,11 +75,20 @@ impl Dataset {
             let files = self.get_file_run(shard, leaf_index);
             (Series::FileInodes(files), 0..files.count)
         });
-        let spans = entries.chain([(Series::DirectoryInodes, directories.clone())]).chain(files).chain([(Series::Parents, directories)]);
+        let spans = entries
+            .chain([(Series::DirectoryInodes, directories.clone())])
+            .chain(files)
+            .chain([(Series::Parents, directories)]);
         let mut spans = spans.filter(|(_, indexes)| !indexes.is_empty()).peekable();
         let mut next_after = Some(None);
         from_fn(move || {
-            let mut section = Section { dataset: self, shard, spans: Vec::new(), after: next_after.take()?, last: None };
+            let mut section = Section {
+                dataset: self,
+                shard,
+                spans: Vec::new(),
+                after: next_after.take()?,
+                last: None,
+            };
             let mut free_count = max_record_count;
             while free_count > 0
                 && let Some((series, indexes)) = spans.peek_mut()
@@ -86,7 +99,9 @@ impl Dataset {
                 spans.next_if(|(_, indexes)| indexes.is_empty());
             }
             if let Some((series, indexes)) = spans.peek().and(section.spans.last()) {
-                section.visit_span(*series, indexes.end - 1..indexes.end, |record| next_after = Some(Some(record.to_key())));
+                section.visit_span(*series, indexes.end - 1..indexes.end, |record| {
+                    next_after = Some(Some(record.to_key()))
+                });
                 section.last = next_after.clone().flatten();
             }
             Some(section)
@@ -103,7 +118,8 @@ impl Section<'_> {
     }
 
     pub(crate) fn encode_records(&self) -> EncodedRecords {
-        let record_count = self.spans.iter().map(|(_, indexes)| (indexes.end - indexes.start) as usize).sum();
+        let record_count =
+            self.spans.iter().map(|(_, indexes)| (indexes.end - indexes.start) as usize).sum();
         let (mut data, mut value) = (Vec::with_capacity(96 * record_count), Vec::new());
         let mut offsets = Vec::with_capacity(record_count);
         self.visit_records(|record| {
@@ -130,11 +146,22 @@ impl Section<'_> {
         match series {
             Series::Entries(parent) => {
                 let listing = dataset.get_listing(parent).expect(IS_DIRECTORY);
-                indexes.map(|index| NamespaceRecord::Entry { parent, entry: listing.get_entry(index) }).for_each(visit);
+                indexes
+                    .map(|index| NamespaceRecord::Entry { parent, entry: listing.get_entry(index) })
+                    .for_each(visit);
             }
-            Series::DirectoryInodes => directories.map(|id| NamespaceRecord::Inode(dataset.get_inode(id).expect(IS_DIRECTORY))).for_each(visit),
-            Series::FileInodes(files) => indexes.map(|index| NamespaceRecord::Inode(files.get_attributes(index).into())).for_each(visit),
-            Series::Parents => directories.map(|directory| NamespaceRecord::Parent { directory, parent: dataset.get_parent(directory).expect(IS_DIRECTORY) }).for_each(visit),
+            Series::DirectoryInodes => directories
+                .map(|id| NamespaceRecord::Inode(dataset.get_inode(id).expect(IS_DIRECTORY)))
+                .for_each(visit),
+            Series::FileInodes(files) => indexes
+                .map(|index| NamespaceRecord::Inode(files.get_attributes(index).into()))
+                .for_each(visit),
+            Series::Parents => directories
+                .map(|directory| NamespaceRecord::Parent {
+                    directory,
+                    parent: dataset.get_parent(directory).expect(IS_DIRECTORY),
+                })
+                .for_each(visit),
         }
     }
 }

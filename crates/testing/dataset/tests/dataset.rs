@@ -109,6 +109,7 @@ fn random_access_matches_the_streamed_tree() {
 fn extreme_shapes_are_consistent() {
     for (depth, name_bytes, size) in [(2, 1, 1), (2, 3, 20_000), (64, 255, 9000), (3, 9, 11)] {
         let config = NamespaceConfig {
+            seed: None,
             files: 24_001,
             depth: Spread { min: depth, median: depth, max: depth },
             name_bytes: Spread { min: name_bytes, median: name_bytes, max: 255 },
@@ -211,4 +212,39 @@ fn validation_names_the_key_and_the_accepted_values() {
     assert_eq!(config.validate().unwrap_err().to_string(), expected);
     config.directory_sizes.remove(1);
     assert_eq!(config.validate().unwrap_err().key, "namespace.directory_sizes");
+}
+
+/// The loaded disk has another seed than the expected namespace, so that every section differs.
+#[test]
+fn sections_read_from_a_disk_give_the_differences_of_a_whole_scan() {
+    use flushline_disk::{BlockDevice, Image};
+    use flushline_store::{CheckpointReader, StoreConfig, StoreError};
+
+    let [stored, expected] =
+        [1, 2].map(|seed| Dataset::new(&NamespaceConfig::with_files(140_000), 1, seed));
+    let (shard, config) = (ShardId(0), StoreConfig::new(1 << 30, 512));
+    let mut image = Image::new(config.capacity_bytes);
+    flushline_dataset::load_shard(&stored, shard, &mut image, config, Default::default()).unwrap();
+    let compare_sections = |image: &Image, dataset: &Dataset| {
+        let reader = CheckpointReader::open(|command| image.clone().execute_command(command), 512)?;
+        let mut events = Vec::new();
+        for section in dataset.list_sections(shard, 10_007) {
+            let (mut diff, keys) = (ScanDiff::for_section(&section), section.get_key_range());
+            reader.scan_range(&keys.start..&keys.end, |key, value| {
+                diff.compare_stored_record(key, value, |event| events.push(event)).unwrap()
+            })?;
+            diff.emit_remainder(|event| events.push(event));
+        }
+        Ok(events)
+    };
+    assert_eq!(compare_sections(&image, &stored), Ok(Vec::new()));
+
+    let (mut diff, mut expected_events) = (ScanDiff::new(&expected, shard), Vec::new());
+    diff.compare_page(stored.stream_records(shard).collect(), |event| expected_events.push(event));
+    diff.emit_remainder(|event| expected_events.push(event));
+    assert!(expected_events.len() > 280_000);
+    assert!(compare_sections(&image, &expected) == Ok(expected_events));
+
+    image.write_at(config.log_bytes + (1 << 20), &[1; 8192]);
+    assert!(matches!(compare_sections(&image, &stored), Err(StoreError::Corrupt { .. })));
 }

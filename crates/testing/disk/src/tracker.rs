@@ -109,8 +109,10 @@ impl Tracker {
     /// Fails flush `id`, and treats the writes that it would have covered as failed too.
     pub fn fail_flush_dropping_writes(&mut self, id: CommandId) {
         assert!(self.flushes_in_flight.remove(&id), "{id:?} is not a flush in flight");
-        let count = self.unflushed_writes.partition_point(|(_, first_flush_id)| *first_flush_id <= id);
-        self.failed_writes.extend(self.unflushed_writes.drain(..count).map(|(write_id, _)| write_id));
+        let count =
+            self.unflushed_writes.partition_point(|(_, first_flush_id)| *first_flush_id <= id);
+        self.failed_writes
+            .extend(self.unflushed_writes.drain(..count).map(|(write_id, _)| write_id));
     }
 
     pub fn get_pending_write(&self, id: CommandId) -> Option<&Write> {

@@ -186,7 +186,9 @@ impl Drive {
                 }
                 _ => None,
             };
-            let result = if kind == CommandKind::Flush && std::mem::take(&mut self.faults.drops_writes_of_next_flush) {
+            let result = if kind == CommandKind::Flush
+                && std::mem::take(&mut self.faults.drops_writes_of_next_flush)
+            {
                 self.events.push_back(DiskEvent::FlushFailedDroppingWrites { id: id.0 });
                 self.model.fail_flush_dropping_writes(id);
                 Err(IoError::Failed("injected write-back failure".into()))
@@ -218,7 +220,9 @@ impl Drive {
             }
             DriveFault::ReleaseCompletions => self.faults.withholding_threshold = None,
             DriveFault::FailNextFlush => self.faults.fails_next_flush = true,
-            DriveFault::FailNextFlushDroppingWrites => self.faults.drops_writes_of_next_flush = true,
+            DriveFault::FailNextFlushDroppingWrites => {
+                self.faults.drops_writes_of_next_flush = true
+            }
             DriveFault::SetFull(is_full) => self.faults.is_full = is_full,
             DriveFault::CorruptSector { seed } => {
                 self.damage_sector(SectorDamage::Inverted, None, seed)?
@@ -258,9 +262,11 @@ impl Drive {
         let written_sectors = self.model.list_written_sectors();
         let crash = self.model.power_off(crash_id, seed, strategy)?;
         if Mutant::CacheSurvivesPowerLoss.is_active() {
-            self.model.replace_image(crash.build_image(&crash.window.sample_state(Strategy::KeepAll, 0)));
+            self.model
+                .replace_image(crash.build_image(&crash.window.sample_state(Strategy::KeepAll, 0)));
         }
-        self.crashed_sectors = crash.window.writes().iter().map(|write| write.sectors.clone()).collect();
+        self.crashed_sectors =
+            crash.window.writes().iter().map(|write| write.sectors.clone()).collect();
         self.is_powered = false;
         self.faults = ActiveFaults::default();
         self.transfers.clear();
@@ -386,7 +392,12 @@ impl Drive {
         }
         let data = self.model.complete(id)?;
         if let CommandKind::Read { sector, .. } = kind {
-            self.events.extend(describe_read(self.config.atomic_unit, sector, &data, &self.crashed_sectors));
+            self.events.extend(describe_read(
+                self.config.atomic_unit,
+                sector,
+                &data,
+                &self.crashed_sectors,
+            ));
         }
         Ok(data)
     }

@@ -54,10 +54,16 @@ pub fn describe_crash(
 }
 
 /// Describes the parts of a read that lie in `sectors`.
-pub fn describe_read<'a>(unit: AtomicUnit, first_sector: u64, data: &'a [u8], sectors: &'a RangeSet<u64>) -> impl Iterator<Item = DiskEvent> + 'a {
+pub fn describe_read<'a>(
+    unit: AtomicUnit,
+    first_sector: u64,
+    data: &'a [u8],
+    sectors: &'a RangeSet<u64>,
+) -> impl Iterator<Item = DiskEvent> + 'a {
     let end_sector = first_sector + data.len() as u64 / unit.bytes();
     sectors.overlapping(first_sector..end_sector).map(move |range| {
-        let [start, end] = [range.start, range.end].map(|bound| bound.clamp(first_sector, end_sector));
+        let [start, end] =
+            [range.start, range.end].map(|bound| bound.clamp(first_sector, end_sector));
         let to_offset = |sector| ((sector - first_sector) * unit.bytes()) as usize;
         let checksums = compute_checksums(unit, &data[to_offset(start)..to_offset(end)]).collect();
         DiskEvent::ReadCompleted { sector: start, checksums }

@@ -229,7 +229,9 @@ impl Fault {
             }
             Self::FlushStall {} => scope.map_targets(Action::StallFlush),
             Self::FlushFailure { drops_writes: false } => scope.map_targets(Action::FailFlush),
-Self::FlushFailure { drops_writes: true } => scope.map_targets(Action::FailFlushDroppingWrites),
+            Self::FlushFailure { drops_writes: true } => {
+                scope.map_targets(Action::FailFlushDroppingWrites)
+            }
             Self::DiskFull {} => {
                 scope.map_targets(|replica| Action::SetDiskFull { replica, is_full: true })
             }

@@ -31,7 +31,9 @@ impl Context {
         for &replica in action.replicas() {
             let monitor = self.monitor.get_replica_mut(replica);
             match action {
-                Action::FailFlush(_) | Action::FailFlushDroppingWrites(_) => monitor.has_pending_flush_failure = true,
+                Action::FailFlush(_) | Action::FailFlushDroppingWrites(_) => {
+                    monitor.has_pending_flush_failure = true
+                }
                 Action::SetDiskFull { .. } => monitor.has_io_fault = true,
                 _ if action.damages_sector() => monitor.is_corrupted = true,
                 Action::PowerOff { .. } | Action::Kill(_) => monitor.is_held_down = true,

@@ -37,7 +37,11 @@ pub struct BaseFile {
 
 impl Base {
     /// Returns the base and its length. Without a `checksum`, it reads the whole file.
-    pub fn open(path: &Path, checksum: Option<BaseChecksum>, record_progress: impl Fn() + Sync) -> io::Result<(Self, u64)> {
+    pub fn open(
+        path: &Path,
+        checksum: Option<BaseChecksum>,
+        record_progress: impl Fn() + Sync,
+    ) -> io::Result<(Self, u64)> {
         let file = File::open(path)?;
         let length = file.metadata()?.len();
         if length % SECTOR_BYTES as u64 != 0 {
@@ -45,7 +49,8 @@ impl Base {
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         let mut base = BaseFile { file, path: path.canonicalize()?, length, hash_sum: 0 };
-        base.hash_sum = checksum.map_or_else(|| base.hash_chunks(record_progress), |sum| Ok(sum.0))?;
+        base.hash_sum =
+            checksum.map_or_else(|| base.hash_chunks(record_progress), |sum| Ok(sum.0))?;
         Ok((Self::File(Arc::new(base)), length))
     }
 

@@ -53,7 +53,10 @@ impl Image {
     }
 
     /// Like [`Self::open_base`], and calls `record_progress` while it reads.
-    pub fn open_base_with_progress(path: &Path, record_progress: impl Fn() + Sync) -> io::Result<Self> {
+    pub fn open_base_with_progress(
+        path: &Path,
+        record_progress: impl Fn() + Sync,
+    ) -> io::Result<Self> {
         Self::open_file(path, None, record_progress)
     }
 
@@ -66,7 +69,11 @@ impl Image {
         BaseChecksum(self.base.hash_sum())
     }
 
-    fn open_file(path: &Path, checksum: Option<BaseChecksum>, record_progress: impl Fn() + Sync) -> io::Result<Self> {
+    fn open_file(
+        path: &Path,
+        checksum: Option<BaseChecksum>,
+        record_progress: impl Fn() + Sync,
+    ) -> io::Result<Self> {
         let (base, capacity_bytes) = Base::open(path, checksum, record_progress)
             .map_err(|error| flushline_device::add_path(path, error))?;
         Ok(Self { capacity_bytes, base, deltas: Arc::default() })

@@ -48,7 +48,8 @@ impl Faults {
         match action {
             Action::SetNetworkRules(rules) => self.network_rules.clone_from(rules),
             Action::PowerOn { replica, .. } => _ = self.exited.remove(replica),
-            Action::FailFlush(_) | Action::FailFlushDroppingWrites(_)
+            Action::FailFlush(_)
+            | Action::FailFlushDroppingWrites(_)
             | Action::SetDiskFull { .. }
             | Action::CorruptBlock { .. }
             | Action::FlipBit { .. }

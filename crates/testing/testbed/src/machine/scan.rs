@@ -44,7 +44,9 @@ impl TestExtension {
         let stream = Mutex::new(StreamWriter::open(&self.directory, Source::Scan(server.replica))?);
         let record_events = |events: Vec<ScanEvent>| {
             let mut stream = stream.lock();
-            events.into_iter().try_for_each(|event| stream.append(read_clock(), &Event::Scan(event)))
+            events
+                .into_iter()
+                .try_for_each(|event| stream.append(read_clock(), &Event::Scan(event)))
         };
         let mut connection = server.create_connection()?;
         // The LSN of a later reply would hide that the replica applied a change during the scan.
@@ -52,14 +54,19 @@ impl TestExtension {
         let AdminReply::Digest { applied, digest, counts } = reply else {
             bail!("expected a digest, received {reply:?}")
         };
-        record_events(vec![ScanEvent::InternalDigest { applied, digest }, ScanEvent::InternalCounts(counts)])?;
+        record_events(vec![
+            ScanEvent::InternalDigest { applied, digest },
+            ScanEvent::InternalCounts(counts),
+        ])?;
         call_until_accepted(&mut connection, &AdminRequest::Checkpoint)?;
         let checkpoint = self.open_checkpoint(server, applied)?;
 
         let connection = Mutex::new(connection);
         let sections = dataset.list_sections(server.replica.shard, SECTION_RECORD_COUNT);
         let record_counts = sections.par_bridge().map(|section| {
-            let stored = checkpoint.as_ref().and_then(|checkpoint| compare_stored_section(checkpoint, &section));
+            let stored = checkpoint
+                .as_ref()
+                .and_then(|checkpoint| compare_stored_section(checkpoint, &section));
             let (events, record_count) = match stored {
                 Some(difference) => difference,
                 None => compare_served_section(&mut connection.lock(), &section)?,
@@ -74,7 +81,11 @@ impl TestExtension {
     }
 
     /// Waits for a durable checkpoint that includes `applied`. Returns `None` after a timeout.
-    fn open_checkpoint(&self, server: &ManagedServer, applied: Lsn) -> anyhow::Result<Option<CheckpointReader<DiskReader>>> {
+    fn open_checkpoint(
+        &self,
+        server: &ManagedServer,
+        applied: Lsn,
+    ) -> anyhow::Result<Option<CheckpointReader<DiskReader>>> {
         let deadline = read_clock() + CHECKPOINT_TIMEOUT;
         while read_clock() < deadline {
             let disk_reader: DiskReader = if let Ok(drive) = self.get_drive(server.replica) {
@@ -85,7 +96,9 @@ impl TestExtension {
                 Box::new(move |command| file.execute_shared(command))
             };
             match CheckpointReader::open(disk_reader, server.context.config.store.sector_bytes) {
-                Ok(checkpoint) if checkpoint.position().lsn >= applied => return Ok(Some(checkpoint)),
+                Ok(checkpoint) if checkpoint.position().lsn >= applied => {
+                    return Ok(Some(checkpoint));
+                }
                 _ => std::thread::sleep(CHECKPOINT_POLL_INTERVAL),
             }
         }
@@ -95,22 +108,33 @@ impl TestExtension {
 }
 
 /// Returns the differences and the number of records, or `None` if a record is unreadable.
-fn compare_stored_section(checkpoint: &CheckpointReader<DiskReader>, section: &Section) -> Option<(Vec<ScanEvent>, u64)> {
+fn compare_stored_section(
+    checkpoint: &CheckpointReader<DiskReader>,
+    section: &Section,
+) -> Option<(Vec<ScanEvent>, u64)> {
     let (mut diff, mut events, mut is_decoded) = (ScanDiff::for_section(section), Vec::new(), true);
     let keys = section.get_key_range();
     let result = checkpoint.scan_range(&keys.start..&keys.end, |key, value| {
         is_decoded &= diff.compare_stored_record(key, value, |event| events.push(event)).is_ok();
     });
-    result.inspect_err(|error| tracing::info!(%error, "a section is scanned on its server")).ok()?;
+    result
+        .inspect_err(|error| tracing::info!(%error, "a section is scanned on its server"))
+        .ok()?;
     let record_count = diff.emit_remainder(|event| events.push(event));
     is_decoded.then_some((events, record_count))
 }
 
-fn compare_served_section(connection: &mut BlockingConnection, section: &Section) -> anyhow::Result<(Vec<ScanEvent>, u64)> {
+fn compare_served_section(
+    connection: &mut BlockingConnection,
+    section: &Section,
+) -> anyhow::Result<(Vec<ScanEvent>, u64)> {
     let (mut diff, mut events) = (ScanDiff::for_section(section), Vec::new());
     let (mut after, mut is_finished) = (section.after.clone(), false);
     while !is_finished {
-        let reply = call_until_accepted(connection, &AdminRequest::Scan { after, limit: MAX_SCAN_RECORDS })?;
+        let reply = call_until_accepted(
+            connection,
+            &AdminRequest::Scan { after, limit: MAX_SCAN_RECORDS },
+        )?;
         let AdminReply::Records { mut records, is_last, .. } = reply else {
             bail!("expected records, received {reply:?}")
         };
@@ -126,7 +150,10 @@ fn compare_served_section(connection: &mut BlockingConnection, section: &Section
 
 /// A scan may be the first to read a damaged block. The replica then refuses it until it has
 /// repaired that block. The shard is idle, so the scan resumes on the same records.
-fn call_until_accepted(connection: &mut BlockingConnection, request: &AdminRequest) -> anyhow::Result<AdminReply> {
+fn call_until_accepted(
+    connection: &mut BlockingConnection,
+    request: &AdminRequest,
+) -> anyhow::Result<AdminReply> {
     let deadline = read_clock() + IDLE_TIMEOUT;
     loop {
         connection.send_request(request);

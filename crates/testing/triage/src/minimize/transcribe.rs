@@ -218,7 +218,8 @@ fn translate_action(action: &Action) -> Option<String> {
         | Action::Thaw(_)
         | Action::StallFlush(_)
         | Action::ResumeFlush(_)
-        | Action::FailFlush(_) | Action::FailFlushDroppingWrites(_)
+        | Action::FailFlush(_)
+        | Action::FailFlushDroppingWrites(_)
         | Action::SaveDisk(_)
         | Action::FlipBit { .. }
         | Action::FailRead { .. }
