@@ -15,6 +15,7 @@ use std::process::{Child, Command};
 
 use common::{TestCluster, report_skipped_test, run_command, send_signal, wait_until};
 use rustix::process::{Signal, geteuid};
+use serde_json::json;
 use tempfile::TempDir;
 
 /// A working directory in which a cluster is mounted twice, as `a` and `b`.
@@ -226,4 +227,30 @@ fn only_a_fatal_signal_ends_a_call_that_waits_for_a_shard() {
     mounts.cluster.run("fault resume --shard 0 --replica all");
     assert!(surviving.wait().unwrap().success());
     assert_eq!(mounts.run_script("ls b"), "surviving\n");
+}
+
+#[test]
+fn path_walk_passes_a_directory_whose_attributes_are_in_doubt() {
+    let Some(mounts) = Mounts::start("--shards 2 --replicas 1 --disk simulated", &[]) else {
+        return;
+    };
+    if fs::read("/proc/self/stack").is_err() {
+        return report_skipped_test("needs to read kernel stacks");
+    }
+    mounts.cluster.run("fs mkdir -p /top/directory --shard 0");
+    let mut client = mounts.cluster.start_batch_client();
+    assert_eq!(client.call(json!({"op": "mkdir", "path": "/granted", "shard": 1}))["ok"], true);
+    let is_in_doubt = || mounts.cluster.get_replica_status(0, 0)["in_doubt_count"] != 0;
+    wait_until("the first mkdir is resolved", || !is_in_doubt());
+    mounts.cluster.run("fault stall-flush --shard 1 --replica all");
+    client.send_json(json!({"op": "mkdir", "path": "/top/new", "shard": 1}));
+    wait_until("the second mkdir is in doubt", is_in_doubt);
+
+    std::thread::scope(|scope| {
+        let link_count = scope.spawn(|| mounts.path().join("a/top").metadata().unwrap().nlink());
+        mounts.run_script("touch a/top/directory/file; env -C b/top stat directory/file");
+        assert!(!link_count.is_finished());
+        mounts.cluster.run("fault resume-flush --shard 1 --replica all");
+        assert_eq!(link_count.join().unwrap(), 4);
+    });
 }

@@ -7,6 +7,7 @@ use std::mem::MaybeUninit;
 
 use rustix::fs::{self as system, FlockOperation, RawDir, RenameFlags, SeekFrom, XattrFlags};
 use rustix::io::Errno;
+use serde_json::json;
 
 use crate::Mounts;
 
@@ -32,8 +33,12 @@ fn count_success(result: io::Result<()>) -> usize {
 fn exclusive_create_makes_one_usable_file_even_if_it_is_unlinked_at_once() {
     let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
     let (mut create_count, mut unlink_count) = (0, 0);
-    let mut unlink_file =
-        || unlink_count += count_success(fs::remove_file(mounts.path().join("b/file")));
+    // An unlink on the other mount would need a lookup first, and come after the open.
+    let mut client = mounts.cluster.start_batch_client();
+    let mut unlink_file = || {
+        unlink_count +=
+            usize::from(client.call(json!({"op": "unlink", "path": "/file"}))["ok"] == true);
+    };
     let create_file = || match File::create_new(mounts.path().join("a/file")) {
         Ok(file) => {
             create_count += 1;

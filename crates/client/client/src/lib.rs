@@ -53,7 +53,8 @@ pub use executor::spawn_detached;
 pub use flushline_client_core::{Config, Failure, Response, UnsavedOperation, WatchEvent};
 pub use flushline_protocol::{
     AttributeChanges, Attributes, Child, Credentials, DirectoryEntry, Durability, Errno, FileKind,
-    FileTime, InodeId, Name, Notice, Operation, ShardId, Success, TimeChange, XattrMode,
+    FileTime, InodeId, Name, Notice, Operation, Permissions, ShardId, Success, TimeChange,
+    XattrMode,
 };
 pub use handles::{MAX_QUEUED_WATCH_EVENTS, OpenFile, Watcher};
 pub use operations::{Listing, Mutation, Page, Usage};

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use flushline_client_core::{AUTOMATIC_ID, select_shard};
 use flushline_protocol::{
     AttributeChanges, Attributes, Child, DirectoryEntry, Errno, FileKind, InodeId,
-    MAX_PAGE_ENTRIES, Name, Operation, ShardId, Success, XattrMode,
+    MAX_PAGE_ENTRIES, Name, Operation, Permissions, ShardId, Success, XattrMode,
 };
 use futures_util::future::try_join_all;
 
@@ -69,6 +69,12 @@ impl Client {
         Ok(self.execute_for_attributes(Operation::Getattr { inode }).await?.value)
     }
 
+    /// Unlike [`getattr`](Self::getattr), it does not wait for cross-shard operations in a directory.
+    pub async fn get_permissions(&self, inode: InodeId) -> Result<Permissions> {
+        let operation = Operation::GetPermissions { inode };
+        Ok(execute_typed!(self, operation, Success::Permissions(permissions) => permissions).value)
+    }
+
     /// Lists up to `limit` names greater than `after`, in byte order.
     pub async fn readdir(
         &self,
@@ -125,7 +131,8 @@ impl Client {
         Ok(usage.value)
     }
 
-    pub(crate) async fn lookup_entry(
+    /// Like [`lookup`](Self::lookup), with the attributes of a file on the shard of `parent`.
+    pub async fn lookup_entry(
         &self,
         parent: InodeId,
         name: Name,

@@ -19,7 +19,6 @@ use fuser::{
     ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite,
     ReplyXattr, Request, RequestId, SecurityContext, SetAttr, WriteFlags, XattrFlags,
 };
-use futures_util::future::try_join;
 use tokio::runtime::{self, Runtime};
 
 use crate::MountOptions;
@@ -169,12 +168,8 @@ impl fuser::Filesystem for Filesystem {
 
     fn getattr(&self, request: &Request, node: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
         let (state, thread) = (self.state.clone(), request.into());
-        state.lock_tables().rename_sources.remove(thread);
-        self.spawn_attributes(request, reply, async move {
-            Ok(try_join(state.fetch_attributes(node), state.refresh_location(thread, node))
-                .await?
-                .0)
-        });
+        let operation = async move { state.get_attributes(thread, node).await };
+        self.spawn_attributes(request, reply, operation);
     }
 
     fn forget(&self, _: &Request, node: INodeNo, lookup_count: u64) {

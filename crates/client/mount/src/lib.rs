@@ -1,6 +1,6 @@
 //! The namespace as a FUSE filesystem.
 //!
-//! One thread reads requests from the kernel and starts a task for each. A task continues and
+//! A few threads read requests from the kernel and start a task for each. A task continues and
 //! replies on the client's I/O thread, so a request that waits for a failover holds no thread.
 
 mod attributes;
@@ -15,6 +15,7 @@ mod relocation;
 mod requests;
 mod state;
 mod threads;
+mod traversal;
 
 use std::io;
 use std::path::Path;
@@ -24,6 +25,8 @@ use flushline_client::Client;
 use fuser::{MountOption, Session, SessionACL};
 
 pub use self::filesystem::Filesystem;
+
+const MAX_THREAD_COUNT: usize = 4;
 
 /// The defaults give POSIX results across all mounts of a cluster.
 #[derive(Clone, Copy, Debug, Default)]
@@ -45,6 +48,7 @@ pub fn mount_namespace(
 ) -> io::Result<Session<Filesystem>> {
     let mut config = fuser::Config::default();
     config.acl = if client.caller().uid == 0 { SessionACL::All } else { SessionACL::Owner };
+    config.n_threads = Some(std::thread::available_parallelism()?.get().min(MAX_THREAD_COUNT));
     config.mount_options = vec![
         MountOption::FSName("flushline".to_owned()),
         // Without it nothing would check the opening of a FIFO or a socket.

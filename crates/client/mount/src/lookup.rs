@@ -25,10 +25,10 @@ pub(crate) struct RenameSource {
 impl MountState {
     pub async fn lookup_entry(&self, thread: ThreadId, location: Location) -> Result<Entry, Error> {
         let source = self.find_rename_source(thread, &location);
-        let (client, parent) = (self.get_root_client(), self.get_inode(location.parent));
+        let client = self.get_root_client();
         // A symlink's target is read now, because the link may be replaced before the readlink.
         let (attributes, symlink_target) = loop {
-            let attributes = client.lookup_attributes(parent, location.name.clone()).await?;
+            let attributes = self.lookup_attributes(thread, &location).await?;
             if !self.lacks_symlink_target(&attributes) {
                 break (attributes, None);
             }

@@ -93,6 +93,10 @@ impl NodeTable {
         }
     }
 
+    pub fn find_directory(&self, location: &Location) -> Option<InodeId> {
+        self.dentries.get(location).map(|id| self.get_inode(*id))
+    }
+
     /// Records a rename by this mount. The kernel moves the dentry that it has at `from`, even if
     /// the service has meanwhile moved another inode of that name.
     pub fn rename_directory(&mut self, from: &Location, to: Location) {

@@ -48,6 +48,8 @@ pub(crate) struct Tables {
     pub requests: FxHashMap<RequestId, PendingRequest>,
     pub relocations: FxHashMap<ThreadId, Relocation>,
     pub rename_sources: ThreadMap<RenameSource>,
+    /// The directory that each thread has just looked up, and searches next in the same call.
+    pub walked_directories: ThreadMap<Attributes>,
     /// The threads whose last open got `ESTALE`.
     pub retried_opens: ThreadMap<()>,
 }
