@@ -7,9 +7,9 @@ use flushline_faults::CrashPoint;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BadLink, ClientId, IntegrityStatus, LogPosition, Lsn, Membership, MembershipChange,
-    NamespaceRecord, NetworkRule, RecordKey, ReplicaIndex, RequestId, ShardId, Term, TransactionId,
-    Verification,
+    BadLink, ClientId, ClusterMap, IntegrityStatus, LatencyHistogram, LogPosition, Lsn, Membership,
+    MembershipChange, NamespaceRecord, NetworkRule, RecordKey, ReplicaIndex, RequestId, ShardId,
+    Term, TransactionId, Verification,
 };
 
 pub const MAX_SCAN_RECORDS: u32 = 8192;
@@ -48,6 +48,8 @@ pub enum AdminRequest {
     /// For the serving leader. `Done` means that this request's change is committed. After a refusal
     /// that names a lost leadership, or without a reply, the change may still commit.
     ChangeMembership(MembershipChange),
+    /// Accepted even by a frozen replica.
+    MergeClusterMap(ClusterMap),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,6 +111,9 @@ pub struct ServerCounters {
     pub open_connection_count: u64,
     /// The part of `open_connection_count` that leads to other servers.
     pub peer_connection_count: u64,
+    /// From the arrival of a request to its final reply.
+    pub read_latency: LatencyHistogram,
+    pub mutation_latency: LatencyHistogram,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]

@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BadLink, Call, Child, ClientEnvelope, ClientId, Errno, InodeId, LogPosition, Name,
-    ReplicaIndex, RequestId, Sequence, Success, Term,
+    BadLink, Call, Child, ClientEnvelope, ClientId, Errno, InodeId, LogPosition, MemberRecord,
+    Name, ReplicaId, ReplicaIndex, RequestId, Sequence, ShardId, Success, Term,
 };
 
 /// The most mutations of one client whose reply records a shard keeps unacknowledged.
@@ -29,6 +29,8 @@ pub enum ClientMessage {
     Relay(ClientEnvelope),
     /// For `cluster status`. The server fills in the client's address.
     ReportLink(BadLink),
+    /// Answered with [`ServerMessage::Members`] by a replica of any shard, if there are changes.
+    FindMembers(ShardId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,10 +73,16 @@ pub enum Durability {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ServerMessage {
     Reply(Reply),
-    Refusal { id: RequestId, reason: Refusal },
+    Refusal {
+        id: RequestId,
+        reason: Refusal,
+    },
     Notice(Notice),
     Leader(LeaderHint),
     Relay(ClientEnvelope),
+    /// The [changes](crate::ClusterMap::list_changes) of one shard. A connection that has sent
+    /// `FindLeader` gets those of the replica's own shard without asking.
+    Members(Vec<(ReplicaId, MemberRecord)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

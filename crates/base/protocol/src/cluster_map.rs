@@ -135,6 +135,13 @@ impl ClusterMap {
         members.clone().find(|&member| member > replica).or(members.next()).unwrap_or(replica)
     }
 
+    /// Once the original preferred leader is removed, the newest member takes its part.
+    pub fn get_preferred_leader(&self, shard: ShardId) -> ReplicaId {
+        let original = ReplicaId { shard, index: shard.get_preferred_leader(self.config.replicas) };
+        let newest = self.is_removed(original).then(|| self.list_members(shard).last());
+        newest.flatten().unwrap_or(original)
+    }
+
     /// Lists the current members of all shards.
     pub fn list_replicas(&self) -> impl Iterator<Item = (ReplicaId, SocketAddr)> {
         let records = self.list_records().filter(|(_, record)| !record.is_removed);
@@ -148,7 +155,7 @@ impl ClusterMap {
 
     /// Adds `replica` or moves it. Has no effect on a removed member.
     pub fn set_address(&mut self, replica: ReplicaId, address: SocketAddr) {
-        let previous = self.records.get(&replica);
+        let previous = self.records.get(&replica).filter(|record| record.address.port() != 0);
         let version = previous
             .map_or(0, |record| record.version.saturating_add((record.address != address).into()));
         self.merge_record(replica, MemberRecord { is_removed: false, version, address });
@@ -166,9 +173,13 @@ impl ClusterMap {
     }
 
     /// Returns whether `record` belongs to a shard of the cluster and is newer than the known one.
+    pub fn is_outdated_by(&self, replica: ReplicaId, record: MemberRecord) -> bool {
+        replica.shard.0 < self.config.shards && Some(&record) > self.records.get(&replica)
+    }
+
+    /// Returns whether the map has changed.
     pub fn merge_record(&mut self, replica: ReplicaId, record: MemberRecord) -> bool {
-        let is_newer =
-            replica.shard.0 < self.config.shards && Some(&record) > self.records.get(&replica);
+        let is_newer = self.is_outdated_by(replica, record);
         if is_newer {
             self.records.insert(replica, record);
         }
@@ -186,7 +197,8 @@ mod tests {
 
     #[test]
     fn copies_converge_in_any_order_and_a_removal_is_final() {
-        let mut copies = [(); 3].map(|()| ClusterMap::without_addresses(ClusterConfig::default()));
+        let mut copies =
+            [(); 3].map(|()| ClusterMap::new(ClusterConfig::default(), |_| ([10; 4], 1).into()));
         copies[0].set_address(get_replica(3), ([10, 0, 0, 3], 1).into());
         copies[1].remove_member(get_replica(1));
         copies[2].set_address(get_replica(1), ([10, 0, 0, 1], 1).into());

@@ -86,10 +86,10 @@ impl MessageRef<'_> {
             Self::Server(ServerMessage::Notice(_)) => "notice",
             Self::Peer(PeerMessage::Consensus(message)) => message.type_name(),
             Self::Peer(PeerMessage::Transaction(message)) => message.as_ref().into(),
-            Self::Client(ClientMessage::FindLeader) | Self::Peer(PeerMessage::FindLeader) => {
-                "find-leader"
-            }
-            Self::Server(ServerMessage::Leader(_)) | Self::Peer(PeerMessage::Leader(_)) => "leader",
+            Self::Client(ClientMessage::FindLeader | ClientMessage::FindMembers(_))
+            | Self::Peer(PeerMessage::FindLeader) => "find-leader",
+            Self::Server(ServerMessage::Leader(_) | ServerMessage::Members(_))
+            | Self::Peer(PeerMessage::Leader(_)) => "leader",
             _ => "",
         }
     }

@@ -84,7 +84,9 @@ impl Sent {
             ServerMessage::Notice(notice) => {
                 Self::Notice { client: notice.client, position: notice.position }
             }
-            ServerMessage::Leader(_) | ServerMessage::Relay(_) => Self::Advisory,
+            ServerMessage::Leader(_) | ServerMessage::Members(_) | ServerMessage::Relay(_) => {
+                Self::Advisory
+            }
         }
     }
 

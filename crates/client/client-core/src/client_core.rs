@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_protocol::{
-    Call, ClientId, ClusterConfig, ClusterMap, Credentials, Durability, LeaderHint, Operation,
-    Outcome, Refusal, ReplicaId, RequestId, ServerMessage, ShardId, Timestamp,
+    Call, ClientId, ClientMessage, ClusterConfig, ClusterMap, Credentials, Durability, LeaderHint,
+    MemberRecord, Operation, Outcome, Refusal, ReplicaId, RequestId, ServerMessage, ShardId,
+    Timestamp,
 };
 use flushline_random::derive_seed;
 use flushline_relay::{ClientRelay, ClientRelayAction};
@@ -60,10 +62,10 @@ impl<T> ClientCore<T> {
         assert!(config.shard_count > 0 && config.ids_per_grant > 0, "invalid {config:?}");
         let grant_client = config.grant_client;
         let cluster = ClusterConfig { shards: config.shard_count, replicas: config.replica_count };
-        let map = ClusterMap::without_addresses(cluster).into();
+        let map = Arc::new(ClusterMap::without_addresses(cluster));
         let mut core = Self {
-            relay: ClientRelay::new(map, config.relay, grant_client),
-            shared: Shared::new(config),
+            relay: ClientRelay::new(Arc::clone(&map), config.relay, grant_client),
+            shared: Shared::new(config, map),
             sessions: FxHashMap::default(),
             group_members: BTreeSet::new(),
         };
@@ -171,10 +173,46 @@ impl<T> ClientCore<T> {
                 }
             }
             ServerMessage::Leader(hint) => self.handle_hint(sender, hint),
+            ServerMessage::Members(records) => self.merge_member_records(now, records),
             // No server nests envelopes.
             ServerMessage::Relay(_) => {}
         }
         self.process_grant_events();
+    }
+
+    /// The core replaces the `Arc` when it learns of a change.
+    pub fn cluster_map(&self) -> &Arc<ClusterMap> {
+        &self.shared.cluster_map
+    }
+
+    /// The core starts with the members of a new cluster, and learns changes here and from servers.
+    pub fn merge_member_records(
+        &mut self,
+        now: Timestamp,
+        records: impl IntoIterator<Item = (ReplicaId, MemberRecord)>,
+    ) {
+        self.shared.now = now;
+        let mut records = Vec::from_iter(records);
+        records
+            .retain(|&(replica, record)| self.shared.cluster_map.is_outdated_by(replica, record));
+        if records.is_empty() {
+            return;
+        }
+        let map = Arc::make_mut(&mut self.shared.cluster_map);
+        records.retain(|&(replica, record)| map.merge_record(replica, record));
+        self.relay.set_cluster_map(Arc::clone(&self.shared.cluster_map));
+        for (replica, MemberRecord { is_removed, .. }) in records {
+            let leader = self.shared.leader_mut(replica.shard);
+            leader.remove_member(replica.index);
+            if !is_removed {
+                leader.add_member(replica.index);
+            }
+            // With a subscription to each new member, even an idle core follows the shard.
+            if !is_removed && leader.is_in_use() {
+                self.shared.send_query(replica, ClientMessage::FindLeader);
+            }
+            self.interrupt_sessions(replica, ALL_GROUPS);
+        }
     }
 
     /// The connection broke or could not be opened.
@@ -261,8 +299,7 @@ impl<T> ClientCore<T> {
         while let Some(action) = self.relay.poll_action() {
             match action {
                 ClientRelayAction::Send(replica, message) => {
-                    let route = Route { group: ConnectionGroup::default(), replica };
-                    self.shared.outputs.push_back(Output::Send { route, message });
+                    self.shared.send_query(replica, message)
                 }
                 ClientRelayAction::Reconnected(server) => {
                     self.interrupt_sessions(server, ALL_GROUPS)

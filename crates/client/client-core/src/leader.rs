@@ -16,6 +16,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(4);
 /// The interval for a subscribed connection, on which a probe only repairs a lost message.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A shard that is silent for this long may have moved to members that the core does not know.
+const MEMBER_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// After a refusal or a broken connection, the probe interval is this fraction of the silence so
 /// far, so it prolongs a stall by at most 3%.
 const PROBE_INTERVAL_DIVISOR: u32 = 32;
@@ -35,6 +37,7 @@ const MAX_EXCESS_RETRIES: u32 = 16;
 
 #[derive(Clone, Copy, Default)]
 struct ProbeState {
+    member: ReplicaIndex,
     last_probe: Option<Timestamp>,
     is_subscribed: bool,
 }
@@ -53,8 +56,9 @@ pub(crate) struct LeaderTracker {
     last_leader_change: Option<Timestamp>,
     silent_since: Timestamp,
     batching_delay: Duration,
-    /// Indexed by replica.
+    /// One for each member.
     probes: Vec<ProbeState>,
+    last_member_query: Timestamp,
     /// The time of this shard's entry in the timer queue.
     pub(crate) timer: Option<Timestamp>,
     /// Sessions that must send their requests again even if the same leader is confirmed.
@@ -68,8 +72,32 @@ pub(crate) enum Confirmation {
 
 impl LeaderTracker {
     pub(crate) fn new(config: &Config) -> Self {
-        let probes = vec![ProbeState::default(); config.replica_count.into()];
-        Self { probes, batching_delay: config.batching_delay, ..Self::default() }
+        let mut tracker = Self { batching_delay: config.batching_delay, ..Self::default() };
+        (0..config.replica_count).for_each(|index| tracker.add_member(ReplicaIndex(index)));
+        tracker
+    }
+
+    pub(crate) fn add_member(&mut self, member: ReplicaIndex) {
+        self.probes.push(ProbeState { member, ..ProbeState::default() });
+    }
+
+    pub(crate) fn remove_member(&mut self, member: ReplicaIndex) {
+        self.probes.retain(|probe| probe.member != member);
+    }
+
+    /// Whether the core has ever needed this shard.
+    pub(crate) fn is_in_use(&self) -> bool {
+        self.claim.leader.is_some()
+    }
+
+    /// Returns whether another shard is to be asked for this one's members, and then counts that.
+    pub(crate) fn start_member_query(&mut self, now: Timestamp) -> bool {
+        let is_due = self.pending_count > 0
+            && now - self.silent_since.max(self.last_member_query) >= MEMBER_QUERY_INTERVAL;
+        if is_due {
+            self.last_member_query = now;
+        }
+        is_due
     }
 
     pub(crate) fn term(&self) -> Term {
@@ -148,7 +176,9 @@ impl LeaderTracker {
     }
 
     pub(crate) fn end_subscription(&mut self, replica: ReplicaIndex) {
-        self.probes[usize::from(replica.0)].is_subscribed = false;
+        if let Some(probe) = self.probes.iter_mut().find(|probe| probe.member == replica) {
+            probe.is_subscribed = false;
+        }
     }
 
     pub(crate) fn handle_hint(
@@ -182,10 +212,13 @@ impl LeaderTracker {
 
     /// Returns whether a probe of `replica` is due, and then counts it as sent.
     pub(crate) fn start_probe(&mut self, now: Timestamp, replica: ReplicaIndex) -> bool {
-        let index = usize::from(replica.0);
+        let Some(index) = self.probes.iter().position(|probe| probe.member == replica) else {
+            return false;
+        };
         let is_due = self.pending_count > 0 && self.compute_due_time(self.probes[index]) <= now;
         if is_due {
-            self.probes[index] = ProbeState { last_probe: Some(now), is_subscribed: true };
+            self.probes[index] =
+                ProbeState { member: replica, last_probe: Some(now), is_subscribed: true };
         }
         is_due
     }

@@ -1,10 +1,11 @@
 //! The state that all sessions of a core share.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_protocol::{
-    ClientEvent, ClientId, ClientMessage, InodeId, ReplicaId, ReplicaIndex, RequestId, ShardId,
+    ClientEvent, ClientId, ClientMessage, ClusterMap, InodeId, ReplicaId, RequestId, ShardId,
     Timestamp,
 };
 use flushline_random::Random;
@@ -31,6 +32,7 @@ pub(crate) enum GrantEvent {
 
 pub(crate) struct Shared<T> {
     pub(crate) config: Config,
+    pub(crate) cluster_map: Arc<ClusterMap>,
     pub(crate) now: Timestamp,
     pub(crate) pending_count: usize,
     pub(crate) renews_leases: bool,
@@ -44,8 +46,9 @@ pub(crate) struct Shared<T> {
 }
 
 impl<T> Shared<T> {
-    pub(crate) fn new(config: Config) -> Self {
+    pub(crate) fn new(config: Config, cluster_map: Arc<ClusterMap>) -> Self {
         Self {
+            cluster_map,
             now: Timestamp::default(),
             pending_count: 0,
             renews_leases: true,
@@ -125,14 +128,25 @@ impl<T> Shared<T> {
     pub(crate) fn handle_probe_timer(&mut self, shard: ShardId) {
         let now = self.now;
         self.leader_mut(shard).timer = None;
-        for index in (0..self.config.replica_count).map(ReplicaIndex) {
-            if self.leader_mut(shard).start_probe(now, index) {
-                let replica = ReplicaId { shard, index };
-                let route = Route { group: ConnectionGroup::default(), replica };
-                self.outputs.push_back(Output::Send { route, message: ClientMessage::FindLeader });
+        let map = Arc::clone(&self.cluster_map);
+        for replica in map.list_members(shard) {
+            if self.leader_mut(shard).start_probe(now, replica.index) {
+                self.send_query(replica, ClientMessage::FindLeader);
+            }
+        }
+        if self.leader_mut(shard).start_member_query(now) {
+            let others = Vec::from_iter(map.list_replicas().filter(|(id, _)| id.shard != shard));
+            if !others.is_empty() {
+                let (replica, _) = others[self.random.sample_index(others.len())];
+                self.send_query(replica, ClientMessage::FindMembers(shard));
             }
         }
         self.schedule_probe(shard);
+    }
+
+    pub(crate) fn send_query(&mut self, replica: ReplicaId, message: ClientMessage) {
+        let route = Route { group: ConnectionGroup::default(), replica };
+        self.outputs.push_back(Output::Send { route, message });
     }
 
     pub(crate) fn take_id(&mut self, shard: ShardId) -> Option<InodeId> {

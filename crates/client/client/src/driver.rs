@@ -1,15 +1,17 @@
 //! A [`ClientCore`] on sockets and the real clock, for one thread.
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::io;
 use std::marker::PhantomData;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_client_core::{ClientCore, Config, ConnectionGroup, CoreHost, Output, Route};
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
-    ClientId, ClientMessage, ConnectionId, ReplicaId, ServerMessage, Timestamp,
+    ClientId, ClientMessage, ClusterMap, ConnectionId, ReplicaId, ServerMessage, Timestamp,
 };
 use flushline_transport::{
     CloseReason, ClusterDirectory, Connector, Endpoint, Event, FileError, Identity, Topology,
@@ -22,6 +24,8 @@ use rustc_hash::FxHashMap;
 pub struct Cluster {
     pub topology: Topology,
     pub connector: Connector,
+    /// Where a client caches changes of the map, and finds new credentials after a rotation.
+    pub directory: Option<ClusterDirectory>,
 }
 
 impl Cluster {
@@ -29,7 +33,8 @@ impl Cluster {
     pub fn load(directory: impl AsRef<Path>) -> Result<Self, FileError> {
         let directory = ClusterDirectory::new(directory.as_ref());
         let topology = directory.load_topology()?;
-        Ok(Self { topology, connector: directory.load_connector(Identity::Client)? })
+        let connector = directory.load_connector(Identity::Client)?;
+        Ok(Self { topology, connector, directory: Some(directory) })
     }
 
     /// Returns the default configuration of a new core.
@@ -69,6 +74,10 @@ pub struct Driver<T, C = ClientCore<T>> {
     endpoint: Endpoint,
     connections: FxHashMap<Route, ConnectionId>,
     routes: FxHashMap<ConnectionId, Route>,
+    /// The map of the core to which `connections` correspond.
+    applied_map: Arc<ClusterMap>,
+    /// The servers whose last answer was to reject a connection.
+    rejecting_replicas: BTreeSet<ReplicaId>,
 }
 
 impl<T> Driver<T> {
@@ -90,10 +99,17 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         let mut endpoint = Endpoint::new()?;
         endpoint.set_linger(topology.linger);
         config.batching_delay = topology.linger.compute_operation_delay();
+        let process_id = config.grant_client;
+        let mut core = C::from_config(config);
+        let changes =
+            topology.config().list_shards().flat_map(|shard| topology.list_changes(shard));
+        core.core_mut().merge_member_records(read_clock(), changes);
         Ok(Self {
+            applied_map: Arc::clone(core.core_mut().cluster_map()),
+            rejecting_replicas: BTreeSet::new(),
             context: PhantomData,
-            process_id: config.grant_client,
-            core: C::from_config(config),
+            process_id,
+            core,
             cluster,
             endpoint,
             connections: FxHashMap::default(),
@@ -158,6 +174,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                         self.endpoint.record_session_input(connection, reply.id.client);
                     }
                     self.core.core_mut().handle_message(now, route, message);
+                    self.rejecting_replicas.remove(&replica);
                 }
                 Event::Closed { connection, reason, .. } => {
                     let route = self.routes.remove(&connection).expect("a connection has a route");
@@ -165,11 +182,63 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                     self.core.core_mut().handle_disconnect(now, route);
                     tracing::debug!(replica = %route.replica, %reason, "connection closed");
                     if matches!(reason, CloseReason::Rejected(_) | CloseReason::Tls(_)) {
-                        return Err(DriverError::Rejected { replica: route.replica, reason });
+                        self.handle_rejection(now, route.replica, reason)?;
                     }
                 }
                 Event::Accepted { .. } => unreachable!("a client has no listener"),
             }
+        }
+        if !Arc::ptr_eq(&self.applied_map, self.core.core_mut().cluster_map()) {
+            self.apply_cluster_map();
+        }
+        Ok(())
+    }
+
+    fn apply_cluster_map(&mut self) {
+        self.applied_map = Arc::clone(self.core.core_mut().cluster_map());
+        let previous = self.cluster.topology.map.clone();
+        let map = &mut self.cluster.topology.map;
+        map.merge(&self.applied_map);
+        let has_moved =
+            |route: &Route| map.get_address(route.replica) != previous.get_address(route.replica);
+        for (_, connection) in self.connections.extract_if(|route, _| has_moved(route)) {
+            self.routes.remove(&connection);
+            self.endpoint.close(connection);
+        }
+        // A client's directory may be read-only.
+        if let Some(Err(error)) = self.cluster.directory.as_ref().map(|it| it.update_topology(map))
+        {
+            tracing::debug!(%error, "cannot cache the cluster map");
+        }
+    }
+
+    /// One rejection may come from an address that now belongs to another server. Those of a
+    /// shard's majority are final, unless the directory has newer credentials.
+    fn handle_rejection(
+        &mut self,
+        now: Timestamp,
+        replica: ReplicaId,
+        reason: CloseReason,
+    ) -> Result<(), DriverError> {
+        if let Some(directory) = &self.cluster.directory
+            && let Ok(connector) = directory.load_connector(Identity::Client)
+            && !connector.has_same_credentials(&self.cluster.connector)
+        {
+            self.cluster.connector = connector;
+            self.rejecting_replicas.clear();
+            self.routes.clear();
+            for (route, connection) in self.connections.drain() {
+                self.endpoint.close(connection);
+                self.core.core_mut().handle_disconnect(now, route);
+            }
+            return Ok(());
+        }
+        self.rejecting_replicas.insert(replica);
+        let members = self.cluster.topology.list_members(replica.shard);
+        let rejection_count =
+            members.clone().filter(|id| self.rejecting_replicas.contains(id)).count();
+        if 2 * rejection_count > members.count() {
+            return Err(DriverError::Rejected { replica, reason });
         }
         Ok(())
     }
@@ -194,8 +263,10 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         let connection = match self.connections.entry(route) {
             Entry::Occupied(entry) => *entry.get(),
             Entry::Vacant(entry) => {
-                let address = self.cluster.topology.get_address(route.replica);
-                let address = address.expect("the core routes only to replicas of the topology");
+                // The member may have been removed since the core queued this message.
+                let Some(address) = self.cluster.topology.get_address(route.replica) else {
+                    return;
+                };
                 let connector =
                     self.cluster.connector.with_destination(&self.cluster.topology, route.replica);
                 let connection = self.endpoint.connect(address, &connector);

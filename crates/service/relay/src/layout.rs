@@ -154,8 +154,7 @@ impl Layout {
     fn select_relay(&self, group: usize, slot: u64) -> ReplicaId {
         let shards = self.list_group_shards(group);
         let shard = ShardId((shards.start + slot % (shards.end - shards.start)) as u16);
-        let leader =
-            ReplicaId { shard, index: shard.get_preferred_leader(self.map.replica_count()) };
+        let leader = self.map.get_preferred_leader(shard);
         let members = self.map.list_members(shard);
         members.max_by_key(|&member| (member < leader, member)).unwrap_or(leader)
     }

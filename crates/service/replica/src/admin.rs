@@ -19,7 +19,9 @@ impl Replica {
                 refuse("this server was not started for testing")
             }
             AdminRequest::InjectFault(fault) => self.inject_fault(fault),
-            AdminRequest::GetCounters => refuse("this driver has no counters"),
+            AdminRequest::GetCounters | AdminRequest::MergeClusterMap(_) => {
+                refuse("only a `ServerCore` answers this request")
+            }
             _ if host.gate.outbox.is_frozen() => refuse("this replica is frozen"),
             AdminRequest::Scan { after, limit } => {
                 return self.scans.start_page(host, connection, after, limit);

@@ -1,11 +1,13 @@
-//! Tells everyone who has asked this replica for the leader when it is elected itself.
+//! Tells everyone who has asked this replica for the leader when it is elected itself, and tells
+//! such clients when the members of its shard change.
 //!
 //! Without this, each client process and each other shard would have to poll during an outage, at a
 //! total rate that grows with the cluster. See `journal/real-machines.md`.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use flushline_protocol::{ConnectionId, LeaderHint, ReplicaId};
+use flushline_protocol::{ClusterMap, ConnectionId, LeaderHint, ReplicaId};
 
 use crate::host::Host;
 
@@ -19,6 +21,20 @@ pub struct Announcer {
 }
 
 impl Announcer {
+    pub fn subscribe_client(&mut self, host: &mut Host, connection: ConnectionId) {
+        self.clients.insert(connection);
+        host.gate.send_members(connection, &host.cluster_map, host.config.shard);
+        host.gate.send_hint_to_client(connection, host.leader_hint());
+    }
+
+    pub fn replace_cluster_map(&self, host: &mut Host, map: Arc<ClusterMap>) {
+        let shard = host.config.shard;
+        if map.list_changes(shard) != host.cluster_map.list_changes(shard) {
+            self.clients.iter().for_each(|&client| host.gate.send_members(client, &map, shard));
+        }
+        host.cluster_map = map;
+    }
+
     /// Sends at most one announcement per term.
     pub fn announce_election(&mut self, host: &mut Host) {
         let hint = host.leader_hint();

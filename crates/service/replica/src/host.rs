@@ -1,11 +1,12 @@
 //! The parts of a replica that outlive a leadership.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_consensus::{Node, NodeConfig};
 use flushline_faults::CrashPoint;
 use flushline_namespace::{can_grow_shard, needs_space};
-use flushline_protocol::{LeaderHint, Operation, ServerEvent, ShardId, Timestamp};
+use flushline_protocol::{ClusterMap, LeaderHint, Operation, ServerEvent, ShardId, Timestamp};
 
 use crate::gate::{CrashScope, Dependency, Gate, Message};
 use crate::leader::DraftBuffers;
@@ -33,6 +34,7 @@ pub struct Host {
     pub now: Timestamp,
     pub node: Node,
     pub gate: Gate,
+    pub cluster_map: Arc<ClusterMap>,
     pub draft_buffers: DraftBuffers,
 }
 

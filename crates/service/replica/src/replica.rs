@@ -1,12 +1,13 @@
 //! Routes inputs to the consensus node and, while this replica serves, to the leader's state.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_consensus::{Node, NodeConfig, NodeOutput};
 use flushline_namespace::key::Key;
 use flushline_protocol::{
-    ClientMessage, ConnectionId, EntryLabel, PeerMessage, Refusal, ReplicaId, ReplicaStatus,
-    RequestId, RunningClock, ServerEvent, Timestamp,
+    ClientMessage, ClusterConfig, ClusterMap, ConnectionId, EntryLabel, PeerMessage, Refusal,
+    ReplicaId, ReplicaStatus, RequestId, RunningClock, ServerEvent, Timestamp,
 };
 use rustc_hash::FxHashSet;
 
@@ -54,12 +55,15 @@ enum ServingState {
 
 impl Replica {
     pub fn new(config: ReplicaConfig, now: Timestamp) -> Self {
+        let cluster =
+            ClusterConfig { shards: config.shard_count, replicas: config.node.replica_count };
         Self {
             host: Host {
                 config,
                 now,
                 node: Node::new(NodeConfig { shard: config.shard, ..config.node }, now),
                 gate: Gate::default(),
+                cluster_map: ClusterMap::without_addresses(cluster).into(),
                 draft_buffers: Default::default(),
             },
             leader: None,
@@ -78,6 +82,10 @@ impl Replica {
         self.advance_clock(now);
         self.dispatch_input(input);
         self.resume_deferred_inputs();
+    }
+
+    pub(crate) fn set_cluster_map(&mut self, map: Arc<ClusterMap>) {
+        self.announcer.replace_cluster_map(&mut self.host, map);
     }
 
     pub(crate) fn refuse_as_overloaded(&mut self, connection: ConnectionId, id: RequestId) {
@@ -205,8 +213,10 @@ impl Replica {
                 self.deferred.push(host.now, input, &mut host.gate);
             }
             Input::Client { connection, message: ClientMessage::FindLeader } => {
-                self.announcer.clients.insert(connection);
-                host.gate.send_hint_to_client(connection, host.leader_hint())
+                self.announcer.subscribe_client(host, connection)
+            }
+            Input::Client { connection, message: ClientMessage::FindMembers(shard) } => {
+                host.gate.send_members(connection, &host.cluster_map, shard)
             }
             Input::Client { connection, message: ClientMessage::Request(request) } => {
                 match &mut self.leader {
@@ -237,8 +247,7 @@ impl Replica {
 
     fn handle_peer_message(&mut self, from: ReplicaId, message: PeerMessage) {
         let host = &mut self.host;
-        let is_member =
-            from.shard.0 < host.config.shard_count && from.index.0 < host.config.node.replica_count;
+        let is_member = from.shard.0 < host.config.shard_count;
         let is_consensus = matches!(message, PeerMessage::Consensus(_));
         if !is_member || is_consensus != (from.shard == host.config.shard) {
             return tracing::warn!(%from, "dropped a message that this peer cannot send");

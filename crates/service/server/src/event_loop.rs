@@ -146,6 +146,13 @@ impl Server {
     }
 
     fn handle_input(&mut self, input: ServerInput) -> Result<(), ServerError> {
+        if let ServerInput::Local(Input::Admin {
+            request: AdminRequest::MergeClusterMap(map),
+            ..
+        }) = &input
+        {
+            self.network.merge_cluster_map(map);
+        }
         match input {
             // The injected faults stand for the network, so the core does not learn of them.
             ServerInput::Local(Input::Admin {

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use flushline_protocol::codec::{self, DecodeError};
 use flushline_protocol::{
-    ClientId, ClientMessage, ConnectionId, Delivery, Endpoint as Party, InputDelay, MessageRef,
-    MonitorRequest, NetworkFilter, NetworkRule, PeerMessage, ReplicaId, ServerEvent, ServerMessage,
-    Timestamp,
+    ClientId, ClientMessage, ClusterMap, ConnectionId, Delivery, Endpoint as Party, InputDelay,
+    MessageRef, MonitorRequest, NetworkFilter, NetworkRule, PeerMessage, ReplicaId, ServerEvent,
+    ServerMessage, Timestamp,
 };
 use flushline_replica::{Input, ServerInput};
 use flushline_transport::{
@@ -95,6 +95,18 @@ impl Network {
         let delayed_count = std::mem::take(&mut self.delayed_count);
         let event = ServerEvent::MessagesFiltered { dropped_count, delayed_count };
         (dropped_count > 0 || delayed_count > 0).then_some(event)
+    }
+
+    /// Closes the links to members that have moved or are removed.
+    pub fn merge_cluster_map(&mut self, map: &ClusterMap) {
+        for (peer, record) in map.list_records() {
+            if self.topology.map.merge_record(peer, record)
+                && let Some(PeerLink::Open(connection)) = self.peer_links.remove(&peer)
+            {
+                self.outgoing_peers.remove(&connection);
+                self.endpoint.close(connection);
+            }
+        }
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {

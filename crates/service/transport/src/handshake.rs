@@ -70,6 +70,12 @@ impl Connector {
         Self { destination, ..self.clone() }
     }
 
+    pub fn has_same_credentials(&self, other: &Self) -> bool {
+        let [own_fingerprint, other_fingerprint] =
+            [self, other].map(|connector| connector.tls.as_ref().map(|tls| &tls.alpn_protocols));
+        self.token == other.token && own_fingerprint == other_fingerprint
+    }
+
     pub(crate) fn append_hello(&self, buffer: &mut Vec<u8>) {
         let hello =
             (MAGIC, WIRE_VERSION.to_le_bytes(), self.identity, &self.token, self.destination);

@@ -34,6 +34,8 @@ pub struct Fixture {
     /// What every replica of each shard answers to a probe; `None` for silence.
     pub hints: [Option<LeaderHint>; 2],
     pub probe_count: usize,
+    /// Which replica was asked for the members of which shard.
+    pub member_queries: Vec<(ReplicaId, ShardId)>,
     pub history: Vec<ClientEvent>,
     requests: Vec<Request>,
     observed: Vec<Observed>,
@@ -77,6 +79,7 @@ impl Fixture {
             now: Timestamp(0),
             hints: [build_hint(1, 0); 2],
             probe_count: 0,
+            member_queries: Vec::new(),
             history: Vec::new(),
             requests: Vec::new(),
             observed: Vec::new(),
@@ -190,6 +193,9 @@ impl Fixture {
     fn drain_outputs(&mut self) {
         while let Some(output) = self.core.poll_output() {
             match output {
+                Output::Send { route, message: ClientMessage::FindMembers(shard) } => {
+                    self.member_queries.push((route.replica, shard));
+                }
                 Output::Send { route, message: ClientMessage::FindLeader } => {
                     self.probe_count += 1;
                     if let Some(hint) = self.hints[usize::from(route.replica.shard.0)] {

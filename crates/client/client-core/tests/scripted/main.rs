@@ -2,5 +2,6 @@
 
 mod fixture;
 mod leases;
+mod members;
 mod provisional;
 mod retries;

@@ -16,9 +16,9 @@ use flushline_consensus::{NodeError, SavedPosition};
 use flushline_device::IoRequest;
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_protocol::{
-    AdminReply, ClientId, ConnectionId, ConsensusMessage, LeaderHint, LogPosition, Lsn, Notice,
-    Outcome, PeerMessage, ReadRound, Refusal, ReplicaId, Reply, RequestId, ServerEvent,
-    ServerMessage, Success, Timestamp, TransactionMessage,
+    AdminReply, ClientId, ClusterMap, ConnectionId, ConsensusMessage, LeaderHint, LogPosition, Lsn,
+    Notice, Outcome, PeerMessage, ReadRound, Refusal, ReplicaId, Reply, RequestId, ServerEvent,
+    ServerMessage, ShardId, Success, Timestamp, TransactionMessage,
 };
 use smallvec::SmallVec;
 
@@ -234,6 +234,15 @@ impl Gate {
 
     pub fn send_hint_to_client(&mut self, connection: ConnectionId, hint: LeaderHint) {
         self.outbox.push(Output::Client { connection, message: ServerMessage::Leader(hint) });
+    }
+
+    /// Sends nothing for a shard whose members have never changed.
+    pub fn send_members(&mut self, connection: ConnectionId, map: &ClusterMap, shard: ShardId) {
+        let changes = map.list_changes(shard);
+        if !changes.is_empty() {
+            self.outbox
+                .push(Output::Client { connection, message: ServerMessage::Members(changes) });
+        }
     }
 
     pub fn send_hint_to_peer(&mut self, to: ReplicaId, hint: LeaderHint) {

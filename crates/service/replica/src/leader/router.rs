@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flushline_protocol::{
-    Decision, LeaderHint, ReplicaId, ReplicaIndex, RequestId, ShardId, Timestamp, TransactionId,
+    Decision, LeaderHint, ReplicaId, RequestId, ShardId, Timestamp, TransactionId,
     TransactionMessage,
 };
 
@@ -42,11 +42,6 @@ pub struct Router {
     unanswered: BTreeMap<Exchange, Unanswered>,
 }
 
-fn iter_replicas(host: &Host, shard: ShardId) -> impl Iterator<Item = ReplicaId> + use<> {
-    (0..host.config.node.replica_count)
-        .map(move |index| ReplicaId { shard, index: ReplicaIndex(index) })
-}
-
 /// Without a hint it tries the preferred leader, which otherwise answers with one. Trying every
 /// replica would make a new leader connect to the whole cluster while it serves its backlog.
 fn send_to_leader(
@@ -56,10 +51,9 @@ fn send_to_leader(
     dependency: Dependency,
     message: Box<TransactionMessage>,
 ) {
-    let preferred = shard.get_preferred_leader(host.config.node.replica_count);
-    let index = hints[usize::from(shard.0)].leader.unwrap_or(preferred);
-    host.gate
-        .send_when_saved(dependency, Message::Transaction(ReplicaId { shard, index }, message));
+    let hinted = hints[usize::from(shard.0)].leader.map(|index| ReplicaId { shard, index });
+    let leader = hinted.unwrap_or_else(|| host.cluster_map.get_preferred_leader(shard));
+    host.gate.send_when_saved(dependency, Message::Transaction(leader, message));
 }
 
 impl Router {
@@ -142,7 +136,7 @@ impl Router {
     }
 
     pub fn probe_shard(&mut self, host: &mut Host, shard: ShardId) {
-        for replica in iter_replicas(host, shard) {
+        for replica in host.cluster_map.list_members(shard) {
             let probe_time = self.next_probe_times.entry(replica).or_default();
             if host.now >= *probe_time {
                 *probe_time = host.now + PROBE_INTERVAL;

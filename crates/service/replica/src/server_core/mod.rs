@@ -4,6 +4,7 @@
 //! schedule alike. Its outputs are a function of its configuration, its start time and its inputs.
 
 mod delivery;
+mod latency;
 mod recorder;
 mod routing;
 
@@ -19,6 +20,7 @@ use flushline_relay::{RelayConfig, ServerRelay};
 use serde::{Deserialize, Serialize};
 
 use self::delivery::DeliveryMonitor;
+use self::latency::LatencyTracker;
 use self::recorder::Recorder;
 use crate::{Input, Output, Replica, ReplicaConfig};
 
@@ -68,6 +70,7 @@ pub struct ServerCore {
     replica: Replica,
     relay: ServerRelay,
     delivery: DeliveryMonitor,
+    latency: LatencyTracker,
     recorder: Recorder,
     /// Inputs whose records are prefetched together; at most `PREFETCH_INPUT_COUNT`.
     queued_inputs: Vec<Input>,
@@ -82,11 +85,14 @@ impl ServerCore {
         now: Timestamp,
     ) -> Self {
         let own_id = ReplicaId { shard: config.shard, index: config.node.index };
+        let mut replica = Replica::new(config, now);
+        replica.set_cluster_map(Arc::clone(&map));
         Self {
             relay: ServerRelay::new(own_id, map, relay_config, config.node.seed, now),
             delivery: DeliveryMonitor::default(),
             recorder: Recorder::new(config.is_test),
-            replica: Replica::new(config, now),
+            replica,
+            latency: LatencyTracker::default(),
             queued_inputs: Vec::new(),
             batch_mutation_count: 0,
         }
@@ -164,6 +170,7 @@ impl ServerCore {
             if delay.duration < MAX_INPUT_DELAY / 2 && self.delivery.handle_request(now, request) {
                 self.replica.report_unreachable(now);
             }
+            self.latency.handle_request(now, delay.duration, request.id, is_mutation);
             self.batch_mutation_count += u32::from(is_mutation);
         }
         self.recorder.record_input(|| Received::from_client_message(&message));
@@ -177,6 +184,14 @@ impl ServerCore {
     fn answer_admin_request(&mut self, request: &AdminRequest) -> Option<AdminReply> {
         self.recorder.record_input(|| Received::from_admin_request(request));
         match request {
+            AdminRequest::MergeClusterMap(other) => {
+                let mut map = Arc::clone(&self.replica.host.cluster_map);
+                if Arc::make_mut(&mut map).merge(other) {
+                    self.relay.set_cluster_map(Arc::clone(&map));
+                    self.replica.set_cluster_map(map);
+                }
+                Some(AdminReply::Done)
+            }
             AdminRequest::GetCounters => {
                 Some(AdminReply::Counters(Box::new(self.recorder.counters.clone())))
             }

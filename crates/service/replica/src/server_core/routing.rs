@@ -69,6 +69,7 @@ impl ServerCore {
         self.recorder.record_output(&output);
         match output {
             Output::Client { connection, ref message } => {
+                self.latency.handle_answer(now, message, &mut self.recorder.counters);
                 if let ServerMessage::Reply(reply) = message {
                     self.delivery.handle_reply(now, reply);
                 }
