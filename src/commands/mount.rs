@@ -23,8 +23,8 @@ pub struct Arguments {
     /// Let the kernel cache names and attributes, which hides other clients' changes for this long
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     cache_timeout: Option<Duration>,
-    // It lets programs that need file locks run (journal/mount.md). It is off because two mounts
-    // can then hold one exclusive lock; turn it on where all users of a lock share one mount.
+    // It lets programs that need file locks run (journal/mount-races.md). It is off because two
+    // mounts can then hold one exclusive lock; turn it on where all lock users share one mount.
     /// Grant file locks that exclude only the users of this mount, instead of failing with ENOLCK
     #[arg(long)]
     local_locks: bool,
