@@ -224,3 +224,41 @@ fn wrong_token_and_stopped_cluster_give_clear_errors() {
     cluster.run("cluster down");
     cluster.assert_fails("fs create /f --timeout 0.2", 1, "EAGAIN: not executed");
 }
+
+#[test]
+fn fsck_repairs_every_replica_and_reports_damage_without_a_good_copy() {
+    use std::os::unix::fs::FileExt;
+
+    let cluster = TestCluster::start("--shards 1");
+    let mut client = cluster.start_batch_client();
+    // These exceed one checkpoint, whose first table holds the offsets below.
+    for index in 0..1100 {
+        let (path, target) = (format!("/{index}"), "x".repeat(4000));
+        client
+            .call(json!({"op": "symlink", "path": path, "target": target, "durability": "async"}));
+    }
+    client.call(json!({"op": "fsync"}));
+    let clean = "clean: 1 directories, 1100 files, 1100 entries\n";
+    assert_eq!(cluster.run("fsck"), clean);
+    let damage_tables = |offsets_kib: [u64; 3]| {
+        cluster.run("cluster down");
+        for (index, offset_kib) in offsets_kib.into_iter().enumerate() {
+            let path = cluster.path().join(format!("disks/s0r{index}.disk"));
+            let disk = std::fs::File::options().write(true).open(path).unwrap();
+            disk.write_all_at(b"damage", (64 << 20) + (offset_kib << 10)).unwrap();
+        }
+        cluster.run("cluster up");
+    };
+
+    damage_tables([500, 800, 1100]);
+    assert!(cluster.run("fsck").ends_with(clean));
+    for index in 0..3 {
+        assert_eq!(cluster.get_replica_status(0, index)["integrity"]["repaired_count"], 1);
+    }
+
+    damage_tables([1400; 3]);
+    let output = common::run_command(&mut cluster.build_command("fsck --timeout 1"), 1);
+    assert!(output.contains("s0r2 has 1 damaged key ranges"), "{output}");
+    let replacement = "cluster replace-replica --shard 0 --replica 1 --timeout 3";
+    cluster.assert_fails(replacement, 4, "s0r1 keeps its data");
+}

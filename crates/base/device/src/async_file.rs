@@ -1,10 +1,11 @@
-//! Runs the commands of a [`FileDevice`] on a fixed set of threads, so that an event loop never
+//! Runs the commands of a [`FileDevice`] on a bounded set of threads, so that an event loop never
 //! blocks. Reads, writes and flushes have separate queues: neither waits for an `fdatasync`.
 //!
 //! The queues hold only the commands that the caller has in flight; the caller bounds those.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
@@ -13,7 +14,8 @@ use rustix::event::{EventfdFlags, eventfd};
 
 use crate::{BlockDevice, FileDevice, IoCommand, IoCompletion, IoRequest};
 
-const READ_THREAD_COUNT: usize = 4;
+/// An SSD needs about this many concurrent reads for its full rate. Threads start on demand.
+const MAX_READ_THREADS: usize = 64;
 
 /// A disk for an event loop. Its descriptor becomes readable when completions are waiting, and
 /// edge-triggered registration works. An error means that the disk is gone.
@@ -46,8 +48,16 @@ struct Shared {
     notifier: OwnedFd,
 }
 
+struct Queue {
+    receiver: Mutex<Receiver<IoRequest>>,
+    unfinished_count: AtomicUsize,
+}
+
 struct Pool {
+    name: &'static str,
+    max_thread_count: usize,
     sender: Option<Sender<IoRequest>>,
+    queue: Arc<Queue>,
     threads: Vec<JoinHandle<()>>,
 }
 
@@ -56,9 +66,9 @@ impl AsyncFileDevice {
         let notifier = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let shared = Arc::new(Shared { device, completions: Mutex::default(), notifier });
         Ok(Self {
-            read_pool: Pool::start("disk-read", READ_THREAD_COUNT, &shared)?,
-            write_pool: Pool::start("disk-write", 1, &shared)?,
-            flush_pool: Pool::start("disk-flush", 1, &shared)?,
+            read_pool: Pool::new("disk-read", MAX_READ_THREADS),
+            write_pool: Pool::new("disk-write", 1),
+            flush_pool: Pool::new("disk-flush", 1),
             shared,
         })
     }
@@ -76,12 +86,13 @@ impl AsyncDevice for AsyncFileDevice {
     ) -> io::Result<()> {
         for request in requests.drain(..) {
             let pool = match request.command {
-                IoCommand::Read { .. } => &self.read_pool,
-                IoCommand::Write { fua: false, .. } => &self.write_pool,
-                IoCommand::Write { fua: true, .. } | IoCommand::Flush => &self.flush_pool,
+                IoCommand::Read { .. } => &mut self.read_pool,
+                IoCommand::Write { fua: false, .. } | IoCommand::Reserve { .. } => {
+                    &mut self.write_pool
+                }
+                IoCommand::Write { fua: true, .. } | IoCommand::Flush => &mut self.flush_pool,
             };
-            let sender = pool.sender.as_ref().expect("the sender lives until the pool is dropped");
-            sender.send(request).expect("the threads live until the pool is dropped");
+            pool.submit_request(request, &self.shared)?;
         }
         Ok(())
     }
@@ -102,10 +113,11 @@ impl AsFd for AsyncFileDevice {
 }
 
 impl Shared {
-    fn serve_queue(&self, receiver: &Mutex<Receiver<IoRequest>>) {
-        let receive_request = || receiver.lock().expect("no holder panics").recv();
+    fn serve_queue(&self, queue: &Queue) {
+        let receive_request = || queue.receiver.lock().expect("no holder panics").recv();
         while let Ok(IoRequest { id, command }) = receive_request() {
             let result = self.device.execute_shared(command);
+            queue.unfinished_count.fetch_sub(1, Ordering::Relaxed);
             let mut completions = self.completions.lock().expect("no holder panics");
             completions.push(IoCompletion { id, result });
             if completions.len() == 1 {
@@ -118,16 +130,27 @@ impl Shared {
 }
 
 impl Pool {
-    fn start(name: &str, thread_count: usize, shared: &Arc<Shared>) -> io::Result<Self> {
+    fn new(name: &'static str, max_thread_count: usize) -> Self {
         let (sender, receiver) = channel();
-        let receiver = Arc::new(Mutex::new(receiver));
-        let threads = (0..thread_count).map(|_| {
-            let (shared, receiver) = (Arc::clone(shared), Arc::clone(&receiver));
-            std::thread::Builder::new()
-                .name(name.into())
-                .spawn(move || shared.serve_queue(&receiver))
-        });
-        Ok(Self { sender: Some(sender), threads: threads.collect::<io::Result<_>>()? })
+        let queue = Arc::new(Queue { receiver: Mutex::new(receiver), unfinished_count: 0.into() });
+        Self { name, max_thread_count, sender: Some(sender), queue, threads: Vec::new() }
+    }
+
+    fn submit_request(&mut self, request: IoRequest, shared: &Arc<Shared>) -> io::Result<()> {
+        let busy_count = self.queue.unfinished_count.fetch_add(1, Ordering::Relaxed);
+        if self.threads.len() < self.max_thread_count.min(busy_count + 1) {
+            let (shared, queue) = (Arc::clone(shared), Arc::clone(&self.queue));
+            let builder = std::thread::Builder::new().name(self.name.into());
+            match builder.spawn(move || shared.serve_queue(&queue)) {
+                Ok(thread) => self.threads.push(thread),
+                Err(error) if self.threads.is_empty() => return Err(error),
+                // The existing threads serve the request.
+                Err(_) => {}
+            }
+        }
+        let sender = self.sender.as_ref().expect("the sender lives until the pool is dropped");
+        sender.send(request).expect("the pool holds the receiver");
+        Ok(())
     }
 }
 

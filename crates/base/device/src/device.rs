@@ -55,6 +55,8 @@ pub enum IoCommand {
     Write { offset: u64, data: Bytes, fua: bool },
     /// On success, makes durable the writes that completed before it was submitted.
     Flush,
+    /// Allocates a sparse device's space below `end_offset`, so that no write there lacks space.
+    Reserve { end_offset: u64 },
 }
 
 impl IoCommand {
@@ -63,7 +65,7 @@ impl IoCommand {
         let (offset, length) = match self {
             Self::Read { offset, length } => (*offset, u64::from(*length)),
             Self::Write { offset, data, .. } => (*offset, data.len() as u64),
-            Self::Flush => return Ok(()),
+            Self::Flush | Self::Reserve { .. } => return Ok(()),
         };
         let reason = if !(1..=MAX_TRANSFER_BYTES).contains(&length) {
             format!("length must be between 1 and {MAX_TRANSFER_BYTES}")

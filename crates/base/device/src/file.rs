@@ -2,18 +2,25 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{self, Seek, SeekFrom};
-use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use rustix::fs::FallocateFlags;
+use rustix::io::Errno;
 
 use crate::{AtomicUnit, BlockDevice, IoCommand, IoError};
+
+/// A reservation leaves this much of its filesystem to log files and other small state.
+const MIN_FREE_BYTES: u64 = 8 << 20;
 
 /// Holds an exclusive lock on the file, which ends with the process.
 pub struct FileDevice {
     file: File,
     capacity_bytes: u64,
+    reserved_offset: AtomicU64,
     /// Linux reports a write-back error to one `fdatasync` and then treats the pages as clean. So
     /// flushes run one at a time, and after a failure none may report success.
     flush_result: Mutex<Result<(), IoError>>,
@@ -55,7 +62,12 @@ impl FileDevice {
 
     fn from_unlocked_file(mut file: File) -> io::Result<Self> {
         let capacity_bytes = file.seek(SeekFrom::End(0))?;
-        Ok(Self { file, capacity_bytes, flush_result: Mutex::new(Ok(())) })
+        Ok(Self {
+            file,
+            capacity_bytes,
+            reserved_offset: AtomicU64::new(0),
+            flush_result: Mutex::new(Ok(())),
+        })
     }
 
     /// Like [`BlockDevice::execute_command`], for several threads at once.
@@ -74,8 +86,32 @@ impl FileDevice {
                 }
             }
             IoCommand::Flush => self.flush_file()?,
+            IoCommand::Reserve { end_offset } => self.reserve_space(end_offset)?,
         }
         Ok(Bytes::new())
+    }
+
+    fn reserve_space(&self, end_offset: u64) -> Result<(), IoError> {
+        let start_offset = self.reserved_offset.load(Ordering::Relaxed);
+        let length = end_offset.min(self.capacity_bytes).saturating_sub(start_offset);
+        if self.would_fill_filesystem(end_offset).unwrap_or(false) {
+            return Err(IoError::NoSpace);
+        }
+        match rustix::fs::fallocate(&self.file, FallocateFlags::KEEP_SIZE, start_offset, length) {
+            Err(Errno::NOSPC | Errno::DQUOT) => return Err(IoError::NoSpace),
+            // Block devices need no reservation, and some filesystems offer none.
+            Err(_) => {}
+            Ok(()) => _ = self.reserved_offset.fetch_max(end_offset, Ordering::Relaxed),
+        }
+        Ok(())
+    }
+
+    fn would_fill_filesystem(&self, allocated_bytes: u64) -> io::Result<bool> {
+        let (metadata, filesystem) = (self.file.metadata()?, rustix::fs::fstatvfs(&self.file)?);
+        let added_bytes = allocated_bytes.saturating_sub(512 * metadata.blocks());
+        let free_bytes = filesystem.f_bavail * filesystem.f_frsize;
+        let is_growing = metadata.is_file() && filesystem.f_blocks > 0 && added_bytes > 0;
+        Ok(is_growing && free_bytes < added_bytes + MIN_FREE_BYTES)
     }
 
     fn flush_file(&self) -> Result<(), IoError> {
@@ -86,7 +122,8 @@ impl FileDevice {
             // Otherwise the next process would read the unwritten pages from the page cache, flush
             // successfully and take them for durable.
             let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
-            *result = Err(error.into());
+            // Never `NoSpace`, after which a caller may repeat the command.
+            *result = Err(IoError::Failed(error.to_string()));
         }
         result.clone()
     }

@@ -19,6 +19,7 @@ pub enum ActionKind {
     ResumeFlush,
     FailFlush,
     SetDiskFull,
+    FillHost,
     CorruptBlock,
     FlipBit,
     FailRead,

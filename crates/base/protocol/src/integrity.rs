@@ -18,6 +18,10 @@ pub enum IntegrityMessage {
     VerificationRequest(Nonce),
     /// The sender has data, has read all of it since the request arrived, and has no damage left.
     VerificationResponse(Nonce),
+    /// Repeated for as long as the sender's tree reaches into the reserve of its disk.
+    LowOnSpace {
+        used_reserve_percent: u64,
+    },
 }
 
 /// Asks for the records of a prefix of `keys`, as of an applied position of at least `min_lsn`.

@@ -118,7 +118,8 @@ impl Node {
                             self.space_query.start_if_due(context)
                         }
                     }
-                    Err(error) => self.report_fatal_error(error.into()),
+                    // The leader repeats its chunk, and the disk may have space by then.
+                    Err(_) => {}
                 }
             }
             _ => {}
@@ -163,6 +164,7 @@ impl Node {
     }
 
     fn advance_integrity(&mut self) {
+        self.integrity.retry_deferred_writes(&mut self.context);
         if self.has_data() {
             let is_serving = self.is_serving();
             self.integrity.advance(&mut self.context, is_serving);
@@ -172,6 +174,18 @@ impl Node {
         {
             leader.transfer_to_most_advanced_peer(&mut self.context);
         }
+    }
+
+    /// Whether [`Store::is_low_on_space`] holds for any replica that this one hears from.
+    pub fn is_low_on_space(&self) -> bool {
+        self.store().is_low_on_space()
+            || self.integrity.peer_fullness.max_used_reserve_percent().is_some()
+    }
+
+    /// The highest [`Store::used_reserve_percent`] of the replicas that this one hears from.
+    pub fn used_reserve_percent(&self) -> u64 {
+        let peer_percent = self.integrity.peer_fullness.max_used_reserve_percent();
+        self.store().used_reserve_percent().max(peer_percent.unwrap_or(0))
     }
 
     /// See [`Store::report_malformed_record`]. A sole replica cannot repair the record.

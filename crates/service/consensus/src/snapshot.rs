@@ -133,8 +133,8 @@ impl SnapshotReceiver {
         if chunk.transfer_number > self.transfer_number {
             self.abort_install(context);
             if is_snapshot_needed(context, chunk.position) {
-                tracing::info!(%chunk.position, chunk.size_bytes, "receiving a snapshot");
                 context.raft.store_mut().begin_install(chunk.size_bytes)?;
+                tracing::info!(%chunk.position, chunk.size_bytes, "receiving a snapshot");
                 self.install = Some(Install {
                     position: chunk.position,
                     next_index: 0,
@@ -186,7 +186,8 @@ impl SnapshotReceiver {
         {
             install.next_index += 1;
             self.is_response_due = true;
-            if context.raft.store_mut().install_chunk(chunk.data).is_err() {
+            if let Err(error) = context.raft.store_mut().install_chunk(chunk.data) {
+                tracing::warn!(%error, "abandoned a snapshot");
                 return self.abort_install(context);
             }
             context.report_crash_point(CrashPoint::SnapshotChunkReceived);

@@ -56,15 +56,15 @@ impl Host {
 
     /// Whether this shard is too low on space for `operation`.
     pub fn lacks_space(&self, operation: &Operation) -> bool {
-        let (store, shard) = (self.node.store(), self.config.shard);
-        store.is_low_on_space() && needs_space(operation, shard)
-            || store.used_reserve_percent() >= MAX_GROWTH_RESERVE_PERCENT
+        let (node, shard) = (&self.node, self.config.shard);
+        node.is_low_on_space() && needs_space(operation, shard)
+            || node.used_reserve_percent() >= MAX_GROWTH_RESERVE_PERCENT
                 && can_grow_shard(operation, shard)
     }
 
     /// Whether a session must not take another reply slot for `operation`. A removal frees more.
     pub fn lacks_reply_space(&self, operation: &Operation) -> bool {
-        self.node.store().used_reserve_percent() >= MAX_REPLY_RESERVE_PERCENT
+        self.node.used_reserve_percent() >= MAX_REPLY_RESERVE_PERCENT
             && !matches!(operation, Operation::Unlink { .. } | Operation::Rmdir { .. })
     }
 

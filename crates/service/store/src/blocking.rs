@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use flushline_device::{BlockDevice, IoCompletion};
+use flushline_device::{BlockDevice, IoCompletion, IoError};
 
 use crate::{CacheMiss, ReadToken, Store, StoreConfig, StoreError, StoreOutput};
 
@@ -39,6 +39,7 @@ impl<D: BlockDevice> BlockingStore<D> {
         }
         match self.store.error() {
             Some(error) => Err(error.clone()),
+            None if self.store.has_deferred_writes() => Err(IoError::NoSpace.into()),
             None => Ok(has_output || self.store.has_pending_work()),
         }
     }

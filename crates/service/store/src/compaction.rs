@@ -194,7 +194,7 @@ impl Compactor {
     }
 
     /// Merges a bounded number of records. If the runs now need a new manifest, returns the crash
-    /// point of its commit.
+    /// point of its commit. If a table does not fit, the job is dropped without any effect.
     pub fn run_step(
         &mut self,
         config: &StoreConfig,

@@ -74,6 +74,11 @@ impl StoreConfig {
         self.cache_bytes as u64 / 4
     }
 
+    /// The space for waiting checkpoints and partly compacted tables: 24 MiB in production.
+    pub(crate) fn min_headroom_bytes(&self) -> u64 {
+        2 * self.checkpoint_bytes + 8 * self.table_bytes as u64
+    }
+
     /// Adopts the ring size of a formatted disk, and leaves the ring space to make progress.
     pub(crate) fn limit_to_log(&mut self, log_bytes: u64) {
         self.log_bytes = log_bytes;

@@ -30,12 +30,19 @@ pub enum Purpose {
     SuperblockWrite,
     IdentityWrite,
     Flush,
+    Reservation {
+        end_offset: u64,
+    },
 }
 
 pub struct IoQueue {
     sector_bytes: u64,
     outputs: VecDeque<StoreOutput>,
     in_flight: BTreeMap<IoId, Purpose>,
+    /// The writes in flight, which are repeated if they lack space.
+    writes: BTreeMap<IoId, IoCommand>,
+    /// Those of `writes` that wait for that repetition.
+    deferred_writes: Vec<IoId>,
     next_id: IoId,
     /// While set, outputs are dropped.
     error: Option<StoreError>,
@@ -47,6 +54,8 @@ impl IoQueue {
             sector_bytes: sector_bytes.into(),
             outputs: VecDeque::new(),
             in_flight: BTreeMap::new(),
+            writes: BTreeMap::new(),
+            deferred_writes: Vec::new(),
             next_id: IoId(1),
             error: None,
         }
@@ -109,6 +118,10 @@ impl IoQueue {
         self.submit_command(IoCommand::Write { offset, data: Bytes::from(data), fua }, purpose)
     }
 
+    pub fn submit_reservation(&mut self, end_offset: u64) {
+        self.submit_command(IoCommand::Reserve { end_offset }, Purpose::Reservation { end_offset });
+    }
+
     pub fn submit_flush(&mut self) {
         self.submit_command(IoCommand::Flush, Purpose::Flush);
     }
@@ -118,13 +131,35 @@ impl IoQueue {
         self.next_id.0 += 1;
         if !self.has_failed() {
             self.in_flight.insert(id, purpose);
+            if matches!(command, IoCommand::Write { .. }) {
+                self.writes.insert(id, command.clone());
+            }
             self.push_output(StoreOutput::Io(IoRequest { id, command }));
         }
         id
     }
 
     pub fn complete_command(&mut self, id: IoId) -> Option<Purpose> {
+        self.writes.remove(&id);
         self.in_flight.remove(&id)
+    }
+
+    /// Keeps a command that lacked space in flight, if it is a write. Returns whether it is.
+    pub fn defer_write(&mut self, id: IoId) -> bool {
+        let is_write = self.writes.contains_key(&id);
+        self.deferred_writes.extend(is_write.then_some(id));
+        is_write
+    }
+
+    pub fn has_deferred_writes(&self) -> bool {
+        !self.deferred_writes.is_empty()
+    }
+
+    pub fn retry_deferred_writes(&mut self) {
+        for id in self.deferred_writes.drain(..) {
+            self.outputs
+                .push_back(StoreOutput::Io(IoRequest { id, command: self.writes[&id].clone() }));
+        }
     }
 
     pub fn is_in_flight(&self, id: IoId) -> bool {

@@ -67,7 +67,7 @@ impl Superblock {
         let identity_bytes = self.identity.map_or(0, |_| ALIGNMENT_BYTES);
         Allocator::new(
             self.ring.end_disk_offset() + identity_bytes..config.capacity_bytes,
-            config.table_bytes,
+            config,
             seed,
             extents,
         )

@@ -14,7 +14,7 @@ use flushline_random::derive_seed;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::StoreError;
+use crate::{StoreConfig, StoreError};
 
 /// The alignment of every region and extent: the largest supported sector.
 pub const ALIGNMENT_BYTES: u64 = 4096;
@@ -25,6 +25,8 @@ const MAX_TABLE_DIVISOR: u64 = RESERVE_DIVISOR * 4 * 32;
 /// The space for manifests: three descriptions of each table, up to a fraction of the region.
 const MANIFEST_BYTES_PER_TABLE: u64 = 1024;
 const MANIFEST_AREA_DIVISOR: u64 = 16;
+/// The headroom beyond the last extent grows by this fraction of the space before that.
+const HEADROOM_DIVISOR: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
@@ -47,7 +49,10 @@ impl Extent {
 
 #[derive(Default)]
 pub struct Allocator {
+    /// Ends at `capacity_bytes`, unless the device has less space than that.
     region: Range<u64>,
+    capacity_bytes: u64,
+    min_headroom_bytes: u64,
     table_bytes: u64,
     /// Sorted by offset.
     extents: Vec<Arc<Extent>>,
@@ -58,14 +63,21 @@ impl Allocator {
     /// `seed` must differ between all incarnations of a disk.
     pub fn new(
         region: Range<u64>,
-        table_bytes: usize,
+        config: &StoreConfig,
         seed: u64,
         mut extents: Vec<Arc<Extent>>,
     ) -> Self {
         extents.sort_by_key(|extent| extent.offset);
         let max_bytes = region.end.saturating_sub(region.start) / MAX_TABLE_DIVISOR;
-        let table_bytes = (table_bytes as u64).min(max_bytes).max(ALIGNMENT_BYTES);
-        Self { region, table_bytes, extents, last_id: seed }
+        let table_bytes = (config.table_bytes as u64).min(max_bytes).max(ALIGNMENT_BYTES);
+        Self {
+            capacity_bytes: region.end,
+            min_headroom_bytes: config.min_headroom_bytes(),
+            region,
+            table_bytes,
+            extents,
+            last_id: seed,
+        }
     }
 
     pub fn generate_id(&mut self) -> u64 {
@@ -112,11 +124,27 @@ impl Allocator {
         self.extents.iter().filter(|extent| Arc::strong_count(extent) > 1)
     }
 
+    fn find_used_end(&self) -> Option<u64> {
+        self.iter_used().next_back().map(|extent| extent.end_offset())
+    }
+
     /// Whether the last quarter of the disk is free.
     pub fn has_free_tail(&self) -> bool {
-        self.iter_used()
-            .next_back()
-            .is_none_or(|extent| extent.end_offset() <= self.region.end / 4 * 3)
+        self.find_used_end().is_none_or(|end_offset| end_offset <= self.region.end / 4 * 3)
+    }
+
+    /// Returns a limit for [`Self::set_limit`] that leaves the whole reserve free.
+    pub fn compute_headroom_end(&self) -> u64 {
+        let used_bytes = self.find_used_end().unwrap_or(0).saturating_sub(self.region.start);
+        let headroom_bytes = used_bytes / HEADROOM_DIVISOR + self.min_headroom_bytes;
+        (self.region.start + used_bytes + headroom_bytes).min(self.capacity_bytes)
+    }
+
+    /// Allocates nothing beyond `end_offset` and the last extent. Returns whether that is a change.
+    pub fn set_limit(&mut self, end_offset: Option<u64>) -> bool {
+        let min_offset = self.find_used_end().unwrap_or(0).max(self.region.start);
+        let end_offset = end_offset.map_or(self.capacity_bytes, |offset| offset.max(min_offset));
+        std::mem::replace(&mut self.region.end, end_offset) != end_offset
     }
 
     pub fn collect_used_ids(&self) -> FxHashSet<u64> {
@@ -184,6 +212,9 @@ impl Allocator {
     }
 
     pub fn reserved_bytes(&self) -> u64 {
-        (self.region.end - self.region.start) / RESERVE_DIVISOR
+        // The tables were sized for the capacity, so a fraction of a smaller region holds too few.
+        let is_limited = self.region.end < self.capacity_bytes;
+        let min_bytes = if is_limited { self.min_headroom_bytes } else { 0 };
+        ((self.region.end - self.region.start) / RESERVE_DIVISOR).max(min_bytes)
     }
 }

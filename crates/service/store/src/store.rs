@@ -5,6 +5,7 @@ mod fullness;
 mod opening;
 mod ranges;
 mod repair;
+mod reservation;
 mod scrub;
 mod snapshot;
 
@@ -12,7 +13,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flushline_device::IoCompletion;
+use flushline_device::{IoCompletion, IoError};
 use flushline_faults::Mutant;
 use flushline_protocol::{Configuration, LogPosition};
 
@@ -22,6 +23,7 @@ use self::opening::Phase;
 use self::ranges::DigestJob;
 pub use self::ranges::RecordDigest;
 use self::repair::Repairs;
+use self::reservation::Reservation;
 pub use self::scrub::ScrubProgress;
 use self::scrub::Scrubber;
 use self::snapshot::Install;
@@ -60,6 +62,7 @@ pub struct Store {
     install: Option<Install>,
     /// The configuration of the last manifest, and those applied since.
     configurations: Vec<Configuration>,
+    reservation: Reservation,
     repairs: Repairs,
     scrubber: Scrubber,
     digest_job: Option<DigestJob>,
@@ -88,6 +91,7 @@ impl Store {
             fullness: Fullness::default(),
             install: None,
             configurations: Vec::new(),
+            reservation: Reservation::default(),
             repairs: Repairs::default(),
             scrubber: Scrubber::default(),
             digest_job: None,
@@ -97,6 +101,9 @@ impl Store {
     }
 
     pub fn handle_completion(&mut self, completion: IoCompletion) {
+        if completion.result == Err(IoError::NoSpace) && self.volume.io.defer_write(completion.id) {
+            return;
+        }
         let Some(purpose) = self.volume.io.complete_command(completion.id) else { return };
         if matches!(self.phase, Phase::Draining { .. }) {
             self.format_if_idle();
@@ -123,12 +130,19 @@ impl Store {
             }
             (Purpose::RecoveryRead { .. }, result) => self.handle_recovery_read(result)?,
             // No checksum matches empty data, so an unreadable sector counts as a corrupt one.
-            (Purpose::BlockRead, result) | (Purpose::ExtentWrite(_), result @ Ok(_)) => {
+            (purpose @ Purpose::BlockRead, result)
+            | (purpose @ Purpose::ExtentWrite(_), result @ Ok(_)) => {
+                if matches!(purpose, Purpose::ExtentWrite(_)) {
+                    self.extend_reservation();
+                }
                 let Volume { cache, io, .. } = &mut self.volume;
                 let reports = cache.handle_completion(io, id, &result.unwrap_or_default());
                 reports.into_iter().for_each(|report| self.handle_block_report(report));
             }
             (Purpose::StructureRead, result) => self.verify_structure(&result.unwrap_or_default()),
+            (Purpose::Reservation { end_offset }, result) => {
+                self.complete_reservation(end_offset, result.is_ok())
+            }
             (_, Err(error)) => return Err(error.into()),
             (Purpose::OpeningWrite, _) => self.complete_opening_write(),
             (Purpose::IdentityWrite, _) => {}
@@ -146,11 +160,25 @@ impl Store {
         }
         let reports = self.volume.cache.handle_tick(&mut self.volume.io);
         reports.into_iter().for_each(|report| self.handle_block_report(report));
+        self.retry_reservation();
+        self.fullness.is_exhausted = false;
         self.retry_damaged_blocks();
         self.replace_damaged_structures();
         self.tree.empty_ranges.handle_tick();
         if self.compactor.handle_tick(&self.tree) {
             self.rotate_memtable();
+        }
+    }
+
+    /// Whether writes have failed for lack of space. They count as stalled until they are repeated.
+    pub fn has_deferred_writes(&self) -> bool {
+        self.volume.io.has_deferred_writes()
+    }
+
+    /// Allowed at any time, also before `Opened`.
+    pub fn retry_deferred_writes(&mut self) {
+        if !self.volume.io.has_failed() {
+            self.volume.io.retry_deferred_writes();
         }
     }
 
@@ -171,14 +199,12 @@ impl Store {
         }
         self.submit_flush();
         self.log_writer.submit_changes(&mut self.volume.io);
-        if self.is_open()
-            && let Err(error) = self.run_background_step()
-        {
-            self.volume.io.report_error(error);
+        if self.is_open() {
+            self.run_background_step();
         }
     }
 
-    fn run_background_step(&mut self) -> Result<(), StoreError> {
+    fn run_background_step(&mut self) {
         if self.tree.is_scan_budget_exhausted() {
             self.volume.io.push_output(StoreOutput::ReadReady(ReadToken::NEXT_ROUND));
         }
@@ -198,19 +224,23 @@ impl Store {
         self.abort_competing_install();
         let is_yielding = self.install.is_some() && !self.is_log_awaiting_checkpoint();
         let Self { config, tree, volume, compactor, committer, .. } = self;
-        if !committer.is_reclaiming_space()
-            && let Some(crash_point) = compactor.run_step(config, tree, volume)?
-        {
-            committer.request_commit(Some(crash_point));
-            committer.awaits_space = !volume.allocator.can_allocate_freely();
+        if !committer.is_reclaiming_space() {
+            match compactor.run_step(config, tree, volume) {
+                Ok(None) => {}
+                Ok(crash_point) => {
+                    committer.request_commit(crash_point);
+                    committer.awaits_space = !volume.allocator.can_allocate_freely();
+                }
+                Err(_) => self.fullness.is_exhausted = true,
+            }
         }
         self.run_repair_step();
         let Self { config, tree, volume, compactor, committer, .. } = self;
-        if !committer.is_reclaiming_space() && !is_yielding {
+        if !committer.is_reclaiming_space() && !is_yielding && !self.fullness.is_exhausted {
             compactor.schedule_job(config, tree, volume, is_low_on_space);
         }
         volume.cache.evict_blocks(config.cache_bytes);
-        self.begin_commit()
+        self.fullness.is_exhausted |= self.begin_commit().is_err();
     }
 
     /// Memtables that wait for space are checkpointed as far as their total size fits. A larger one

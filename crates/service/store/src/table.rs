@@ -102,6 +102,11 @@ impl TableBuilder {
         }
     }
 
+    /// An upper bound of the size of the current table.
+    pub fn size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
     /// Whether `key` is greater than every key added so far.
     pub fn is_in_order(&self, key: &[u8]) -> bool {
         !self.has_records || self.block.last_key() < key

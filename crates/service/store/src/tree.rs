@@ -147,9 +147,14 @@ impl Tree {
             return Ok(self.get_record_map(index).get_value(id));
         }
         self.search_count += 1;
-        let record = iter_candidate_tables(&self.runs, key).find_map(|table| {
+        let mut records = iter_candidate_tables(&self.runs, key).filter_map(|table| {
             volume.find_record(table, key, hash, &self.dropped_blocks).transpose()
         });
+        let record = records.next();
+        if let Some(Err(_)) = record {
+            // Most keys are in older runs, so the reads of all runs should overlap.
+            records.find(Result::is_ok);
+        }
         let id = self.row_cache.set_record(key, hash, record.transpose()?.flatten().as_deref());
         Ok(self.row_cache.get_value(id))
     }

@@ -61,6 +61,8 @@ pub enum Action {
         replica: ReplicaId,
         is_full: bool,
     },
+    /// The disk cannot grow beyond its reserved space, until `SetDiskFull` frees it.
+    FillHost(ReplicaId),
     /// Damages one written sector, chosen by `seed`.
     CorruptBlock {
         replica: ReplicaId,
@@ -154,6 +156,7 @@ impl Action {
             Self::FailRead { seed, .. } => {
                 DriveFault::DamageSector { damage: SectorDamage::Unreadable, sector: None, seed }
             }
+            Self::FillHost(_) => DriveFault::FillHost,
             Self::BlockReads(_) => DriveFault::BlockReads,
             Self::ResumeReads(_) => DriveFault::ResumeReads,
             Self::SaveDisk(_) => DriveFault::SaveImage,
@@ -208,7 +211,7 @@ impl Action {
             Self::Freeze(replica) => vec![Self::Thaw(replica)],
             Self::BlockReads(replica) => vec![Self::ResumeReads(replica)],
             Self::StallFlush(replica) => vec![Self::ResumeFlush(replica)],
-            Self::SetDiskFull { replica, is_full: true } => {
+            Self::SetDiskFull { replica, is_full: true } | Self::FillHost(replica) => {
                 vec![Self::SetDiskFull { replica, is_full: false }]
             }
             Self::SetNetworkRules(_) => vec![Self::SetNetworkRules(Vec::new())],
@@ -241,6 +244,7 @@ impl Action {
             Self::FailFlush(_) | Self::FailFlushDroppingWrites(_) => ActionKind::FailFlush,
             Self::SetDiskFull { .. } => ActionKind::SetDiskFull,
             Self::CorruptBlock { .. } => ActionKind::CorruptBlock,
+            Self::FillHost { .. } => ActionKind::FillHost,
             Self::FlipBit { .. } => ActionKind::FlipBit,
             Self::FailRead { .. } => ActionKind::FailRead,
             Self::BlockReads { .. } => ActionKind::BlockReads,
@@ -273,6 +277,7 @@ impl Action {
             | Self::CorruptBlock { replica, .. }
             | Self::FlipBit { replica, .. }
             | Self::FailRead { replica, .. }
+            | Self::FillHost(replica)
             | Self::BlockReads(replica)
             | Self::ResumeReads(replica)
             | Self::SaveDisk(replica)

@@ -85,6 +85,12 @@ impl DiskModel {
                     ))
                 })
             }
+            // It has the effect of an empty read: none.
+            IoCommand::Reserve { .. } => {
+                let id = self.tracker.allocate_id();
+                self.reads_in_flight.insert(id, 0..0);
+                Ok(id)
+            }
             IoCommand::Flush => Ok(self.tracker.submit_flush()),
         }
     }

@@ -59,6 +59,9 @@ pub enum DriveFault {
     FailNextFlushDroppingWrites,
     /// While true, writes fail with [`IoError::NoSpace`].
     SetFull(bool),
+    /// Until `SetFull(false)`, and across power losses, commands fail with [`IoError::NoSpace`] if
+    /// they reach beyond everything that was reserved or written before.
+    FillHost,
     /// No read completes. Other commands do.
     BlockReads,
     ResumeReads,
@@ -97,6 +100,7 @@ struct ActiveFaults {
     fails_next_flush: bool,
     drops_writes_of_next_flush: bool,
     is_full: bool,
+    is_host_full: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,6 +108,7 @@ enum CommandKind {
     Read { sector: u64, is_readable: bool },
     Write,
     Flush,
+    Reserve,
 }
 
 /// Commands in flight by due time.
@@ -123,6 +128,7 @@ pub struct Drive {
     crashed_sectors: RangeSet<u64>,
     is_powered: bool,
     faults: ActiveFaults,
+    allocated_offset: u64,
     read_tracker: ReadTracker,
     transfers: Schedule,
     flushes: Schedule,
@@ -142,6 +148,7 @@ impl Drive {
             model: DiskModel::new(image, config.atomic_unit),
             is_powered: true,
             faults: ActiveFaults::default(),
+            allocated_offset: 0,
             read_tracker: ReadTracker::default(),
             transfers: Schedule::new(),
             flushes: Schedule::new(),
@@ -223,7 +230,11 @@ impl Drive {
             DriveFault::FailNextFlushDroppingWrites => {
                 self.faults.drops_writes_of_next_flush = true
             }
-            DriveFault::SetFull(is_full) => self.faults.is_full = is_full,
+            DriveFault::SetFull(is_full) => {
+                self.faults.is_full = is_full;
+                self.faults.is_host_full &= is_full;
+            }
+            DriveFault::FillHost => self.faults.is_host_full = true,
             DriveFault::CorruptSector { seed } => {
                 self.damage_sector(SectorDamage::Inverted, None, seed)?
             }
@@ -268,7 +279,7 @@ impl Drive {
         self.crashed_sectors =
             crash.window.writes().iter().map(|write| write.sectors.clone()).collect();
         self.is_powered = false;
-        self.faults = ActiveFaults::default();
+        self.faults = ActiveFaults { is_host_full: self.faults.is_host_full, ..Default::default() };
         self.transfers.clear();
         self.flushes.clear();
         self.completions.clear();
@@ -299,11 +310,12 @@ impl Drive {
         match self.faults {
             _ if !can_delegate => Delegation::Nothing,
             _ if self.faults == ActiveFaults::default() => Delegation::WritesAndFlushes,
-            ActiveFaults { withholding_threshold: Some(threshold), is_full: false, .. }
-                if threshold > distant_threshold =>
-            {
-                Delegation::Writes
-            }
+            ActiveFaults {
+                withholding_threshold: Some(threshold),
+                is_full: false,
+                is_host_full: false,
+                ..
+            } if threshold > distant_threshold => Delegation::Writes,
             _ => Delegation::Nothing,
         }
     }
@@ -341,6 +353,7 @@ impl Drive {
             let message = format!("{MAX_COMMANDS_IN_FLIGHT} commands are already in flight");
             return Err(IoError::InvalidCommand(message));
         }
+        self.allocate_space(&request.command)?;
         let id = self.model.submit(request.command.clone())?;
         self.events.extend(describe_submission(self.config.atomic_unit, id, &request.command));
         let unit_bytes = self.config.atomic_unit.bytes();
@@ -355,6 +368,7 @@ impl Drive {
                 (CommandKind::Write, fua)
             }
             IoCommand::Flush => (CommandKind::Flush, true),
+            IoCommand::Reserve { .. } => (CommandKind::Reserve, false),
         };
         let (schedule, latency) = if waits_for_medium {
             (&mut self.flushes, self.config.flush_latency)
@@ -362,6 +376,19 @@ impl Drive {
             (&mut self.transfers, self.config.transfer_latency)
         };
         schedule.insert((now + latency.sample_duration(&mut self.random), id), (request.id, kind));
+        Ok(())
+    }
+
+    fn allocate_space(&mut self, command: &IoCommand) -> Result<(), IoError> {
+        let end_offset = match command {
+            IoCommand::Write { offset, data, .. } => offset.saturating_add(data.len() as u64),
+            IoCommand::Reserve { end_offset } => *end_offset,
+            IoCommand::Read { .. } | IoCommand::Flush => 0,
+        };
+        if self.faults.is_host_full && end_offset > self.allocated_offset {
+            return Err(IoError::NoSpace);
+        }
+        self.allocated_offset = self.allocated_offset.max(end_offset);
         Ok(())
     }
 
@@ -383,7 +410,7 @@ impl Drive {
         kind: CommandKind,
         error: Option<IoError>,
     ) -> Result<bytes::Bytes, IoError> {
-        if !matches!(kind, CommandKind::Read { .. }) {
+        if matches!(kind, CommandKind::Write | CommandKind::Flush) {
             self.events.push_back(DiskEvent::Completed { id: id.0, is_success: error.is_none() });
         }
         if let Some(error) = error {

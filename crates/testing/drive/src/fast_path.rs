@@ -10,13 +10,13 @@
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
-use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flushline_device::{AsyncDevice, AsyncFileDevice, FileDevice};
 use flushline_disk::{IoCommand, IoCompletion, IoId, IoRequest};
 use flushline_random::Random;
 use rangemap::RangeSet;
@@ -72,6 +72,9 @@ pub struct FastPath {
     /// The writes in flight through the socket. Only the host can check others against them.
     hosted_writes: HashSet<IoId>,
     base_file: Option<File>,
+    /// Reads what the page cache lacks. The host would read one range at a time, and complete no
+    /// other command meanwhile.
+    pub base_reader: Option<AsyncFileDevice>,
     changed_ranges: RangeSet<u64>,
 }
 
@@ -81,6 +84,8 @@ pub fn read_monotonic_clock() -> Duration {
 
 impl FastPath {
     pub fn new(greeting: Greeting, ring: Ring) -> io::Result<Self> {
+        let base_device =
+            greeting.base_path.as_deref().map(FileDevice::open_read_only).transpose()?;
         Ok(Self {
             config: greeting.config,
             capacity_bytes: greeting.capacity_bytes,
@@ -91,6 +96,7 @@ impl FastPath {
             flushes: Vec::new(),
             hosted_writes: HashSet::new(),
             base_file: greeting.base_path.map(File::open).transpose()?,
+            base_reader: base_device.map(AsyncFileDevice::start).transpose()?,
             changed_ranges: greeting.changed_ranges.into_iter().collect(),
         })
     }
@@ -109,11 +115,17 @@ impl FastPath {
         self.changed_ranges.extend(requests.iter().filter_map(get_written_range));
         if let Some(lease) = self.ring.get_lease() {
             self.publish_writes_and_flushes(lease, requests, completions)?;
-            requests.retain(|request| {
-                let Some(data) = self.read_base(&request.command) else { return true };
+            let mut reads = Vec::from_iter(
+                requests.extract_if(.., |request| self.is_base_read(&request.command)),
+            );
+            reads.retain(|request| {
+                let Some(data) = self.read_page_cache(&request.command) else { return true };
                 completions.push(IoCompletion { id: request.id, result: Ok(data) });
                 false
             });
+            if let Some(reader) = &mut self.base_reader {
+                reader.submit_batch(&mut reads, completions)?;
+            }
         }
         self.hosted_writes
             .extend(requests.iter().filter(|request| is_write(request)).map(|request| request.id));
@@ -147,8 +159,9 @@ impl FastPath {
         requests: &mut Vec<IoRequest>,
         completions: &mut Vec<IoCompletion>,
     ) -> io::Result<()> {
-        let is_read = |request: &IoRequest| matches!(request.command, IoCommand::Read { .. });
-        let submitted: Vec<_> = requests.iter().filter(|request| !is_read(request)).collect();
+        let is_traced =
+            |request: &IoRequest| is_write(request) || request.command == IoCommand::Flush;
+        let submitted: Vec<_> = requests.iter().filter(|request| is_traced(request)).collect();
         if submitted.is_empty() || !self.can_complete(&submitted) {
             return Ok(());
         }
@@ -162,7 +175,7 @@ impl FastPath {
         if !self.publish_entry(lease, &RingEntry { time, submitted, completed }, reserved_bytes) {
             return Ok(());
         }
-        for IoRequest { id, command } in requests.extract_if(.., |request| !is_read(request)) {
+        for IoRequest { id, command } in requests.extract_if(.., |request| is_traced(request)) {
             if command == IoCommand::Flush {
                 let due = time + self.config.flush_latency.sample_duration(&mut self.random);
                 self.flushes.push(TimedFlush { id, due, lease });
@@ -214,16 +227,19 @@ impl FastPath {
         Ok(())
     }
 
-    /// Serves a read of unchanged bytes from the page cache, without blocking.
-    fn read_base(&self, command: &IoCommand) -> Option<Bytes> {
+    /// Whether `command` reads only bytes that equal those of the base.
+    fn is_base_read(&self, command: &IoCommand) -> bool {
+        let &IoCommand::Read { offset, length } = command else { return false };
+        self.base_file.is_some()
+            && self.is_valid(command)
+            && !self.changed_ranges.overlaps(&(offset..offset + u64::from(length)))
+    }
+
+    /// Serves a read of the base from the page cache, without blocking.
+    fn read_page_cache(&self, command: &IoCommand) -> Option<Bytes> {
         let (&IoCommand::Read { offset, length }, Some(file)) = (command, &self.base_file) else {
             return None;
         };
-        if !self.is_valid(command)
-            || self.changed_ranges.overlaps(&(offset..offset + u64::from(length)))
-        {
-            return None;
-        }
         let mut data = vec![0; length as usize];
         let result = match preadv2(
             file,
@@ -236,17 +252,7 @@ impl FastPath {
             }
             result => result,
         };
-        if result == Ok(data.len()) {
-            return Some(data.into());
-        }
-        // The host reads one range at a time. This hint lets the device work on all of them.
-        let _ = rustix::fs::fadvise(
-            file,
-            offset,
-            NonZeroU64::new(length.into()),
-            rustix::fs::Advice::WillNeed,
-        );
-        None
+        (result == Ok(data.len())).then(|| data.into())
     }
 }
 

@@ -16,7 +16,7 @@ use crate::ring::Ring;
 pub struct DiskLink {
     channel: Channel,
     fast_path: FastPath,
-    /// Combines the socket and the flush timer into one descriptor.
+    /// Combines the socket, the flush timer and the reader of the base into one descriptor.
     epoll: OwnedFd,
     capacity_bytes: u64,
 }
@@ -30,7 +30,8 @@ impl DiskLink {
         let greeting @ Greeting { capacity_bytes, .. } = read_message(&socket)?;
         let fast_path = FastPath::new(greeting, ring)?;
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
-        for source in [socket.as_fd(), fast_path.timer()] {
+        let base_reader = fast_path.base_reader.as_ref().map(AsFd::as_fd);
+        for source in [socket.as_fd(), fast_path.timer()].into_iter().chain(base_reader) {
             epoll::add(&epoll, source, epoll::EventData::new_u64(0), epoll::EventFlags::IN)?;
         }
         Ok(Self { channel: Channel::new(socket), fast_path, epoll, capacity_bytes })
@@ -57,6 +58,9 @@ impl AsyncDevice for DiskLink {
             self.fast_path.handle_host_completion(completion.id);
             completions.push(completion);
         })?;
+        if let Some(reader) = &mut self.fast_path.base_reader {
+            reader.drain_completions(completions)?;
+        }
         self.fast_path.complete_due_flushes(completions)
     }
 }

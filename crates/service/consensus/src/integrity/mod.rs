@@ -1,9 +1,11 @@
-//! Finds damage to the stored data and repairs it from peers, in every role.
+//! Keeps a replica's disk usable, in every role: finds damage to the stored data, repairs it from
+//! peers, and reports a lack of space.
 //!
 //! None of this involves the log or the term: replicas exchange only applied, and so committed,
 //! state. `docs/integrity.md` describes the protocol.
 
 mod comparison;
+mod fullness;
 mod repair;
 mod scrub;
 mod verification;
@@ -14,6 +16,7 @@ use flushline_protocol::{
 use flushline_store::TICK_INTERVAL;
 
 use self::comparison::Comparison;
+use self::fullness::PeerFullness;
 use self::repair::{RangeFetcher, RangeServer};
 pub use self::scrub::ScrubNumber;
 use self::scrub::ScrubSchedule;
@@ -25,11 +28,13 @@ use crate::context::Context;
 #[derive(Default)]
 pub struct Integrity {
     pub scrubs: ScrubSchedule,
+    pub peer_fullness: PeerFullness,
     comparison: Comparison,
     range_fetcher: RangeFetcher,
     range_server: RangeServer,
     verification_server: VerificationServer,
     tick_deadline: Timestamp,
+    write_retry_deadline: Timestamp,
     /// If every replica has a failing disk, each must still lead for a while.
     min_transfer_time: Timestamp,
 }
@@ -55,6 +60,9 @@ impl Integrity {
             IntegrityMessage::VerificationRequest(nonce) => {
                 self.verification_server.handle_request(context, &mut self.scrubs, from, nonce)
             }
+            IntegrityMessage::LowOnSpace { used_reserve_percent } => {
+                self.peer_fullness.handle_report(context, from, used_reserve_percent)
+            }
             IntegrityMessage::VerificationResponse(_) => {}
         }
     }
@@ -64,10 +72,25 @@ impl Integrity {
             self.tick_deadline = context.now() + TICK_INTERVAL;
             context.raft.store_mut().handle_tick();
         }
+        self.peer_fullness.advance(context);
         self.scrubs.advance(context);
         self.comparison.advance(context, is_serving);
         self.range_fetcher.advance(context);
         self.range_server.advance(context);
+    }
+
+    /// Repeats the writes that lacked space. Unlike `advance`, it must run in every state.
+    pub fn retry_deferred_writes(&mut self, context: &mut Context) {
+        let now = context.now();
+        if context.raft.store().has_deferred_writes() && now >= self.write_retry_deadline {
+            if self.write_retry_deadline == Timestamp(0)
+                || now - self.write_retry_deadline > TICK_INTERVAL
+            {
+                tracing::warn!("the disk has no space for a write, which waits until it has");
+            }
+            self.write_retry_deadline = now + context.config.timeouts.election;
+            context.raft.store_mut().retry_deferred_writes();
+        }
     }
 
     /// Whether `advance` should run again at once. Its timers need no deadline of their own, because

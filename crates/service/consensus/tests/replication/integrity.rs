@@ -124,3 +124,26 @@ fn leader_whose_reads_are_blocked_transfers_the_leadership() {
     cluster.apply_disk_fault(0, DriveFault::ResumeReads);
     cluster.check_convergence();
 }
+
+#[test]
+fn leader_is_low_on_space_while_the_host_of_a_follower_is_full() {
+    let mut cluster = Cluster::start_serving(7, 3);
+    cluster.apply_disk_fault(1, DriveFault::FillHost);
+    cluster.wait_until("the leader learns of it", |cluster| cluster.get_node(0).is_low_on_space());
+    assert!(!cluster.get_node(0).store().is_low_on_space());
+    cluster.apply_disk_fault(1, DriveFault::SetFull(false));
+    cluster.wait_until("space is back", |cluster| !cluster.get_node(0).is_low_on_space());
+    cluster.check_convergence();
+}
+
+#[test]
+fn reads_continue_while_every_write_lacks_space() {
+    let mut cluster = Cluster::start_serving(8, 3);
+    (0..3).for_each(|index| cluster.apply_disk_fault(index, DriveFault::SetFull(true)));
+    cluster.run_for(millis(5000));
+    let read_count = cluster.confirmed_read_count;
+    cluster.run_for(millis(100));
+    assert!(cluster.confirmed_read_count > read_count);
+    (0..3).for_each(|index| cluster.apply_disk_fault(index, DriveFault::SetFull(false)));
+    cluster.check_convergence();
+}

@@ -150,7 +150,7 @@ impl Leader {
             if self.is_loaded {
                 self.as_participant(host).mark_overdue_prepares();
                 // A second's worth of decisions can exceed the reserve of a small disk.
-                if host.node.store().is_low_on_space() {
+                if host.node.is_low_on_space() {
                     self.as_participant(host).retire_decisions();
                 }
             }

@@ -94,7 +94,7 @@ impl Participant<'_> {
     }
 
     fn lacks_prepare_space(&self, task_id: TaskId, proposal: &Proposal) -> bool {
-        if !self.host.node.store().is_low_on_space() {
+        if !self.host.node.is_low_on_space() {
             return false;
         }
         let is_young = task_id.compute_age_ms(self.host.now) < MIN_PRIORITY_AGE_MS;

@@ -164,7 +164,7 @@ impl Sessions {
         outcome: Outcome,
     ) {
         let session = self.get_loaded(id.client);
-        if host.node.store().is_low_on_space() {
+        if host.node.is_low_on_space() {
             session.delete_last_slots(draft, id.client);
         }
         let slot = session.free_slots.pop().unwrap_or(session.replies.len() as u64);

@@ -55,6 +55,7 @@ impl Recorder {
                 IoCommand::Read { length, .. } => counters.disk_read_bytes += u64::from(*length),
                 IoCommand::Write { data, .. } => counters.disk_written_bytes += data.len() as u64,
                 IoCommand::Flush => counters.flush_count += 1,
+                IoCommand::Reserve { .. } => {}
             },
             Output::Event(ServerEvent::Frozen { .. }) => {
                 (self.is_frozen, self.is_relaying_recorded) = (true, false);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use flushline_consensus::NodeConfig;
 use flushline_dataset::{Dataset, NamespaceConfig};
 use flushline_disk::{
-    AtomicUnit, BlockDevice, DiskModel, Image, IoCommand, IoCompletion, IoRequest,
+    AtomicUnit, BlockDevice, DiskModel, Image, IoCommand, IoCompletion, IoError, IoRequest,
 };
 use flushline_protocol::*;
 use flushline_replica::{Input, Output, Replica, ReplicaConfig};
@@ -24,6 +24,7 @@ struct Shard {
     replica: Replica,
     disk: DiskModel,
     stalled_flushes: Option<Vec<IoRequest>>,
+    config: ReplicaConfig,
 }
 
 pub struct Cluster {
@@ -34,6 +35,8 @@ pub struct Cluster {
     /// Every transaction message so far, delivered or not.
     pub transaction_messages: Vec<Envelope>,
     pub probe_count: usize,
+    /// How far the host lets each sparse disk grow.
+    pub host_bytes: u64,
     pub is_dropped: fn(&TransactionMessage) -> bool,
 }
 
@@ -46,6 +49,10 @@ pub fn build_request(client: u64, sequence: u64, operation: Operation) -> Reques
         age_ms: 0,
         call: Call { caller: Credentials::default(), time: FileTime(1), operation },
     }
+}
+
+pub fn build_config(shard: ShardId, shard_count: u16, node: NodeConfig) -> ReplicaConfig {
+    ReplicaConfig { shard, shard_count, batching_delay: Duration::ZERO, is_test: true, node }
 }
 
 impl Cluster {
@@ -79,8 +86,13 @@ impl Cluster {
             flushline_dataset::load_shard(&dataset, shard, &mut disk, store, Default::default())
                 .unwrap();
             let node = NodeConfig::new(ReplicaIndex(0), 1, 1, store);
-            let config = ReplicaConfig { shard, shard_count, batching_delay, is_test: true, node };
-            Shard { replica: Replica::new(config, Timestamp(0)), disk, stalled_flushes: None }
+            let config = ReplicaConfig { batching_delay, ..build_config(shard, shard_count, node) };
+            Shard {
+                replica: Replica::new(config, Timestamp(0)),
+                disk,
+                stalled_flushes: None,
+                config,
+            }
         };
         Self {
             now: Timestamp(0),
@@ -88,6 +100,7 @@ impl Cluster {
             client_messages: Vec::new(),
             transaction_messages: Vec::new(),
             probe_count: 0,
+            host_bytes: u64::MAX,
             is_dropped: |_| false,
         }
     }
@@ -112,6 +125,12 @@ impl Cluster {
     pub fn inject_fault(&mut self, shard: u16, fault: ServerFault) {
         let request = AdminRequest::InjectFault(fault);
         self.send_input(shard, Input::Admin { connection: ConnectionId(u64::MAX), request });
+    }
+
+    pub fn restart_shard(&mut self, shard: u16) {
+        let Shard { replica, config, .. } = &mut self.shards[usize::from(shard)];
+        *replica = Replica::new(*config, self.now);
+        self.run_for(Duration::from_secs(1));
     }
 
     pub fn stall_flushes(&mut self, shard: u16) {
@@ -192,8 +211,18 @@ impl Cluster {
         if let (IoCommand::Flush, Some(stalled)) = (&request.command, stalled_flushes) {
             return stalled.push(request);
         }
-        let completion =
-            IoCompletion { id: request.id, result: disk.execute_command(request.command) };
+        let result = match request.command {
+            IoCommand::Reserve { end_offset } if end_offset > self.host_bytes => {
+                Err(IoError::NoSpace)
+            }
+            IoCommand::Write { offset, data, .. }
+                if offset + data.len() as u64 > self.host_bytes =>
+            {
+                panic!("the write at {offset} exceeds the reserved space")
+            }
+            command => disk.execute_command(command),
+        };
+        let completion = IoCompletion { id: request.id, result };
         self.send_input(shard, Input::Disk(completion));
     }
 }

@@ -216,3 +216,26 @@ fn full_preparing_shard_with_the_smallest_tiny_store_recovers() {
 fn full_deciding_shard_with_the_smallest_production_store_recovers() {
     fill_and_empty_shard(1, StoreConfig::new(128 << 20, 512));
 }
+
+#[test]
+fn shard_on_a_full_host_refuses_growth_across_a_restart_until_space_is_freed() {
+    let mut client = Client { cluster: Cluster::start(1), sequence: 0 };
+    client.cluster.host_bytes = 120 << 20;
+    let parent = InodeId::ROOT;
+    let mut names = client.fill_directory(parent);
+    assert!(4000 * names.len() > 30 << 20, "only {} symlinks fit", names.len());
+    (0..20).for_each(|_| names.push(client.replay_symlink(parent, 100 + names.len() as u64)));
+    client.cluster.restart_shard(0);
+    assert_eq!(client.run_operation(build_create(parent, "f", 11)), Err(Errno::ENOSPC));
+    assert_eq!(client.run_operation(build_lookup(parent, "100")), Ok(()));
+    for name in names.drain(1..41) {
+        client.run_operation(Operation::Unlink { parent, name }).unwrap();
+    }
+    assert_eq!(client.run_operation(build_create(parent, "f", 11)), Ok(()));
+
+    (20_000..20_040).for_each(|number| _ = client.replay_symlink(parent, number));
+    assert_eq!(client.run_operation(build_create(parent, "g", 12)), Err(Errno::ENOSPC));
+    client.cluster.host_bytes = u64::MAX;
+    client.cluster.run_for(Duration::from_millis(1100));
+    assert_eq!(client.run_operation(build_create(parent, "g", 12)), Ok(()));
+}

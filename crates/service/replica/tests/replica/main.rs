@@ -3,6 +3,7 @@
 mod announcements;
 mod fixture;
 mod full_disk;
+mod malformed_records;
 mod scans;
 mod sessions;
 mod transactions;

@@ -62,7 +62,7 @@ impl<D: BlockDevice> BlockDevice for MeteredDevice<D> {
         match &command {
             IoCommand::Read { length, .. } => self.read_bytes += u64::from(*length),
             IoCommand::Write { data, .. } => self.written_bytes += data.len() as u64,
-            IoCommand::Flush => {}
+            IoCommand::Flush | IoCommand::Reserve { .. } => {}
         }
         measure_into(&mut self.duration, || self.device.execute_command(command))
     }

@@ -88,6 +88,7 @@ impl Store {
     pub(super) fn complete_flush(&mut self) {
         if matches!(self.phase, Phase::WritingIncarnation) {
             self.phase = Phase::WritingFrame;
+            self.extend_reservation();
             return self.write_identity_copy();
         }
         let flush = self.committer.flush.take().expect("no flush is in flight");
@@ -107,9 +108,11 @@ impl Store {
         }
     }
 
+    /// If the manifest does not fit, the commit stays due.
     pub(super) fn begin_commit(&mut self) -> Result<(), StoreError> {
-        let is_idle = self.committer.commit.is_none();
-        let Some(crash_points) = self.committer.request.take_if(|_| is_idle) else { return Ok(()) };
+        if self.committer.commit.is_some() || self.committer.request.is_none() {
+            return Ok(());
+        }
         let checkpoint = self.tree.checkpoint;
         let retained_bytes = self.compute_retained_log_bytes();
         let log_start = self.log_writer.prepare_start(&self.log, checkpoint.lsn, retained_bytes);
@@ -126,6 +129,7 @@ impl Store {
             delete_count: self.tree.delete_count,
         };
         let (extent, data) = manifest.encode(&mut self.volume.allocator)?;
+        let crash_points = self.committer.request.take().unwrap_or_default();
         let superblock = Superblock { manifest: Some(extent.clone()), ..self.committer.superblock };
         let id = self.volume.io.submit_write(extent.offset, data, Purpose::ExtentWrite(extent));
         let skips_flush = Mutant::ManifestBeforeData.is_active() && !self.log_writer.is_resetting();

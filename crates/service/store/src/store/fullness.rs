@@ -1,5 +1,5 @@
 //! The measures by which a leader refuses mutations, so that the tree never takes the
-//! space that checkpoints and compactions need. The store fails with `NoSpace` if it does.
+//! space that checkpoints and compactions need. If it does, they wait and the log fills.
 //!
 //! They apply to the tables of the durable manifest. Space that a compaction or a snapshot occupies
 //! for a while does not count, because it would toggle the refusals.
@@ -15,12 +15,21 @@ pub struct Fullness {
     /// The log offset at which the entries after the durable checkpoint fill the spare space.
     low_space_offset: u64,
     used_reserve_percent: u64,
+    /// An allocation has failed. No job starts before the next measurement or tick.
+    pub is_exhausted: bool,
+    /// The last snapshot did not fit.
+    pub has_failed_install: bool,
 }
 
 impl Default for Fullness {
     /// The disk counts as full, unless the first measurement refutes that.
     fn default() -> Self {
-        Self { low_space_offset: 0, used_reserve_percent: 100 }
+        Self {
+            low_space_offset: 0,
+            used_reserve_percent: 100,
+            is_exhausted: false,
+            has_failed_install: false,
+        }
     }
 }
 
@@ -63,6 +72,7 @@ impl Store {
             Some(oldest) if oldest.start_key.is_empty() => to_percent(sum_padded_bytes(oldest)),
             _ => self.fullness.used_reserve_percent.min(to_percent(tree_bytes)),
         };
+        self.fullness.is_exhausted = false;
         self.committer.awaits_space = !allocator.can_allocate_freely();
     }
 }

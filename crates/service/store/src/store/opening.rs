@@ -126,7 +126,7 @@ impl Store {
         self.measure_space();
         self.install = None;
         self.cancel_repairs();
-        (self.scrubber, self.digest_job) = Default::default();
+        (self.reservation, self.scrubber, self.digest_job) = Default::default();
         if !self.log_writer.has_space() {
             let required_bytes = FRAME_OVERHEAD_BYTES as u64;
             self.volume.io.report_error(StoreError::NoSpace { required_bytes });

@@ -62,11 +62,9 @@ pub struct Install {
 }
 
 impl Install {
-    fn write_table(&mut self, volume: &mut Volume) {
-        match volume.write_table(&mut self.builder, false) {
-            Ok(table) => self.run.tables.extend(table),
-            Err(error) => volume.io.report_error(error),
-        }
+    fn write_table(&mut self, volume: &mut Volume) -> Result<(), StoreError> {
+        self.run.tables.extend(volume.write_table(&mut self.builder, false)?);
+        Ok(())
     }
 }
 
@@ -147,8 +145,9 @@ impl Store {
     pub fn begin_install(&mut self, size_bytes: u64) -> Result<(), StoreError> {
         self.assert_open();
         self.abort_install();
-        // `size_bytes` overestimates, so an empty store attempts the install regardless.
-        if !self.tree.runs.is_empty() && size_bytes > self.volume.allocator.spare_bytes() {
+        // `size_bytes` overestimates, so an empty store attempts the install regardless, once.
+        let is_estimate_binding = !self.tree.runs.is_empty() || self.fullness.has_failed_install;
+        if is_estimate_binding && size_bytes > self.volume.allocator.spare_bytes() {
             return Err(StoreError::NoSpace { required_bytes: size_bytes });
         }
         if !self.is_log_awaiting_checkpoint() {
@@ -187,17 +186,28 @@ impl Store {
             if !install.builder.is_in_order(cursor.key()) {
                 return Err(MALFORMED);
             }
-            if install.builder.is_full_for(cursor.key(), cursor.value()) {
-                install.write_table(&mut self.volume);
+            if install.builder.is_full_for(cursor.key(), cursor.value())
+                && install.write_table(&mut self.volume).is_err()
+            {
+                return self.reject_oversized_install();
             }
             install.builder.add_record(cursor.key(), cursor.value());
             if !cursor.advance()? {
                 break;
             }
         }
+        // This ensures that `finish_install` can write the last table.
+        if install.builder.size_bytes() > self.volume.allocator.find_largest_free_bytes() {
+            return self.reject_oversized_install();
+        }
         install.chunk_count += 1;
         self.install = Some(install);
         Ok(())
+    }
+
+    fn reject_oversized_install(&mut self) -> Result<(), MalformedData> {
+        self.fullness.has_failed_install = true;
+        Err(MalformedData("snapshot, which exceeds the free space"))
     }
 
     pub fn abort_install(&mut self) {
@@ -211,7 +221,10 @@ impl Store {
         self.assert_open();
         assert!(position.lsn >= self.applied_position().lsn, "snapshot {position} is outdated");
         let mut install = self.install.take().expect("no install is in progress");
-        install.write_table(&mut self.volume);
+        if let Err(error) = install.write_table(&mut self.volume) {
+            self.volume.io.report_error(error);
+        }
+        self.fullness.has_failed_install = false;
         self.tree = Tree::new(vec![Arc::new(install.run)], position);
         self.compactor = Compactor::default();
         self.cancel_repairs();

@@ -138,22 +138,25 @@ fn overwrites_fit_on_a_disk_that_cannot_hold_two_copies() {
 }
 
 #[test]
-fn full_disk_is_an_error_and_keeps_the_flushed_log() {
+fn overfilled_disk_fills_the_log_and_keeps_serving_reads() {
     let config = StoreConfig { checkpoint_bytes: 128 << 10, ..build_config() };
     let mut store = BlockingStore::open(load_image(24_000), config).unwrap();
     assert!(!store.store.is_low_on_space());
-    let mut warning_count = 0;
-    let error = (25_000..100_000).find_map(|key| {
+    let (mut key_count, mut warning_count) = (24_000, 0);
+    while !store.store.is_full() {
         warning_count += u64::from(store.store.is_low_on_space());
-        put_record(&mut store.store, key);
-        store.run_step().err()
-    });
-    assert!(matches!(error, Some(StoreError::NoSpace { .. })), "{error:?}");
+        put_record(&mut store.store, key_count);
+        store.run_step().unwrap();
+        key_count += 1;
+        if store.store.is_full() {
+            store.store.handle_tick();
+            store.run_until_idle().unwrap();
+        }
+    }
     assert!(warning_count > 1000, "{warning_count}");
+    assert_eq!(list_keys(&mut store), Ok((0..key_count).collect()));
     let flushed = store.store.flushed_state().last;
-    assert!(
-        BlockingStore::open(store.device, build_config()).unwrap().store.log().contains(flushed)
-    );
+    assert!(BlockingStore::open(store.device, config).unwrap().store.log().contains(flushed));
 }
 
 #[test]

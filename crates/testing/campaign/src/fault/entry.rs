@@ -130,6 +130,7 @@ impl FaultConfig {
             Pause {}
                 | FlushStall {}
                 | BlockedRead {}
+                | HostFull {}
                 | Partition(_)
                 | LossyNetwork(_)
                 | DegradeNetwork(_)

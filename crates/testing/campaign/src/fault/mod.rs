@@ -65,6 +65,10 @@ pub enum Fault {
     #[command(visible_alias = "fill-disk")]
     #[serde(alias = "fill-disk")]
     DiskFull {},
+    /// Fill the filesystem under the sparse disk, which keeps only the space that it has reserved
+    #[command(visible_alias = "fill-host")]
+    #[serde(alias = "fill-host")]
+    HostFull {},
     /// Damage one random sector that has been written
     CorruptBlock {},
     /// Invert one bit, preferably of a sector that was read recently
@@ -169,7 +173,7 @@ pub enum Repair {
     ResumeFlush,
     /// End `blocked-read`
     ResumeReads,
-    /// End `disk-full`
+    /// End `disk-full` or `host-full`
     FreeDisk,
     /// End every network fault that names one of these replicas
     RestoreNetwork,
@@ -246,6 +250,7 @@ impl Fault {
                 replica,
                 seed: scope.derive_seed(replica),
             }),
+            Self::HostFull {} => scope.map_targets(Action::FillHost),
             Self::BlockedRead {} => scope.map_targets(Action::BlockReads),
             Self::JumpClock { milliseconds } => {
                 let forward = Duration::from_millis(milliseconds.into());

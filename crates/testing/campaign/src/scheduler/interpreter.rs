@@ -34,7 +34,6 @@ impl Context {
                 Action::FailFlush(_) | Action::FailFlushDroppingWrites(_) => {
                     monitor.has_pending_flush_failure = true
                 }
-                Action::SetDiskFull { .. } => monitor.has_io_fault = true,
                 _ if action.damages_sector() => monitor.is_corrupted = true,
                 Action::PowerOff { .. } | Action::Kill(_) => monitor.is_held_down = true,
                 Action::PowerOn { .. } => {

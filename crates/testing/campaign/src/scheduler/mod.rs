@@ -367,7 +367,6 @@ impl Scheduler {
             shard.fault_count -= 1;
             if !queued.config.is_background() {
                 shard.is_reserved = false;
-                shard.replicas.iter_mut().for_each(|replica| replica.has_io_fault = false);
             }
             shard.stable_since = self.now;
         }

@@ -17,8 +17,6 @@ pub(super) struct ReplicaMonitor {
     pub status: Option<Box<ReplicaStatus>>,
     /// A fault stopped the process, and that fault will start it again.
     pub is_held_down: bool,
-    /// The running fault injects I/O errors.
-    pub has_io_fault: bool,
     /// A flush will fail, but the replica has not issued it yet.
     pub has_pending_flush_failure: bool,
     /// The disk may hold damage that nothing has read yet, so it never again counts as a copy.
@@ -30,7 +28,7 @@ pub(super) struct ReplicaMonitor {
 
 impl ReplicaMonitor {
     pub fn has_reason_to_exit(&self) -> bool {
-        self.has_io_fault || self.has_pending_flush_failure || self.is_corrupted
+        self.has_pending_flush_failure || self.is_corrupted
     }
 
     pub fn is_point_frequent(&self, now: Timestamp, point: CrashPoint) -> bool {

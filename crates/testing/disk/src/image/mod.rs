@@ -232,7 +232,7 @@ impl BlockDevice for Image {
                 self.read_at(offset, &mut buffer)?;
             }
             IoCommand::Write { offset, data, .. } => self.write_at(offset, &data),
-            IoCommand::Flush => {}
+            IoCommand::Flush | IoCommand::Reserve { .. } => {}
         }
         Ok(buffer.into())
     }

@@ -50,7 +50,6 @@ impl Faults {
             Action::PowerOn { replica, .. } => _ = self.exited.remove(replica),
             Action::FailFlush(_)
             | Action::FailFlushDroppingWrites(_)
-            | Action::SetDiskFull { .. }
             | Action::CorruptBlock { .. }
             | Action::FlipBit { .. }
             | Action::FailRead { .. } => {

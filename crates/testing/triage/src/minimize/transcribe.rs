@@ -224,6 +224,7 @@ fn translate_action(action: &Action) -> Option<String> {
         | Action::FlipBit { .. }
         | Action::FailRead { .. }
         | Action::BlockReads(_)
+        | Action::FillHost(_)
         | Action::ResumeReads(_)
         | Action::CorruptBlock { .. } => <&str>::from(action).into(),
         Action::SetNetworkRules(_)

@@ -125,6 +125,9 @@ impl Simulation {
 
     /// Returns whether the store had any output.
     fn advance_store(&mut self) -> Result<bool, String> {
+        if self.fault_probability == 0.0 || self.random.sample_bool(0.1) {
+            self.store.retry_deferred_writes();
+        }
         self.store.advance();
         let mut has_output = false;
         while let Some(output) = self.store.poll_output() {
@@ -209,7 +212,12 @@ impl Simulation {
         } else if let Some(command) = self.take_random_command() {
             self.disk.fail(command.id);
             self.is_superblock_unreadable |= command.io_id == IoId(1);
-            let result = Err(IoError::Failed("injected fault".to_owned()));
+            let lacks_space = !command.is_flush && self.random.sample_bool(0.5);
+            let result = Err(if lacks_space {
+                IoError::NoSpace
+            } else {
+                IoError::Failed("injected fault".to_owned())
+            });
             self.store.handle_completion(IoCompletion { id: command.io_id, result });
             // A failing disk tends to stay unhealthy, so that no later flush hides the failure.
             self.is_flush_stalled = true;

@@ -1,0 +1,43 @@
+//! Tells the leader that a follower is low on space, so that the shard stops growing before any of
+//! its disks is full. Disks and their hosts differ, and so does the space that equal trees occupy.
+
+use std::collections::BTreeMap;
+
+use flushline_protocol::{IntegrityMessage, ReplicaIndex, Timestamp};
+
+use super::broadcast_message;
+use crate::context::Context;
+
+#[derive(Default)]
+pub struct PeerFullness {
+    /// For each peer that is low on space: its used reserve, and when that report expires.
+    reports: BTreeMap<ReplicaIndex, (u64, Timestamp)>,
+    report_deadline: Timestamp,
+}
+
+impl PeerFullness {
+    pub fn advance(&mut self, context: &mut Context) {
+        let (now, store) = (context.now(), context.raft.store());
+        self.reports.retain(|_, (_, expiry_time)| now < *expiry_time);
+        if now >= self.report_deadline && store.is_low_on_space() {
+            self.report_deadline = now + context.config.timeouts.heartbeat;
+            let used_reserve_percent = store.used_reserve_percent();
+            broadcast_message(context, &IntegrityMessage::LowOnSpace { used_reserve_percent });
+        }
+    }
+
+    pub fn handle_report(
+        &mut self,
+        context: &Context,
+        from: ReplicaIndex,
+        used_reserve_percent: u64,
+    ) {
+        let expiry_time = context.now() + context.config.timeouts.max_election;
+        self.reports.insert(from, (used_reserve_percent, expiry_time));
+    }
+
+    /// Returns `None` unless a peer is low on space.
+    pub fn max_used_reserve_percent(&self) -> Option<u64> {
+        self.reports.values().map(|(percent, _)| *percent).max()
+    }
+}
