@@ -62,6 +62,8 @@ pub struct DiskConfig {
     pub flush_latency_ms: LatencyConfig,
     /// Disks are sparse. By default they have ample room for the namespace.
     pub capacity_bytes: Option<u64>,
+    /// Removes the loaded namespace from the page cache before the servers start.
+    pub cold_cache: bool,
 }
 
 impl Default for DiskConfig {
@@ -70,6 +72,7 @@ impl Default for DiskConfig {
             atomic_write_bytes: 512,
             flush_latency_ms: LatencyConfig { median: 1.0, p99: 8.0 },
             capacity_bytes: None,
+            cold_cache: false,
         }
     }
 }

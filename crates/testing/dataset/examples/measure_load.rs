@@ -1,16 +1,20 @@
-//! Measures the generator and the bulk load for one of 16 shards, on one core.
+//! Measures the generator, the bulk load and the final scan for one of 16 shards.
+//! `RAYON_NUM_THREADS` limits the threads of the load and the scan.
 //!
 //! Usage: `measure_load [FILES_PER_SHARD]`
 
 use std::hint::black_box;
 use std::time::Instant;
 
-use flushline_dataset::load_shard;
-use flushline_dataset::{Dataset, NamespaceConfig};
-use flushline_disk::Image;
+use flushline_dataset::{Dataset, NamespaceConfig, SECTION_RECORD_COUNT, ScanDiff, load_shard};
+use flushline_disk::{BlockDevice, Image};
 use flushline_history::InitialNamespace;
 use flushline_protocol::ShardId;
-use flushline_store::StoreConfig;
+use flushline_store::{CheckpointReader, StoreConfig};
+use rayon::prelude::*;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn measure_rate(unit: &str, count: u64, function: impl FnOnce()) {
     let start = Instant::now();
@@ -41,5 +45,18 @@ fn main() {
         let byte_count =
             load_shard(&dataset, shard, &mut image, config, Default::default()).unwrap();
         println!("{:.1} bytes per file", byte_count as f64 / file_count as f64);
+    });
+    let reader =
+        CheckpointReader::open(|command| image.clone().execute_command(command), 512).unwrap();
+    measure_rate("verified files", file_count, || {
+        dataset.list_sections(shard, SECTION_RECORD_COUNT).par_bridge().for_each(|section| {
+            let (mut diff, keys) = (ScanDiff::for_section(&section), section.get_key_range());
+            let reject_event = |event| panic!("unexpected difference {event:?}");
+            let compare_record = |key: &[u8], value: &[u8]| {
+                diff.compare_stored_record(key, value, reject_event).unwrap()
+            };
+            reader.scan_range(&keys.start..&keys.end, compare_record).unwrap();
+            diff.emit_remainder(reject_event);
+        })
     });
 }

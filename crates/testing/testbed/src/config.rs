@@ -16,6 +16,8 @@ pub struct TestConfig {
     pub namespace: Option<NamespaceConfig>,
     /// `None` selects real files. Each drive derives its own seed from this one.
     pub drive: Option<DriveConfig>,
+    /// The base images leave the page cache before the servers start.
+    pub has_cold_cache: bool,
     pub allows_faults: bool,
     /// Requires `allows_faults`.
     pub records_history: bool,
@@ -35,7 +37,8 @@ impl TestConfig {
             seed: campaign.seed,
         };
         Self {
-            seed: campaign.seed,
+            seed: campaign.namespace.select_seed(campaign.seed),
+            has_cold_cache: campaign.disk.cold_cache,
             namespace: Some(campaign.namespace.clone()),
             drive: (!campaign.schedule.external_faults).then_some(drive),
             has_external_faults: campaign.schedule.external_faults,

@@ -62,7 +62,11 @@ impl Testbed {
         inventory: Option<&Inventory>,
     ) -> Result<Self, AgentError> {
         let mut config = DeploymentConfig::new(campaign.cluster, campaign.build_store_config());
-        TestConfig { mutant, ..TestConfig::from_campaign(campaign) }.store_in(&mut config);
+        let test_config = TestConfig { mutant, ..TestConfig::from_campaign(campaign) };
+        test_config.store_in(&mut config);
+        // A base image holds the cluster id, and runs with one namespace share their base images.
+        config.cluster_id =
+            Some(flushline_protocol::ClusterId(flushline_random::derive_seed(test_config.seed, 0)));
         let directory = ClusterDirectory::new(directory.path());
         // The secrets of an existing cluster stay when `Deployment::create` refuses its directory.
         let is_unused = Deployment::load_config(&directory)?.is_none();

@@ -36,22 +36,34 @@ pub(super) fn open_base_image(
     let path = directory.base_image_path(shard);
     fs::create_dir_all(directory.image_directory())?;
     let siblings = directory.path().join("..").read_dir().into_iter().flatten().flatten();
-    let checksum = siblings.map(|entry| RunDirectory::new(entry.path()).base_image_path(shard)).find_map(|other_path| {
-        read_matching_checksum(&other_path, &recipe).filter(|_| fs::hard_link(&other_path, &path).is_ok())
-    });
+    let checksum = siblings
+        .map(|entry| RunDirectory::new(entry.path()).base_image_path(shard))
+        .find_map(|other_path| {
+            read_matching_checksum(&other_path, &recipe)
+                .filter(|_| fs::hard_link(&other_path, &path).is_ok())
+        });
     let image = match checksum {
         Some(checksum) => Image::open_base_with_checksum(&path, checksum)?,
         None => create_image(&path)?,
     };
-    let description = Description { recipe, modified: path.metadata()?.modified()?, checksum: image.base_checksum() };
+    let description = Description {
+        recipe,
+        modified: path.metadata()?.modified()?,
+        checksum: image.base_checksum(),
+    };
     fs::write(get_description_path(&path), serde_json::to_vec(&description)?)?;
     Ok(image)
 }
 
 fn read_matching_checksum(image_path: &Path, recipe: &Value) -> Option<BaseChecksum> {
-    let metadata = image_path.symlink_metadata().ok().filter(|metadata| metadata.uid() == rustix::process::geteuid().as_raw())?;
-    let description: Description = serde_json::from_slice(&fs::read(get_description_path(image_path)).ok()?).ok()?;
-    (description.recipe == *recipe && description.modified == metadata.modified().ok()?).then_some(description.checksum)
+    let metadata = image_path
+        .symlink_metadata()
+        .ok()
+        .filter(|metadata| metadata.uid() == rustix::process::geteuid().as_raw())?;
+    let description: Description =
+        serde_json::from_slice(&fs::read(get_description_path(image_path)).ok()?).ok()?;
+    (description.recipe == *recipe && description.modified == metadata.modified().ok()?)
+        .then_some(description.checksum)
 }
 
 #[cfg(test)]

@@ -16,6 +16,7 @@ use flushline_transport::read_clock;
 use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
 
 use super::TestExtension;
+use super::base_image::open_base_image;
 
 /// Counts each command of a bulk load as progress, and ends the load with its deployment.
 struct ProgressDevice<'a> {
@@ -80,12 +81,38 @@ impl TestExtension {
             }
         }
         run_in_parallel(shards, |(shard, replicas)| {
-            let path = self.directory.base_image_path(shard);
-            self.load_missing_file(context, &dataset, shard, &path)?;
-            let base = Image::open_base_with_progress(&path, || context.record_progress())?;
+            let base = self.load_base_image(context, &dataset, shard)?;
             replicas.iter().try_for_each(|&id| self.start_drive(context, id, drive_config, &base))
         })?;
         Ok(())
+    }
+
+    fn load_base_image(
+        &self,
+        context: &MachineContext,
+        dataset: &Dataset,
+        shard: ShardId,
+    ) -> anyhow::Result<Image> {
+        let (config, test) = (&context.config, &self.config);
+        let recipe = serde_json::json!([
+            env!("CARGO_PKG_VERSION"),
+            config.cluster_id,
+            config.cluster.shards,
+            config.store,
+            shard,
+            test.seed,
+            test.namespace,
+            test.mutant,
+        ]);
+        let image = open_base_image(&self.directory, shard, recipe, |path| {
+            self.load_missing_file(context, dataset, shard, path)?;
+            Ok(Image::open_base_with_progress(path, || context.record_progress())?)
+        })?;
+        if test.has_cold_cache {
+            let file = std::fs::File::open(self.directory.base_image_path(shard))?;
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+        }
+        Ok(image)
     }
 
     fn load_missing_file(

@@ -1,6 +1,7 @@
 //! The part of the harness that runs inside an agent.
 
 mod actions;
+mod base_image;
 mod drives;
 mod files;
 mod scan;
