@@ -45,6 +45,7 @@ pub struct RangeContent {
 pub struct RangeDigest {
     pub keys: KeyRange,
     pub lsn: Lsn,
+    #[serde(with = "crate::decimal")]
     pub digest: u64,
 }
 
@@ -128,5 +129,6 @@ pub struct Verification {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateDigest {
     pub applied: Lsn,
+    #[serde(with = "crate::decimal")]
     pub digest: u64,
 }
