@@ -46,7 +46,7 @@ impl LeafDirectory {
 
 /// The entries of one directory.
 pub(crate) struct Listing {
-    names: NameSequence,
+    pub names: NameSequence,
     children: Children,
 }
 
@@ -56,7 +56,7 @@ enum Children {
 }
 
 impl Listing {
-    fn get_child(&self, index: u64) -> Child {
+    pub fn get_child(&self, index: u64) -> Child {
         match &self.children {
             Children::Directories(run) => {
                 Child { id: run.get_id(index), kind: FileKind::Directory }

@@ -2,7 +2,7 @@
 
 use flushline_device::BlockDevice;
 use flushline_history::InitialNamespace;
-use flushline_namespace::value::{encode_counters, encode_record};
+use flushline_namespace::value::encode_counters;
 use flushline_protocol::{ClusterId, ShardId};
 use flushline_store::{BulkLoader, StoreConfig, StoreError, TableBatch};
 use rayon::prelude::*;
@@ -22,12 +22,9 @@ pub fn load_shard(
     cluster: ClusterId,
 ) -> Result<u64, StoreError> {
     let build_tables = |(index, section): (u64, Section)| {
-        let (mut batch, mut value) = (TableBatch::new(config, cluster, index), Vec::new());
-        let mut result = Ok(());
-        section.visit_records(|record| {
-            value.clear();
-            let key = encode_record(&record, &mut value);
-            if let Err(error) = batch.add_record(&key, &value) {
+        let (mut batch, mut result) = (TableBatch::new(config, cluster, index), Ok(()));
+        section.visit_stored_records(|key, value| {
+            if let Err(error) = batch.add_record(key, value) {
                 result = Err(error);
             }
         });

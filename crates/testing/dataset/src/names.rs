@@ -3,6 +3,8 @@
 //! The names of one directory share a stem, which a fixed-width counter follows. So they are in
 //! byte order by construction, and a name gives its index without a search.
 
+use std::ops::Range;
+
 use flushline_protocol::{MAX_NAME_BYTES, Name};
 use flushline_random::derive_seed;
 
@@ -72,6 +74,25 @@ impl NameSequence {
         Name::new(&self.format_name(index)[..self.name_bytes]).expect("generated names are valid")
     }
 
+    /// Writes each name of `indexes` after the initial content of `buffer`, and visits the result.
+    #[inline]
+    pub fn visit_names(
+        &self,
+        indexes: Range<u64>,
+        buffer: &mut Vec<u8>,
+        mut visit: impl FnMut(u64, &[u8]),
+    ) {
+        let suffix_offset = buffer.len() + self.stem_bytes;
+        buffer.extend_from_slice(&self.template[..self.name_bytes]);
+        let mut start_date = self.format_date(indexes.start);
+        for index in indexes {
+            let end_date = self.format_date(index + 1);
+            self.write_suffix(start_date, end_date, &mut buffer[suffix_offset..]);
+            visit(index, buffer);
+            start_date = end_date;
+        }
+    }
+
     pub fn find_index(&self, name: &Name) -> Option<u64> {
         let digits = name.as_bytes().get(self.stem_bytes..self.stem_bytes + self.counter_digits)?;
         let counter: u64 = str::from_utf8(digits).ok()?.parse().ok()?;
@@ -87,30 +108,38 @@ impl NameSequence {
     }
 
     fn format_name(&self, index: u64) -> [u8; MAX_NAME_BYTES] {
-        let mut period = [b'-'; 64];
-        let date_bytes = self.counter_digits + DATE_DIGITS;
-        self.format_date(index, &mut period[..date_bytes]);
-        self.format_date(index + 1, &mut period[date_bytes + 1..][..date_bytes]);
+        let (mut name, [start_date, end_date]) =
+            (self.template, [index, index + 1].map(|index| self.format_date(index)));
+        self.write_suffix(start_date, end_date, &mut name[self.stem_bytes..self.name_bytes]);
+        name
+    }
 
-        let mut name = self.template;
-        let suffix = &mut name[self.stem_bytes..self.name_bytes];
+    #[inline]
+    fn write_suffix(&self, start_date: u128, end_date: u128, suffix: &mut [u8]) {
+        let mut period = [b'-'; 64];
+        period[..16].copy_from_slice(&start_date.to_le_bytes());
+        period[self.counter_digits + DATE_DIGITS + 1..][..16]
+            .copy_from_slice(&end_date.to_le_bytes());
         let suffix_bytes = suffix.len();
         suffix.copy_from_slice(&period[..suffix_bytes]);
         if suffix_bytes >= self.counter_digits + EXTENSION.len() {
             suffix[suffix_bytes - EXTENSION.len()..].copy_from_slice(EXTENSION);
         }
-        name
     }
 
-    /// Writes the counter of `index` as a year, followed by a pseudorandom month and day.
-    fn format_date(&self, index: u64, digits: &mut [u8]) {
+    /// Returns the counter of `index` as a year, then a pseudorandom month and day, then hyphens, as
+    /// little-endian text.
+    #[inline]
+    fn format_date(&self, index: u64) -> u128 {
         let hash = derive_seed(self.seed, index);
         let (month, day) = (1 + hash % 12, 1 + (hash >> 32) % 28);
         let mut value = (self.first_counter + index) * 10_000 + month * 100 + day;
-        for digit in digits.iter_mut().rev() {
-            *digit = b'0' + (value % 10) as u8;
+        let mut text = u128::from_le_bytes([b'-'; 16]);
+        for _ in 0..self.counter_digits + DATE_DIGITS {
+            text = text << 8 | u128::from(b'0' + (value % 10) as u8);
             value /= 10;
         }
+        text
     }
 }
 

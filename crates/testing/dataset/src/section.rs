@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use flushline_history::InitialNamespace;
 use flushline_namespace::key::{Key, Table};
-use flushline_namespace::value::encode_record;
+use flushline_namespace::value::{encode_child, encode_record};
 use flushline_protocol::{InodeId, NamespaceRecord, RecordKey, ShardId};
 
 use crate::Dataset;
@@ -13,6 +13,7 @@ use crate::attributes::FileRun;
 
 /// About 8 MB on disk: four tables, so that few of them are partly filled.
 pub const SECTION_RECORD_COUNT: u64 = 1 << 18;
+const IS_DIRECTORY: &str = "the tree contains its own numbers";
 
 /// A numbered series of records with consecutive keys.
 #[derive(Clone, Copy)]
@@ -45,8 +46,8 @@ pub(crate) struct EncodedRecords {
 impl EncodedRecords {
     #[inline]
     pub fn get_record(&self, index: usize) -> Option<(&[u8], &[u8])> {
-        let [key, value, end] = self.offsets.get(index)?.map(|offset| offset as usize);
-        Some((&self.data[key..value], &self.data[value..end]))
+        let [key, value, end] = *self.offsets.get(index)?;
+        Some(self.data[key as usize..end as usize].split_at((value - key) as usize))
     }
 }
 
@@ -120,27 +121,46 @@ impl Section<'_> {
     pub(crate) fn encode_records(&self) -> EncodedRecords {
         let record_count =
             self.spans.iter().map(|(_, indexes)| (indexes.end - indexes.start) as usize).sum();
-        let (mut data, mut value) = (Vec::with_capacity(96 * record_count), Vec::new());
-        let mut offsets = Vec::with_capacity(record_count);
-        self.visit_records(|record| {
-            value.clear();
-            let (key, start) = (encode_record(&record, &mut value), data.len());
-            data.extend_from_slice(&key);
-            data.extend_from_slice(&value);
-            offsets.push([start, start + key.len(), data.len()].map(|offset| offset as u32));
+        let (mut data, mut offsets) =
+            (Vec::with_capacity(96 * record_count), Vec::with_capacity(record_count));
+        self.visit_stored_records(|key, value| {
+            let start = data.len() as u32;
+            data.extend_from_slice(key);
+            data.extend_from_slice(value);
+            offsets.push([start, start + key.len() as u32, data.len() as u32]);
         });
         assert!(u32::try_from(data.len()).is_ok(), "a section has {} bytes", data.len());
         EncodedRecords { data, offsets }
     }
 
-    pub(crate) fn visit_records(&self, mut visit: impl FnMut(NamespaceRecord)) {
+    pub(crate) fn visit_stored_records(&self, mut visit: impl FnMut(&[u8], &[u8])) {
+        let (mut key, mut value) = (Vec::new(), Vec::new());
+        for (series, indexes) in self.spans.iter().cloned() {
+            if let Series::Entries(parent) = series {
+                // Allocating and validating a `Name` would cost more than the rest of the record.
+                let listing = self.dataset.get_listing(parent).expect(IS_DIRECTORY);
+                Key::for_directory(parent)[..].clone_into(&mut key);
+                listing.names.visit_names(indexes, &mut key, |index, key| {
+                    value.clear();
+                    encode_child(parent, listing.get_child(index), &mut value);
+                    visit(key, &value);
+                });
+            } else {
+                self.visit_span(series, indexes, |record| {
+                    value.clear();
+                    visit(&encode_record(&record, &mut value), &value);
+                });
+            }
+        }
+    }
+
+    fn visit_records(&self, mut visit: impl FnMut(NamespaceRecord)) {
         for (series, indexes) in &self.spans {
             self.visit_span(*series, indexes.clone(), &mut visit);
         }
     }
 
     fn visit_span(&self, series: Series, indexes: Range<u64>, visit: impl FnMut(NamespaceRecord)) {
-        const IS_DIRECTORY: &str = "the tree contains its own numbers";
         let dataset = self.dataset;
         let directories = indexes.clone().map(|index| dataset.get_directory_id(self.shard, index));
         match series {
