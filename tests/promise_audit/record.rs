@@ -172,6 +172,9 @@ async fn send_request(client: &Client, request: Request) -> Result<Mutation<Repl
     let wrap_attributes = |Mutation::<Attributes> { value, is_saved }| {
         wrap_id(Mutation { value: value.id, is_saved })
     };
+    let wrap_change = |Mutation::<flushline_client::ChangedInode> { value, is_saved }| {
+        wrap_id(Mutation { value: value.id, is_saved })
+    };
     Ok(match request {
         Request::Create((parent, name)) => {
             wrap_attributes(client.create(parent, format_name(name), 0o644).await?)
@@ -180,7 +183,7 @@ async fn send_request(client: &Client, request: Request) -> Result<Mutation<Repl
             wrap_attributes(client.mkdir(parent, format_name(name), 0o755, Some(shard)).await?)
         }
         Request::Link((parent, name), inode) => {
-            wrap_attributes(client.link(parent, format_name(name), inode).await?)
+            wrap_change(client.link(parent, format_name(name), inode).await?)
         }
         Request::Unlink((parent, name)) => wrap_id(client.unlink(parent, format_name(name)).await?),
         Request::Rmdir((parent, name)) => wrap_id(client.rmdir(parent, format_name(name)).await?),
@@ -190,7 +193,7 @@ async fn send_request(client: &Client, request: Request) -> Result<Mutation<Repl
         }
         Request::SetSize(inode, size) => {
             let changes = AttributeChanges { size: Some(size), ..Default::default() };
-            wrap_attributes(client.setattr(inode, changes).await?)
+            wrap_change(client.setattr(inode, changes).await?)
         }
         Request::Lookup((parent, name)) => {
             wrap_read(Reply::Inode(client.lookup(parent, format_name(name)).await?.id))

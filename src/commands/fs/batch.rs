@@ -182,7 +182,10 @@ async fn execute_entry_mutation(client: &Client, request: Request) -> Result<Val
         Request::Symlink { path, target } => {
             encode_creation(client.create_symlink(target, path).await?)
         }
-        Request::Link { path, to } => encode_creation(client.create_hard_link(path, to).await?),
+        Request::Link { path, to } => {
+            let Mutation { value, is_saved } = client.create_hard_link(path, to).await?;
+            json!({"id": value.id, "saved": is_saved})
+        }
         Request::Rename { path, to, no_replace } => {
             encode_mutation(client.rename_path(path, to, no_replace == Some(true)).await?)
         }

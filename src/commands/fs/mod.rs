@@ -399,10 +399,10 @@ impl Mutation {
                 match set_attributes(AttributeChanges { atime: now, mtime: now, ..unchanged }).await
                 {
                     Err(Error::Errno(Errno::ENOENT)) => {
-                        client.create_file(path, DEFAULT_FILE_MODE).await?
+                        _ = client.create_file(path, DEFAULT_FILE_MODE).await?
                     }
-                    result => result?,
-                };
+                    result => _ = result?,
+                }
             }
             Self::Setxattr { ref name, ref value, .. } => {
                 let inode = resolve_inode(client, path).await?;

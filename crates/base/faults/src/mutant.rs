@@ -95,6 +95,8 @@ pub enum Mutant {
     FrozenRelayForwards,
     /// A replica confirms a freeze and keeps serving.
     IgnoredFreeze,
+    /// Only one fsync names a mutation whose outcome is unknown.
+    FsyncForgetsTimeout,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -134,6 +136,11 @@ impl Mutant {
         Ok(result)
     }
 
+    /// Whether it takes a longer outage than a simulated campaign has, so only a scenario detects it.
+    pub fn needs_scenario(self) -> bool {
+        matches!(self, Self::FsyncForgetsTimeout)
+    }
+
     /// The promise that the checker must report as violated.
     pub fn violated_promise(self) -> Promise {
         match self {
@@ -143,6 +150,7 @@ impl Mutant {
             | Self::UnflushedVote
             | Self::SyncDowngraded
             | Self::FsyncHidesLoss
+            | Self::FsyncForgetsTimeout
             | Self::NoFlushAfterRecovery
             | Self::ManifestBeforeData
             | Self::StaleLogTail

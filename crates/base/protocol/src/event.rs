@@ -68,6 +68,11 @@ pub enum ClientEvent {
     },
     /// The process of the stream's clients did not run for this long before the record.
     Stalled(Duration),
+    /// The shard's answer to a provisional operation that had completed as `TimedOut`.
+    Resolved {
+        id: RequestId,
+        completion: Completion,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

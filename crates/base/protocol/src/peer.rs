@@ -153,7 +153,7 @@ pub enum Effect {
     CreateInode(Inode),
     UpdateInode(Inode),
     DeleteInode(InodeId),
-    /// Commutes with every other `UpdateContents`.
+    /// May be applied in any order with other `UpdateContents`, which affects only the times.
     UpdateContents {
         directory: InodeId,
         time: FileTime,

@@ -98,7 +98,12 @@ pub enum Output<T> {
         operation: Operation,
         result: Result<LogPosition, Failure>,
     },
-    /// The fsync succeeded if `unsaved` is empty. Each operation is named by at most one fsync.
+    /// The shard has answered an operation that had settled as [`Failure::TimedOut`].
+    Resolved {
+        id: RequestId,
+        result: Result<LogPosition, Failure>,
+    },
+    /// The fsync succeeded if `unsaved` is empty.
     FsyncReturned {
         id: RequestId,
         context: T,

@@ -9,6 +9,7 @@
 //! - A mutation that is provisional or follows a provisional one is still sent after its timeout
 //!   was reported. Its successors can get a definite result, in order, only through its own.
 
+mod fsync;
 mod leases;
 mod resolve;
 mod transmit;
@@ -23,12 +24,13 @@ use flushline_protocol::{
 };
 use rustc_hash::FxHashMap;
 
+use self::fsync::Fsyncs;
 use self::leases::Leases;
 use self::transmit::RETRANSMIT_CHECK_INTERVAL;
 use crate::id_pool::{choose_shard, find_unassigned_id};
 use crate::mutation_window::MutationWindow;
 use crate::shared::{Shared, Timer};
-use crate::{ConnectionGroup, Failure, Output, Response, UnsavedOperation};
+use crate::{ConnectionGroup, Failure, Output, Response};
 
 pub(crate) struct Session<T> {
     client: ClientId,
@@ -40,22 +42,13 @@ pub(crate) struct Session<T> {
     provisional_count: u64,
     unsettled_ordinals: BTreeSet<u64>,
     /// Each waits until the provisional mutations with an ordinal below the number are settled.
-    order_waiters: VecDeque<(u64, OrderWaiter<T>)>,
-    /// The latest fsync, while it is pending.
-    pending_fsync: Option<Sequence>,
-    /// Failed provisional mutations that an fsync has yet to name. Once one has, the sequence is
-    /// that of the latest fsync then pending, which is the last that names the mutation.
-    unsaved: Vec<(UnsavedOperation, Option<Sequence>)>,
+    order_waiters: VecDeque<(u64, Sequence)>,
+    fsyncs: Fsyncs<T>,
     /// Avoids one scan of `operations` for each mutation of a lost chain.
     may_have_unsent_mutations: bool,
     is_evicted: bool,
     leases: Leases,
     timer: Option<Timestamp>,
-}
-
-enum OrderWaiter<T> {
-    Mutation(Sequence),
-    Fsync(Sequence, T),
 }
 
 struct PendingOperation<T> {
@@ -139,8 +132,7 @@ impl<T> Session<T> {
             provisional_count: 0,
             unsettled_ordinals: BTreeSet::new(),
             order_waiters: VecDeque::new(),
-            pending_fsync: None,
-            unsaved: Vec::new(),
+            fsyncs: Fsyncs::new(),
             may_have_unsent_mutations: false,
             is_evicted: false,
             leases: Leases::default(),
@@ -211,19 +203,6 @@ impl<T> Session<T> {
         self.submit_call(shared, call, Durability::Sync, None);
     }
 
-    pub(crate) fn submit_fsync(&mut self, shared: &mut Shared<T>, context: T) -> RequestId {
-        let id = self.allocate_id();
-        shared.pending_count += 1;
-        self.pending_fsync = Some(id.sequence);
-        let waiter = OrderWaiter::Fsync(id.sequence, context);
-        self.order_waiters.push_back((self.provisional_count, waiter));
-        for &shard in self.windows.keys() {
-            self.send_fsync(shared, shard);
-        }
-        self.release_order_waiters(shared);
-        id
-    }
-
     /// Continues the operation `sequence`, which waited for an inode id.
     pub(crate) fn handle_grant(
         &mut self,
@@ -268,6 +247,7 @@ impl<T> Session<T> {
         for sequence in self.find_operations(|operation| operation.retry_time <= now) {
             self.retry_if_due(shared, sequence);
         }
+        self.complete_fsyncs(shared);
         self.renew_leases(shared);
         if !self.operations.is_empty() {
             let deadlines = self.operations.values().filter_map(|operation| operation.deadline);
@@ -282,8 +262,11 @@ impl<T> Session<T> {
         for operation in self.operations.values() {
             shared.remove_operation(operation.shard);
         }
-        let is_fsync = |(_, waiter): &&_| matches!(waiter, OrderWaiter::Fsync(..));
-        shared.pending_count -= self.order_waiters.iter().filter(is_fsync).count();
+        shared.pending_count -= self.fsyncs.pending_count();
+    }
+
+    fn is_settled_below(&self, ordinal_limit: u64) -> bool {
+        self.unsettled_ordinals.first().is_none_or(|ordinal| *ordinal >= ordinal_limit)
     }
 
     fn allocate_id(&mut self) -> RequestId {
@@ -335,7 +318,7 @@ impl<T> Session<T> {
             && self.unsettled_ordinals.len() > self.windows[&operation.shard].unsettled_count
         {
             operation.stage = Stage::AwaitingOtherShards;
-            self.order_waiters.push_back((self.provisional_count, OrderWaiter::Mutation(sequence)));
+            self.order_waiters.push_back((self.provisional_count, sequence));
         } else {
             operation.stage = Stage::Ready;
             self.send_request(shared, sequence);

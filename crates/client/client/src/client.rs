@@ -119,8 +119,8 @@ impl Client {
     /// Returns once every provisional mutation of this session so far is saved.
     ///
     /// # Errors
-    /// [`Error::Unsaved`] names those that are not. Each is reported by every fsync that is
-    /// pending when the first one reports it, and by no later one.
+    /// [`Error::Unsaved`] names those that are not. Every fsync names a mutation whose outcome is
+    /// unknown. A loss is named by the next fsync and those that overlap it, and by no later one.
     pub async fn fsync(&self) -> Result<()> {
         let unsaved = self.call_io_thread(Command::Fsync).await?;
         if unsaved.is_empty() { Ok(()) } else { Err(Error::Unsaved(unsaved)) }

@@ -161,6 +161,7 @@ impl Sessions {
                     session.directories.handle_settlement(&operation);
                 }
             }
+            Output::Resolved { .. } => {}
             Output::FsyncReturned { context: Context::Fsync(sender), unsaved, .. } => {
                 _ = sender.send(unsaved);
             }

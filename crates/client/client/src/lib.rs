@@ -57,5 +57,5 @@ pub use flushline_protocol::{
     XattrMode,
 };
 pub use handles::{MAX_QUEUED_WATCH_EVENTS, OpenFile, Watcher};
-pub use operations::{Listing, Mutation, Page, Usage};
+pub use operations::{ChangedInode, Listing, Mutation, Page, Usage};
 pub use paths::FinalSymlink;

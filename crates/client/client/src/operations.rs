@@ -18,6 +18,14 @@ pub struct Mutation<T> {
     pub is_saved: bool,
 }
 
+/// An existing inode after a mutation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ChangedInode {
+    pub id: InodeId,
+    /// `None` in a provisional reply, because other clients may change them before it is saved.
+    pub attributes: Option<Attributes>,
+}
+
 /// Consecutive entries of a directory, read atomically.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {
@@ -165,6 +173,17 @@ impl Client {
         }
     }
 
+    async fn execute_change(&self, operation: Operation) -> Result<Mutation<ChangedInode>> {
+        let kind = operation.kind();
+        let response = self.execute(operation).await?;
+        let (id, attributes) = match response.success {
+            Success::Attributes(attributes) => (attributes.id, Some(attributes)),
+            Success::Changed(child) => (child.id, None),
+            _ => return Err(Error::UnexpectedReply(kind)),
+        };
+        Ok(Mutation { value: ChangedInode { id, attributes }, is_saved: response.is_saved })
+    }
+
     async fn execute_for_attributes(&self, operation: Operation) -> Result<Mutation<Attributes>> {
         Ok(execute_typed!(self, operation, Success::Attributes(attributes) => attributes))
     }
@@ -176,8 +195,8 @@ impl Client {
         &self,
         inode: InodeId,
         changes: AttributeChanges,
-    ) -> Result<Mutation<Attributes>> {
-        self.execute_for_attributes(Operation::Setattr { inode, changes }).await
+    ) -> Result<Mutation<ChangedInode>> {
+        self.execute_change(Operation::Setattr { inode, changes }).await
     }
 
     /// Creates a regular file. Fails with `EEXIST` if `name` exists.
@@ -235,8 +254,8 @@ impl Client {
         parent: InodeId,
         name: Name,
         inode: InodeId,
-    ) -> Result<Mutation<Attributes>> {
-        self.execute_for_attributes(Operation::Link { parent, name, inode }).await
+    ) -> Result<Mutation<ChangedInode>> {
+        self.execute_change(Operation::Link { parent, name, inode }).await
     }
 
     /// Returns the inode that `name` referred to.
@@ -268,17 +287,17 @@ impl Client {
         name: impl Into<Bytes>,
         value: impl Into<Bytes>,
         mode: XattrMode,
-    ) -> Result<Mutation<Attributes>> {
+    ) -> Result<Mutation<ChangedInode>> {
         let operation = Operation::Setxattr { inode, name: name.into(), value: value.into(), mode };
-        self.execute_for_attributes(operation).await
+        self.execute_change(operation).await
     }
 
     pub async fn removexattr(
         &self,
         inode: InodeId,
         name: impl Into<Bytes>,
-    ) -> Result<Mutation<Attributes>> {
-        self.execute_for_attributes(Operation::Removexattr { inode, name: name.into() }).await
+    ) -> Result<Mutation<ChangedInode>> {
+        self.execute_change(Operation::Removexattr { inode, name: name.into() }).await
     }
 }
 

@@ -13,7 +13,7 @@ use futures_util::future::{join, try_join_all};
 use crate::executor::spawn_inline;
 use crate::io_thread::Command;
 use crate::provisional_directories::DirectoryKey;
-use crate::{Client, Error, Mutation, Result};
+use crate::{ChangedInode, Client, Error, Mutation, Result};
 
 /// One resolution follows at most this many symlinks, as on Linux.
 const MAX_SYMLINK_COUNT: u32 = 40;
@@ -142,7 +142,7 @@ impl Client {
         &self,
         path: impl AsRef<Path>,
         new_path: impl AsRef<Path>,
-    ) -> Result<Mutation<Attributes>> {
+    ) -> Result<Mutation<ChangedInode>> {
         let (source, destination) =
             join(self.resolve_path(path, FinalSymlink::NoFollow), self.resolve_parent(new_path))
                 .await;

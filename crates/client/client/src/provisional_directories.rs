@@ -6,7 +6,7 @@
 
 use flushline_client_core::{Failure, Response};
 use flushline_protocol::{
-    Call, Credentials, Durability, FileKind, InodeId, Name, Operation, Success,
+    Attributes, Call, Child, Credentials, Durability, FileKind, InodeId, Name, Operation, Success,
 };
 use rustc_hash::FxHashMap;
 
@@ -58,8 +58,12 @@ impl ProvisionalDirectories {
                 self.keys.insert(attributes.id, key);
             }
             // It may have been a change of permissions.
-            (Success::Attributes(attributes), None) if attributes.kind == FileKind::Directory => {
-                self.ids.retain(|key, _| key.parent != attributes.id);
+            (
+                &Success::Attributes(Attributes { id, kind, .. })
+                | &Success::Changed(Child { id, kind }),
+                None,
+            ) if kind == FileKind::Directory => {
+                self.ids.retain(|key, _| key.parent != id);
             }
             (&Success::Removed(id), _) => self.remove_directory(id),
             (&Success::Renamed { moved, replaced }, _) => {

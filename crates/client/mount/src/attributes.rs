@@ -14,6 +14,7 @@ use flushline_client::{
 };
 use fuser::INodeNo;
 
+use crate::convert::to_saved_attributes;
 use crate::state::{MountState, ignore_missing};
 
 impl MountState {
@@ -47,7 +48,7 @@ impl MountState {
             Err(Error::Errno(Errno::ENOENT)) if is_open || !self.is_caching() => {
                 self.update_deleted_inode(node, |attributes| apply_changes(attributes, changes))
             }
-            result => Ok(self.record_attributes(node, result?.value)),
+            result => Ok(self.record_attributes(node, to_saved_attributes(result?).value)),
         }
     }
 

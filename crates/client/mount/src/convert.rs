@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use flushline_client::{
-    AttributeChanges, Attributes, Credentials, Errno, FileKind, FileTime, Name, TimeChange,
-    to_file_time,
+    AttributeChanges, Attributes, ChangedInode, Credentials, Errno, FileKind, FileTime, Mutation,
+    Name, TimeChange, to_file_time,
 };
 use fuser::{FileAttr, FileType, INodeNo, Request, SetAttr, TimeOrNow};
 
@@ -91,4 +91,11 @@ pub(crate) fn read_credentials(request: &Request) -> Credentials {
 fn to_system_time(time: FileTime) -> SystemTime {
     let offset = Duration::from_nanos(time.0.unsigned_abs());
     if time.0 < 0 { UNIX_EPOCH - offset } else { UNIX_EPOCH + offset }
+}
+
+pub(crate) fn to_saved_attributes(mutation: Mutation<ChangedInode>) -> Mutation<Attributes> {
+    Mutation {
+        value: mutation.value.attributes.expect("a mount's mutations are sync"),
+        is_saved: true,
+    }
 }

@@ -24,6 +24,7 @@ use tokio::runtime::{self, Runtime};
 use crate::MountOptions;
 use crate::convert::{
     BLOCK_BYTES, read_credentials, to_bytes, to_changes, to_file_attr, to_file_kind, to_location,
+    to_saved_attributes,
 };
 use crate::directory::DirectoryStream;
 use crate::requests::Target;
@@ -331,7 +332,9 @@ impl fuser::Filesystem for Filesystem {
             parent,
             name,
             reply,
-            move |client, parent, name| async move { client.link(parent, name, inode).await },
+            move |client, parent, name| async move {
+                client.link(parent, name, inode).await.map(to_saved_attributes)
+            },
         );
     }
 

@@ -57,6 +57,7 @@ pub fn mount_namespace(
         MountOption::NoDev,
         MountOption::NoSuid,
     ];
+    let client = client.with_durability(flushline_client::Durability::Sync);
     client.prefetch_ids();
     Session::new(Filesystem::new(client, mountpoint.canonicalize()?, options)?, mountpoint, &config)
 }

@@ -7,6 +7,7 @@
 use flushline_client::{AttributeChanges, Client, Errno, Error, FileKind, OpenFile};
 use fuser::{FileHandle, INodeNo, OpenFlags};
 
+use crate::convert::to_saved_attributes;
 use crate::nodes::Location;
 use crate::state::{Entry, Handle, MountState, ignore_missing};
 use crate::threads::ThreadId;
@@ -67,7 +68,8 @@ impl MountState {
             let Some(file) = file else { continue };
             if flags.0 & libc::O_TRUNC != 0 {
                 let changes = AttributeChanges { size: Some(0), ..AttributeChanges::default() };
-                attributes = client.setattr(attributes.id, changes).await?.value;
+                attributes =
+                    to_saved_attributes(client.setattr(attributes.id, changes).await?).value;
             }
             let handle = self.finish_open(thread, Some(file.value));
             return Ok(Some((self.add_entry(location, attributes), handle)));

@@ -173,6 +173,7 @@ fn to_answer(success: Success) -> Answer {
     match success {
         Success::Found { child, .. } => Answer::Inode(child.id),
         Success::Attributes(attributes) => Answer::Inode(attributes.id),
+        Success::Changed(child) => Answer::Inode(child.id),
         Success::Removed(id) | Success::Renamed { moved: id, .. } => Answer::Inode(id),
         Success::Page { entries, .. } => {
             Answer::Names(entries.iter().map(|entry| entry.name.as_bytes().to_vec()).collect())

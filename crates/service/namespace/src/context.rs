@@ -8,6 +8,9 @@ use flushline_protocol::{
 use crate::permissions::{Caller, EXECUTE, require};
 use crate::value::{self, MalformedRecord};
 
+/// A ctime that is further ahead of a call shows that one of the two clocks was wrong.
+const MAX_CLOCK_SKEW_NS: i64 = 300_000_000_000;
+
 /// The state on which a call executes.
 pub trait View {
     /// Why a value cannot be had now. The caller runs the call again later, from the start.
@@ -128,7 +131,7 @@ impl<V: View> Context<'_, V> {
 
     /// Like [`Self::write_inode`], after advancing the inode's ctime.
     pub fn touch_inode(&mut self, mut inode: Inode) -> Attributes {
-        inode.attributes.ctime = inode.attributes.ctime.max(self.time);
+        inode.attributes.ctime = compute_change_time(inode.attributes.ctime, self.time);
         self.write_inode(inode)
     }
 
@@ -178,7 +181,36 @@ pub fn update_contents(
 ) {
     directory.size = directory.size.saturating_add_signed(size_change.into());
     directory.link_count = directory.link_count.saturating_add_signed(link_change.into());
-    if time >= directory.ctime {
-        (directory.mtime, directory.ctime) = (time, time);
+    directory.ctime = compute_change_time(directory.ctime, time);
+    directory.mtime = directory.ctime;
+}
+
+/// Returns the ctime after a change at `call_time`. It always differs from `ctime`, and is earlier
+/// only if the two differ by more than [`MAX_CLOCK_SKEW_NS`].
+fn compute_change_time(ctime: FileTime, call_time: FileTime) -> FileTime {
+    let is_behind = (ctime.0.saturating_sub(MAX_CLOCK_SKEW_NS)..=ctime.0).contains(&call_time.0);
+    if is_behind { FileTime(ctime.0.saturating_add(1)) } else { call_time }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_clock_error_freezes_the_change_time() {
+        const SECOND: i64 = 1_000_000_000;
+        let (now, year) = (1_800_000_000 * SECOND, 365 * 86_400 * SECOND);
+        for (ctime, call_time, expected) in [
+            (now - 1, now, now),
+            (now, now, now + 1),
+            (now, now - 300 * SECOND, now + 1),
+            (now + 301 * SECOND, now, now),
+            (now + year, now, now),
+            (now, now - year, now - year),
+            (i64::MAX, now, now),
+            (i64::MIN, i64::MIN, i64::MIN + 1),
+        ] {
+            assert_eq!(compute_change_time(FileTime(ctime), FileTime(call_time)).0, expected);
+        }
     }
 }

@@ -2,8 +2,9 @@
 
 use flushline_protocol::LockMode::{Exclusive, Shared, Update};
 use flushline_protocol::{
-    Attributes, Call, ClientId, Effect, Errno, FileKind, InodeId, MAX_GRANT_IDS, MAX_GROUP_COUNT,
-    Object, Operation, OperationResult, Permissions, RequestId, Sequence, ShardId, Success,
+    Attributes, Call, Child, ClientId, Effect, Errno, FileKind, InodeId, MAX_GRANT_IDS,
+    MAX_GROUP_COUNT, Object, Operation, OperationKind, OperationResult, Permissions, RequestId,
+    Sequence, ShardId, Success,
 };
 
 use crate::context::{Context, Step, Stop, View};
@@ -20,6 +21,19 @@ pub struct Execution {
 }
 
 impl Execution {
+    /// Returns what a provisional reply says about a success of `operation`, which is exactly what
+    /// its replay must reproduce. Other clients may change an existing inode before the replay.
+    pub fn to_provisional(&self, operation: &Operation) -> Option<Success> {
+        use OperationKind::{Link, Removexattr, Setattr, Setxattr};
+        Some(match (self.result.as_ref().ok()?, operation.kind()) {
+            (
+                &Success::Attributes(Attributes { id, kind, .. }),
+                Setattr | Link | Setxattr | Removexattr,
+            ) => Success::Changed(Child { id, kind }),
+            (success, _) => success.clone(),
+        })
+    }
+
     /// Turns a success into `ENOSPC`, and returns whether it was one.
     pub fn fail_for_space(&mut self) -> bool {
         let is_success = self.result.is_ok();

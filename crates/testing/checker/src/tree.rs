@@ -157,7 +157,7 @@ mod tests {
     use std::sync::Arc;
 
     use flushline_dataset::{Dataset, NamespaceConfig};
-    use flushline_protocol::{DirectoryEntry, FileTime, Name, ShardId};
+    use flushline_protocol::{DirectoryEntry, Name, ShardId};
 
     use super::*;
     use crate::model::Effect;
@@ -184,7 +184,7 @@ mod tests {
     /// Adds or removes the subdirectory `entry`, with the matching update of `parent`.
     fn change_entry(parent: InodeId, entry: &DirectoryEntry, change: i32) -> Vec<Effect> {
         let (name, child) = (entry.name.clone(), (change > 0).then_some(entry.child));
-        let (time, size_change) = (FileTime(0), change.into());
+        let (time, size_change) = (Default::default(), change.into());
         vec![
             Effect::SetEntry { parent, name, child },
             Effect::UpdateContents { directory: parent, time, size_change, link_change: change },
@@ -239,7 +239,7 @@ mod tests {
                 state.spill_records();
             }
             state.apply_effect(Effect::SetEntry { parent, name, child: None });
-            let (directory, time) = (parent, FileTime(0));
+            let (directory, time) = (parent, Default::default());
             state.apply_effect(Effect::UpdateContents {
                 directory,
                 time,

@@ -32,7 +32,9 @@ impl Outcome {
             [format!("count={}", names.len()), format!("names={}", names.join(","))]
         };
         match &response.success {
-            Success::Found { child, .. } => words.extend(describe_inode(child.id, child.kind)),
+            Success::Found { child, .. } | Success::Changed(child) => {
+                words.extend(describe_inode(child.id, child.kind))
+            }
             &Success::Attributes(Attributes {
                 id, kind, mode, uid, gid, link_count, size, ..
             }) => {

@@ -43,6 +43,7 @@ fn scenario_fails_with_the_mutant_of_its_bug() {
         ("bugs/rename-cycle", NoCycleCheck),
         ("bugs/delayed-resend", LateCopyExecutes),
         ("clients/dependent-client", EarlyLockRelease),
+        ("clients/fsync-after-timeout", FsyncForgetsTimeout),
         ("clients/read-from-deposed-leader", StaleRead),
         ("clients/watch", EarlyNotice),
         ("cross-shard/rename-without-client", HopChecksExecutedLsn),

@@ -45,7 +45,9 @@ fn every_mutant_breaks_its_promise_within_500_seeds() {
     use strum::IntoEnumIterator;
 
     let campaign = read_campaign("simulation", &[]);
-    let is_undetected =
-        |&mutant: &Mutant| !(0..500).any(|seed| is_mutant_detected(&campaign, seed, mutant));
+    let is_undetected = |&mutant: &Mutant| {
+        !mutant.needs_scenario()
+            && !(0..500).any(|seed| is_mutant_detected(&campaign, seed, mutant))
+    };
     assert_eq!(Mutant::iter().par_bridge().filter(is_undetected).collect::<Vec<_>>(), []);
 }

@@ -98,6 +98,7 @@ impl CallGenerator {
         match random.sample_below(32) {
             0 => Lookup { parent, name },
             1 => LookupParent { directory: parent },
+            2 if random.sample_bool(0.3) => GetPermissions { inode },
             2 => Getattr { inode },
             3 => {
                 let limit = choose_value(random, &[0, 1, 2, 1024, 1025]);

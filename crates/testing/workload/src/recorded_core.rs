@@ -139,7 +139,18 @@ impl<T> RecordedCore<T> {
             &mut (Output::Returned { id, result: Err(failure), .. }
             | Output::Settled { id, result: Err(failure), .. }) => {
                 self.unassigned_calls.remove(&id);
+                if failure != Failure::TimedOut {
+                    self.provisional_results.remove(&id);
+                }
                 ClientEvent::Completed { id, completion: self.convert_failure(failure) }
+            }
+            &mut Output::Resolved { id, result } => {
+                let success = self.provisional_results.remove(&id).unwrap_or(Success::Done);
+                let completion = match result {
+                    Ok(position) => Completion::Finished { position, result: Ok(success) },
+                    Err(failure) => self.convert_failure(failure),
+                };
+                ClientEvent::Resolved { id, completion }
             }
             Output::FsyncReturned { id, unsaved, .. } => {
                 let unsaved = unsaved.iter().map(|operation| operation.sequence).collect();

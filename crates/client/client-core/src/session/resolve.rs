@@ -1,11 +1,10 @@
 //! Final results and timeouts, and their effect on the operations that wait for them.
 
-use flushline_faults::Mutant;
 use flushline_protocol::{
-    ClientEvent, Completion, Operation, RequestId, Sequence, ShardId, Success,
+    ClientEvent, Completion, LogPosition, Operation, RequestId, Sequence, ShardId, Success,
 };
 
-use super::{OrderWaiter, PendingOperation, Resolution, Session, Stage};
+use super::{PendingOperation, Resolution, Session, Stage};
 use crate::shared::{GrantEvent, Shared};
 use crate::{Failure, Output, Response, UnsavedOperation};
 
@@ -40,6 +39,17 @@ impl<T> Session<T> {
         }
         if operation.deadline.is_some() {
             self.settle_operation(shared, sequence, *operation, resolution);
+        } else if let Some(provisional) = operation.provisional {
+            let result = match resolution {
+                Resolution::Finished(position, result) => {
+                    result.map(|_| position).map_err(Failure::Errno)
+                }
+                Resolution::Failed(failure) => Err(failure),
+            };
+            self.record_outcome(provisional.ordinal, sequence, &operation.call.operation, result);
+            let id = RequestId { client: self.client, sequence };
+            shared.outputs.push_back(Output::Resolved { id, result });
+            self.complete_fsyncs(shared);
         }
         if let Some(pinned) = pinned {
             self.remove_pin(shared, shard, pinned);
@@ -89,6 +99,20 @@ impl<T> Session<T> {
             self.fail_unsent_mutations(shared, failure);
         }
         self.release_order_waiters(shared);
+        self.complete_fsyncs(shared);
+    }
+
+    /// Tells later fsyncs the outcome of the provisional mutation `ordinal`.
+    fn record_outcome(
+        &mut self,
+        ordinal: u64,
+        sequence: Sequence,
+        operation: &Operation,
+        result: Result<LogPosition, Failure>,
+    ) {
+        let Err(failure) = result else { return self.fsyncs.record_success(ordinal) };
+        let unsaved = UnsavedOperation { sequence, operation: operation.clone(), failure };
+        self.fsyncs.record_failure(ordinal, unsaved);
     }
 
     pub(super) fn report_result(
@@ -120,13 +144,9 @@ impl<T> Session<T> {
         self.update_leases(shared, &operation, &result);
         if let Some(context) = pending.context {
             shared.outputs.push_back(Output::Returned { id, context, result });
-        } else if pending.provisional.is_some() {
-            if let Err(failure) = result {
-                let operation = operation.clone();
-                let unsaved = UnsavedOperation { sequence: id.sequence, operation, failure };
-                self.unsaved.push((unsaved, None));
-            }
+        } else if let Some(provisional) = pending.provisional {
             let result = result.map(|response| response.position);
+            self.record_outcome(provisional.ordinal, id.sequence, &operation, result);
             shared.outputs.push_back(Output::Settled { id, operation, result });
         } else if let Operation::GrantIds { shard, .. } = operation {
             if let Ok(Response { success: Success::Granted { first, count }, .. }) = result {
@@ -167,34 +187,14 @@ impl<T> Session<T> {
         }
     }
 
-    /// Returns what `fsync` names. Overlapping fsyncs all fail, since their callers may differ.
-    fn take_unsaved(&mut self, fsync: Sequence) -> Vec<UnsavedOperation> {
-        let latest_fsync = self.pending_fsync.expect("fsyncs return in order");
-        let unsaved = self.unsaved.iter().map(|(operation, _)| operation.clone()).collect();
-        self.unsaved.retain_mut(|(_, last_fsync)| *last_fsync.get_or_insert(latest_fsync) > fsync);
-        unsaved
-    }
-
-    pub(super) fn release_order_waiters(&mut self, shared: &mut Shared<T>) {
-        while let Some((limit, _)) = self.order_waiters.front()
-            && self.unsettled_ordinals.first().is_none_or(|ordinal| ordinal >= limit)
+    fn release_order_waiters(&mut self, shared: &mut Shared<T>) {
+        while let Some(&(ordinal_limit, sequence)) = self.order_waiters.front()
+            && self.is_settled_below(ordinal_limit)
         {
-            match self.order_waiters.pop_front().expect("the queue is not empty").1 {
-                OrderWaiter::Mutation(sequence) => {
-                    if let Some(operation) = self.operations.get_mut(&sequence) {
-                        operation.stage = Stage::Ready;
-                        self.send_request(shared, sequence);
-                    }
-                }
-                OrderWaiter::Fsync(sequence, context) => {
-                    let id = RequestId { client: self.client, sequence };
-                    let unsaved = self.take_unsaved(sequence);
-                    self.pending_fsync.take_if(|latest| *latest == sequence);
-                    shared.pending_count -= 1;
-                    let unsaved =
-                        if Mutant::FsyncHidesLoss.is_active() { Vec::new() } else { unsaved };
-                    shared.outputs.push_back(Output::FsyncReturned { id, context, unsaved });
-                }
+            self.order_waiters.pop_front();
+            if let Some(operation) = self.operations.get_mut(&sequence) {
+                operation.stage = Stage::Ready;
+                self.send_request(shared, sequence);
             }
         }
     }

@@ -97,7 +97,7 @@ impl<T> Session<T> {
     /// Tells `shard` that an fsync waits for it. The reply is not needed: the fsync returns when
     /// each mutation that it covers has its own final reply.
     pub(super) fn send_fsync(&self, shared: &mut Shared<T>, shard: ShardId) {
-        if let Some(sequence) = self.pending_fsync
+        if let Some(sequence) = self.fsyncs.latest_pending()
             && let Some(window) = self.windows.get(&shard)
             && let Some(&(_, after)) = window.replay_order.last()
             && let Some(index) = shared.leader_mut(shard).get_leader_or_defer(self.client)

@@ -217,6 +217,7 @@ impl Fixture {
                 Output::Settled { id, result, .. } => {
                     self.observed.push(Observed::Settled(id.sequence, result.map(drop)))
                 }
+                Output::Resolved { .. } => {}
                 Output::FsyncReturned { unsaved, .. } => {
                     let unsaved = unsaved.iter().map(|unsaved| (unsaved.sequence, unsaved.failure));
                     self.observed.push(Observed::Fsync(unsaved.collect()));

@@ -15,7 +15,6 @@ use flushline_faults::CrashPoint::{
     TransactionPrepareSaved, TransactionVoteSent,
 };
 use flushline_faults::Mutant;
-use flushline_namespace::Execution;
 use flushline_namespace::key::Key;
 use flushline_protocol::{
     Decision, EntryLabel, Fact, Lock, Object, Prepare, Proposal, RequestId, ServerEvent,
@@ -25,7 +24,7 @@ use flushline_protocol::{
 use super::locks::LockDuration::{Instant, UntilResolved};
 use super::locks::{LockSet, is_covered, merge_lock};
 use super::origin::resume_request;
-use super::requests::{build_reply_lock, is_for_other_term};
+use super::requests::{build_reply_lock, fail_for_space, has_conflict, is_for_other_term};
 use super::router::{Exchange, Router};
 use super::scheduler::Scheduler;
 use super::state::ExecutedState;
@@ -190,10 +189,13 @@ impl Participant<'_> {
         let may_execute = !is_settled
             && !facts.iter().any(|fact| matches!(fact.object, Object::Reply(..)))
             && remote_locks.iter().all(|lock| is_covered(&proposal.locks, lock));
-        let mut execution = evaluation.execution.ok().filter(|_| may_execute);
+        let mut execution = evaluation
+            .execution
+            .ok()
+            .filter(|execution| may_execute && !has_conflict(request, execution));
         let is_out_of_space = (proposal.lacks_space
             || self.host.lacks_space(&request.call.operation))
-            && execution.as_mut().is_some_and(Execution::fail_for_space);
+            && fail_for_space(request, &mut execution);
         let (outcome, mut effects) = match execution {
             Some(execution) => (Some(execution.result.into()), execution.effects),
             None => (None, Vec::new()),

@@ -54,6 +54,19 @@ pub fn is_for_other_term(host: &Host, request: &Request) -> bool {
     matches!(request.mode, ReplyMode::Provisional { term } if term != host.node.term())
 }
 
+/// Whether `request` is a replay whose provisional reply `execution` contradicts.
+pub fn has_conflict(request: &Request, execution: &Execution) -> bool {
+    matches!(&request.mode, ReplyMode::Replay { expected }
+        if execution.to_provisional(&request.call.operation).as_ref() != Some(expected))
+}
+
+/// Turns a success into `ENOSPC`, and returns whether it did. An earlier leader admitted a replayed
+/// mutation, and an error would now lose it.
+pub fn fail_for_space(request: &Request, execution: &mut Option<Execution>) -> bool {
+    !matches!(request.mode, ReplyMode::Replay { .. })
+        && execution.as_mut().is_some_and(Execution::fail_for_space)
+}
+
 /// A shard's role for the requests that clients send to it.
 pub struct Origin<'a> {
     pub host: &'a mut Host,
@@ -136,18 +149,18 @@ impl Origin<'_> {
             self.state.evaluate_call(self.host, request.id, &request.call, facts, true)?;
         let is_local =
             evaluation.locks.iter().all(|lock| lock.object.shard() == self.host.config.shard);
-        let execution = match &request.mode {
-            ReplyMode::Replay { expected } => evaluation
-                .execution
-                .ok()
-                .filter(|execution| is_local && execution.result.as_ref() == Ok(expected)),
-            _ if is_local => evaluation.execution.ok(),
-            _ => {
-                task.request.age_ms = task_id.compute_age_ms(self.host.now);
-                return self.start_transaction(task, evaluation, predecessor);
-            }
-        };
-        self.log_mutation(task_id, task, evaluation.locks, execution)
+        let is_lost =
+            evaluation.execution.as_ref().is_ok_and(|execution| has_conflict(request, execution));
+        if !is_local && !is_lost {
+            task.request.age_ms = task_id.compute_age_ms(self.host.now);
+            return self.start_transaction(task, evaluation, predecessor);
+        }
+        self.log_mutation(
+            task_id,
+            task,
+            evaluation.locks,
+            evaluation.execution.ok().filter(|_| !is_lost),
+        )
     }
 
     /// Appends a single-shard mutation with its reply record. Without `execution` it is lost.
@@ -161,10 +174,14 @@ impl Origin<'_> {
         let (id, requester) = (task.request.id, task.requester());
         locks.push(build_reply_lock(&task.request));
         self.scheduler.acquire_locks(self.host, task_id, id, LockSet::new(&locks), Instant)?;
-        // An earlier leader admitted a replayed mutation, and an error would now lose it.
         let is_out_of_space = self.host.lacks_space(&task.request.call.operation)
-            && !matches!(task.request.mode, ReplyMode::Replay { .. })
-            && execution.as_mut().is_some_and(Execution::fail_for_space);
+            && fail_for_space(&task.request, &mut execution);
+        let provisional = match (&task.request.mode, &execution) {
+            (ReplyMode::Provisional { .. }, Some(execution)) => {
+                execution.to_provisional(&task.request.call.operation)
+            }
+            _ => None,
+        };
         let (label, outcome, effects) = match execution {
             Some(Execution { result, effects }) => {
                 (EntryLabel::Executed(id), result.into(), effects)
@@ -178,13 +195,12 @@ impl Origin<'_> {
         self.state.sessions.record_reply(self.host, &mut draft, id, outcome.clone());
 
         let is_grant = matches!(outcome, Outcome::Succeeded(Success::Granted { .. }));
-        if let (ReplyMode::Provisional { .. }, Outcome::Succeeded(success)) =
-            (&task.request.mode, &outcome)
+        if let Some(success) = provisional
             && !is_grant
             && let Some(proof) = self.state.overlay.prove_independence(id.client, &locks)
         {
             draft.replaying_client = Some(id.client);
-            self.host.gate.send_provisional(proof, requester, draft.position, success.clone());
+            self.host.gate.send_provisional(proof, requester, draft.position, success);
         }
         let position = self.state.append_entry(self.host, &label, draft);
         let scope = CrashScope::default();

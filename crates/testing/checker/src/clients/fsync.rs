@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use flushline_protocol::{RequestId, Sequence, Timestamp};
 
+use super::input::CompletionSummary;
 use super::operation::{Moment, PendingOperation};
+use crate::request::HistoryVersion;
 use crate::rule::Findings;
 use crate::{Actor, Rule, Step};
 
@@ -13,6 +15,8 @@ struct Unsaved {
     provisional: Moment,
     /// When it was reported lost, or its outcome unknown.
     failed: Option<Timestamp>,
+    /// Every fsync names it while its outcome is unknown.
+    is_unknown: bool,
     /// The latest fsync that was pending when the first one named it.
     last_fsync: Option<Sequence>,
 }
@@ -23,14 +27,25 @@ pub(super) struct FsyncAudit(BTreeMap<Sequence, Unsaved>);
 
 impl FsyncAudit {
     pub fn add_provisional(&mut self, id: RequestId, provisional: Moment) {
-        self.0.insert(id.sequence, Unsaved { provisional, failed: None, last_fsync: None });
+        self.0.insert(
+            id.sequence,
+            Unsaved { provisional, failed: None, is_unknown: false, last_fsync: None },
+        );
     }
 
-    pub fn add_outcome(&mut self, id: RequestId, time: Timestamp, is_saved: bool) {
-        if is_saved {
+    pub fn add_outcome(
+        &mut self,
+        id: RequestId,
+        time: Timestamp,
+        completion: CompletionSummary,
+        version: HistoryVersion,
+    ) {
+        if let CompletionSummary::Replied(_, None) = completion {
             self.0.remove(&id.sequence);
         } else if let Some(unsaved) = self.0.get_mut(&id.sequence) {
             unsaved.failed = Some(time);
+            unsaved.is_unknown = version > HistoryVersion::First
+                && matches!(completion, CompletionSummary::TimedOut | CompletionSummary::Evicted);
         }
     }
 
@@ -50,7 +65,7 @@ impl FsyncAudit {
                 let mut evidence =
                     vec![fsync.explain_invocation(), fsync.explain_event(time, "returns")];
                 let Some(Unsaved { provisional, failed, .. }) = unsaved else {
-                    let reason = "was saved, was never provisional or was named before";
+                    let reason = "is pending, was saved, was never provisional or was named before";
                     return (format!("{fsync} names {id}, which {reason}"), evidence);
                 };
                 let to_step = |time, text| Step::new(time, Actor::Client(client), text);
@@ -61,11 +76,15 @@ impl FsyncAudit {
         };
         let mut retained = Vec::new();
         for &sequence in named {
-            let Some(mut unsaved) = self.0.remove(&sequence) else {
+            let Some(mut unsaved) =
+                self.0.remove(&sequence).filter(|unsaved| unsaved.failed.is_some())
+            else {
                 report_operation(sequence, None);
                 continue;
             };
-            if *unsaved.last_fsync.get_or_insert(latest_fsync) > fsync.invocation.id.sequence {
+            if unsaved.is_unknown
+                || *unsaved.last_fsync.get_or_insert(latest_fsync) > fsync.invocation.id.sequence
+            {
                 retained.push((sequence, unsaved));
             }
         }

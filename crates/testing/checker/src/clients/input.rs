@@ -16,6 +16,7 @@ pub(crate) struct Invocation {
     pub kind: OperationKind,
     pub is_mutation: bool,
     pub is_async: bool,
+    pub version: HistoryVersion,
     /// The origin. It means nothing for an fsync.
     pub shard: ShardId,
     /// The other shard that the arguments name, or else `shard`.
@@ -39,7 +40,16 @@ impl Invocation {
         };
         let scheduled = Timestamp(time.0.saturating_sub(schedule_delay.as_nanos() as u64));
         let (kind, is_mutation) = (operation.kind(), operation.is_mutation());
-        Self { id, kind, is_mutation, is_async: false, shard, other_shard, scheduled }
+        Self {
+            id,
+            kind,
+            is_mutation,
+            is_async: false,
+            version: Default::default(),
+            shard,
+            other_shard,
+            scheduled,
+        }
     }
 }
 
@@ -54,7 +64,7 @@ pub(crate) enum CompletionSummary {
 }
 
 impl CompletionSummary {
-    fn new(completion: &Completion) -> Self {
+    pub fn new(completion: &Completion) -> Self {
         match *completion {
             Completion::Finished { position, ref result } => {
                 Self::Replied(position, result.as_ref().err().copied())
@@ -85,6 +95,7 @@ pub(crate) enum ClientInput {
     IdAssigned(RequestId, InodeId),
     Watch(ClientId, InodeId, WatchInterruption),
     Stalled(Duration),
+    Resolved(RequestId, Box<Completion>),
 }
 
 impl ClientInput {
@@ -93,6 +104,7 @@ impl ClientInput {
         Some(match event {
             ClientEvent::Invoked { id, call, durability, schedule_delay } => {
                 let mut invocation = Invocation::new(id, &call.operation, time, schedule_delay);
+                invocation.version = *version;
                 invocation.is_async = durability == Durability::Async;
                 let request = Request {
                     version: *version,
@@ -120,6 +132,7 @@ impl ClientInput {
             ClientEvent::FsyncCompleted { id, unsaved } => Self::FsyncCompleted { id, unsaved },
             ClientEvent::NoticeReceived(notice) => Self::NoticeReceived(notice.into()),
             ClientEvent::Died(client) => Self::Died(client),
+            ClientEvent::Resolved { id, completion } => Self::Resolved(id, completion.into()),
             ClientEvent::IdAssigned { id, inode } => Self::IdAssigned(id, inode),
             ClientEvent::WatchGap { client, directory } => {
                 Self::Watch(client, directory, WatchInterruption::Gap)

@@ -29,6 +29,7 @@ use self::overload::Backlog;
 use crate::describe::describe_inode;
 use crate::faults::FaultTimeline;
 use crate::measure::LatencyRecorder;
+use crate::request::HistoryVersion;
 use crate::rule::Findings;
 use crate::shard::ShardInput;
 use crate::{FaultCoverage, OperationCounts, Rule};
@@ -43,6 +44,8 @@ const MAX_SCHEDULE_DELAY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 struct Session {
     pending_fsyncs: BTreeSet<Sequence>,
+    /// The origins of the provisional mutations that timed out.
+    unresolved: BTreeMap<Sequence, ShardId>,
     order: OrderAudit,
     fsyncs: FsyncAudit,
     /// When the last faulted mutation ended for which later ones may have had to wait.
@@ -65,8 +68,13 @@ impl Session {
             self.fsyncs.add_outcome(
                 operation.invocation.id,
                 now.time,
-                completion.get_position().is_some(),
+                completion,
+                operation.invocation.version,
             );
+            if completion == CompletionSummary::TimedOut {
+                self.unresolved
+                    .insert(operation.invocation.id.sequence, operation.invocation.shard);
+            }
             self.last_settled_shard = operation.invocation.shard;
         }
         let blocks_successors =
@@ -169,6 +177,15 @@ impl Clients {
             },
             ClientInput::Watch(client, directory, interruption) => {
                 route(directory.shard(), ShardInput::Watch(client, directory, interruption))
+            }
+            ClientInput::Resolved(id, completion) => {
+                let session = self.sessions.entry(id.client).or_default();
+                let summary = CompletionSummary::new(&completion);
+                session.fsyncs.add_outcome(id, time, summary, HistoryVersion::Current);
+                match session.unresolved.remove(&id.sequence) {
+                    Some(shard) => route(shard, ShardInput::Completed(id, completion)),
+                    None => self.report_unmatched(id),
+                }
             }
             ClientInput::Stalled(duration) => {
                 if duration > MAX_SCHEDULE_DELAY {

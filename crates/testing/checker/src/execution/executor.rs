@@ -329,13 +329,6 @@ impl Executor {
     ) {
         let operation = Operation::Close { inode, handle: id.sequence };
         let call = Call { caller: Default::default(), time: Default::default(), operation };
-        let result = evaluate_call(&[&self.state], id, &call, footprint);
-        if !matches!(result, Ok(Ok(_))) || !self.evicted_clients.contains(&id.client) {
-            let message = format!("handle {id} was reclaimed, but no evicted client held it");
-            let evidence = vec![entry.to_step()];
-            self.is_stopped = true;
-            return self.report_mismatch(Mismatch { rule: Rule::LinkCount, message, evidence });
-        }
         let request = Request {
             version: Default::default(),
             id,
@@ -344,6 +337,13 @@ impl Executor {
             provisional: None,
             completion: None,
         };
+        let result = evaluate_call(&[&self.state], &request, footprint);
+        if !matches!(result, Ok(Ok(_))) || !self.evicted_clients.contains(&id.client) {
+            let message = format!("handle {id} was reclaimed, but no evicted client held it");
+            let evidence = vec![entry.to_step()];
+            self.is_stopped = true;
+            return self.report_mismatch(Mismatch { rule: Rule::LinkCount, message, evidence });
+        }
         self.apply_footprint(entry, Box::new(request), footprint);
     }
 

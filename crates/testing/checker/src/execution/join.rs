@@ -117,6 +117,10 @@ fn commit_transaction(
     });
     let prepares = participants[1..].iter().map(|participant| &participant.prepares[&transaction]);
     let latest_invocation = prepares.map(|prepare| prepare.latest_invocation).max();
+    let origin = participants.iter().find(|participant| participant.mutations.contains_key(&id));
+    let origin_term = origin.map(|origin| {
+        origin.prepares.get(&transaction).map_or(&entry, |prepare| &prepare.entry).position.term
+    });
     drop(participants);
     let request = indexes.iter().find_map(|&index| executors[index].mutations.remove(&id));
     let decider = &mut *executors[indexes[0]];
@@ -125,7 +129,8 @@ fn commit_transaction(
         return decider.report_mismatch(mismatch);
     }
     let request = request.expect("check_mutation found the request");
-    if request.provisional.is_some() {
+    // The replay of a mutation may span shards although its first execution did not.
+    if request.provisional.as_ref().is_some_and(|reply| Some(reply.position.term) >= origin_term) {
         let message =
             format!("{} spans shards but got a provisional reply", request.describe_call());
         let evidence = request.explain_exchange();

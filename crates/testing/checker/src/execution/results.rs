@@ -41,8 +41,8 @@ pub(super) fn check_result(
 ) -> Result<(), Mismatch> {
     let states: SmallVec<[&ShardState; 4]> =
         participants.iter().map(|participant| &participant.state).collect();
-    let mut expected = evaluate_call(&states, request.id, &request.call, footprint).map_err(
-        |ForeignShard(shard)| {
+    let mut expected =
+        evaluate_call(&states, request, footprint).map_err(|ForeignShard(shard)| {
             if let Some(Object::Parent(_)) = footprint.reads.last() {
                 let predicate =
                     format!("did not examine the ancestors of its destination on s{shard}");
@@ -50,14 +50,18 @@ pub(super) fn check_result(
             }
             let predicate = format!("depends on s{shard}, which took no part in it");
             Mismatch::new(Rule::MissingParticipant, request, predicate)
-        },
-    )?;
+        })?;
     let is_full = |participant: &&Executor| {
         participant.may_be_full && can_add_bytes(&request.call.operation, participant.state.shard)
     };
     if claims_no_space && expected.is_ok() && participants.iter().any(is_full) {
         expected = Err(Errno::ENOSPC);
         footprint.effects.clear();
+    }
+    if let (Some((_, Completion::Finished { result: Ok(Success::Changed(_)), .. })), None) =
+        (&request.completion, &request.provisional)
+    {
+        return Err(Mismatch::new(Rule::WrongResult, request, "returned no attributes".into()));
     }
     let (actual, actual_text) = match (&request.completion, &request.provisional) {
         (Some((_, completion)), _) if !agrees_with_model(completion, &expected) => {
@@ -73,7 +77,7 @@ pub(super) fn check_result(
             };
             (result, describe_result(result))
         }
-        (_, Some(provisional)) if provisional.result != expected => {
+        (_, Some(provisional)) if !is_same_result(&provisional.result, &expected) => {
             (&provisional.result, format!("provisionally {}", describe_result(&provisional.result)))
         }
         _ => return Ok(()),
@@ -102,20 +106,28 @@ fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
 }
 
 fn agrees_with_model(completion: &Completion, expected: &OperationResult) -> bool {
-    use Success::{Page, Usage, Watching};
     match (completion, expected) {
-        (Completion::Listed { page, .. }, Ok(Page { entries, is_last })) => {
+        (Completion::Listed { page, .. }, Ok(Success::Page { entries, is_last })) => {
             *page == PageDigest::new(entries, *is_last)
         }
         (Completion::Listed { .. }, _) => false,
-        (Completion::Finished { result, .. }, _) => match (result, expected) {
-            (Ok(Usage { inode_count, .. }), Ok(Usage { inode_count: expected, .. })) => {
-                inode_count == expected
-            }
-            (Ok(Watching { .. }), Ok(Watching { .. })) => true,
-            _ => result == expected,
-        },
+        (Completion::Finished { result, .. }, _) => is_same_result(result, expected),
         _ => true,
+    }
+}
+
+/// Ignores the fields that do not follow from the namespace, or that a provisional reply omits.
+pub(super) fn is_same_result(result: &OperationResult, expected: &OperationResult) -> bool {
+    use Success::{Changed, Usage, Watching};
+    match (result, expected) {
+        (Ok(Changed(child)), Ok(Success::Attributes(expected))) => {
+            (child.id, child.kind) == (expected.id, expected.kind)
+        }
+        (Ok(Usage { inode_count, .. }), Ok(Usage { inode_count: expected, .. })) => {
+            inode_count == expected
+        }
+        (Ok(Watching { .. }), Ok(Watching { .. })) => true,
+        _ => result == expected,
     }
 }
 

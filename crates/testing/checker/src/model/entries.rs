@@ -29,7 +29,7 @@ impl Evaluation<'_> {
         if matches!(child.kind, FileKind::CharacterDevice | FileKind::BlockDevice) {
             inode.attributes.device = device;
         }
-        Ok(self.touch_inode(inode))
+        Ok(self.return_inode(inode))
     }
 
     pub fn symlink(
@@ -46,13 +46,13 @@ impl Evaluation<'_> {
             self.add_child(parent, name, Child { id, kind: FileKind::Symlink }, 0o777)?;
         inode.attributes.size = target.len() as u64;
         inode.symlink_target = target.clone();
-        Ok(self.touch_inode(inode))
+        Ok(self.return_inode(inode))
     }
 
     pub fn mkdir(&mut self, parent: InodeId, name: &Name, id: InodeId, mode: u16) -> Checked {
         let inode = self.add_child(parent, name, Child { id, kind: FileKind::Directory }, mode)?;
         self.footprint.effects.push(Effect::SetParent { directory: id, parent: Some(parent) });
-        Ok(self.touch_inode(inode))
+        Ok(self.return_inode(inode))
     }
 
     pub fn link(&mut self, parent: InodeId, name: &Name, id: InodeId) -> Checked {
@@ -223,14 +223,24 @@ impl Evaluation<'_> {
         child: Option<Child>,
     ) {
         let count_links = |child: Option<Child>| i32::from(child.is_some_and(is_directory));
-        self.footprint.effects.extend([
-            Effect::SetEntry { parent, name: name.clone(), child },
-            Effect::UpdateContents {
+        let added_size = i64::from(child.is_some()) - i64::from(previous.is_some());
+        let added_links = count_links(child) - count_links(previous);
+        let effects = &mut self.footprint.effects;
+        // A rename within a directory updates its times once.
+        match effects.last_mut() {
+            Some(Effect::UpdateContents { directory, size_change, link_change, .. })
+                if *directory == parent =>
+            {
+                *size_change += added_size;
+                *link_change += added_links;
+            }
+            _ => effects.push(Effect::UpdateContents {
                 directory: parent,
-                time: self.time,
-                size_change: i64::from(child.is_some()) - i64::from(previous.is_some()),
-                link_change: count_links(child) - count_links(previous),
-            },
-        ]);
+                time: super::CallTime(self.time, self.version),
+                size_change: added_size,
+                link_change: added_links,
+            }),
+        }
+        effects.insert(effects.len() - 1, Effect::SetEntry { parent, name: name.clone(), child });
     }
 }

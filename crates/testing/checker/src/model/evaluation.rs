@@ -2,12 +2,13 @@
 
 use flushline_protocol::Errno::{self, *};
 use flushline_protocol::{
-    Attributes, Call, Child, Credentials, FileKind, FileTime, Inode, InodeId, LogPosition,
-    MAX_GRANT_IDS, MAX_GROUP_COUNT, MAX_PAGE_ENTRIES, Name, Operation, OperationResult, RequestId,
-    Sequence, ShardId, Success,
+    Attributes, Child, Credentials, FileKind, FileTime, Inode, InodeId, LogPosition, MAX_GRANT_IDS,
+    MAX_GROUP_COUNT, MAX_PAGE_ENTRIES, Name, Operation, OperationResult, RequestId, Sequence,
+    ShardId, Success,
 };
 
-use super::{Effect, Footprint, Object, PageRange, ShardState};
+use super::{CallTime, Effect, Footprint, Object, PageRange, ShardState};
+use crate::request::{HistoryVersion, Request};
 
 pub(super) const READ: u16 = 4;
 pub(super) const WRITE: u16 = 2;
@@ -42,15 +43,14 @@ pub(super) fn require_condition(condition: bool, errno: Errno) -> Checked<()> {
 /// The fields of a result that do not follow from the namespace are zero.
 pub(crate) fn evaluate_call(
     states: &[&ShardState],
-    id: RequestId,
-    call: &Call,
+    &Request { id, ref call, version, .. }: &Request,
     footprint: &mut Footprint,
 ) -> Result<OperationResult, ForeignShard> {
     footprint.reads.clear();
     footprint.page = None;
     footprint.effects.clear();
     let mut evaluation =
-        Evaluation { states, id, caller: &call.caller, time: call.time, footprint };
+        Evaluation { states, id, caller: &call.caller, time: call.time, version, footprint };
     match evaluation.run_operation(&call.operation) {
         Ok(success) => Ok(Ok(success)),
         Err(Failure::Errno(errno)) => {
@@ -66,6 +66,7 @@ pub(super) struct Evaluation<'a> {
     id: RequestId,
     pub caller: &'a Credentials,
     pub time: FileTime,
+    pub version: HistoryVersion,
     pub footprint: &'a mut Footprint,
 }
 
@@ -186,9 +187,15 @@ impl<'a> Evaluation<'a> {
         self.footprint.effects.push(Effect::SetInode { id, inode: exists.then_some(inode) });
     }
 
-    /// Writes `inode` with a new ctime, and returns its attributes as a result.
+    /// Like [`Self::return_inode`], with a new ctime.
     pub fn touch_inode(&mut self, mut inode: Inode) -> Success {
-        inode.attributes.ctime = inode.attributes.ctime.max(self.time);
+        let ctime = &mut inode.attributes.ctime;
+        *ctime = CallTime(self.time, self.version).compute_next_ctime(*ctime).unwrap_or(*ctime);
+        self.return_inode(inode)
+    }
+
+    /// Writes `inode`, and returns its attributes as a result.
+    pub fn return_inode(&mut self, inode: Inode) -> Success {
         let attributes = inode.attributes;
         self.read_contents(&attributes);
         self.write_inode(inode);

@@ -10,14 +10,16 @@ mod entries;
 mod evaluation;
 mod pages;
 mod state;
+mod times;
 
 use std::fmt;
 
-use flushline_protocol::{Child, FileTime, Inode, InodeId, Name, RequestId, ShardId};
+use flushline_protocol::{Child, Inode, InodeId, Name, RequestId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::evaluation::{ForeignShard, evaluate_call};
 pub(crate) use self::state::ShardState;
+use self::times::CallTime;
 
 /// A unit of dependency and conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -64,7 +66,7 @@ impl fmt::Display for Object {
 pub(crate) enum Effect {
     SetEntry { parent: InodeId, name: Name, child: Option<Child> },
     SetInode { id: InodeId, inode: Option<Inode> },
-    UpdateContents { directory: InodeId, time: FileTime, size_change: i64, link_change: i32 },
+    UpdateContents { directory: InodeId, time: CallTime, size_change: i64, link_change: i32 },
     SetParent { directory: InodeId, parent: Option<InodeId> },
     SetHandle { inode: InodeId, handle: RequestId, is_open: bool },
     SetNextNumber { shard: ShardId, number: u64 },

@@ -203,7 +203,7 @@ impl ShardState {
                     let attributes = &mut inode.attributes;
                     attributes.size = attributes.size.wrapping_add_signed(size_change);
                     attributes.link_count = attributes.link_count.wrapping_add_signed(link_change);
-                    if time >= attributes.ctime {
+                    if let Some(time) = time.compute_next_ctime(attributes.ctime) {
                         (attributes.mtime, attributes.ctime) = (time, time);
                     }
                 }

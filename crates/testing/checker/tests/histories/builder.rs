@@ -15,7 +15,9 @@ use flushline_protocol::{
     Sequence, ShardId, Success, Term, Timestamp, TransactionId,
 };
 
-use crate::namespace::{B, FIRST_FREE_NUMBER, S0, S1, SmallNamespace, get_initial_attributes};
+use crate::namespace::{
+    B, FIRST_FREE_NUMBER, S0, S1, SmallNamespace, TIME, get_initial_attributes,
+};
 
 /// The time between two records.
 pub const TICK: Duration = Duration::from_micros(1);
@@ -113,7 +115,7 @@ impl History {
     ) -> RequestId {
         let id = RequestId { client: ClientId(client), sequence: Sequence(self.allocate_id()) };
         self.origins.insert(id, operation.origin_shard());
-        let call = Call { caller: Default::default(), time: Default::default(), operation };
+        let call = Call { caller: Default::default(), time: TIME, operation };
         let schedule_delay = self.schedule_delay;
         self.record_client(ClientEvent::Invoked { id, call, durability, schedule_delay });
         id

@@ -13,6 +13,8 @@ pub const A: InodeId = InodeId::new(S0, 2);
 pub const B: InodeId = InodeId::new(S1, 1);
 pub const F: InodeId = InodeId::new(S0, 3);
 pub const FILE: Child = Child { id: F, kind: FileKind::File };
+/// Of every inode and call. It is the greatest, so no mutation changes it.
+pub const TIME: FileTime = FileTime(i64::MAX);
 pub const FIRST_FREE_NUMBER: u64 = 10;
 pub const REMOVED: OperationResult = Ok(Success::Removed(F));
 pub const MOVED: OperationResult = Ok(Success::Renamed { moved: F, replaced: None });
@@ -32,7 +34,7 @@ pub fn get_initial_attributes(id: InodeId) -> Attributes {
         B => (FileKind::Directory, 2, 0),
         _ => (FileKind::File, 1, 0),
     };
-    let [atime, mtime, ctime] = [FileTime(0); 3];
+    let [atime, mtime, ctime] = [TIME; 3];
     let (mode, uid, gid, device) = (0o755, 0, 0, 0);
     Attributes { id, kind, mode, uid, gid, link_count, size, device, atime, mtime, ctime }
 }

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use flushline_campaign::Driver;
 use flushline_client_core::{AUTOMATIC_ID, Failure, Response, select_shard};
 use flushline_protocol::{
-    AttributeChanges, Call, ClientId, Credentials, Durability, Errno, FileKind, FileTime, InodeId,
-    MAX_PAGE_ENTRIES, Name, Operation, RequestId, Sequence, ShardId, Success, XattrMode,
+    AttributeChanges, Attributes, Call, Child, ClientId, Credentials, Durability, Errno, FileKind,
+    FileTime, InodeId, MAX_PAGE_ENTRIES, Name, Operation, RequestId, Sequence, ShardId, Success,
+    XattrMode,
 };
 
 use super::clients::{Client, Job};
@@ -60,10 +61,16 @@ impl KnownNames {
                 self.entries.remove(&key);
                 self.last_lookup = Some(Err(failure));
             }
-            (NameChange::Create(key, path), Ok(Success::Attributes(attributes))) => {
-                self.created_entries.insert(key.clone(), attributes.id);
-                self.entries.insert(key, attributes.id);
-                self.created_paths.entry(attributes.id).or_insert(path);
+            (
+                NameChange::Create(key, path),
+                Ok(
+                    &Success::Attributes(Attributes { id, .. })
+                    | &Success::Changed(Child { id, .. }),
+                ),
+            ) => {
+                self.created_entries.insert(key.clone(), id);
+                self.entries.insert(key, id);
+                self.created_paths.entry(id).or_insert(path);
             }
             (NameChange::Remove(key), Ok(_)) => _ = self.entries.remove(&key),
             (NameChange::Rename(source, target), Ok(&Success::Renamed { moved, .. })) => {

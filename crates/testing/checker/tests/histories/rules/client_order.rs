@@ -13,6 +13,7 @@ super::define_scenarios! {
     WrongFsync: finish_fsync_before_confirmation,
     WrongFsync: hide_loss_from_fsync,
     WrongFsync: name_loss_twice,
+    WrongFsync: forget_unknown_outcome,
     WrongFsync: hide_loss_from_overlapping_fsync,
     ClientOrder: save_successor_of_lost_mutation,
     ClientOrder: overtake_on_other_shard,
@@ -125,4 +126,18 @@ fn miss_own_provisional_write(history: &mut History, is_faulty: bool) {
     history.run_read(build_lookup(A, if is_faulty { "g" } else { "h" }), Err(Errno::ENOENT));
     history.commit_log(S0);
     history.send_reply(id, position, create.1);
+}
+
+fn forget_unknown_outcome(history: &mut History, is_faulty: bool) {
+    history.start_fault(1, S0);
+    let (id, position) = history.execute_provisionally(1, (build_unlink(A, "f"), REMOVED));
+    history.complete_operation(id, Completion::TimedOut);
+    history.run_fsync(vec![id.sequence]);
+    history.run_fsync(vec![id.sequence]);
+    if !is_faulty {
+        history.commit_log(S0);
+        let completion = Completion::from_result(position, &REMOVED);
+        history.record_client(ClientEvent::Resolved { id, completion });
+    }
+    history.run_fsync(Vec::new());
 }
