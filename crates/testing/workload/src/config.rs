@@ -33,6 +33,8 @@ pub struct LoadConfig {
     pub negative_lookup_percent: f64,
     /// Of operations on a name: the name is one of a few per directory that all clients use.
     pub conflict_percent: f64,
+    /// Of arrivals: any operation by any caller, with arguments at and beyond their limits.
+    pub random_call_percent: f64,
     pub watching_clients: u32,
     /// How many created files, directories and symlinks, each, a load process keeps addressing.
     pub max_tracked_entries: u32,
@@ -166,6 +168,7 @@ pub struct PhaseConfig {
     pub directory_rename_percent: Option<f64>,
     pub negative_lookup_percent: Option<f64>,
     pub conflict_percent: Option<f64>,
+    pub random_call_percent: Option<f64>,
     pub mix_percent: Option<BTreeMap<MixOperation, f64>>,
     pub rename_pattern_percent: Option<BTreeMap<RenamePattern, f64>>,
     pub chain_depth: Option<u32>,
@@ -186,6 +189,7 @@ impl Default for LoadConfig {
             directory_rename_percent: 1.0,
             negative_lookup_percent: 5.0,
             conflict_percent: 3.0,
+            random_call_percent: 0.0,
             watching_clients: 0,
             max_tracked_entries: 1 << 16,
             operation_deadline_s: 20.0,
@@ -246,6 +250,7 @@ impl LoadConfig {
                 .negative_lookup_percent
                 .unwrap_or(load.negative_lookup_percent),
             conflict_percent: phase.conflict_percent.unwrap_or(load.conflict_percent),
+            random_call_percent: phase.random_call_percent.unwrap_or(load.random_call_percent),
             mix_percent: phase.mix_percent.unwrap_or(load.mix_percent),
             rename_pattern_percent: phase
                 .rename_pattern_percent
@@ -271,6 +276,7 @@ impl LoadConfig {
         check_percent("directory_rename_percent", self.directory_rename_percent)?;
         check_percent("negative_lookup_percent", self.negative_lookup_percent)?;
         check_percent("conflict_percent", self.conflict_percent)?;
+        check_percent("random_call_percent", self.random_call_percent)?;
         for (operation, &percent) in &self.mix_percent {
             check_percent(&format!("mix_percent.{operation}"), percent)?;
         }

@@ -14,6 +14,7 @@ use flushline_protocol::{
 };
 
 use crate::pool::Pool;
+use crate::random_calls::RandomCalls;
 use crate::sampling::sample_weighted;
 use crate::targets::{Directory, Entry, EntryKey, OwnedInode, Targets};
 use crate::{MixOperation, PatternCounts};
@@ -63,6 +64,7 @@ pub(crate) enum Effect {
     },
     Xattr(OwnedInode),
     Handle(InodeId),
+    RandomCall,
 }
 
 pub(crate) struct Generator {
@@ -73,11 +75,13 @@ pub(crate) struct Generator {
     /// Rename arrivals whose operations a pattern has already issued.
     pub early_rename_count: usize,
     pub pattern_counts: PatternCounts,
+    pub random_calls: RandomCalls,
 }
 
 impl Generator {
-    pub fn new(targets: Targets) -> Self {
+    pub fn new(targets: Targets, seed: u64) -> Self {
         Self {
+            random_calls: RandomCalls::new(seed),
             targets,
             xattr_inodes: Pool::new(MAX_TRACKED_XATTRS),
             handles: Pool::new(MAX_TRACKED_HANDLES),
@@ -88,6 +92,10 @@ impl Generator {
 
     /// Appends the operations of one arrival to the empty `submissions`: one, on average.
     pub fn generate_operations(&mut self, submissions: &mut Vec<Submission>) {
+        let random_call_percent = self.targets.config.random_call_percent;
+        if random_call_percent > 0.0 && self.targets.sample_percent(random_call_percent) {
+            return submissions.push(self.build_random_call());
+        }
         let mix = self.targets.config.mix_percent.iter().map(|(&kind, &percent)| (kind, percent));
         let kind = sample_weighted(&mut self.targets.random, mix);
         let directory = self.targets.sample_directory();
@@ -138,6 +146,7 @@ impl Generator {
             (Effect::Handle(inode), Ok(_)) => {
                 self.handles.insert((id, inode), &mut self.targets.random)
             }
+            (Effect::RandomCall, Ok(success)) => self.random_calls.apply_success(success),
             _ => {}
         }
     }
@@ -150,6 +159,13 @@ impl Generator {
     pub fn build_unique_creation(&mut self, kind: FileKind, directory: Directory) -> Submission {
         let key = self.targets.create_unique_key(directory);
         self.build_creation(kind, key.clone()).with_effect(Effect::Entry(key))
+    }
+
+    /// Returns `None` if no handle is open.
+    pub fn build_close(&mut self, caller: Owner) -> Option<Submission> {
+        let (id, inode) = self.handles.take_element(&mut self.targets.random)?;
+        let operation = Operation::Close { inode, handle: id.sequence };
+        Some(Submission { client: Some(id.client), ..Submission::new(caller, operation) })
     }
 
     fn build_operation(&mut self, kind: MixOperation, directory: Directory) -> Submission {
@@ -169,10 +185,7 @@ impl Generator {
                 .targets
                 .sample_tracked(id.shard(), FileKind::Symlink)
                 .map(|entry| Submission::new(owner, Operation::Readlink { inode: entry.inode.id })),
-            Close => self.handles.take_element(&mut self.targets.random).map(|(id, inode)| {
-                let operation = Operation::Close { inode, handle: id.sequence };
-                Submission { client: Some(id.client), ..Submission::new(owner, operation) }
-            }),
+            Close => self.build_close(owner),
             Create | Mkdir | Symlink | Link | Unlink | Rmdir | Rename
                 if self.targets.sample_conflict() =>
             {

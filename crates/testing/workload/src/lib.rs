@@ -9,6 +9,7 @@ mod control;
 mod generator;
 mod patterns;
 mod pool;
+mod random_calls;
 mod recorded_core;
 mod sampling;
 mod schedule;

@@ -116,7 +116,10 @@ impl Workload {
         Self {
             share,
             schedule: Schedule::new(config.clone(), phases, rate_fraction, derive_seed(seed, 0)),
-            generator: Generator::new(Targets::new(config, dataset, share, derive_seed(seed, 1))),
+            generator: Generator::new(
+                Targets::new(config, dataset, share, derive_seed(seed, 1)),
+                derive_seed(seed, 2),
+            ),
             clients: Vec::new(),
             session_count: 0,
             start_time: None,

@@ -112,7 +112,7 @@ fn run_generators(config: LoadConfig, files: u64, shard_count: u16) -> Vec<Vec<E
     let mut namespace = MemoryNamespace::new(&dataset);
     let mut generators = [0, 1].map(|index| {
         let share = LoadShare { index, count: 2 };
-        Generator::new(Targets::new(config.clone().into(), dataset.clone(), share, index.into()))
+        Generator::new(Targets::new(config.clone().into(), dataset.clone(), share, index.into()), 0)
     });
     let mut sequence = 0;
     let run_arrival = |arrival_index| {

@@ -1,0 +1,273 @@
+//! Calls that no realistic mix makes: any operation by any caller, on any kind of inode, with
+//! arguments at and beyond their limits.
+//!
+//! Nothing here predicts a result, because the checker's model judges each one. The calls use a few
+//! names and the inodes of recent results, so that they collide within and between workloads.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use flushline_client_core::{AUTOMATIC_ID, select_shard};
+use flushline_dataset::Owner;
+use flushline_protocol::{
+    AttributeChanges, Child, Credentials, FileKind, FileTime, InodeId, MAX_FILE_BYTES,
+    MAX_GRANT_IDS, MAX_GROUP_COUNT, MAX_NAME_BYTES, MAX_PAGE_ENTRIES, MAX_SYMLINK_BYTES,
+    MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Name, Operation, OperationKind, Sequence, ShardId,
+    Success, TimeChange, XattrMode,
+};
+use flushline_random::Random;
+use strum::IntoEnumIterator;
+
+use crate::generator::{Effect, Generator, Submission};
+use crate::sampling::{sample_uniform, sample_weighted};
+
+const RECENT_INODE_COUNT: usize = 6;
+/// No run is long enough to be granted this inode number.
+const UNGRANTED_NUMBER: u64 = (1 << InodeId::NUMBER_BITS) - 1;
+/// User and group ids. With so few, a caller is often the owner, a group member or a stranger.
+const OWNER_IDS: [u32; 4] = [0, 1, 2, u32::MAX];
+const PERMISSIVE_MODES: [u16; 8] = [0o777, 0o777, 0o1777, 0o1777, 0o2777, 0o6777, 0o6767, 0o775];
+
+/// What one workload knows for its random calls.
+pub(crate) struct RandomCalls {
+    /// Each seed emphasizes other operations, so that some fill directories and others empty them.
+    weights: Vec<(OperationKind, f64)>,
+    directories: VecDeque<InodeId>,
+    inodes: VecDeque<InodeId>,
+    /// An id that a random call was granted, and that no call has used.
+    granted_id: Option<InodeId>,
+}
+
+impl RandomCalls {
+    pub fn new(seed: u64) -> Self {
+        use OperationKind::*;
+        let mut random = Random::new(seed);
+        let sample_weight = |kind| {
+            let weight = match kind {
+                Rename => 6.0,
+                Setattr | Setxattr | Lookup => 4.0,
+                Create | Mkdir | Unlink | Getxattr => 2.0,
+                Statfs | Watch | Unwatch | Fsync | GrantIds => 0.3,
+                _ => 1.0,
+            };
+            (kind, weight * sample_uniform(&mut random, &[0.25, 1.0, 1.0, 3.0]))
+        };
+        Self {
+            weights: OperationKind::iter().map(sample_weight).collect(),
+            directories: [InodeId::ROOT].into(),
+            inodes: [InodeId::ROOT].into(),
+            granted_id: None,
+        }
+    }
+
+    pub fn apply_success(&mut self, success: Success) {
+        match success {
+            Success::Attributes(inode) => self.add_inode(Child { id: inode.id, kind: inode.kind }),
+            Success::Found { child, .. } => self.add_inode(child),
+            Success::Granted { first, count } => {
+                self.granted_id = Some(InodeId(first.0 + u64::from(count) - 1));
+            }
+            _ => {}
+        }
+    }
+
+    fn add_inode(&mut self, Child { id, kind }: Child) {
+        let directories = (kind == FileKind::Directory).then_some(&mut self.directories);
+        for recent in directories.into_iter().chain([&mut self.inodes]) {
+            if !recent.contains(&id) {
+                recent.push_front(id);
+                recent.truncate(RECENT_INODE_COUNT);
+            }
+        }
+    }
+}
+
+impl Generator {
+    pub fn build_random_call(&mut self) -> Submission {
+        let random = &mut self.targets.random;
+        let caller = sample_caller(random);
+        let kind = sample_weighted(random, self.random_calls.weights.iter().copied());
+        let is_valid_close = kind == OperationKind::Close && random.sample_bool(0.8);
+        let submission = is_valid_close.then(|| self.build_close(Owner::default())).flatten();
+        let submission = submission.unwrap_or_else(|| {
+            let operation = self.sample_operation(kind);
+            let effect = match operation {
+                Operation::Open { inode, .. } => Effect::Handle(inode),
+                // The directories of the mix must keep their permissions.
+                Operation::LookupParent { .. } => Effect::None,
+                _ => Effect::RandomCall,
+            };
+            Submission::new(Owner::default(), operation).with_effect(effect)
+        });
+        Submission { caller, ..submission }
+    }
+
+    fn sample_operation(&mut self, kind: OperationKind) -> Operation {
+        use {Operation::*, OperationKind as Kind};
+        let (inode, shard) = (self.sample_any_inode(), self.sample_shard());
+        let (parent, new_parent) = (self.sample_parent(), self.sample_parent());
+        let random = &mut self.targets.random;
+        let (name, mode) = (sample_name(random), sample_mode(random));
+        match kind {
+            Kind::Lookup => Lookup { parent, name },
+            Kind::LookupParent => LookupParent { directory: inode },
+            Kind::Getattr => Getattr { inode },
+            Kind::GetPermissions => GetPermissions { inode },
+            Kind::Readdir => Readdir {
+                directory: parent,
+                after: random.sample_bool(0.5).then_some(name),
+                limit: sample_count(random, MAX_PAGE_ENTRIES as usize) as u32,
+            },
+            Kind::Readlink => Readlink { inode },
+            Kind::Getxattr => Getxattr { inode, name: sample_xattr_name(random) },
+            Kind::Listxattr => Listxattr { inode },
+            Kind::Statfs => Statfs { shard },
+            Kind::Watch => Watch { directory: parent },
+            Kind::Unwatch => Unwatch { directory: parent },
+            Kind::Fsync => Fsync { shard },
+            Kind::Setattr => Setattr { inode, changes: sample_changes(random) },
+            Kind::Create => {
+                let kind = FileKind::from_repr(random.sample_below(16) as u8);
+                let device = sample_uniform(random, &[0, 9, u32::MAX]);
+                let (id, kind) = (self.sample_new_id(AUTOMATIC_ID), kind.unwrap_or(FileKind::File));
+                Create { parent, name, id, kind, mode, device }
+            }
+            Kind::Mkdir => {
+                let placements = [AUTOMATIC_ID, select_shard(shard), select_shard(parent.shard())];
+                let placement = sample_uniform(random, &placements);
+                Mkdir { parent, name, id: self.sample_new_id(placement), mode }
+            }
+            Kind::Symlink => {
+                let target = sample_bytes(random, MAX_SYMLINK_BYTES);
+                Symlink { parent, name, id: self.sample_new_id(AUTOMATIC_ID), target }
+            }
+            Kind::Link => Link { parent, name, inode },
+            Kind::Unlink => Unlink { parent, name },
+            Kind::Rmdir => Rmdir { parent, name },
+            Kind::Rename => Rename {
+                parent,
+                name,
+                new_parent: if random.sample_bool(0.25) { parent } else { new_parent },
+                new_name: sample_name(random),
+                no_replace: random.sample_bool(0.2),
+            },
+            Kind::Setxattr => {
+                use XattrMode::{Create, CreateOrReplace, Replace};
+                let name = sample_xattr_name(random);
+                // One limit applies to the value, and another to all names and values together.
+                let max_bytes = MAX_XATTR_BYTES - sample_uniform(random, &[0, name.len()]);
+                let mode = sample_uniform(random, &[CreateOrReplace, Create, Replace]);
+                Setxattr { inode, name, value: sample_bytes(random, max_bytes), mode }
+            }
+            Kind::Removexattr => Removexattr { inode, name: sample_xattr_name(random) },
+            Kind::Open => Open { inode, access: random.next_u64() as u8 },
+            Kind::Close => Close { inode, handle: Sequence(random.sample_below(100)) },
+            Kind::GrantIds => {
+                GrantIds { shard, count: sample_count(random, MAX_GRANT_IDS as usize) as u32 }
+            }
+        }
+    }
+
+    fn sample_shard(&mut self) -> ShardId {
+        ShardId(self.targets.random.sample_below(self.targets.shard_count) as u16)
+    }
+
+    fn sample_any_inode(&mut self) -> InodeId {
+        match self.targets.random.sample_below(50) {
+            0 => InodeId::new(self.sample_shard(), UNGRANTED_NUMBER),
+            1 => InodeId::ROOT,
+            2..12 => sample_recent(&mut self.targets.random, &self.random_calls.directories),
+            _ => sample_recent(&mut self.targets.random, &self.random_calls.inodes),
+        }
+    }
+
+    fn sample_parent(&mut self) -> InodeId {
+        match self.targets.random.sample_below(20) {
+            0 => self.sample_any_inode(),
+            1..3 => InodeId::ROOT,
+            3..5 => self.targets.sample_directory().inode.id,
+            _ => sample_recent(&mut self.targets.random, &self.random_calls.directories),
+        }
+    }
+
+    /// Mostly returns `placeholder`. It never reuses an id, which only a faulty client would do.
+    fn sample_new_id(&mut self, placeholder: InodeId) -> InodeId {
+        match self.targets.random.sample_below(40) {
+            0 => InodeId::new(self.sample_shard(), UNGRANTED_NUMBER),
+            1 => InodeId::ROOT,
+            2..6 => self.random_calls.granted_id.take().unwrap_or(placeholder),
+            _ => placeholder,
+        }
+    }
+}
+
+fn sample_recent(random: &mut Random, inodes: &VecDeque<InodeId>) -> InodeId {
+    inodes[random.sample_index(inodes.len())]
+}
+
+fn sample_caller(random: &mut Random) -> Credentials {
+    let [uid, gid, group] = [(); 3].map(|()| sample_uniform(random, &OWNER_IDS));
+    let group_count = match random.sample_below(200) {
+        0 => MAX_GROUP_COUNT + 1,
+        1 => MAX_GROUP_COUNT,
+        _ => random.sample_index(3),
+    };
+    // Only the last group can be that of an inode.
+    let groups = (0..group_count as u32).rev().map(|index| group.wrapping_add(index << 16));
+    Credentials { uid, gid, groups: groups.collect() }
+}
+
+fn sample_name(random: &mut Random) -> Name {
+    let name: &[u8] = match random.sample_below(16) {
+        0 => &[0xff; MAX_NAME_BYTES],
+        1 => sample_uniform(random, &[&b"\x01"[..], b"a\x01", b"...", b"A"]),
+        _ => sample_uniform(random, &[&b"a"[..], b"ab", b"b"]),
+    };
+    Name::new(name).expect("the name is valid")
+}
+
+fn sample_mode(random: &mut Random) -> u16 {
+    let is_arbitrary = random.sample_bool(0.3);
+    if is_arbitrary { random.next_u64() as u16 } else { sample_uniform(random, &PERMISSIVE_MODES) }
+}
+
+/// Returns a small count, or one at either side of the bounds 1 and `max_count`.
+fn sample_count(random: &mut Random, max_count: usize) -> usize {
+    sample_uniform(random, &[0, 1, 1, 2, 2, 3, 5, 200, max_count, max_count + 1])
+}
+
+fn sample_bytes(random: &mut Random, max_bytes: usize) -> Bytes {
+    let mut bytes = vec![random.sample_between(1, 255) as u8; sample_count(random, max_bytes)];
+    if let Some(last) = bytes.last_mut() {
+        *last = sample_uniform(random, b"abcde/\xff\0");
+    }
+    bytes.into()
+}
+
+fn sample_xattr_name(random: &mut Random) -> Bytes {
+    match random.sample_below(16) {
+        0 => {
+            let length = MAX_XATTR_NAME_BYTES + random.sample_index(2);
+            format!("{:x<length$}", "user.").into()
+        }
+        1 | 2 => sample_uniform(random, &["", "user", "user.", "user.\0", "system.a"]).into(),
+        3..7 => sample_uniform(random, &["trusted.a", "security.a"]).into(),
+        _ => sample_uniform(random, &["user.a", "user.a", "user.b"]).into(),
+    }
+}
+
+fn sample_changes(random: &mut Random) -> AttributeChanges {
+    fn sample_field<T: Copy>(random: &mut Random, values: &[T]) -> Option<T> {
+        random.sample_bool(0.25).then(|| sample_uniform(random, values))
+    }
+    let time = FileTime(sample_uniform(random, &[i64::MIN, -7, 0, 1 << 60, i64::MAX]));
+    let (mode, times) = (sample_mode(random), [TimeChange::Now, TimeChange::To(time)]);
+    AttributeChanges {
+        mode: sample_field(random, &[mode]),
+        uid: sample_field(random, &OWNER_IDS),
+        gid: sample_field(random, &OWNER_IDS),
+        size: sample_field(random, &[0, 5, MAX_FILE_BYTES, MAX_FILE_BYTES + 1]),
+        atime: sample_field(random, &times),
+        mtime: sample_field(random, &times),
+    }
+}
