@@ -97,6 +97,16 @@ pub enum Mutant {
     IgnoredFreeze,
     /// Only one fsync names a mutation whose outcome is unknown.
     FsyncForgetsTimeout,
+    /// A leader counts the acknowledgements of excluded members and learners.
+    NonVoterCounts,
+    /// During a membership change, a leader needs a quorum of only the next membership.
+    JointQuorumIgnored,
+    /// A leader completes a membership change before its first entry is committed.
+    ConfigurationBeforeCommit,
+    /// A restarted replica does not wait for a voter whose exclusion is only proposed.
+    UncommittedExclusionCounts,
+    /// A restarted replica waits only for a majority, itself included.
+    RestartWithMajority,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -156,6 +166,11 @@ impl Mutant {
             | Self::StaleLogTail
             | Self::FailedFlushCounts
             | Self::ForeignDiskAccepted
+            | Self::NonVoterCounts
+            | Self::UncommittedExclusionCounts
+            | Self::RestartWithMajority
+            | Self::JointQuorumIgnored
+            | Self::ConfigurationBeforeCommit
             | Self::RepairKeepsAbsentKeys
             | Self::RepairFromLaggingPeer
             | Self::RepairAheadOfApplied

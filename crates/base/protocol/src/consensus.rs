@@ -2,13 +2,28 @@
 //!
 //! `docs/replication.md` gives the rules that connect them.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{IntegrityMessage, LogPosition, Lsn, Term};
+use crate::{Configuration, IntegrityMessage, LogPosition, Lsn, ReplicaIndex, Term};
 
-/// A random number that a response echoes. A replica replaces the nonce that it uses for a peer when
-/// that peer restarts, which invalidates the responses of the peer's earlier processes.
+/// Names one process of a member. Of two processes, only the one with the greater id counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProcessId {
+    /// The start time, or one more than the ordinal of the process that this one supersedes.
+    #[serde(with = "postcard::fixint::le")]
+    pub ordinal: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub random: u32,
+}
+
+/// The latest process of each member that the sender of a message knows, its own included.
+pub type ProcessList = Arc<[(ReplicaIndex, ProcessId)]>;
+
+/// A random number that a response echoes. A replica replaces its nonce whenever it learns of a
+/// restart, and then counts only the votes and acknowledgements that echo the new one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nonce(#[serde(with = "postcard::fixint::le")] pub u64);
 
@@ -34,7 +49,6 @@ pub enum ConsensusMessage {
     /// The sender's log differs from the leader's at `rejected`, and cannot match it beyond `hint`.
     AppendRejection {
         term: Term,
-        nonce: Nonce,
         rejected: Lsn,
         hint: LogPosition,
     },
@@ -55,7 +69,6 @@ pub enum ConsensusMessage {
     /// Rejects an append: the sender has no data, so it lacks the records that precede the log.
     SnapshotRequest {
         term: Term,
-        nonce: Nonce,
     },
     SnapshotChunk(SnapshotChunk),
     /// The sender needs the chunks from `next_index`, or none. It asserts nothing about the disk.
@@ -65,6 +78,10 @@ pub enum ConsensusMessage {
         next_index: Option<u64>,
     },
     Integrity(Box<IntegrityMessage>),
+    /// Answers a message from an earlier process than the one in this message's [`ProcessList`].
+    Superseded,
+    /// The shard has committed the removal of the receiver.
+    Removed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,16 +113,22 @@ pub struct VoteResponse {
     pub term: Term,
     pub nonce: Nonce,
     pub is_granted: bool,
+    /// An operator has forced the sender to start, so excluded members count in this election.
+    pub is_forced: bool,
 }
 
 /// The flushed state of a replica that has discarded the querier's votes and acknowledgements.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestartResponse {
     pub nonce: Nonce,
     pub term: Term,
     pub position: LogPosition,
     /// False if the disk has neither log entries nor bulk-loaded records.
     pub has_data: bool,
+    /// The disk is known to be old or empty, and the sender has not caught up yet.
+    pub has_lost_data: bool,
+    /// The last one that the sender has flushed or applied.
+    pub configuration: Box<Configuration>,
     /// From a leader: the acknowledgement that it discarded. A querier behind it has an old disk.
     pub acknowledged: Option<Lsn>,
 }
@@ -116,6 +139,8 @@ pub struct SnapshotChunk {
     /// Increases with each snapshot that the leader of `term` starts to send.
     pub transfer_number: u64,
     pub position: LogPosition,
+    /// As of `position`.
+    pub configuration: Box<Configuration>,
     /// An estimate of the disk space that the whole snapshot needs.
     pub size_bytes: u64,
     pub index: u64,
@@ -154,6 +179,8 @@ impl ConsensusMessage {
             | Self::VoteResponse(_)
             | Self::RestartQuery { .. }
             | Self::Integrity(_)
+            | Self::Superseded
+            | Self::Removed
             | Self::SnapshotRequest { .. }
             | Self::SnapshotResponse { .. } => ConsensusClaim::Nothing,
         }

@@ -92,6 +92,15 @@ impl Membership {
     }
 }
 
+impl fmt::Display for Membership {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let learners = self.learners.keys().copied().collect();
+        let [voters, excluded, learners] = [&self.voters, &self.excluded, &learners]
+            .map(|members| Vec::from_iter(members.iter().map(|index| index.0)));
+        write!(formatter, "voters {voters:?}, excluded {excluded:?}, learners {learners:?}")
+    }
+}
+
 /// The content of a configuration entry. A replica uses the last one in its log, committed or not.
 ///
 /// A change takes two entries. The first is *joint*: it has `next`, and a quorum must be one of both

@@ -11,7 +11,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// Within a shard.
-    Consensus(ConsensusMessage),
+    Consensus(ConsensusMessage, crate::ProcessList),
     /// Between the leaders of different shards. Any of these may be lost, repeated or reordered.
     Transaction(Box<TransactionMessage>),
     FindLeader,

@@ -43,7 +43,7 @@ impl Received {
     }
 
     pub fn from_peer_message(sender: ReplicaId, message: &PeerMessage) -> Option<Self> {
-        let PeerMessage::Consensus(message) = message else { return None };
+        let PeerMessage::Consensus(message, _) = message else { return None };
         let from = sender.index;
         match *message {
             ConsensusMessage::Append(ref append) => Some(Self::Frontier(append.frontier)),

@@ -92,10 +92,10 @@ impl Sent {
 
     pub fn from_peer_message(to: ReplicaId, message: &PeerMessage) -> Self {
         match message {
-            PeerMessage::Consensus(ConsensusMessage::Append(append)) => {
+            PeerMessage::Consensus(ConsensusMessage::Append(append), _) => {
                 Self::Append { to: to.index, term: append.term, read_round: append.read_round }
             }
-            PeerMessage::Consensus(message) => {
+            PeerMessage::Consensus(message, _) => {
                 Self::Consensus { to: to.index, claim: message.to_claim() }
             }
             PeerMessage::Transaction(message) => Self::from_transaction_message(to.shard, message),

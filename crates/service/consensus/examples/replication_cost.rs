@@ -55,11 +55,17 @@ impl Shard {
                     let result = image.execute_command(request.command);
                     node.handle_io(IoCompletion { id: request.id, result });
                 }
-                NodeOutput::Message { to, message } => {
+                NodeOutput::Message { to, message, processes } => {
                     self.message_count += 1;
-                    let message = codec::decode(&codec::encode(&message)).unwrap();
+                    let (message, processes) =
+                        codec::decode(&codec::encode(&(message, processes))).unwrap();
                     let receiver = &mut self.replicas[usize::from(to.0)].0;
-                    receiver.handle_message(Timestamp(0), ReplicaIndex(index as u8), message);
+                    receiver.handle_message(
+                        Timestamp(0),
+                        ReplicaIndex(index as u8),
+                        message,
+                        &processes,
+                    );
                 }
                 NodeOutput::Fatal(error) => panic!("replica {index} failed: {error}"),
                 _ => {}

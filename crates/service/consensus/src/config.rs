@@ -10,7 +10,7 @@ pub struct NodeConfig {
     pub cluster: ClusterId,
     pub shard: ShardId,
     pub index: ReplicaIndex,
-    /// The number of replicas of the shard, normally 1, 3 or 5.
+    /// The number of replicas with which the shard was created, normally 1, 3 or 5.
     pub replica_count: u8,
     /// Wins an election among equal logs. Vary it by shard to spread the leaders.
     pub preferred_leader: ReplicaIndex,
@@ -19,8 +19,8 @@ pub struct NodeConfig {
     pub store: StoreConfig,
     pub timeouts: Timeouts,
     /// Joins after one election timeout even if some peers have not answered, and votes even with a
-    /// disk known to be old or empty. Can lose saved entries unless this disk is current.
-    /// Applies only until the first join.
+    /// disk known to be old or empty. In the first election, excluded members count. Can lose saved
+    /// entries unless this disk is current. Applies only until the first join.
     pub override_restart_rule: bool,
 }
 
@@ -43,21 +43,6 @@ impl NodeConfig {
     pub(crate) fn to_disk_identity(self) -> DiskIdentity {
         DiskIdentity { cluster: self.cluster, shard: self.shard, member: Some(self.index) }
     }
-
-    pub(crate) fn quorum_size(&self) -> usize {
-        usize::from(self.replica_count) / 2 + 1
-    }
-
-    pub(crate) fn iter_peers(&self) -> impl Iterator<Item = ReplicaIndex> + use<> {
-        let own_index = self.index;
-        (0..self.replica_count).map(ReplicaIndex).filter(move |&index| index != own_index)
-    }
-
-    /// Returns the order in which replicas with equal logs campaign, from 0.
-    pub(crate) fn get_rank(&self, index: ReplicaIndex) -> u32 {
-        let distance = i32::from(index.0) - i32::from(self.preferred_leader.0);
-        distance.rem_euclid(self.replica_count.into()) as u32
-    }
 }
 
 /// No timeout affects safety.
@@ -75,6 +60,8 @@ pub struct Timeouts {
     pub read_fallback: Duration,
     /// How long a leader's flush may stall before it hands over to followers whose disks work.
     pub flush_stall: Duration,
+    /// How long a voter may be silent before its leader excludes it.
+    pub exclusion: Duration,
 }
 
 impl Default for Timeouts {
@@ -86,6 +73,7 @@ impl Default for Timeouts {
             election_stagger: Duration::from_millis(10),
             read_fallback: Duration::from_millis(3),
             flush_stall: Duration::from_secs(2),
+            exclusion: Duration::from_millis(1500),
         }
     }
 }

@@ -4,11 +4,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use flushline_faults::{CrashPoint, Mutant};
-use flushline_protocol::{ConsensusMessage, LogPosition, Nonce, ReplicaIndex, Term, Timestamp};
+use flushline_protocol::{
+    Configuration, ConsensusMessage, LogPosition, Membership, Nonce, ReplicaIndex, Term, Timestamp,
+};
 use flushline_random::{Random, derive_seed};
 
 use crate::adapter::RaftAdapter;
 use crate::clock::Clock;
+use crate::processes::ProcessTable;
 use crate::read_rounds::ReadRounds;
 use crate::{NodeConfig, NodeOutput};
 
@@ -36,9 +39,11 @@ pub struct Context {
     pub has_data: bool,
     /// What this process erased for space as a voter, until it rejoins.
     pub erased_state: Option<ErasedState>,
-    /// By replica index: the nonce that the responses of that peer must echo.
-    peer_nonces: Vec<Nonce>,
-    held_messages: Vec<(Term, NodeOutput)>,
+    pub processes: ProcessTable,
+    /// A vote or an acknowledgement counts only if it echoes this.
+    pub nonce: Nonce,
+    reported_configuration: LogPosition,
+    held_messages: Vec<(Term, ReplicaIndex, ConsensusMessage)>,
 }
 
 impl Context {
@@ -48,7 +53,9 @@ impl Context {
         Self {
             config,
             clock: Clock::new(now, config.timeouts.heartbeat),
-            peer_nonces: (0..config.replica_count).map(|_| Nonce(random.next_u64())).collect(),
+            processes: ProcessTable::new(config.index, now, &mut random),
+            nonce: Nonce(random.next_u64()),
+            reported_configuration: LogPosition::default(),
             random,
             raft: RaftAdapter::new(&config),
             read_rounds: ReadRounds::new(&config),
@@ -71,28 +78,64 @@ impl Context {
             .max(timeouts.election)
     }
 
-    pub fn get_nonce(&self, peer: ReplicaIndex) -> Nonce {
-        self.peer_nonces[usize::from(peer.0)]
+    /// The last configuration in the log, by which this replica counts.
+    pub fn configuration(&self) -> &Configuration {
+        self.raft.configurations().latest()
     }
 
-    /// Invalidates every response of `peer` that is still in the network.
-    pub fn replace_nonce(&mut self, peer: ReplicaIndex) {
-        self.peer_nonces[usize::from(peer.0)] = Nonce(self.random.next_u64());
+    pub fn membership(&self) -> &Membership {
+        &self.configuration().membership
+    }
+
+    /// Returns every other member, whether it votes or not.
+    pub fn list_peers(&self) -> Vec<ReplicaIndex> {
+        let members = self.configuration().list_members().into_iter();
+        members.filter(|&index| index != self.config.index).collect()
+    }
+
+    /// Returns the order in which voters with equal logs campaign, from 0.
+    pub fn get_rank(&self, index: ReplicaIndex) -> u32 {
+        let get_distance =
+            |index: &ReplicaIndex| index.0.wrapping_sub(self.config.preferred_leader.0);
+        let voters = self.membership().voters.iter();
+        voters.filter(|voter| get_distance(voter) < get_distance(&index)).count() as u32
+    }
+
+    /// Must precede any output that relies on a new configuration.
+    pub fn report_configuration(&mut self) {
+        let position = self.configuration().position;
+        if std::mem::replace(&mut self.reported_configuration, position) != position {
+            let configuration = Box::new(self.configuration().clone());
+            self.outputs.push_back(NodeOutput::ConfigurationAdopted(configuration));
+        }
     }
 
     /// Sends `message` once the current term and vote are flushed.
     pub fn send_message(&mut self, to: ReplicaIndex, message: ConsensusMessage) {
+        self.report_configuration();
         let is_exempt = match message {
             // These say nothing about the current term.
-            ConsensusMessage::RestartQuery { .. } | ConsensusMessage::RestartResponse(_) => true,
+            ConsensusMessage::RestartQuery { .. }
+            | ConsensusMessage::RestartResponse(_)
+            | ConsensusMessage::Integrity(_)
+            | ConsensusMessage::Superseded
+            | ConsensusMessage::Removed => true,
             ConsensusMessage::VoteResponse(_) => Mutant::UnflushedVote.is_active(),
             _ => false,
         };
-        let output = NodeOutput::Message { to, message };
         if is_exempt || self.raft.is_hard_state_flushed() {
-            self.outputs.push_back(output);
+            self.release_message(to, message);
         } else if self.held_messages.len() < MAX_HELD_MESSAGES {
-            self.held_messages.push((self.raft.term(), output));
+            self.held_messages.push((self.raft.term(), to, message));
+        }
+    }
+
+    /// A message must name the restarts that are known when it leaves, not when it was built.
+    fn release_message(&mut self, to: ReplicaIndex, message: ConsensusMessage) {
+        // The list of a superseded process would present the message as its successor's.
+        if !self.processes.is_superseded() {
+            let processes = self.processes.list().clone();
+            self.outputs.push_back(NodeOutput::Message { to, message, processes });
         }
     }
 
@@ -100,10 +143,19 @@ impl Context {
         self.raft.handle_flush();
         if self.raft.is_hard_state_flushed() {
             // A vote of an earlier term may have been overwritten before any flush covered it.
-            let current =
-                self.held_messages.drain(..).filter(|(term, _)| *term == self.raft.term());
-            self.outputs.extend(current.map(|(_, output)| output));
+            for (term, to, message) in std::mem::take(&mut self.held_messages) {
+                if term == self.raft.term() {
+                    self.release_message(to, message);
+                }
+            }
         }
+    }
+
+    /// Withdraws all votes and acknowledgements of this process, as a restart would.
+    pub fn renew_process_id(&mut self) {
+        self.held_messages.clear();
+        let membership = &self.raft.configurations().applied().membership;
+        self.processes.renew_own_id(&mut self.random, membership);
     }
 
     /// Stops using the store. The flush that the held messages wait for will never complete.

@@ -5,14 +5,16 @@
 //! lowest rank. Both preferences are bounded, so that a partitioned replica cannot block the others.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_protocol::{
-    ConsensusMessage, ReplicaIndex, Term, Timestamp, VoteRequest, VoteResponse,
+    ConsensusMessage, Membership, ReplicaIndex, Term, Timestamp, VoteRequest, VoteResponse,
 };
 
 use crate::adapter::{ElectionPhase, StateRole};
 use crate::context::Context;
+use crate::membership::include_all;
 use crate::restart::{RestartQuery, VoteRestriction};
 
 /// After this many pre-votes without a result, a replica stops refusing peers of higher rank.
@@ -32,14 +34,19 @@ pub struct Election {
     election_count: u32,
     /// Whether this replica has postponed its campaign for a peer since it last had a leader.
     has_deferred: bool,
+    /// The responses to the current phase of the campaign.
+    responses: BTreeMap<ReplicaIndex, VoteResponse>,
+    /// An operator forced this replica to start, and it has had no leader since.
+    is_forced: bool,
+    /// If the election needed excluded members, the membership that its winner must append.
+    pub forced_membership: Option<Membership>,
 }
 
 /// Returns the delay of this replica's campaign after that of the first replica other than `leader`.
 fn compute_stagger(context: &Context, leader: ReplicaIndex) -> Duration {
-    let config = &context.config;
-    let rank = config.get_rank(config.index);
-    let is_after_leader = config.get_rank(leader) < rank;
-    config.timeouts.election_stagger * (rank - u32::from(is_after_leader))
+    let rank = context.get_rank(context.config.index);
+    let is_after_leader = context.get_rank(leader) < rank;
+    context.config.timeouts.election_stagger * (rank - u32::from(is_after_leader))
 }
 
 impl Election {
@@ -52,11 +59,18 @@ impl Election {
             2 * timeouts.heartbeat * query.count_preferred_peers(context)
         };
         let restriction = VoteRestriction::new(context, query);
-        Self { restriction, campaign_deadline: context.now() + delay, ..Self::default() }
+        let is_forced = context.config.override_restart_rule;
+        Self { restriction, is_forced, campaign_deadline: context.now() + delay, ..Self::default() }
     }
 
-    pub fn next_deadline(&self) -> Option<Timestamp> {
-        self.restriction.allows_campaign().then_some(self.campaign_deadline)
+    fn can_campaign(&self, context: &Context) -> bool {
+        self.restriction.allows_campaign()
+            && (context.configuration().is_voter(context.config.index)
+                || self.is_forced && context.membership().excluded.contains(&context.config.index))
+    }
+
+    pub fn next_deadline(&self, context: &Context) -> Option<Timestamp> {
+        self.can_campaign(context).then_some(self.campaign_deadline)
     }
 
     /// Restarts the election timeout. `leader` may be this replica, or a candidate that it voted for.
@@ -70,7 +84,7 @@ impl Election {
             (self.pre_vote_count, self.has_deferred) = (0, false);
         }
         if context.raft.leader().is_some() {
-            self.election_count = 0;
+            (self.election_count, self.is_forced) = (0, false);
         }
     }
 
@@ -84,7 +98,8 @@ impl Election {
     /// Requires that this replica does not lead.
     pub fn advance(&mut self, context: &mut Context) {
         self.restriction.advance(context);
-        if context.now() < self.campaign_deadline {
+        self.count_votes(context);
+        if context.now() < self.campaign_deadline || context.raft.role() == StateRole::Leader {
             return;
         }
         if context.raft.is_hard_state_flushed() || context.raft.role() == StateRole::Follower {
@@ -96,16 +111,18 @@ impl Election {
     }
 
     pub fn start_campaign(&mut self, context: &mut Context, phase: ElectionPhase) {
-        if self.restriction.allows_campaign() {
+        if self.can_campaign(context) {
             context.raft.start_campaign(phase);
+            self.responses.clear();
             self.request_votes(context, phase);
+            self.count_votes(context);
         }
     }
 
     fn request_votes(&mut self, context: &mut Context, phase: ElectionPhase) {
         let (term, last) = (context.raft.term(), context.raft.last_position());
-        for peer in context.config.iter_peers() {
-            let request = VoteRequest { term, nonce: context.get_nonce(peer), last };
+        for peer in context.list_peers() {
+            let request = VoteRequest { term, nonce: context.nonce, last };
             let message = match phase {
                 ElectionPhase::PreVote => ConsensusMessage::PreVoteRequest(VoteRequest {
                     term: Term(term.0 + 1),
@@ -152,9 +169,11 @@ impl Election {
                 term: context.raft.term(),
                 nonce: request.nonce,
                 is_granted: false,
+                is_forced: false,
             })
         };
         let Some(response) = response else { return };
+        let response = VoteResponse { is_forced: self.is_forced, ..response };
         if response.is_granted {
             self.defer_campaign(context, from, phase);
         }
@@ -171,15 +190,15 @@ impl Election {
         peer: ReplicaIndex,
         request: &VoteRequest,
     ) -> bool {
-        let (config, role) = (&context.config, context.raft.role());
-        if !self.restriction.allows_campaign() || self.pre_vote_count >= MAX_RANKED_PRE_VOTES {
+        let role = context.raft.role();
+        if !self.can_campaign(context) || self.pre_vote_count >= MAX_RANKED_PRE_VOTES {
             return false;
         }
         match context.raft.last_position().cmp(&request.last) {
             Ordering::Greater => role != StateRole::Candidate,
             Ordering::Equal => {
                 role == StateRole::PreCandidate
-                    && config.get_rank(config.index) < config.get_rank(peer)
+                    && context.get_rank(context.config.index) < context.get_rank(peer)
             }
             Ordering::Less => false,
         }
@@ -211,13 +230,50 @@ impl Election {
         phase: ElectionPhase,
         response: VoteResponse,
     ) {
-        if response.nonce != context.get_nonce(from) {
-            return;
+        let (term, role) = (context.raft.term(), context.raft.role());
+        let (campaign_term, campaign_role) = match phase {
+            ElectionPhase::PreVote => (Term(term.0 + 1), StateRole::PreCandidate),
+            ElectionPhase::Vote => (term, StateRole::Candidate),
+        };
+        if !response.is_granted && response.term > term {
+            context.raft.become_follower(response.term, None);
+        } else if response.nonce == context.nonce
+            && role == campaign_role
+            && (response.term == campaign_term || !response.is_granted)
+        {
+            self.responses.entry(from).or_insert(response);
+            self.count_votes(context);
         }
-        let previous_role = context.raft.role();
-        context.raft.handle_vote_response(from, phase, response);
-        if (previous_role, context.raft.role()) == (StateRole::PreCandidate, StateRole::Candidate) {
-            self.request_votes(context, ElectionPhase::Vote);
+    }
+
+    /// Ends the current phase of a campaign if its result is certain.
+    fn count_votes(&mut self, context: &mut Context) {
+        let phase = match context.raft.role() {
+            StateRole::PreCandidate => ElectionPhase::PreVote,
+            StateRole::Candidate if context.raft.is_hard_state_flushed() => ElectionPhase::Vote,
+            _ => return,
+        };
+        let get_vote = |index| self.responses.get(&index).map(|response| response.is_granted);
+        let has_granted = |index| index == context.config.index || get_vote(index) == Some(true);
+        let configuration = context.configuration();
+        let mut forced_membership = None;
+        if !configuration.has_quorum(has_granted) || !configuration.is_voter(context.config.index) {
+            let is_forced = self.is_forced || self.responses.values().any(|vote| vote.is_forced);
+            let membership = is_forced.then(|| include_all(context.membership()));
+            forced_membership = membership.filter(|membership| membership.has_quorum(has_granted));
+            if forced_membership.is_none() {
+                if !is_forced && !configuration.has_quorum(|index| get_vote(index) != Some(false)) {
+                    context.raft.step_down();
+                }
+                return;
+            }
+        }
+        match phase {
+            ElectionPhase::PreVote => self.start_campaign(context, ElectionPhase::Vote),
+            ElectionPhase::Vote => {
+                self.forced_membership = forced_membership;
+                context.raft.become_leader();
+            }
         }
     }
 }

@@ -43,14 +43,13 @@ impl Follower {
         self.nonce = nonce;
         self.read_round = self.read_round.max(read_round);
         if !context.has_data {
-            return context
-                .send_message(self.leader, ConsensusMessage::SnapshotRequest { term, nonce });
+            return context.send_message(self.leader, ConsensusMessage::SnapshotRequest { term });
         }
         match context.raft.handle_append(self.leader, append) {
             AppendOutcome::Matched(lsn) => self.matched = self.matched.max(lsn),
             AppendOutcome::Rejected { hint } => context.send_message(
                 self.leader,
-                ConsensusMessage::AppendRejection { term, nonce, rejected: previous.lsn, hint },
+                ConsensusMessage::AppendRejection { term, rejected: previous.lsn, hint },
             ),
         }
     }

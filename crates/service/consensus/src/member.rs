@@ -28,12 +28,20 @@ impl Member {
     }
 
     pub fn get_role(&self, context: &Context) -> Role {
+        // An inclusion counts once it is applied, and an exclusion once it is appended.
+        let applied = &context.raft.configurations().applied().membership;
+        let mut memberships = context.configuration().iter_memberships().chain([applied]);
+        let is_voter = memberships.all(|it| it.voters.contains(&context.config.index));
         match context.raft.role() {
             StateRole::Leader => Role::Leader,
             StateRole::Candidate | StateRole::PreCandidate => Role::Candidate,
-            StateRole::Follower if self.election.restriction.is_learner() => Role::Learner,
+            StateRole::Follower if self.has_lost_data() || !is_voter => Role::Learner,
             StateRole::Follower => Role::Follower,
         }
+    }
+
+    pub fn has_lost_data(&self) -> bool {
+        self.election.restriction.has_lost_data()
     }
 
     /// Returns the peers whose reported positions this replica has not reached yet.
@@ -52,9 +60,9 @@ impl Member {
         match message {
             ConsensusMessage::Append(append) if append.term < context.raft.term() => {
                 // Tells a deposed leader the current term.
-                let (term, nonce, hint) = (context.raft.term(), append.nonce, append.previous);
+                let (term, hint) = (context.raft.term(), append.previous);
                 let rejection =
-                    ConsensusMessage::AppendRejection { term, nonce, rejected: hint.lsn, hint };
+                    ConsensusMessage::AppendRejection { term, rejected: hint.lsn, hint };
                 context.send_message(from, rejection);
             }
             ConsensusMessage::Append(append) => {
@@ -101,7 +109,10 @@ impl Member {
                     query.handle_response(from, response);
                 }
             }
-            ConsensusMessage::RestartQuery { .. } | ConsensusMessage::Integrity(_) => {}
+            ConsensusMessage::RestartQuery { .. }
+            | ConsensusMessage::Integrity(_)
+            | ConsensusMessage::Superseded
+            | ConsensusMessage::Removed => {}
         }
         self.update_role(context);
         Ok(())
@@ -136,9 +147,21 @@ impl Member {
         if !is_leader {
             self.stop_leading(context);
         } else if self.leader.is_none() {
-            self.leader = Some(Leader::new(context));
+            let leader = self.leader.insert(Leader::new(context));
+            if let Some(membership) = self.election.forced_membership.take() {
+                tracing::warn!(%membership, "a forced start includes the excluded members");
+                leader.propose_configuration(context, &membership, None);
+                leader.append_proposals(context);
+            }
             self.election.record_leader_contact(context, context.config.index);
         }
+    }
+
+    /// Ends all roles while the store stays open.
+    pub fn leave_roles(&mut self, context: &mut Context) {
+        self.follower.iter_mut().for_each(|follower| follower.snapshot.abort_install(context));
+        self.stop_leading(context);
+        context.raft.step_down();
     }
 
     pub fn stop_leading(&mut self, context: &mut Context) {
@@ -155,7 +178,7 @@ impl Member {
         if let Some(leader) = &mut self.leader {
             leader.handle_peer_restart(context, peer);
         } else if context.raft.role() == StateRole::Candidate {
-            // raft-rs cannot forget a single vote.
+            // The peer will not vote in a term that began before its restart.
             self.election.start_campaign(context, ElectionPhase::Vote);
         } else {
             self.handle_peer_reset(context, peer);
@@ -169,10 +192,16 @@ impl Member {
     }
 
     pub fn advance(&mut self, context: &mut Context) -> Result<(), NodeError> {
+        context.report_configuration();
+        self.leader.iter().for_each(|leader| leader.advance_frontier(context));
         let unapplied_count = context.raft.committed_lsn().0 - context.raft.applied_lsn().0;
         for _ in 0..unapplied_count.min(MAX_APPLIED_PER_ADVANCE) {
             let (position, label) = context.raft.apply_next_entry()?;
             context.outputs.push_back(NodeOutput::Applied { position, label });
+            let applied = context.raft.configurations().applied();
+            if applied.position == *position && applied.next.is_none() {
+                announce_membership(context);
+            }
         }
         if let Some(follower) = &mut self.follower {
             follower.advance(context);
@@ -199,7 +228,17 @@ impl Member {
         }
         match &self.leader {
             Some(leader) => Some(leader.next_deadline(context)),
-            None => self.election.next_deadline(),
+            None => self.election.next_deadline(context),
+        }
+    }
+}
+
+/// Reports a completed change, also to the members that it removed.
+fn announce_membership(context: &mut Context) {
+    context.outputs.push_back(NodeOutput::MembershipChanged);
+    for index in Vec::from_iter(context.processes.iter_peers()) {
+        if context.raft.configurations().applied().membership.is_removed(index) {
+            context.send_message(index, ConsensusMessage::Removed);
         }
     }
 }

@@ -1,13 +1,16 @@
 //! The public interface, and the life cycle of a replica from recovery to membership.
 
+mod senders;
+
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use flushline_device::IoCompletion;
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    ConsensusMessage, IntegrityMessage, LogPosition, LogStatus, Lsn, Nonce, ReadRound,
-    ReplicaIndex, RestartResponse, Role, Term, Timestamp,
+    ConsensusMessage, IntegrityMessage, LogPosition, LogStatus, Lsn, MembershipChange, Nonce,
+    ProcessList, ReadRound, ReplicaIndex, Role, Term, Timestamp,
 };
 use flushline_store::{CacheMiss, Store, StoreError, StoreOutput, WriteBatch, WriteBatchBuilder};
 
@@ -19,7 +22,7 @@ use crate::payload::{decode_payload, encode_payload};
 use crate::position::{ExecutedPosition, SavedPosition};
 use crate::restart::{RestartQuery, SpaceQuery};
 use crate::validation::is_well_formed;
-use crate::{NodeConfig, NodeError, NodeOutput, TransferError};
+use crate::{MembershipError, NodeConfig, NodeError, NodeOutput, TransferError};
 
 /// One replica of a replicated store.
 ///
@@ -29,8 +32,10 @@ use crate::{NodeConfig, NodeError, NodeOutput, TransferError};
 pub struct Node {
     context: Context,
     state: State,
-    /// By replica index: the nonce of that peer's last restart query.
-    query_nonces: Vec<Option<Nonce>>,
+    /// The nonce of each peer's last restart query.
+    query_nonces: BTreeMap<ReplicaIndex, Nonce>,
+    /// While another process of this member supersedes this one: when this one tries again.
+    renewal_time: Option<Timestamp>,
     space_query: SpaceQuery,
     /// Runs while this replica intends to erase its disk.
     verification_query: VerificationQuery,
@@ -46,6 +51,7 @@ enum State {
     Joined(Box<Member>),
     /// The disk is not this replica's. It only answers restart queries, as a member without data.
     Foreign,
+    Removed,
     Failed,
 }
 
@@ -56,30 +62,27 @@ impl Node {
     /// without data copies it from a peer and never leads, so a shard that has lost all its disks
     /// does not start afresh.
     pub fn new(config: NodeConfig, now: Timestamp) -> Self {
-        let NodeConfig { index, replica_count, .. } = config;
-        assert!(
-            index.0 < replica_count,
-            "index {index} must be below replica_count {replica_count}"
-        );
         Self {
             context: Context::new(config, now),
             state: State::Opening,
-            query_nonces: vec![None; replica_count.into()],
+            query_nonces: BTreeMap::new(),
+            renewal_time: None,
             space_query: SpaceQuery::default(),
             verification_query: VerificationQuery::default(),
             integrity: Integrity::default(),
         }
     }
 
-    /// Ignores a malformed message, and one whose sender is not a peer.
+    /// Ignores a malformed message, and one from a removed member or a superseded process.
     pub fn handle_message(
         &mut self,
         now: Timestamp,
         from: ReplicaIndex,
         message: ConsensusMessage,
+        processes: &ProcessList,
     ) {
         self.context.clock.advance_to(now);
-        if !self.context.config.iter_peers().any(|peer| peer == from) || !is_well_formed(&message) {
+        if !is_well_formed(&message) || !self.admit_sender(from, &message, processes) {
             return;
         }
         match (&mut self.state, message) {
@@ -95,11 +98,11 @@ impl Node {
                 self.advance_restart();
             }
             (State::Joined(member), message) => {
-                if let ConsensusMessage::RestartResponse(response) = message
-                    && self.space_query.handle_response(&self.context, from, response)
+                if let ConsensusMessage::RestartResponse(response) = &message
+                    && self.space_query.handle_response(&self.context, from, response.clone())
                     && member.leader.is_none()
                 {
-                    let is_voter = member.get_role(&self.context) != Role::Learner;
+                    let is_voter = !member.has_lost_data();
                     let (term, last) =
                         (self.context.raft.term(), self.context.raft.last_position());
                     self.context.erased_state = is_voter.then_some(ErasedState { term, last });
@@ -113,7 +116,7 @@ impl Node {
                     Err(_) if self.context.has_data => {
                         let context = &mut self.context;
                         if self.verification_query.poll_verified_count(context)
-                            >= context.config.quorum_size()
+                            >= context.membership().quorum_size()
                         {
                             self.space_query.start_if_due(context)
                         }
@@ -190,7 +193,7 @@ impl Node {
 
     /// See [`Store::report_malformed_record`]. A sole replica cannot repair the record.
     pub fn report_malformed_record(&mut self) -> Result<(), CacheMiss> {
-        let has_peers = self.context.config.iter_peers().next().is_some();
+        let has_peers = !self.context.list_peers().is_empty();
         if has_peers { self.store_mut().report_malformed_record() } else { Ok(()) }
     }
 
@@ -207,7 +210,7 @@ impl Node {
     /// At or before the last `now` if `advance` has work to do.
     pub fn next_deadline(&self) -> Timestamp {
         let deadline = match &self.state {
-            State::Foreign | State::Failed => None,
+            State::Foreign | State::Removed | State::Failed => None,
             _ if self.store().has_pending_work() => Some(self.context.now()),
             _ if self.has_data() && self.integrity.has_pending_work(&self.context) => {
                 Some(self.context.now())
@@ -288,6 +291,12 @@ impl Node {
         leader.start_transfer(&mut self.context, to)
     }
 
+    /// On success, `MembershipChanged` or `StoppedServing` follows.
+    pub fn change_membership(&mut self, change: MembershipChange) -> Result<(), MembershipError> {
+        let leader = self.state.as_serving_leader().ok_or(MembershipError::NotServing)?;
+        leader.change_membership(&self.context, change)
+    }
+
     /// Whether `get` and `scan` may be called on the store. True while serving.
     pub fn is_store_open(&self) -> bool {
         matches!(self.state, State::Restarting(_) | State::Joined(_))
@@ -335,9 +344,10 @@ impl Node {
     pub fn get_status(&self) -> LogStatus {
         let (role, awaited_replicas) = match &self.state {
             State::Opening | State::Failed => (Role::Recovering, Vec::new()),
+            State::Removed => (Role::Removed, Vec::new()),
             State::Foreign => (Role::Foreign, Vec::new()),
-            State::Damaged(query) => (Role::Learner, query.iter_awaited_peers().collect()),
-            State::Restarting(query) => (Role::Restarting, query.iter_awaited_peers().collect()),
+            State::Damaged(query) => (Role::Learner, query.list_awaited_voters()),
+            State::Restarting(query) => (Role::Restarting, query.list_awaited_voters()),
             State::Joined(member) => {
                 (member.get_role(&self.context), member.list_awaited_peers(&self.context))
             }
@@ -356,44 +366,22 @@ impl Node {
             compaction_backlog_bytes: store.map_or(0, Store::compaction_backlog_bytes),
             integrity: self.integrity.get_status(&self.context),
             flushed_position: store.map(|store| store.flushed_state().last).unwrap_or_default(),
-            membership: flushline_protocol::Membership::new(self.context.config.replica_count),
-            followers: Vec::new(),
+            membership: self.context.raft.configurations().applied().membership.clone(),
+            followers: self
+                .state
+                .as_leader()
+                .map(|leader| leader.list_followers(&self.context))
+                .unwrap_or_default(),
         }
-    }
-
-    fn answer_restart_query(&mut self, from: ReplicaIndex, nonce: Nonce) {
-        if matches!(self.state, State::Opening | State::Failed) {
-            return;
-        }
-        let has_data = self.has_data();
-        let flushed = self.is_store_open().then(|| self.store().flushed_state());
-        let context = &mut self.context;
-        let is_new = self.query_nonces[usize::from(from.0)].replace(nonce) != Some(nonce);
-        let flushed = flushed.unwrap_or_default();
-        let response = RestartResponse {
-            nonce,
-            term: flushed.hard_state.term,
-            position: flushed.last,
-            has_data,
-            acknowledged: self.state.as_leader().map(|_| context.raft.get_acknowledged_lsn(from)),
-        };
-        if is_new {
-            self.space_query.cancel();
-            context.replace_nonce(from);
-            match &mut self.state {
-                State::Joined(member) => member.handle_peer_restart(context, from),
-                State::Restarting(query) => query.expire_deadline(),
-                _ => {}
-            }
-        }
-        context.send_message(from, ConsensusMessage::RestartResponse(response));
     }
 
     fn advance_restart(&mut self) {
+        self.renew_process_if_due();
         let context = &mut self.context;
         self.state = match std::mem::replace(&mut self.state, State::Opening) {
             State::Restarting(query)
-                if query.is_complete(context) || Mutant::OldDiskVotes.is_active() =>
+                if self.renewal_time.is_none()
+                    && (query.is_complete(context) || Mutant::OldDiskVotes.is_active()) =>
             {
                 let member = Member::new(context, query);
                 // The operator accepted the risk of this start, not that of a later disk failure.
@@ -415,7 +403,7 @@ impl Node {
     }
 
     fn drain_store(&mut self) {
-        while !matches!(self.state, State::Failed)
+        while !matches!(self.state, State::Removed | State::Failed)
             && let Some(output) = self.store_mut().poll_output()
         {
             match output {
@@ -438,14 +426,16 @@ impl Node {
     }
 
     fn handle_store_opened(&mut self) {
-        self.context.raft.attach_store();
+        self.context.raft.attach_store(&self.context.config);
+        self.context.report_configuration();
         self.context.has_data =
             self.context.raft.last_position().lsn.0 > 0 || has_records(self.store_mut());
         self.state = State::Restarting(RestartQuery::new(&mut self.context));
     }
 
     fn handle_store_error(&mut self, error: StoreError) {
-        let has_peers = self.context.config.replica_count > 1;
+        // The successor of a sole replica starts on a blank disk too.
+        let has_peers = self.context.config.replica_count > 1 || self.context.config.index.0 > 0;
         match error {
             StoreError::Unformatted if has_peers => self.format_store(),
             StoreError::Corrupt { .. } if has_peers => self.start_rebuild(&error),
@@ -482,6 +472,7 @@ impl Node {
         }
         self.space_query.cancel();
         self.context.detach_store();
+        self.context.renew_process_id();
     }
 }
 

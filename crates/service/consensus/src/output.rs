@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use flushline_device::IoRequest;
 use flushline_faults::CrashPoint;
-use flushline_protocol::{ConsensusMessage, LogPosition, Lsn, ReadRound, ReplicaIndex, Term};
+use flushline_protocol::{
+    Configuration, ConsensusMessage, LogPosition, Lsn, ProcessList, ReadRound, ReplicaIndex, Term,
+};
 use flushline_store::{ReadToken, StoreError};
 
 use crate::SavedPosition;
@@ -14,6 +16,7 @@ pub enum NodeOutput {
     Message {
         to: ReplicaIndex,
         message: ConsensusMessage,
+        processes: ProcessList,
     },
     /// A quorum has flushed the entry, and the store shows its writes. `label` is empty for the
     /// entries that the node appends by itself, which it may also do while serving.
@@ -37,6 +40,10 @@ pub enum NodeOutput {
     FormattingForSpace,
     /// A peer has other records than this replica at this applied position.
     RecordsDiffer(Lsn),
+    /// Every later output relies on quorums of this configuration.
+    ConfigurationAdopted(Box<Configuration>),
+    /// The second entry of a membership change is applied.
+    MembershipChanged,
     /// The last output. The process must exit.
     Fatal(NodeError),
 }
@@ -53,7 +60,7 @@ pub enum NodeError {
 pub enum TransferError {
     #[error("this replica is not the serving leader")]
     NotServing,
-    #[error("the shard has no replica {0}")]
+    #[error("the shard has no voter {0}")]
     UnknownReplica(ReplicaIndex),
     #[error("replica {0} is unreachable or still catching up")]
     TargetNotReady(ReplicaIndex),

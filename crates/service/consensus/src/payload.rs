@@ -1,8 +1,14 @@
 //! The payload of a log entry: a little-endian `u16` label length, the label and the write batch.
-//! An empty payload has an empty label and no writes.
+//! An empty payload has an empty label and no writes. So has a configuration entry, which consists
+//! of the label length `u16::MAX` and the encoded memberships.
 
 use bytes::{Buf, Bytes, BytesMut};
+use flushline_protocol::{Configuration, LogPosition, Membership, codec};
 use flushline_store::{MAX_ENTRY_BYTES, WriteBatch, WriteBatchBuilder};
+
+use crate::validation::is_valid_configuration;
+
+const CONFIGURATION_MARKER: [u8; 2] = u16::MAX.to_le_bytes();
 
 /// The largest sum of the lengths of a proposal's label and encoded batch.
 pub const MAX_PROPOSAL_BYTES: usize = MAX_ENTRY_BYTES - size_of::<u16>();
@@ -14,7 +20,8 @@ const PAYLOAD_BUFFER_BYTES: usize = 16 << 10;
 pub fn encode_payload(buffer: &mut BytesMut, label: &[u8], batch: &WriteBatchBuilder) -> Bytes {
     let length = label.len() + batch.as_bytes().len();
     assert!(length <= MAX_PROPOSAL_BYTES, "a proposal of {length} bytes exceeds the limit");
-    let label_length = u16::try_from(label.len()).expect("a label is shorter than 64 KiB");
+    let label_length = label.len() as u16;
+    assert!(label.len() < u16::MAX.into(), "a label of {} bytes is too long", label.len());
     if buffer.capacity() < size_of::<u16>() + length {
         *buffer = BytesMut::with_capacity(PAYLOAD_BUFFER_BYTES);
     }
@@ -29,10 +36,23 @@ pub fn decode_payload(mut payload: Bytes) -> Option<(Bytes, WriteBatch)> {
     if payload.is_empty() {
         return Some(Default::default());
     }
+    if payload.starts_with(&CONFIGURATION_MARKER) {
+        return decode_configuration(LogPosition::default(), &payload).map(|_| Default::default());
+    }
     let label_length = usize::from(payload.try_get_u16_le().ok()?);
     if !(label_length..=MAX_PROPOSAL_BYTES).contains(&payload.len()) {
         return None;
     }
     let label = payload.split_to(label_length);
     Some((label, WriteBatch::decode(payload).ok()?))
+}
+
+pub fn encode_configuration(membership: &Membership, next: Option<&Membership>) -> Bytes {
+    codec::encode(&(CONFIGURATION_MARKER, membership, next)).into()
+}
+
+/// Returns `None` unless `payload` is that of a valid configuration entry.
+pub fn decode_configuration(position: LogPosition, payload: &[u8]) -> Option<Configuration> {
+    let (membership, next) = codec::decode(payload.strip_prefix(&CONFIGURATION_MARKER)?).ok()?;
+    Some(Configuration { position, membership, next }).filter(is_valid_configuration)
 }

@@ -5,22 +5,22 @@
 //! The next starts when it is confirmed, so batches grow with the load. A heartbeat is a round that
 //! goes to all followers, and so is the fallback for a round that stays unconfirmed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flushline_protocol::{ReadRound, ReplicaIndex, Timestamp};
+use flushline_protocol::{Configuration, ReadRound, ReplicaIndex, Timestamp};
 
 use crate::NodeConfig;
 
 pub struct ReadRounds {
-    required_follower_count: usize,
+    own_index: ReplicaIndex,
     fallback_timeout: Duration,
     requested: ReadRound,
     started: ReadRound,
     confirmed: ReadRound,
     /// `None` once the fallback for the round in flight was sent.
     fallback_deadline: Option<Timestamp>,
-    /// By replica index. The leader's own element never confirms anything.
-    followers: Vec<FollowerRounds>,
+    followers: BTreeMap<ReplicaIndex, FollowerRounds>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -33,14 +33,18 @@ struct FollowerRounds {
 impl ReadRounds {
     pub fn new(config: &NodeConfig) -> Self {
         Self {
-            required_follower_count: config.quorum_size() - 1,
+            own_index: config.index,
             fallback_timeout: config.timeouts.read_fallback,
             requested: ReadRound(0),
             started: ReadRound(0),
             confirmed: ReadRound(0),
             fallback_deadline: None,
-            followers: vec![FollowerRounds::default(); config.replica_count.into()],
+            followers: BTreeMap::new(),
         }
+    }
+
+    pub fn track_peer(&mut self, peer: ReplicaIndex) {
+        self.followers.entry(peer).or_default();
     }
 
     pub fn confirmed(&self) -> ReadRound {
@@ -55,7 +59,7 @@ impl ReadRounds {
 
     /// Returns the round that appends to `peer` must carry.
     pub fn get_assigned_round(&self, peer: ReplicaIndex) -> ReadRound {
-        self.followers[usize::from(peer.0)].assigned
+        self.followers[&peer].assigned
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
@@ -69,37 +73,54 @@ impl ReadRounds {
     }
 
     /// Starts a round if one is due. Without followers, returns it as confirmed if it was requested.
-    pub fn start_due_round(&mut self, now: Timestamp, is_heartbeat: bool) -> Option<ReadRound> {
+    pub fn start_due_round(
+        &mut self,
+        configuration: &Configuration,
+        now: Timestamp,
+        is_heartbeat: bool,
+    ) -> Option<ReadRound> {
         if !is_heartbeat && self.next_deadline().is_none_or(|deadline| now < deadline) {
             return None;
         }
         let is_fallback = !is_heartbeat && self.started > self.confirmed;
         self.fallback_deadline = (!is_fallback).then(|| now + self.fallback_timeout);
         self.started.0 += 1;
-        for follower in &mut self.followers {
+        for follower in self.followers.values_mut() {
             if is_heartbeat || is_fallback || follower.is_preferred {
                 follower.assigned = self.started;
             }
         }
-        self.confirm_round(self.started)
+        self.confirm_round(configuration, self.started)
     }
 
     /// Returns the newly confirmed round if a request may be waiting for it.
-    pub fn handle_response(&mut self, peer: ReplicaIndex, round: ReadRound) -> Option<ReadRound> {
-        let follower = &mut self.followers[usize::from(peer.0)];
+    pub fn handle_response(
+        &mut self,
+        configuration: &Configuration,
+        peer: ReplicaIndex,
+        round: ReadRound,
+    ) -> Option<ReadRound> {
+        let follower = self.followers.get_mut(&peer)?;
         if round <= follower.confirmed || round > follower.assigned {
             return None;
         }
         follower.confirmed = round;
-        self.confirm_round(round)
+        self.confirm_round(configuration, round)
     }
 
-    fn confirm_round(&mut self, round: ReadRound) -> Option<ReadRound> {
-        let count = self.followers.iter().filter(|follower| follower.confirmed >= round).count();
-        if round <= self.confirmed || count < self.required_follower_count {
+    fn confirm_round(
+        &mut self,
+        configuration: &Configuration,
+        round: ReadRound,
+    ) -> Option<ReadRound> {
+        let has_confirmed = |index| {
+            index == self.own_index
+                || self.followers.get(&index).is_some_and(|follower| follower.confirmed >= round)
+        };
+        if round <= self.confirmed || !configuration.has_quorum(has_confirmed) {
             return None;
         }
-        for follower in &mut self.followers {
+        for follower in self.followers.values_mut() {
             follower.is_preferred = follower.confirmed >= round;
         }
         let previous = std::mem::replace(&mut self.confirmed, round);

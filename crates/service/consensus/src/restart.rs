@@ -1,36 +1,49 @@
 //! The restart rule.
 //!
 //! A restarted replica may have an old or empty disk without knowing it, and may thus have forgotten
-//! votes and acknowledgements. So it takes part in nothing until every peer has discarded those and
-//! has reported its own flushed state.
+//! votes and acknowledgements. So it takes part in nothing until enough voters have discarded those
+//! and have reported their own flushed state: all of them, or so many with data that every quorum
+//! has two among them.
 //!
-//! - A candidate flushes its term before it asks for votes, so no forgotten vote is of a term above
-//!   the reported ones. The replica enters the highest and votes only in later terms.
+//! - A candidate flushes its term before it asks for votes, so no forgotten vote that counted is of
+//!   a term above the reported ones. The replica enters the highest and votes only in later terms.
 //! - An entry that was committed with a forgotten acknowledgement was flushed by a peer too. The
 //!   replica votes for no log behind the reported positions, the *floor*.
+//! - A voter that was not asked learns of the restart from the next response of one that was.
+//! - An old disk names old voters. But a quorum of those flushed the change that replaced them, so an
+//!   answer names the next voters, and the rule applies to them too.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use flushline_faults::Mutant;
 use flushline_protocol::{
-    ConsensusMessage, LogPosition, Nonce, ReplicaIndex, RestartResponse, Term, Timestamp,
-    VoteRequest,
+    ConsensusMessage, LogPosition, Membership, Nonce, ReplicaIndex, RestartResponse, Term,
+    Timestamp, VoteRequest,
 };
 
 use crate::context::{Context, ErasedState};
 
 /// Collects the peers' answers to the query of one restart.
+#[derive(Default)]
 pub struct RestartQuery {
+    own_index: ReplicaIndex,
     nonce: Nonce,
     start_time: Timestamp,
     retry_deadline: Timestamp,
-    responses: Vec<(ReplicaIndex, Option<RestartResponse>)>,
+    /// The newest committed membership that this replica or any answer has named.
+    membership: Membership,
+    responses: BTreeMap<ReplicaIndex, RestartResponse>,
 }
 
 impl RestartQuery {
     pub fn new(context: &mut Context) -> Self {
         Self {
+            own_index: context.config.index,
             nonce: Nonce(context.random.next_u64()),
             start_time: context.now(),
             retry_deadline: context.now(),
-            responses: context.config.iter_peers().map(|peer| (peer, None)).collect(),
+            membership: context.membership().clone(),
+            responses: BTreeMap::new(),
         }
     }
 
@@ -44,70 +57,142 @@ impl RestartQuery {
     }
 
     pub fn send_due_queries(&mut self, context: &mut Context) {
-        if context.now() >= self.retry_deadline {
-            self.retry_deadline = context.now() + context.config.timeouts.heartbeat;
-            for peer in context.config.iter_peers() {
-                context.send_message(peer, ConsensusMessage::RestartQuery { nonce: self.nonce });
-            }
+        if context.now() < self.retry_deadline {
+            return;
+        }
+        self.retry_deadline = context.now() + context.config.timeouts.heartbeat;
+        // A blank disk names only the first members, which may all be gone.
+        let senders = context.processes.iter_peers();
+        let members = self.iter_memberships().flat_map(Membership::iter_members).chain(senders);
+        for peer in BTreeSet::from_iter(members.filter(|&index| index != self.own_index)) {
+            context.send_message(peer, ConsensusMessage::RestartQuery { nonce: self.nonce });
         }
     }
 
     /// Keeps each peer's lowest position. Any answer is safe, and an earlier one can name an
     /// uncommitted entry that no longer exists, which would make the floor unreachable.
-    pub fn handle_response(&mut self, from: ReplicaIndex, response: RestartResponse) {
-        if response.nonce == self.nonce
-            && let Some((_, slot)) = self.responses.iter_mut().find(|(peer, _)| *peer == from)
-        {
-            let kept = slot.get_or_insert(response);
-            kept.position = kept.position.min(response.position);
-            kept.has_data = response.has_data;
+    pub fn handle_response(&mut self, from: ReplicaIndex, mut response: RestartResponse) {
+        if response.nonce != self.nonce {
+            return;
         }
+        let configuration = &response.configuration;
+        let uncommitted = configuration.next.as_ref();
+        let uncommitted = uncommitted.filter(|_| Mutant::UncommittedExclusionCounts.is_active());
+        let membership = uncommitted.unwrap_or(&configuration.membership);
+        if membership.epoch > self.membership.epoch {
+            self.membership = membership.clone();
+            self.expire_deadline();
+        }
+        // A peer can apply a configuration before it flushes the term of that entry.
+        response.term = response.term.max(configuration.position.term);
+        if let Some(earlier) = self.responses.get(&from) {
+            response.position = response.position.min(earlier.position);
+            response.term = response.term.max(earlier.term);
+        }
+        self.responses.insert(from, response);
     }
 
-    pub fn iter_awaited_peers(&self) -> impl Iterator<Item = ReplicaIndex> {
-        self.responses.iter().filter(|(_, response)| response.is_none()).map(|(peer, _)| *peer)
+    /// Yields the committed membership, and every change from it that an answer has named.
+    fn iter_memberships(&self) -> impl Iterator<Item = &Membership> {
+        let changes = self.responses.values().filter_map(|peer| peer.configuration.next.as_ref());
+        changes.filter(|next| next.epoch > self.membership.epoch).chain([&self.membership])
     }
 
-    fn iter_responses(&self) -> impl Iterator<Item = &RestartResponse> {
-        self.responses.iter().filter_map(|(_, response)| response.as_ref())
+    fn is_awaited(&self, index: ReplicaIndex) -> bool {
+        index != self.own_index && !self.responses.contains_key(&index)
+    }
+
+    pub fn list_awaited_voters(&self) -> Vec<ReplicaIndex> {
+        let voters = self.iter_memberships().flat_map(|membership| &membership.voters);
+        BTreeSet::from_iter(voters).into_iter().copied().filter(|&it| self.is_awaited(it)).collect()
+    }
+
+    /// Counts the `members` that have answered and are not known to have lost data.
+    fn count_intact_peers(&self, members: &BTreeSet<ReplicaIndex>) -> usize {
+        let responses = members.iter().filter_map(|member| self.responses.get(member));
+        responses.filter(|response| !response.has_lost_data).count()
+    }
+
+    /// Whether the local disk is empty, or behind what it acknowledged to the current leader.
+    pub fn has_lost_data(&self, context: &Context) -> bool {
+        let (term, last) = (context.raft.term(), context.raft.last_position().lsn);
+        !context.has_data
+            || self
+                .responses
+                .values()
+                .any(|peer| peer.term >= term && peer.acknowledged > Some(last))
+    }
+
+    fn has_timed_out(&self, context: &Context) -> bool {
+        context.now() - self.start_time >= context.config.timeouts.election
     }
 
     fn is_overridden(&self, context: &Context) -> bool {
-        context.config.override_restart_rule
-            && context.now() - self.start_time >= context.config.timeouts.election
+        context.config.override_restart_rule && self.has_timed_out(context)
     }
 
     pub fn is_complete(&self, context: &Context) -> bool {
-        self.iter_awaited_peers().next().is_none() || self.is_overridden(context)
+        self.iter_memberships().all(|membership| self.has_enough_answers(context, membership))
+            || self.is_overridden(context)
+    }
+
+    fn has_enough_answers(&self, context: &Context, membership: &Membership) -> bool {
+        let voters = &membership.voters;
+        let is_own_intact = voters.contains(&self.own_index) && !self.has_lost_data(context);
+        let other_count =
+            voters.len() - self.count_intact_peers(voters) - usize::from(is_own_intact);
+        let witness_count = if Mutant::RestartWithMajority.is_active() { 1 } else { 2 };
+        // All answers together tolerate more old disks, so they get one timeout to arrive.
+        !voters.iter().any(|&voter| self.is_awaited(voter))
+            || other_count + witness_count <= membership.quorum_size()
+                && self.has_timed_out(context)
     }
 
     pub fn has_found_leader(&self) -> bool {
-        self.iter_responses().any(|response| response.acknowledged.is_some())
+        self.responses.values().any(|response| response.acknowledged.is_some())
     }
 
     /// Counts the peers of lower rank whose log is at least as advanced as the local one.
     pub fn count_preferred_peers(&self, context: &Context) -> u32 {
-        let (config, last) = (&context.config, context.raft.last_position());
-        let preferred = self.responses.iter().filter(|(peer, response)| {
-            config.get_rank(*peer) < config.get_rank(config.index)
-                && response.is_some_and(|response| response.has_data && response.position >= last)
+        let preferred = self.iter_voter_responses().filter(|&(peer, response)| {
+            context.get_rank(peer) < context.get_rank(self.own_index)
+                && response.has_data
+                && response.position >= context.raft.last_position()
         });
         preferred.count() as u32
     }
 
     /// Whether this disk may be erased, given that `verified_count` peers have verified theirs.
     pub fn allows_format(&self, context: &Context, verified_count: usize) -> bool {
-        verified_count >= if self.is_overridden(context) { 1 } else { context.config.quorum_size() }
+        verified_count
+            >= if self.is_overridden(context) { 1 } else { self.membership.quorum_size() }
+    }
+
+    /// The log of any other peer is in no quorum, and that peer would never campaign with it.
+    fn iter_voter_responses(&self) -> impl Iterator<Item = (ReplicaIndex, &RestartResponse)> {
+        self.responses.iter().map(|(&peer, response)| (peer, response)).filter(
+            |(peer, response)| {
+                response.configuration.is_voter(*peer)
+                    && self.iter_memberships().any(|membership| membership.voters.contains(peer))
+            },
+        )
     }
 
     fn iter_peers_ahead_of(&self, position: LogPosition) -> impl Iterator<Item = ReplicaIndex> {
-        self.responses
-            .iter()
-            .filter_map(move |&(peer, response)| (response?.position > position).then_some(peer))
+        let responses = self.iter_voter_responses();
+        responses.filter(move |(_, response)| response.position > position).map(|(peer, _)| peer)
     }
 
     fn is_behind_floor(&self, position: LogPosition) -> bool {
         self.iter_peers_ahead_of(position).next().is_some()
+    }
+
+    /// Whether the intact voters hold every saved entry, and yet cannot elect without this replica,
+    /// as after an exclusion.
+    fn is_vote_required(&self) -> bool {
+        let count_intact = |membership: &Membership| self.count_intact_peers(&membership.voters);
+        self.iter_memberships().all(|it| count_intact(it) + it.quorum_size() > it.voters.len())
+            && self.iter_memberships().any(|it| count_intact(it) < it.quorum_size())
     }
 }
 
@@ -150,8 +235,13 @@ impl SpaceQuery {
         // A peer reports LSN 0 until a flush covers the snapshot that it has installed.
         let min_lsn = context.raft.last_position().lsn.0.min(1);
         context.now() < self.expiry_time
-            && query.iter_awaited_peers().next().is_none()
-            && query.iter_responses().all(|peer| peer.has_data && peer.position.lsn.0 >= min_lsn)
+            && (query.iter_memberships())
+                .flat_map(|membership| membership.voters.union(&membership.excluded))
+                .filter(|&&member| member != query.own_index)
+                .map(|member| query.responses.get(member))
+                .all(|peer| {
+                    peer.is_some_and(|peer| peer.has_data && peer.position.lsn.0 >= min_lsn)
+                })
     }
 }
 
@@ -173,11 +263,8 @@ pub struct VoteRestriction {
 impl VoteRestriction {
     /// Also enters the highest reported or erased term.
     pub fn new(context: &mut Context, query: RestartQuery) -> Self {
-        let (own_term, last) = (context.raft.term(), context.raft.last_position().lsn);
-        let is_old = query
-            .iter_responses()
-            .any(|peer| peer.term >= own_term && peer.acknowledged > Some(last));
-        let has_lost_data = (is_old || !context.has_data) && !context.config.override_restart_rule;
+        let own_term = context.raft.term();
+        let has_lost_data = query.has_lost_data(context) && !context.config.override_restart_rule;
         let restriction =
             Self::from_answers(query, own_term, context.erased_state.take(), has_lost_data);
         context.raft.become_follower(restriction.last_excluded_term, None);
@@ -191,7 +278,7 @@ impl VoteRestriction {
         has_lost_data: bool,
     ) -> Self {
         let terms =
-            query.iter_responses().map(|peer| peer.term).chain(erased.map(|state| state.term));
+            query.responses.values().map(|peer| peer.term).chain(erased.map(|state| state.term));
         Self {
             last_excluded_term: terms.fold(own_term, Term::max),
             query: Some(query),
@@ -216,7 +303,7 @@ impl VoteRestriction {
         self.query.iter().flat_map(|query| query.iter_peers_ahead_of(position)).collect()
     }
 
-    pub fn is_learner(&self) -> bool {
+    pub fn has_lost_data(&self) -> bool {
         self.has_lost_data && self.query.is_some()
     }
 
@@ -228,7 +315,11 @@ impl VoteRestriction {
         request.term > self.last_excluded_term
             && self.query.as_ref().is_none_or(|query| {
                 !query.is_behind_floor(request.last)
-                    && self.erased_position.map_or(!self.has_lost_data, |last| request.last >= last)
+                    && self
+                        .erased_position
+                        .map_or(!self.has_lost_data || query.is_vote_required(), |last| {
+                            request.last >= last
+                        })
             })
     }
 }
@@ -242,9 +333,7 @@ mod tests {
     #[test]
     fn erased_voter_rejects_old_terms_and_logs_behind_its_own() {
         let build_position = |lsn| LogPosition { term: Term(4), lsn: Lsn(lsn) };
-        let (nonce, time) = (Nonce(1), Timestamp(0));
-        let query =
-            RestartQuery { nonce, start_time: time, retry_deadline: time, responses: Vec::new() };
+        let (nonce, query) = (Nonce(1), RestartQuery::default());
         let erased = ErasedState { term: Term(5), last: build_position(10) };
         let restriction = VoteRestriction::from_answers(query, Term(0), Some(erased), true);
         for (term, lsn, expected) in [(5, 10, false), (6, 9, false), (6, 10, true)] {

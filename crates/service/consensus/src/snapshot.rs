@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use flushline_faults::CrashPoint;
-use flushline_protocol::{ConsensusMessage, LogPosition, ReplicaIndex, SnapshotChunk, Timestamp};
+use flushline_protocol::{
+    Configuration, ConsensusMessage, LogPosition, ReplicaIndex, SnapshotChunk, Timestamp,
+};
 use flushline_store::{CacheMiss, ReadToken, Snapshot, StoreError};
 
 use crate::context::Context;
@@ -17,6 +19,7 @@ const MAX_CHUNK_BYTES: usize = 256 << 10;
 
 pub struct SnapshotSender {
     snapshot: Snapshot,
+    configuration: Configuration,
     transfer_number: u64,
     /// `None` after the last chunk was read.
     next_index: Option<u64>,
@@ -26,9 +29,10 @@ pub struct SnapshotSender {
 }
 
 impl SnapshotSender {
-    pub fn new(snapshot: Snapshot, transfer_number: u64) -> Self {
+    pub fn new(snapshot: Snapshot, configuration: Configuration, transfer_number: u64) -> Self {
         Self {
             snapshot,
+            configuration,
             transfer_number,
             next_index: Some(0),
             window: VecDeque::new(),
@@ -88,6 +92,7 @@ impl SnapshotSender {
             term: context.raft.term(),
             transfer_number: self.transfer_number,
             position: self.snapshot.position(),
+            configuration: Box::new(self.configuration.clone()),
             size_bytes: self.snapshot.size_bytes(),
             index,
             data: content.data,
@@ -192,7 +197,7 @@ impl SnapshotReceiver {
             }
             context.report_crash_point(CrashPoint::SnapshotChunkReceived);
             if chunk.is_last {
-                context.raft.finish_install(install.position);
+                context.raft.finish_install(install.position, *chunk.configuration);
                 context.has_data = true;
                 context.report_crash_point(CrashPoint::SnapshotInstalled);
                 self.install = None;

@@ -1,6 +1,8 @@
 //! Stateless checks of peer messages. raft-rs panics on several kinds of inconsistent input.
 
-use flushline_protocol::{Append, ConsensusMessage, LogPosition, Term};
+use flushline_protocol::{
+    Append, Configuration, ConsensusMessage, LogPosition, MAX_MEMBER_COUNT, Term,
+};
 
 use crate::payload::decode_payload;
 
@@ -23,14 +25,31 @@ pub fn is_well_formed(message: &ConsensusMessage) -> bool {
         | ConsensusMessage::TimeoutNow { term }
         | ConsensusMessage::SnapshotRequest { term, .. }
         | ConsensusMessage::SnapshotResponse { term, .. } => is_valid_term(*term),
-        ConsensusMessage::RestartQuery { .. } | ConsensusMessage::Integrity(_) => true,
+        ConsensusMessage::RestartQuery { .. }
+        | ConsensusMessage::Integrity(_)
+        | ConsensusMessage::Superseded
+        | ConsensusMessage::Removed => true,
         ConsensusMessage::RestartResponse(response) => {
-            response.term.0 < COUNTER_BOUND && is_valid_position(response.position, response.term)
+            response.term.0 < COUNTER_BOUND
+                && is_valid_position(response.position, response.term)
+                && is_valid_configuration(&response.configuration)
         }
         ConsensusMessage::SnapshotChunk(chunk) => {
-            is_valid_term(chunk.term) && is_valid_position(chunk.position, chunk.term)
+            is_valid_term(chunk.term)
+                && is_valid_position(chunk.position, chunk.term)
+                && is_valid_configuration(&chunk.configuration)
+                && chunk.configuration.position.lsn <= chunk.position.lsn
         }
     }
+}
+
+pub fn is_valid_configuration(configuration: &Configuration) -> bool {
+    configuration.position.term.0 < COUNTER_BOUND
+        && configuration.iter_memberships().all(|membership| {
+            membership.epoch < COUNTER_BOUND
+                && membership.iter_members().count() <= MAX_MEMBER_COUNT
+                && membership.has_quorum(|_| true)
+        })
 }
 
 /// raft-rs treats a message with term 0 as local and skips its term checks.

@@ -46,7 +46,13 @@ impl Replica {
                     Err(error) => refuse(&error.to_string()),
                 }
             }
-            AdminRequest::ChangeMembership(_) => refuse("the membership is fixed"),
+            AdminRequest::ChangeMembership(change) => match host.node.change_membership(change) {
+                Ok(()) => {
+                    self.membership_requester = Some(connection);
+                    return;
+                }
+                Err(error) => refuse(&error.to_string()),
+            },
             AdminRequest::EvictClient(client) => match &mut self.leader {
                 Some(leader) if is_serving => {
                     return leader.handle_eviction_request(host, connection, client);

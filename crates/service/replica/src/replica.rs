@@ -6,8 +6,8 @@ use std::time::Duration;
 use flushline_consensus::{Node, NodeConfig, NodeOutput};
 use flushline_namespace::key::Key;
 use flushline_protocol::{
-    ClientMessage, ClusterConfig, ClusterMap, ConnectionId, EntryLabel, PeerMessage, Refusal,
-    ReplicaId, ReplicaStatus, RequestId, RunningClock, ServerEvent, Timestamp,
+    AdminReply, ClientMessage, ClusterConfig, ClusterMap, ConnectionId, EntryLabel, PeerMessage,
+    Refusal, ReplicaId, ReplicaStatus, RequestId, RunningClock, ServerEvent, Timestamp,
 };
 use rustc_hash::FxHashSet;
 
@@ -35,6 +35,8 @@ pub struct Replica {
     pub(crate) scans: Scans,
     /// A reused buffer.
     pub(crate) prefetch_keys: Vec<Key>,
+    /// The admin connection whose membership change is in progress.
+    pub(crate) membership_requester: Option<ConnectionId>,
     announcer: Announcer,
     deferred: DeferredInputs,
     /// The state in which the inputs in `deferred` were deferred.
@@ -69,6 +71,7 @@ impl Replica {
             leader: None,
             scans: Scans::default(),
             prefetch_keys: Vec::new(),
+            membership_requester: None,
             announcer: Announcer::default(),
             deferred: DeferredInputs::default(),
             deferral_state: ServingState::NotLeading,
@@ -248,13 +251,13 @@ impl Replica {
     fn handle_peer_message(&mut self, from: ReplicaId, message: PeerMessage) {
         let host = &mut self.host;
         let is_member = from.shard.0 < host.config.shard_count;
-        let is_consensus = matches!(message, PeerMessage::Consensus(_));
+        let is_consensus = matches!(message, PeerMessage::Consensus(..));
         if !is_member || is_consensus != (from.shard == host.config.shard) {
             return tracing::warn!(%from, "dropped a message that this peer cannot send");
         }
         match (message, &mut self.leader) {
-            (PeerMessage::Consensus(message), _) => {
-                host.node.handle_message(host.now, from.index, message);
+            (PeerMessage::Consensus(message, processes), _) => {
+                host.node.handle_message(host.now, from.index, message, &processes);
                 self.drain_node();
             }
             (PeerMessage::Transaction(message), Some(leader)) => {
@@ -277,9 +280,11 @@ impl Replica {
         while let Some(output) = host.node.poll_output() {
             match output {
                 NodeOutput::Disk(request) => host.gate.submit_io(request),
-                NodeOutput::Message { to, message } => host
-                    .gate
-                    .send_consensus(ReplicaId { shard: host.config.shard, index: to }, message),
+                NodeOutput::Message { to, message, processes } => host.gate.send_consensus(
+                    ReplicaId { shard: host.config.shard, index: to },
+                    message,
+                    processes,
+                ),
                 NodeOutput::Applied { position, label } => {
                     if host.config.is_test {
                         let entry = EntryLabel::from_bytes(&label);
@@ -298,6 +303,19 @@ impl Replica {
                     host.record_event(ServerEvent::StoppedLeading);
                     self.leader.take().expect("the node was serving").unwind_all(&mut host.gate);
                     host.gate.unwind_all();
+                    if let Some(connection) = self.membership_requester.take() {
+                        let reason =
+                            "this replica lost the leadership; the change may still commit";
+                        host.gate.send_admin_reply(connection, AdminReply::Refused(reason.into()));
+                    }
+                }
+                NodeOutput::ConfigurationAdopted(configuration) => {
+                    host.record_event(ServerEvent::ConfigurationAdopted(configuration))
+                }
+                NodeOutput::MembershipChanged => {
+                    if let Some(connection) = self.membership_requester.take() {
+                        host.gate.send_admin_reply(connection, AdminReply::Done);
+                    }
                 }
                 NodeOutput::ReadRoundConfirmed(round) => host.gate.confirm_round(round),
                 NodeOutput::FormattingForSpace => {

@@ -1,20 +1,28 @@
 //! The only module that uses raft-rs.
 //!
-//! The library decides terms, votes, log matching, flow control and commitment. It is never ticked,
-//! so its unseeded election timeout has no effect, and it never parses bytes from the network.
+//! The library decides terms, votes, log matching and flow control. It is never ticked, so its unseeded
+//! election timeout has no effect, and it never parses bytes from the network.
+//!
+//! The callers count quorums, because the library can neither forget one response nor express an
+//! excluded member. Its own voters are this replica and one that does not exist, so it never elects
+//! or commits by itself, and it tracks the peers as learners.
 //!
 //! Invariant: between calls, the store's log and hard state equal those of raft-rs.
 
+mod configurations;
 mod replication;
 mod storage;
 
 use bytes::Bytes;
-use flushline_protocol::{Append, LogPosition, Lsn, ReplicaIndex, Term, VoteRequest, VoteResponse};
+use flushline_protocol::{
+    Append, Configuration, LogPosition, Lsn, ReplicaIndex, Term, VoteRequest, VoteResponse,
+};
 use flushline_store::{HardState, LogEntry, Store};
 use raft::Raft;
 pub use raft::StateRole;
 use raft::eraftpb::{Entry, Message, MessageType};
 
+use self::configurations::ConfigurationLog;
 use self::storage::LogStorage;
 use crate::payload::decode_payload;
 use crate::{FlushedLsn, NodeConfig, NodeError, SavedPosition};
@@ -40,6 +48,8 @@ pub enum AppendOutcome {
 
 pub struct RaftAdapter {
     raft: Raft<LogStorage>,
+    /// Outlives a detached store.
+    configurations: ConfigurationLog,
 }
 
 fn to_raft_id(index: ReplicaIndex) -> u64 {
@@ -64,9 +74,16 @@ impl RaftAdapter {
             ..raft::Config::new(to_raft_id(config.index))
         };
         let store = Store::open(config.store, Some(config.to_disk_identity()));
-        let storage = LogStorage::new(store, config.replica_count);
+        let storage = LogStorage::new(store, raft_config.id);
         let logger = slog::Logger::root(slog::Discard, slog::o!());
-        Self { raft: Raft::new(&raft_config, storage, &logger).expect("the settings are valid") }
+        Self {
+            raft: Raft::new(&raft_config, storage, &logger).expect("the settings are valid"),
+            configurations: ConfigurationLog::new(Configuration::new(config.replica_count)),
+        }
+    }
+
+    pub fn configurations(&self) -> &ConfigurationLog {
+        &self.configurations
     }
 
     pub fn store(&self) -> &Store {
@@ -115,7 +132,15 @@ impl RaftAdapter {
     }
 
     /// Adopts the state of a store that has just been recovered or formatted.
-    pub fn attach_store(&mut self) {
+    pub fn attach_store(&mut self, config: &NodeConfig) {
+        let store = &self.raft.store().store;
+        let initial = Configuration::new(config.replica_count);
+        self.configurations =
+            ConfigurationLog::new(store.applied_configuration().cloned().unwrap_or(initial));
+        let applied = store.applied_position().lsn;
+        for entry in store.log().iter().filter(|entry| entry.position.lsn > applied) {
+            self.configurations.append_entry(entry);
+        }
         self.raft.mut_store().is_open = true;
         let HardState { term, vote } = self.store().log().hard_state();
         self.raft.term = term.0;
@@ -131,7 +156,9 @@ impl RaftAdapter {
     }
 
     /// Replaces the log and the tree by the snapshot that the store has received.
-    pub fn finish_install(&mut self, position: LogPosition) {
+    pub fn finish_install(&mut self, position: LogPosition, configuration: Configuration) {
+        self.configurations = ConfigurationLog::new(configuration.clone());
+        self.store_mut().apply_configuration(configuration);
         self.store_mut().finish_install(position);
         self.reset_log(position.lsn, Lsn(0));
     }
@@ -162,6 +189,9 @@ impl RaftAdapter {
         log.store.extend_backlog(&entry);
         let (label, batch) =
             decode_payload(entry.payload).ok_or(NodeError::MalformedEntry(entry.position))?;
+        if let Some(configuration) = self.configurations.apply_entry(entry.position.lsn) {
+            log.store.store.apply_configuration(configuration.clone());
+        }
         log.store.store.apply(entry.position, &batch);
         Ok((SavedPosition(entry.position), label))
     }
@@ -179,10 +209,10 @@ impl RaftAdapter {
 
     /// The caller sends the vote requests.
     pub fn start_campaign(&mut self, phase: ElectionPhase) {
-        self.raft.campaign(match phase {
-            ElectionPhase::PreVote => raft::CAMPAIGN_PRE_ELECTION,
-            ElectionPhase::Vote => raft::CAMPAIGN_ELECTION,
-        });
+        match phase {
+            ElectionPhase::PreVote => self.raft.become_pre_candidate(),
+            ElectionPhase::Vote => self.raft.become_candidate(),
+        }
         self.write_changes();
     }
 
@@ -200,25 +230,13 @@ impl RaftAdapter {
         (message.log_term, message.index) = (request.last.term.0, request.last.lsn.0);
         let response = self.step_request(message)?;
         let (term, is_granted) = (Term(response.term), !response.reject);
-        Some(VoteResponse { term, nonce: request.nonce, is_granted })
+        Some(VoteResponse { term, nonce: request.nonce, is_granted, is_forced: false })
     }
 
-    pub fn handle_vote_response(
-        &mut self,
-        from: ReplicaIndex,
-        phase: ElectionPhase,
-        response: VoteResponse,
-    ) {
-        let (message_type, campaign_term) = match phase {
-            ElectionPhase::PreVote => (MessageType::MsgRequestPreVoteResponse, self.raft.term + 1),
-            ElectionPhase::Vote => (MessageType::MsgRequestVoteResponse, self.raft.term),
-        };
-        // raft-rs counts a pre-vote of any later term, and asserts that a new leader is flushed.
-        let is_expected = response.term.0 == campaign_term && self.is_hard_state_flushed();
-        if is_expected || !response.is_granted {
-            let message = build_message(message_type, from, response.term);
-            self.step_response(Message { reject: !response.is_granted, ..message });
-        }
+    /// Requires the votes of a quorum and a flushed hard state. Appends the term's first entry.
+    pub fn become_leader(&mut self) {
+        self.raft.become_leader();
+        self.write_changes();
     }
 
     /// Requires that `append` is of the current term and that this replica does not lead.
@@ -270,7 +288,9 @@ impl RaftAdapter {
         let Some(&Entry { index, term, .. }) = log.unstable.entries.last() else { return };
         for entry in &mut log.unstable.entries {
             let position = LogPosition { term: Term(entry.term), lsn: Lsn(entry.index) };
-            store.append(LogEntry { position, payload: entry.take_data() });
+            let entry = LogEntry { position, payload: entry.take_data() };
+            self.configurations.append_entry(&entry);
+            store.append(entry);
         }
         log.stable_entries(index, term);
     }

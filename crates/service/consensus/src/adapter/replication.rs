@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use flushline_protocol::{LogPosition, Lsn, ReplicaIndex, ReplicatedEntry, Term};
 use flushline_store::Snapshot;
-use raft::eraftpb::{Entry, Message, MessageType};
-use raft::{Progress, ProgressState};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, Entry, Message, MessageType};
+use raft::{Changer, Progress, ProgressState};
 
 use super::{RaftAdapter, build_message, to_raft_id};
 
@@ -15,12 +15,29 @@ pub struct LogSlice {
 }
 
 impl RaftAdapter {
+    /// Must precede every other call for `peer`.
+    pub fn track_peer(&mut self, peer: ReplicaIndex) {
+        let change_type = ConfChangeType::AddLearnerNode;
+        let change =
+            ConfChangeSingle { change_type, node_id: to_raft_id(peer), ..Default::default() };
+        let (configuration, changes) =
+            Changer::new(self.raft.prs()).simple(&[change]).expect("a peer is never a voter");
+        let next_index = self.last_position().lsn.0;
+        self.raft.mut_prs().apply_conf(configuration, changes, next_index);
+    }
+
+    /// A quorum has flushed the log up to `lsn`. That commits it if its entry is of this term.
+    pub fn commit_up_to(&mut self, lsn: Lsn) {
+        let term = self.raft.term;
+        self.raft.raft_log.maybe_commit(lsn.0, term);
+    }
+
     fn get_progress(&self, peer: ReplicaIndex) -> &Progress {
-        self.raft.prs().get(to_raft_id(peer)).expect("membership is fixed")
+        self.raft.prs().get(to_raft_id(peer)).expect("the peer is tracked")
     }
 
     fn get_progress_mut(&mut self, peer: ReplicaIndex) -> &mut Progress {
-        self.raft.mut_prs().get_mut(to_raft_id(peer)).expect("membership is fixed")
+        self.raft.mut_prs().get_mut(to_raft_id(peer)).expect("the peer is tracked")
     }
 
     pub fn get_acknowledged_lsn(&self, peer: ReplicaIndex) -> Lsn {

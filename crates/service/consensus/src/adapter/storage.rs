@@ -7,12 +7,14 @@ use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 /// A larger backlog is dropped, and the follower that needed it receives another snapshot.
 const MAX_BACKLOG_BYTES: usize = 256 << 20;
+/// No replica has this id.
+const ABSENT_VOTER_ID: u64 = u64::MAX;
 
 pub struct LogStorage {
     pub store: Store,
     /// While false, the log appears empty.
     pub is_open: bool,
-    replica_count: u8,
+    raft_id: u64,
     backlog: Option<Backlog>,
 }
 
@@ -25,8 +27,8 @@ struct Backlog {
 }
 
 impl LogStorage {
-    pub fn new(store: Store, replica_count: u8) -> Self {
-        Self { store, is_open: false, replica_count, backlog: None }
+    pub fn new(store: Store, raft_id: u64) -> Self {
+        Self { store, is_open: false, raft_id, backlog: None }
     }
 
     /// The position before the first available entry.
@@ -75,7 +77,7 @@ impl LogStorage {
 
 impl Storage for LogStorage {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let voters = 1..=u64::from(self.replica_count);
+        let voters = [self.raft_id, ABSENT_VOTER_ID];
         Ok(RaftState::new(Default::default(), ConfState::from((voters, []))))
     }
 

@@ -48,7 +48,7 @@ impl Comparison {
 
     fn hash_next_page(&mut self, context: &mut Context) -> Option<RangeDigest> {
         let max_bytes = PAGE_BLOCK_COUNT * context.config.store.block_bytes;
-        let has_peers = context.config.iter_peers().next().is_some();
+        let has_peers = !context.list_peers().is_empty();
         let store = context.raft.store_mut();
         if !has_peers || self.awaited_read.is_some_and(|token| store.is_read_pending(token)) {
             return None;
@@ -76,7 +76,8 @@ impl Comparison {
         let same_page = peers.filter(|peer| peer.lsn == own.lsn && peer.keys == own.keys);
         let digests = Vec::from_iter(same_page.map(|peer| peer.digest).chain([own.digest]));
         let has_quorum = |digest: &&u64| {
-            digests.iter().filter(|other| other == digest).count() >= context.config.quorum_size()
+            digests.iter().filter(|other| other == digest).count()
+                >= context.membership().quorum_size()
         };
         let quorum_digest = digests.iter().find(has_quorum);
         if digests.iter().any(|&digest| digest != own.digest) {

@@ -22,7 +22,6 @@ pub use self::scrub::ScrubNumber;
 use self::scrub::ScrubSchedule;
 pub use self::verification::VerificationQuery;
 use self::verification::VerificationServer;
-use crate::NodeOutput;
 use crate::context::Context;
 
 #[derive(Default)]
@@ -124,11 +123,14 @@ impl Integrity {
 /// The message asserts nothing about the term, so it waits for no flush.
 fn send_message(context: &mut Context, to: ReplicaIndex, message: IntegrityMessage) {
     let message = ConsensusMessage::Integrity(Box::new(message));
-    context.outputs.push_back(NodeOutput::Message { to, message });
+    context.send_message(to, message);
 }
 
 fn broadcast_message(context: &mut Context, message: &IntegrityMessage) {
-    for peer in context.config.iter_peers() {
+    // A disk that does not open names no members.
+    let mut peers = std::collections::BTreeSet::from_iter(context.list_peers());
+    peers.extend(context.processes.iter_peers());
+    for peer in peers {
         send_message(context, peer, message.clone());
     }
 }

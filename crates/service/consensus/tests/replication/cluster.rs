@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use flushline_consensus::{Node, NodeConfig, NodeError, NodeOutput, ReadRound};
+use flushline_consensus::{MembershipError, Node, NodeConfig, NodeError, NodeOutput, ReadRound};
 use flushline_disk::{AtomicUnit, Image};
 use flushline_drive::{Drive, DriveConfig, DriveFault, Latency};
 use flushline_faults::CrashPoint;
-use flushline_protocol::{ConsensusClaim, ConsensusMessage, ReplicaIndex, Term, Timestamp};
+use flushline_protocol::{
+    ConsensusClaim, ConsensusMessage, MembershipChange, ProcessList, ReplicaIndex, Term, Timestamp,
+};
 use flushline_random::Random;
 use flushline_store::{BulkLoader, StoreConfig};
 
@@ -33,14 +35,17 @@ pub struct Replica {
     reads: Vec<(ReadRound, bool)>,
 }
 
+/// The indexes of the sender and the receiver in `Cluster::replicas`, and the content.
+type Packet = (usize, usize, (ConsensusMessage, ProcessList));
+
 pub struct Network {
     pub latency: Latency,
     pub loss_probability: f64,
     pub duplicate_probability: f64,
     pub blocked_links: BTreeSet<(usize, usize)>,
     pub sent_counts: BTreeMap<&'static str, u64>,
-    /// By arrival time and a tie-breaker: sender, receiver and message.
-    in_flight: BTreeMap<(Timestamp, u64), (usize, usize, ConsensusMessage)>,
+    /// By arrival time and a tie-breaker.
+    in_flight: BTreeMap<(Timestamp, u64), Packet>,
     message_count: u64,
 }
 
@@ -50,6 +55,8 @@ pub struct Cluster {
     pub replicas: Vec<Replica>,
     pub network: Network,
     pub oracle: Oracle,
+    config: NodeConfig,
+    pub initial_image: Image,
     /// At this interval, every serving node gets one proposal and one read.
     pub load_interval: Option<Duration>,
     pub confirmed_read_count: u64,
@@ -58,7 +65,7 @@ pub struct Cluster {
 }
 
 impl Network {
-    fn schedule_arrival(&mut self, time: Timestamp, packet: (usize, usize, ConsensusMessage)) {
+    fn schedule_arrival(&mut self, time: Timestamp, packet: Packet) {
         self.message_count += 1;
         self.in_flight.insert((time, self.message_count), packet);
     }
@@ -76,28 +83,12 @@ impl Cluster {
         let mut loader = BulkLoader::new(&mut image, store, Default::default(), Default::default());
         oracle.records.iter().for_each(|(key, value)| loader.add_record(key, value).unwrap());
         loader.finish().unwrap();
-        let mut random = Random::new(seed);
-        let create_replica = |index| Replica {
-            config: NodeConfig::new(ReplicaIndex(index), replica_count, seed, store),
-            node: None,
-            drive: Drive::new(
-                DriveConfig {
-                    atomic_unit: AtomicUnit::Bytes512,
-                    flush_latency: Latency::from_millis(1.0, 8.0),
-                    transfer_latency: Latency::from_millis(0.05, 0.3),
-                    seed: random.next_u64(),
-                },
-                image.clone(),
-            ),
-            paused_until: Timestamp(0),
-            armed_point: None,
-            fatal_error: None,
-            reads: Vec::new(),
-        };
         let mut cluster = Self {
             now: Timestamp(0),
-            replicas: (0..replica_count).map(create_replica).collect(),
-            random,
+            replicas: Vec::new(),
+            random: Random::new(seed),
+            config: NodeConfig::new(ReplicaIndex(0), replica_count, seed, store),
+            initial_image: image.clone(),
             network: Network {
                 latency: Latency::from_millis(0.2, 0.2),
                 loss_probability: 0.0,
@@ -113,8 +104,45 @@ impl Cluster {
             load_deadline: Timestamp(0),
             proposal_count: 0,
         };
-        cluster.start_all();
+        for index in 0..replica_count {
+            cluster.add_replica(ReplicaIndex(index), image.clone());
+        }
         cluster
+    }
+
+    /// Starts a process of `member` on a new machine. Returns its index in `replicas`.
+    pub fn add_replica(&mut self, member: ReplicaIndex, image: Image) -> usize {
+        let drive_config = DriveConfig {
+            atomic_unit: AtomicUnit::Bytes512,
+            flush_latency: Latency::from_millis(1.0, 8.0),
+            transfer_latency: Latency::from_millis(0.05, 0.3),
+            seed: self.random.next_u64(),
+        };
+        self.replicas.push(Replica {
+            config: NodeConfig { index: member, ..self.config },
+            node: None,
+            drive: Drive::new(drive_config, image),
+            paused_until: Timestamp(0),
+            armed_point: None,
+            fatal_error: None,
+            reads: Vec::new(),
+        });
+        self.start_replica(self.replicas.len() - 1);
+        self.replicas.len() - 1
+    }
+
+    /// Asks the leader for a new member, and starts that on a blank disk.
+    pub fn add_learner(&mut self, replaces: Option<usize>) -> Result<(), MembershipError> {
+        let leader = self.find_leader().ok_or(MembershipError::NotServing)?;
+        let member = self.get_node(leader).get_status().membership.next_index().unwrap();
+        let replaces = replaces.map(|index| ReplicaIndex(index as u8));
+        self.get_node(leader)
+            .change_membership(MembershipChange::AddLearner { member, replaces })?;
+        // The machine exists if an earlier attempt did not commit.
+        if usize::from(member.0) == self.replicas.len() {
+            self.add_replica(member, Image::new(CAPACITY_BYTES));
+        }
+        Ok(())
     }
 
     /// Returns a bulk-loaded cluster in which replica 0 has served for a while.
@@ -212,17 +240,27 @@ impl Cluster {
         self.now - start
     }
 
-    /// Requires progress under load, and then that every replica holds exactly the applied writes.
-    pub fn check_convergence(&mut self) {
+    pub fn check_progress(&mut self) {
         let (start_lsn, read_count) = (self.oracle.applied_lsn().0, self.confirmed_read_count);
         self.load_interval.get_or_insert(millis(10));
         self.wait_until("new entries are applied and reads confirmed", |cluster| {
             cluster.oracle.applied_lsn().0 > start_lsn + 5
                 && cluster.confirmed_read_count > read_count
         });
+    }
+
+    /// Requires progress under load, and then that every member holds exactly the applied writes.
+    pub fn check_convergence(&mut self) {
+        self.check_progress();
         let load_interval = self.load_interval.take();
         for index in 0..self.replicas.len() {
-            self.wait_until("every replica has caught up", |cluster| {
+            self.wait_until("every member votes and has caught up", |cluster| {
+                let Some(leader) = cluster.find_leader() else { return false };
+                let membership = cluster.get_node(leader).get_status().membership;
+                let member = cluster.replicas[index].config.index;
+                if !membership.voters.contains(&member) {
+                    return !membership.contains(member);
+                }
                 let Some(records) = cluster.scan_current_records(index) else { return false };
                 assert!(
                     records == cluster.oracle.records,
@@ -276,11 +314,12 @@ impl Cluster {
             && entry.key().0 <= self.now
         {
             let (from, to, message) = entry.remove();
+            let sender = self.replicas[from].config.index;
             let replica = &mut self.replicas[to];
             if replica.paused_until > self.now {
                 self.network.schedule_arrival(replica.paused_until, (from, to, message));
             } else if let Some(node) = &mut replica.node {
-                node.handle_message(self.now, ReplicaIndex(from as u8), message);
+                node.handle_message(self.now, sender, message.0, &message.1);
                 self.run_replica(to);
             }
         }
@@ -321,7 +360,15 @@ impl Cluster {
         let replica = &mut self.replicas[index];
         match output {
             NodeOutput::Disk(request) => replica.drive.submit(self.now, request),
-            NodeOutput::Message { to, message } => self.send_message(index, to, message),
+            NodeOutput::Message { to, message, processes } => {
+                check_claim(self.get_node(index), to, message.to_claim());
+                *self.network.sent_counts.entry(message.type_name()).or_default() += 1;
+                for receiver in 0..self.replicas.len() {
+                    if self.replicas[receiver].config.index == to {
+                        self.send_packet((index, receiver, (message.clone(), processes.clone())));
+                    }
+                }
+            }
             NodeOutput::Applied { position, label } => self.oracle.check_applied(*position, label),
             NodeOutput::StartedServing { term } => self.oracle.check_started_serving(term, index),
             NodeOutput::StoppedServing => replica.reads.clear(),
@@ -345,14 +392,15 @@ impl Cluster {
             NodeOutput::RecordsDiffer(lsn) => {
                 assert!(self.oracle.allows_divergence, "safety: the replicas differ at {lsn}")
             }
-            NodeOutput::BlockLoaded(_) | NodeOutput::FormattingForSpace => {}
+            NodeOutput::BlockLoaded(_)
+            | NodeOutput::ConfigurationAdopted(_)
+            | NodeOutput::MembershipChanged
+            | NodeOutput::FormattingForSpace => {}
         }
     }
 
-    fn send_message(&mut self, from: usize, to: ReplicaIndex, message: ConsensusMessage) {
-        check_claim(self.get_node(from), to, message.to_claim());
-        let (network, to) = (&mut self.network, usize::from(to.0));
-        *network.sent_counts.entry(message.type_name()).or_default() += 1;
+    fn send_packet(&mut self, (from, to, message): Packet) {
+        let network = &mut self.network;
         if network.blocked_links.contains(&(from, to)) {
             return;
         }

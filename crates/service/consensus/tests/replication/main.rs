@@ -4,6 +4,7 @@ mod cluster;
 mod failover;
 mod integrity;
 mod malformed_input;
+mod membership;
 mod oracle;
 mod random_faults;
 mod restart;

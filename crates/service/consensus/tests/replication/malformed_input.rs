@@ -42,10 +42,13 @@ impl MessageGenerator<'_> {
         let (number, flag) = (self.sample_near(1), self.random.sample_bool(0.7));
         let (read_round, index) = (ReadRound(number), self.sample_near(0));
         let request = VoteRequest { term, nonce, last: position };
-        let response = VoteResponse { term, nonce, is_granted: flag };
+        let response = VoteResponse { term, nonce, is_granted: flag, is_forced: !flag };
+        let next = flag.then(|| Membership { epoch: number, ..Membership::new(index as u8) });
+        let membership = Membership::new(self.sample_near(3) as u8);
+        let configuration = Box::new(Configuration { position, membership, next });
         match self.random.sample_below(16) {
             0 => ConsensusMessage::AppendResponse { term, nonce, flushed: lsn, read_round },
-            1 => ConsensusMessage::AppendRejection { term, nonce, rejected: lsn, hint: position },
+            1 => ConsensusMessage::AppendRejection { term, rejected: lsn, hint: position },
             2 => ConsensusMessage::PreVoteRequest(request),
             3 => ConsensusMessage::PreVoteResponse(response),
             4 => ConsensusMessage::VoteRequest(request),
@@ -57,9 +60,11 @@ impl MessageGenerator<'_> {
                 term,
                 position,
                 has_data: flag,
+                has_lost_data: !flag,
+                configuration,
                 acknowledged: Some(lsn),
             }),
-            9 => ConsensusMessage::SnapshotRequest { term, nonce },
+            9 => ConsensusMessage::SnapshotRequest { term },
             10 => ConsensusMessage::SnapshotResponse {
                 term,
                 transfer_number: number,
@@ -69,6 +74,7 @@ impl MessageGenerator<'_> {
                 term,
                 transfer_number: number,
                 position,
+                configuration,
                 size_bytes: lsn.0,
                 index,
                 data: self.sample_bytes(),
@@ -97,6 +103,7 @@ fn inconsistent_messages_keep_the_log_consistent() {
         let Cluster { mut replicas, mut random, mut now, .. } = Cluster::start_serving(seed, 3);
         let replica = &mut replicas[seed as usize % 2];
         let mut nonces = [Nonce::default(); 4];
+        let mut process_ordinal = 1;
         for _ in 0..200 {
             now = now + crate::cluster::millis(random.sample_below(20));
             replica.advance(now);
@@ -110,6 +117,7 @@ fn inconsistent_messages_keep_the_log_consistent() {
                             ConsensusMessage::Append(Append { nonce, .. })
                             | ConsensusMessage::VoteRequest(VoteRequest { nonce, .. })
                             | ConsensusMessage::RestartQuery { nonce },
+                        ..
                     } => nonces[usize::from(to.0)] = nonce,
                     _ => {}
                 }
@@ -118,7 +126,11 @@ fn inconsistent_messages_keep_the_log_consistent() {
             assert!(status.flushed.max(status.frontier.lsn) <= status.appended, "seed {seed}");
             let mut generator =
                 MessageGenerator { random: &mut random, status, nonce: nonces[from] };
-            node.handle_message(now, ReplicaIndex(from as u8), generator.sample_message());
+            let message = generator.sample_message();
+            process_ordinal += u64::from(random.sample_bool(0.05));
+            let process = ProcessId { ordinal: process_ordinal, random: 0 };
+            let sender = ReplicaIndex(from as u8);
+            node.handle_message(now, sender, message, &[(sender, process)].into());
         }
     }
 }

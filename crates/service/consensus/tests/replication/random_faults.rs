@@ -1,12 +1,13 @@
 //! Seeded sequences of overlapping faults. `SEEDS=FIRST..END` selects other seeds.
 
+use std::collections::BTreeSet;
 use std::panic::catch_unwind;
 use std::time::Duration;
 
 use flushline_drive::SectorDamage::{FlippedBit, Inverted, Unreadable};
 use flushline_drive::{DriveFault, Latency};
 use flushline_faults::CrashPoint;
-use flushline_protocol::{Lsn, ReplicaIndex, Role};
+use flushline_protocol::{Lsn, MembershipChange, ReplicaIndex, Role};
 
 use crate::cluster::{Cluster, millis};
 
@@ -14,9 +15,9 @@ const FAULTS_PER_SEED: usize = 40;
 
 struct FaultInjector {
     cluster: Cluster,
-    /// The replicas that have lost data, always a minority, each with the LSN that it must pass to
-    /// count as repaired. Corruption can stay undetected, so it counts until the end.
-    damaged: Vec<(usize, Lsn)>,
+    /// The replicas that have lost data, each with the LSN that it must pass to count as repaired,
+    /// and whether its disk is old. Corruption can stay undetected, so it counts until the end.
+    damaged: Vec<(usize, Lsn, bool)>,
 }
 
 impl FaultInjector {
@@ -25,7 +26,7 @@ impl FaultInjector {
         let [index, peer] = [(); 2].map(|()| cluster.random.sample_index(cluster.replicas.len()));
         let targets_leader = cluster.random.sample_bool(0.4);
         let index = cluster.find_leader().filter(|_| targets_leader).unwrap_or(index);
-        match cluster.random.sample_below(24) {
+        match cluster.random.sample_below(29) {
             0..=2 => cluster.power_off(index),
             3 => cluster.kill_process(index),
             4 => (0..cluster.replicas.len()).for_each(|index| cluster.power_off(index)),
@@ -51,26 +52,28 @@ impl FaultInjector {
             13..=15 => self.damage_disk(index),
             16..=18 => cluster.start_all(),
             19 => cluster.start_replica(index),
+            20 | 21 => drop(cluster.add_learner(Some(index))),
+            22 => drop(cluster.add_learner(None)),
+            23 => {
+                if let Some(leader) = cluster.find_leader() {
+                    let change = MembershipChange::Remove(ReplicaIndex(peer as u8));
+                    let _ = cluster.get_node(leader).change_membership(change);
+                }
+            }
             _ => end_faults(cluster),
         }
     }
 
     fn damage_disk(&mut self, index: usize) {
         let cluster = &mut self.cluster;
-        self.damaged.retain(|&(index, lsn)| {
+        self.damaged.retain(|&(index, lsn, _)| {
             let status = cluster.replicas[index].node.as_ref().map(|node| node.get_status());
             status.is_none_or(|status| {
-                status.role == Role::Learner || status.flushed.min(status.frontier.lsn) <= lsn
+                status.role == Role::Learner
+                    || status.role != Role::Removed
+                        && status.flushed.min(status.frontier.lsn) <= lsn
             })
         });
-        let is_damaged = |candidate| {
-            candidate == index || self.damaged.iter().any(|(index, _)| *index == candidate)
-        };
-        let replica_count = cluster.replicas.len();
-        if (0..replica_count).filter(|&candidate| is_damaged(candidate)).count() > replica_count / 2
-        {
-            return;
-        }
         let (fault, repaired_lsn) = match cluster.random.sample_below(9) {
             kind @ 0..3 => {
                 let damage = [Inverted, FlippedBit, Unreadable][kind as usize];
@@ -80,7 +83,16 @@ impl FaultInjector {
             3..6 => (DriveFault::Erase, cluster.oracle.applied_lsn()),
             _ => (DriveFault::RestoreSavedImage, cluster.oracle.applied_lsn()),
         };
-        self.damaged.push((index, repaired_lsn));
+        // A shard tolerates a minority of blank or corrupt disks, or one old disk.
+        let is_old = matches!(fault, DriveFault::RestoreSavedImage);
+        let damages = self.damaged.iter().copied().chain([(index, repaired_lsn, is_old)]);
+        let damaged_count = BTreeSet::from_iter(damages.clone().map(|damage| damage.0)).len();
+        if damaged_count > usize::from(cluster.replicas[index].config.replica_count / 2)
+            || damaged_count > 1 && damages.clone().any(|(.., is_old)| is_old)
+        {
+            return;
+        }
+        self.damaged.push((index, repaired_lsn, is_old));
         cluster.kill_process(index);
         cluster.apply_disk_fault(index, fault);
         cluster.start_replica(index);
@@ -144,7 +156,12 @@ fn seed_determines_the_run() {
 fn each_mutant_violates_safety() {
     use flushline_faults::Mutant;
 
-    for mutant in [Mutant::AcknowledgeBeforeFlush, Mutant::UnflushedVote, Mutant::OldDiskVotes] {
+    for mutant in [
+        Mutant::AcknowledgeBeforeFlush,
+        Mutant::UnflushedVote,
+        Mutant::OldDiskVotes,
+        Mutant::RestartWithMajority,
+    ] {
         let violates_safety = |seed| {
             let panic = mutant.activate_during(|| catch_unwind(|| run_seed(seed))).unwrap().err();
             panic

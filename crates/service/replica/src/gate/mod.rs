@@ -17,8 +17,8 @@ use flushline_device::IoRequest;
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_protocol::{
     AdminReply, ClientId, ClusterMap, ConnectionId, ConsensusMessage, LeaderHint, LogPosition, Lsn,
-    Notice, Outcome, PeerMessage, ReadRound, Refusal, ReplicaId, Reply, RequestId, ServerEvent,
-    ServerMessage, ShardId, Success, Timestamp, TransactionMessage,
+    Notice, Outcome, PeerMessage, ProcessList, ReadRound, Refusal, ReplicaId, Reply, RequestId,
+    ServerEvent, ServerMessage, ShardId, Success, Timestamp, TransactionMessage,
 };
 use smallvec::SmallVec;
 
@@ -253,8 +253,13 @@ impl Gate {
         self.outbox.push(Output::Peer { to, message: PeerMessage::FindLeader });
     }
 
-    pub fn send_consensus(&mut self, to: ReplicaId, message: ConsensusMessage) {
-        self.outbox.push(Output::Peer { to, message: PeerMessage::Consensus(message) });
+    pub fn send_consensus(
+        &mut self,
+        to: ReplicaId,
+        message: ConsensusMessage,
+        processes: ProcessList,
+    ) {
+        self.outbox.push(Output::Peer { to, message: PeerMessage::Consensus(message, processes) });
     }
 
     pub fn send_admin_reply(&mut self, connection: ConnectionId, reply: AdminReply) {

@@ -1,15 +1,20 @@
 //! The state of a replica that leads one term.
 
-use std::time::Duration;
+mod flush_stall;
+mod peer;
+mod reconfiguration;
 
 use bytes::{Bytes, BytesMut};
+use flushline_faults::Mutant;
 use flushline_protocol::{
-    Append, ConsensusMessage, LogPosition, Lsn, ReadRound, ReplicaIndex, Term, Timestamp,
+    ConsensusMessage, FollowerStatus, LogPosition, Lsn, ReplicaIndex, Term, Timestamp,
 };
 use flushline_store::ReadToken;
 
+use self::flush_stall::{FlushStallDetector, StallAction};
+use self::peer::Peer;
+use self::reconfiguration::Reconfiguration;
 use crate::context::Context;
-use crate::flush_stall::{FlushStallDetector, StallAction};
 use crate::snapshot::SnapshotSender;
 use crate::{NodeOutput, TransferError};
 
@@ -24,6 +29,9 @@ pub struct Leader {
     pub term: Term,
     phase: Phase,
     peers: Vec<Peer>,
+    /// The position of the configuration whose members `peers` holds.
+    peers_position: Option<LogPosition>,
+    reconfiguration: Reconfiguration,
     /// Proposed since the last `advance`.
     proposals: Vec<Bytes>,
     pub payload_buffer: BytesMut,
@@ -54,75 +62,43 @@ pub enum StepDownReason {
     TransferTimedOut,
 }
 
-struct Peer {
-    index: ReplicaIndex,
-    last_response_time: Timestamp,
-    sent_round: ReadRound,
-    has_requested_snapshot: bool,
-    snapshot: Option<SnapshotSender>,
-}
-
-impl Peer {
-    fn has_responded_within(&self, context: &Context, timeout: Duration) -> bool {
-        context.now() - self.last_response_time <= timeout
-    }
-
-    fn is_responsive(&self, context: &Context) -> bool {
-        self.has_responded_within(context, 2 * context.config.timeouts.heartbeat)
-    }
-
-    /// Whether the peer has acknowledged a position that the store's own log still holds.
-    fn is_within_log(&self, context: &Context) -> bool {
-        let base = context.raft.store().log().base_position().lsn;
-        context.raft.get_acknowledged_lsn(self.index) >= base.max(Lsn(1))
-    }
-
-    /// Sends the new entries, or an empty append if only the read round is new.
-    fn send_appends(&mut self, context: &mut Context) {
-        let read_round = context.read_rounds.get_assigned_round(self.index);
-        let slices = context.raft.take_appends(self.index);
-        let needs_heartbeat = slices.is_empty() && read_round > self.sent_round;
-        let heartbeat = needs_heartbeat.then(|| context.raft.build_heartbeat(self.index));
-        self.sent_round = read_round;
-        for slice in slices.into_iter().chain(heartbeat) {
-            let append = Append {
-                term: context.raft.term(),
-                nonce: context.get_nonce(self.index),
-                previous: slice.previous,
-                entries: slice.entries,
-                frontier: context.raft.committed_lsn(),
-                read_round,
-            };
-            context.send_message(self.index, ConsensusMessage::Append(append));
-        }
-    }
-
-    fn end_snapshot(&mut self, context: &mut Context) {
-        self.has_requested_snapshot = false;
-        if self.snapshot.take().is_some() && context.raft.is_awaiting_snapshot(self.index) {
-            context.raft.end_snapshot(self.index);
-        }
-    }
+/// Whether `index` is a voter once the change in progress, if any, has completed.
+fn can_lead(context: &Context, index: ReplicaIndex) -> bool {
+    context.configuration().next.as_ref().unwrap_or(context.membership()).voters.contains(&index)
 }
 
 impl Leader {
-    pub fn new(context: &Context) -> Self {
-        let create_peer = |index| Peer {
-            index,
-            last_response_time: context.now(),
-            sent_round: ReadRound(0),
-            has_requested_snapshot: false,
-            snapshot: None,
-        };
-        Self {
+    pub fn new(context: &mut Context) -> Self {
+        let mut leader = Self {
             term: context.raft.term(),
             phase: Phase::Starting,
-            peers: context.config.iter_peers().map(create_peer).collect(),
+            peers: Vec::new(),
+            peers_position: None,
+            reconfiguration: Reconfiguration::default(),
             proposals: Vec::new(),
             payload_buffer: BytesMut::new(),
             heartbeat_deadline: context.now(),
             stall_detector: FlushStallDetector::default(),
             snapshot_count: 0,
+        };
+        leader.update_peers(context);
+        leader
+    }
+
+    /// A removed member never receives the entry that removes it. With that entry it would neither
+    /// campaign nor vote for a shorter log, although the joint configuration may still need it.
+    fn update_peers(&mut self, context: &mut Context) {
+        let position = context.configuration().position;
+        if self.peers_position.replace(position) == Some(position) {
+            return;
+        }
+        context.report_configuration();
+        let indexes = context.list_peers();
+        self.peers.retain(|peer| indexes.contains(&peer.index));
+        for index in indexes {
+            if self.find_peer(index).is_none() {
+                self.peers.push(Peer::new(context, index));
+            }
         }
     }
 
@@ -156,8 +132,49 @@ impl Leader {
             .map_or(self.heartbeat_deadline, |deadline| deadline.min(self.heartbeat_deadline))
     }
 
-    fn find_peer(&mut self, index: ReplicaIndex) -> Option<&mut Peer> {
+    fn find_peer(&self, index: ReplicaIndex) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.index == index)
+    }
+
+    fn find_peer_mut(&mut self, index: ReplicaIndex) -> Option<&mut Peer> {
         self.peers.iter_mut().find(|peer| peer.index == index)
+    }
+
+    pub fn list_followers(&self, context: &Context) -> Vec<FollowerStatus> {
+        let describe_peer = |peer: &Peer| FollowerStatus {
+            index: peer.index,
+            silence_ms: (context.now() - peer.last_response_time).as_millis() as u64,
+            acknowledged: context.raft.get_acknowledged_lsn(peer.index),
+        };
+        self.peers.iter().map(describe_peer).collect()
+    }
+
+    pub fn get_discarded_lsn(&self, index: ReplicaIndex) -> Lsn {
+        self.find_peer(index).map_or(Lsn(0), |peer| peer.discarded)
+    }
+
+    /// Commits the longest prefix of the log that a quorum has flushed.
+    pub fn advance_frontier(&self, context: &mut Context) {
+        let committed = context.raft.committed_lsn();
+        let own = (context.config.index, *context.raft.flushed_lsn());
+        let flushed = self.peers.iter().map(|peer| (peer.index, peer.counted)).chain([own]);
+        let is_saved = |&lsn: &Lsn| {
+            let holders = flushed.clone().filter(|(_, end)| *end >= lsn).map(|(index, _)| index);
+            let has_flushed = |index| holders.clone().any(|holder| holder == index);
+            match &context.configuration().next {
+                _ if Mutant::NonVoterCounts.is_active() => {
+                    holders.count() >= context.membership().quorum_size()
+                }
+                Some(next) if Mutant::JointQuorumIgnored.is_active() => {
+                    next.has_quorum(has_flushed)
+                }
+                _ => context.configuration().has_quorum(has_flushed),
+            }
+        };
+        let candidates = flushed.clone().map(|(_, lsn)| lsn).filter(|&lsn| lsn > committed);
+        if let Some(lsn) = candidates.filter(is_saved).max() {
+            context.raft.commit_up_to(lsn);
+        }
     }
 
     /// Handles a follower's message of this term.
@@ -168,25 +185,23 @@ impl Leader {
         message: ConsensusMessage,
     ) {
         let is_serving = self.is_serving();
-        let Some(peer) = self.find_peer(from) else { return };
-        let expected_nonce = context.get_nonce(from);
+        let Some(peer) = self.find_peer_mut(from) else { return };
         match message {
-            ConsensusMessage::AppendResponse { nonce, flushed, read_round, .. }
-                if nonce == expected_nonce =>
-            {
+            ConsensusMessage::AppendResponse { nonce, flushed, read_round, .. } => {
                 context.raft.handle_acknowledgement(from, flushed);
-                let confirmed = context.read_rounds.handle_response(from, read_round);
+                if nonce == context.nonce && flushed <= context.raft.last_position().lsn {
+                    peer.counted = peer.counted.max(flushed);
+                }
+                let configuration = context.raft.configurations().latest();
+                let confirmed =
+                    context.read_rounds.handle_response(configuration, from, read_round);
                 let confirmed = confirmed.filter(|_| is_serving);
                 context.outputs.extend(confirmed.map(NodeOutput::ReadRoundConfirmed));
             }
-            ConsensusMessage::AppendRejection { nonce, rejected, hint, .. }
-                if nonce == expected_nonce =>
-            {
+            ConsensusMessage::AppendRejection { rejected, hint, .. } => {
                 context.raft.handle_rejection(from, rejected, hint);
             }
-            ConsensusMessage::SnapshotRequest { nonce, .. } if nonce == expected_nonce => {
-                peer.has_requested_snapshot = true;
-            }
+            ConsensusMessage::SnapshotRequest { .. } => peer.has_requested_snapshot = true,
             ConsensusMessage::SnapshotResponse { transfer_number, next_index, .. } => {
                 let sender = peer.snapshot.as_mut();
                 match (
@@ -203,8 +218,12 @@ impl Leader {
         peer.last_response_time = context.now();
     }
 
+    /// Asks every follower to acknowledge again: `index` may have forgotten another member's restart.
     pub fn handle_peer_restart(&mut self, context: &mut Context, index: ReplicaIndex) {
-        if let Some(peer) = self.find_peer(index) {
+        self.peers.iter_mut().for_each(|peer| peer.counted = Lsn(0));
+        self.heartbeat_deadline = context.now();
+        if let Some(peer) = self.find_peer_mut(index) {
+            peer.discarded = peer.discarded.max(context.raft.get_acknowledged_lsn(index));
             peer.end_snapshot(context);
             context.raft.discard_acknowledgements(index);
         }
@@ -222,7 +241,10 @@ impl Leader {
         context: &mut Context,
         target: ReplicaIndex,
     ) -> Result<(), TransferError> {
-        let peer = self.find_peer(target).ok_or(TransferError::UnknownReplica(target))?;
+        let peer = self
+            .find_peer(target)
+            .filter(|_| can_lead(context, target))
+            .ok_or(TransferError::UnknownReplica(target))?;
         let timeout = context.config.timeouts.election;
         if !peer.has_responded_within(context, timeout) || !peer.is_within_log(context) {
             return Err(TransferError::TargetNotReady(target));
@@ -237,15 +259,15 @@ impl Leader {
     pub fn advance(&mut self, context: &mut Context) -> Result<(), StepDownReason> {
         self.check_quorum(context)?;
         self.check_own_disk(context);
-        if !self.proposals.is_empty() {
-            context.raft.append_payloads(self.proposals.drain(..));
-        }
-        self.advance_snapshots(context);
         let is_heartbeat = context.now() >= self.heartbeat_deadline;
+        self.advance_reconfiguration(context, is_heartbeat);
+        self.append_proposals(context);
+        self.advance_snapshots(context);
         if is_heartbeat {
             self.heartbeat_deadline = context.now() + context.config.timeouts.heartbeat;
         }
-        let confirmed = context.read_rounds.start_due_round(context.clock.now(), is_heartbeat);
+        let (configuration, now) = (context.raft.configurations().latest(), context.now());
+        let confirmed = context.read_rounds.start_due_round(configuration, now, is_heartbeat);
         context.outputs.extend(confirmed.map(NodeOutput::ReadRoundConfirmed));
         for peer in &mut self.peers {
             if is_heartbeat && peer.is_responsive(context) {
@@ -256,10 +278,18 @@ impl Leader {
         self.advance_phase(context)
     }
 
+    pub fn append_proposals(&mut self, context: &mut Context) {
+        if !self.proposals.is_empty() {
+            context.raft.append_payloads(self.proposals.drain(..));
+            self.update_peers(context);
+        }
+    }
+
     fn check_quorum(&self, context: &Context) -> Result<(), StepDownReason> {
         let timeout = QUORUM_TIMEOUT_FACTOR * context.compute_failure_timeout();
-        let active = self.peers.iter().filter(|peer| peer.has_responded_within(context, timeout));
-        let has_quorum = active.count() + 1 >= context.config.quorum_size();
+        let has_quorum = context.configuration().has_quorum(|index| {
+            self.find_peer(index).is_none_or(|peer| peer.has_responded_within(context, timeout))
+        });
         if has_quorum { Ok(()) } else { Err(StepDownReason::QuorumLost) }
     }
 
@@ -275,7 +305,8 @@ impl Leader {
 
     /// Requires `is_serving`. Does nothing if that peer is not ready, so the caller must try again.
     pub fn transfer_to_most_advanced_peer(&mut self, context: &mut Context) {
-        let peers = context.config.iter_peers();
+        let peers =
+            self.peers.iter().map(|peer| peer.index).filter(|&peer| can_lead(context, peer));
         if let Some(target) = peers.max_by_key(|&peer| context.raft.get_acknowledged_lsn(peer)) {
             let _ = self.start_transfer(context, target);
         }
@@ -299,7 +330,9 @@ impl Leader {
             {
                 self.snapshot_count += 1;
                 let snapshot = context.raft.start_snapshot(peer.index);
-                peer.snapshot = Some(SnapshotSender::new(snapshot, self.snapshot_count));
+                let configuration = context.raft.configurations().applied().clone();
+                peer.snapshot =
+                    Some(SnapshotSender::new(snapshot, configuration, self.snapshot_count));
             }
             if let Some(sender) = &mut peer.snapshot {
                 sender.advance(context, peer.index);

@@ -12,13 +12,17 @@ use stateright::{Checker, HasDiscoveries, Model, Path, Property};
 type Log = u8;
 /// Bit `i` is replica `i`.
 type ReplicaSet = u8;
+/// Bit `i` is the restart with number `i` in the whole shard.
+type RestartSet = u8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rule {
     Correct,
     AsksNobody,
-    /// Asks only as many peers as intersect every quorum.
-    AsksIntersectingPeers,
+    /// Asks only as many peers as form a quorum with the querier.
+    AsksMajority,
+    /// Votes and acknowledgements do not name the restarts that their sender knows.
+    HidesRestarts,
     VotesInReportedTerm,
     IgnoresFloor,
     /// Peers discard the responses that they have counted, but not those still in the network.
@@ -50,11 +54,13 @@ struct Replica {
     flushed_log: Log,
     floor: Log,
     incarnation: u8,
+    known_restarts: RestartSet,
     role: Role,
     /// The votes, acknowledgements or restart responses that the current role has received.
     counted: ReplicaSet,
-    /// The votes or acknowledgements in the network that carry a valid nonce.
-    in_flight: ReplicaSet,
+    /// By sender: a vote or acknowledgement in the network that carries a valid nonce, with the
+    /// restarts that it reveals.
+    in_flight: [Option<RestartSet>; 5],
 }
 
 /// A vote request from a candidate, or an append from a leader.
@@ -86,9 +92,15 @@ enum Step {
     QueryPeer { peer: usize },
 }
 
+impl State {
+    fn count_restarts(&self) -> u8 {
+        self.replicas.iter().map(|replica| replica.incarnation).sum()
+    }
+}
+
 impl Replica {
     fn enter_role(&mut self, role: Role) {
-        (self.role, self.counted, self.in_flight) = (role, 0, 0);
+        (self.role, self.counted, self.in_flight) = (role, 0, Default::default());
     }
 
     fn build_request(&self, index: usize) -> Request {
@@ -118,23 +130,33 @@ impl Shard {
         replicas.count_ones() as usize > self.replica_count / 2
     }
 
+    /// With the querier, every quorum has two members among those that answered.
     fn count_required_answers(&self) -> u32 {
         match self.rule {
             Rule::AsksNobody => 0,
-            Rule::AsksIntersectingPeers => self.replica_count as u32 / 2 + 1,
-            _ => self.replica_count as u32 - 1,
+            Rule::AsksMajority => self.replica_count as u32 / 2,
+            _ => self.replica_count as u32 / 2 + 1,
         }
+    }
+
+    /// Returns whether `restarts` had one that `replica` did not know.
+    fn learn_restarts(&self, replica: &mut Replica, restarts: RestartSet) -> bool {
+        let is_new = restarts & !replica.known_restarts != 0;
+        replica.known_restarts |= restarts;
+        if is_new && replica.role != Role::Restarting {
+            replica.counted = 0;
+            if self.rule != Rule::KeepsNonce {
+                replica.in_flight = Default::default();
+            }
+        }
+        is_new
     }
 
     /// One step suffices: the querier does nothing while the answer is in the network.
     fn query_peer(&self, state: &mut State, index: usize, peer_index: usize) {
         let [replica, peer] = state.replicas.get_disjoint_mut([index, peer_index]).unwrap();
-        if peer.role != Role::Restarting {
-            peer.counted &= !(1 << index);
-        }
-        if self.rule != Rule::KeepsNonce {
-            peer.in_flight &= !(1 << index);
-        }
+        self.learn_restarts(peer, replica.known_restarts);
+        self.learn_restarts(replica, peer.known_restarts);
         if self.rule != Rule::IgnoresFloor {
             replica.floor = replica.floor.max(peer.flushed_log);
         }
@@ -185,18 +207,17 @@ impl Model for Shard {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
-        let restart_count: u8 = state.replicas.iter().map(|replica| replica.incarnation).sum();
         for (index, replica) in state.replicas.iter().enumerate() {
             let peers = (0..self.replica_count).filter(|&peer| peer != index);
             let mut steps = Vec::new();
-            if restart_count < self.max_restart_count {
+            if state.count_restarts() < self.max_restart_count {
                 steps = self.list_restarts(index, replica);
             }
             if replica.role == Role::Restarting {
                 let awaited = peers.filter(|peer| replica.counted & 1 << peer == 0);
                 steps.extend(awaited.map(|peer| Step::QueryPeer { peer }));
             } else {
-                let responders = peers.filter(|peer| replica.in_flight & 1 << peer != 0);
+                let responders = peers.filter(|peer| replica.in_flight[*peer].is_some());
                 steps.extend(responders.map(|peer| Step::CountResponse { peer }));
                 let requests = state.requests.iter().filter(|request| {
                     usize::from(request.sender) != index && request.term >= replica.term
@@ -231,12 +252,18 @@ impl Model for Shard {
             Step::Flush => replica.flushed_log = replica.log,
             Step::HandleRequest(request) => {
                 let is_accepted = replica.handle_request(request);
+                let known =
+                    if self.rule == Rule::HidesRestarts { 0 } else { replica.known_restarts };
                 let sender = &mut next.replicas[usize::from(request.sender)];
                 if is_accepted && sender.build_request(request.sender.into()) == request {
-                    sender.in_flight |= 1 << index;
+                    sender.in_flight[index] = Some(known & !sender.known_restarts);
                 }
             }
-            Step::CountResponse { peer } => replica.counted |= 1 << peer,
+            Step::CountResponse { peer } => {
+                if !self.learn_restarts(replica, replica.in_flight[peer]?) {
+                    replica.counted |= 1 << peer;
+                }
+            }
             Step::Restart { term, log } => {
                 let (incarnation, role) = (replica.incarnation + 1, Role::Restarting);
                 *replica = Replica {
@@ -244,6 +271,7 @@ impl Model for Shard {
                     log,
                     flushed_log: log,
                     incarnation,
+                    known_restarts: 1 << state.count_restarts(),
                     role,
                     ..Replica::default()
                 };
@@ -303,7 +331,7 @@ fn rule_is_safe_with_three_replicas() {
 }
 
 #[test]
-#[ignore = "explores 12 million states, for about a minute"]
+#[ignore = "explores tens of millions of states"]
 fn rule_is_safe_with_five_replicas() {
     check_correct_rule(5, 2, 1);
 }
@@ -311,6 +339,7 @@ fn rule_is_safe_with_five_replicas() {
 #[test]
 fn query_floor_and_term_exclusion_are_each_necessary() {
     check_refuted(Rule::AsksNobody, 3, LEADER_COMPLETENESS);
+    check_refuted(Rule::AsksMajority, 3, LEADER_COMPLETENESS);
     check_refuted(Rule::IgnoresFloor, 3, LEADER_COMPLETENESS);
     check_refuted(Rule::VotesInReportedTerm, 3, ONE_LEADER_PER_TERM);
 }
@@ -345,11 +374,11 @@ fn check_forgotten_acknowledgement(rule: Rule, queried_peers: &[usize]) {
 }
 
 #[test]
-fn answers_from_three_of_four_peers_are_insufficient() {
-    check_forgotten_acknowledgement(Rule::AsksIntersectingPeers, &[1, 2, 3]);
+fn answers_from_three_of_four_peers_need_responses_that_reveal_restarts() {
+    check_forgotten_acknowledgement(Rule::HidesRestarts, &[1, 2, 3]);
 }
 
 #[test]
 fn delayed_responses_must_be_invalidated() {
-    check_forgotten_acknowledgement(Rule::KeepsNonce, &[0, 1, 2, 3]);
+    check_forgotten_acknowledgement(Rule::KeepsNonce, &[0, 1, 2]);
 }

@@ -1,0 +1,77 @@
+//! What a leader keeps about one other member.
+
+use std::time::Duration;
+
+use flushline_protocol::{Append, ConsensusMessage, Lsn, ReadRound, ReplicaIndex, Timestamp};
+
+use crate::context::Context;
+use crate::snapshot::SnapshotSender;
+
+pub struct Peer {
+    pub index: ReplicaIndex,
+    pub last_response_time: Timestamp,
+    /// The acknowledgement that counts toward a quorum: the last one since any member restarted.
+    pub counted: Lsn,
+    /// The most that an earlier process of the peer acknowledged in this term.
+    pub discarded: Lsn,
+    sent_round: ReadRound,
+    pub has_requested_snapshot: bool,
+    pub snapshot: Option<SnapshotSender>,
+}
+
+impl Peer {
+    pub fn new(context: &mut Context, index: ReplicaIndex) -> Self {
+        context.raft.track_peer(index);
+        context.read_rounds.track_peer(index);
+        Self {
+            index,
+            last_response_time: context.now(),
+            counted: Lsn(0),
+            discarded: Lsn(0),
+            sent_round: ReadRound(0),
+            has_requested_snapshot: false,
+            snapshot: None,
+        }
+    }
+
+    pub fn has_responded_within(&self, context: &Context, timeout: Duration) -> bool {
+        context.now() - self.last_response_time <= timeout
+    }
+
+    pub fn is_responsive(&self, context: &Context) -> bool {
+        self.has_responded_within(context, 2 * context.config.timeouts.heartbeat)
+    }
+
+    /// Whether the peer has acknowledged a position that the store's own log still holds.
+    pub fn is_within_log(&self, context: &Context) -> bool {
+        let base = context.raft.store().log().base_position().lsn;
+        context.raft.get_acknowledged_lsn(self.index) >= base.max(Lsn(1))
+    }
+
+    /// Sends the new entries, or an empty append if only the read round is new.
+    pub fn send_appends(&mut self, context: &mut Context) {
+        let read_round = context.read_rounds.get_assigned_round(self.index);
+        let slices = context.raft.take_appends(self.index);
+        let needs_heartbeat = slices.is_empty() && read_round > self.sent_round;
+        let heartbeat = needs_heartbeat.then(|| context.raft.build_heartbeat(self.index));
+        self.sent_round = read_round;
+        for slice in slices.into_iter().chain(heartbeat) {
+            let append = Append {
+                term: context.raft.term(),
+                nonce: context.nonce,
+                previous: slice.previous,
+                entries: slice.entries,
+                frontier: context.raft.committed_lsn(),
+                read_round,
+            };
+            context.send_message(self.index, ConsensusMessage::Append(append));
+        }
+    }
+
+    pub fn end_snapshot(&mut self, context: &mut Context) {
+        self.has_requested_snapshot = false;
+        if self.snapshot.take().is_some() && context.raft.is_awaiting_snapshot(self.index) {
+            context.raft.end_snapshot(self.index);
+        }
+    }
+}

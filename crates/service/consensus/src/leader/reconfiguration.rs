@@ -1,0 +1,130 @@
+//! Decides when the membership changes, and takes each change through its two entries.
+//!
+//! A configuration entry is appended only once the previous one is applied, and only by a leader
+//! that has committed an entry of its own term.
+
+use std::time::Duration;
+
+use flushline_faults::Mutant;
+use flushline_protocol::{Lsn, Membership, MembershipChange, Timestamp};
+
+use super::Leader;
+use crate::context::Context;
+use crate::membership::{MembershipError, apply_change, exclude_voter, promote_member};
+use crate::payload::encode_configuration;
+
+/// A member has caught up if it is behind the frontier by at most one or two of these.
+const FRONTIER_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub struct Reconfiguration {
+    /// The last configuration entry that this leader proposed.
+    proposed: Lsn,
+    /// The older one is first.
+    frontier_samples: [Lsn; 2],
+    sample_deadline: Timestamp,
+}
+
+impl Leader {
+    /// Requires `is_serving`.
+    pub fn change_membership(
+        &mut self,
+        context: &Context,
+        change: MembershipChange,
+    ) -> Result<(), MembershipError> {
+        if !self.is_configuration_applied(context) || context.configuration().next.is_some() {
+            return Err(MembershipError::ChangeInProgress);
+        }
+        let next = apply_change(context.membership(), change, context.config.replica_count)?;
+        if !next.voters.contains(&context.config.index) {
+            return Err(MembershipError::RemovesLeader(context.config.index));
+        }
+        if !self.has_active_quorum(context, &next) {
+            return Err(MembershipError::NoQuorum);
+        }
+        self.begin_change(context, next);
+        Ok(())
+    }
+
+    pub(super) fn advance_reconfiguration(&mut self, context: &mut Context, is_heartbeat: bool) {
+        if !self.is_serving() || !self.is_configuration_applied(context) {
+            return;
+        }
+        match &context.configuration().next {
+            // The successor completes a change that removes this replica.
+            Some(next) if !next.voters.contains(&context.config.index) => {
+                self.transfer_to_most_advanced_peer(context)
+            }
+            Some(next) => self.propose_configuration(context, next, None),
+            None if is_heartbeat => {
+                self.sample_frontier(context);
+                if let Some(next) = self.choose_next_membership(context) {
+                    self.begin_change(context, next);
+                }
+            }
+            None => {}
+        }
+    }
+
+    fn is_configuration_applied(&self, context: &Context) -> bool {
+        let mut applied = context.raft.applied_lsn();
+        if Mutant::ConfigurationBeforeCommit.is_active() {
+            applied = context.raft.last_position().lsn;
+        }
+        self.reconfiguration.proposed <= applied
+    }
+
+    fn sample_frontier(&mut self, context: &Context) {
+        let Reconfiguration { frontier_samples, sample_deadline, .. } = &mut self.reconfiguration;
+        if context.now() >= *sample_deadline {
+            *sample_deadline = context.now() + FRONTIER_SAMPLE_INTERVAL;
+            let frontier = context.raft.committed_lsn();
+            let previous = Some(frontier_samples[1]).filter(|lsn| lsn.0 > 0);
+            *frontier_samples = [previous.unwrap_or(frontier), frontier];
+        }
+    }
+
+    /// Promotions come first, because they can make an exclusion possible.
+    fn choose_next_membership(&self, context: &Context) -> Option<Membership> {
+        let (current, timeout) = (context.membership(), context.config.timeouts.exclusion);
+        let promotions = (self.peers.iter())
+            .filter(|peer| !current.voters.contains(&peer.index) && self.is_current(context, peer))
+            .map(|peer| promote_member(current, peer.index));
+        let exclusions = (self.peers.iter())
+            .filter(|peer| current.voters.contains(&peer.index))
+            .filter(|peer| !peer.has_responded_within(context, timeout))
+            .map(|peer| exclude_voter(current, peer.index));
+        promotions.chain(exclusions).find(|next| self.has_active_quorum(context, next))
+    }
+
+    /// Whether `peer` responds and has caught up.
+    fn is_current(&self, context: &Context, peer: &super::Peer) -> bool {
+        let recent_frontier = self.reconfiguration.frontier_samples[0].max(Lsn(1));
+        peer.has_responded_within(context, context.compute_failure_timeout())
+            && context.raft.get_acknowledged_lsn(peer.index) >= recent_frontier
+    }
+
+    /// A change to a membership without one would stop the shard.
+    fn has_active_quorum(&self, context: &Context, membership: &Membership) -> bool {
+        membership.has_quorum(|index| {
+            index == context.config.index
+                || self.find_peer(index).is_some_and(|peer| self.is_current(context, peer))
+        })
+    }
+
+    fn begin_change(&mut self, context: &Context, next: Membership) {
+        let next = Membership { epoch: context.membership().epoch + 1, ..next };
+        tracing::info!(membership = %next, "changing the membership");
+        self.propose_configuration(context, context.membership(), Some(&next));
+    }
+
+    pub fn propose_configuration(
+        &mut self,
+        context: &Context,
+        membership: &Membership,
+        next: Option<&Membership>,
+    ) {
+        self.reconfiguration.proposed = self.next_position(context).lsn;
+        self.queue_proposal(encode_configuration(membership, next));
+    }
+}

@@ -1,0 +1,105 @@
+//! Decides whose messages count, and reacts to the restarts that they reveal.
+
+use flushline_protocol::{ConsensusMessage, Nonce, ProcessList, ReplicaIndex, RestartResponse};
+
+use super::{Node, State};
+use crate::processes::find_process;
+use crate::restart::RestartQuery;
+
+impl Node {
+    /// Returns whether `message` is from the current process of a member, and this process is too.
+    pub(super) fn admit_sender(
+        &mut self,
+        from: ReplicaIndex,
+        message: &ConsensusMessage,
+        processes: &ProcessList,
+    ) -> bool {
+        let context = &mut self.context;
+        let sender = find_process(processes, from);
+        let is_running = !matches!(self.state, State::Opening | State::Removed | State::Failed);
+        if !is_running || sender.is_none() || from == context.config.index {
+            return false;
+        }
+        if *message == ConsensusMessage::Removed {
+            tracing::warn!("the shard has removed this replica; its disk is left as it is");
+            self.leave_shard();
+            self.state = State::Removed;
+            return false;
+        }
+        let membership = &context.raft.configurations().applied().membership;
+        if membership.is_removed(from) {
+            context.send_message(from, ConsensusMessage::Removed);
+            return false;
+        }
+        for peer in context.processes.merge_list(processes, membership) {
+            self.handle_peer_restart(peer);
+        }
+        if self.context.processes.is_superseded() {
+            self.handle_supersession();
+            return false;
+        }
+        let is_current = sender == find_process(self.context.processes.list(), from);
+        if !is_current && *message != ConsensusMessage::Superseded {
+            self.context.send_message(from, ConsensusMessage::Superseded);
+        }
+        is_current
+    }
+
+    fn handle_peer_restart(&mut self, peer: ReplicaIndex) {
+        self.context.nonce = Nonce(self.context.random.next_u64());
+        match &mut self.state {
+            State::Joined(member) => member.handle_peer_restart(&mut self.context, peer),
+            State::Restarting(query) => query.expire_deadline(),
+            _ => {}
+        }
+    }
+
+    fn handle_supersession(&mut self) {
+        if self.renewal_time.is_some() {
+            return;
+        }
+        let delay = self.context.processes.record_supersession();
+        if !delay.is_zero() {
+            tracing::error!(?delay, "another process runs as this replica; stop one of the two");
+        }
+        self.renewal_time = Some(self.context.now() + delay);
+        if let State::Joined(member) = &mut self.state {
+            member.leave_roles(&mut self.context);
+            self.space_query.cancel();
+            self.state = State::Restarting(RestartQuery::new(&mut self.context));
+        }
+    }
+
+    /// The answers to the earlier id are void: the other process may have acted after them.
+    pub(super) fn renew_process_if_due(&mut self) {
+        if self.renewal_time.take_if(|time| self.context.now() >= *time).is_some() {
+            self.context.renew_process_id();
+            if let State::Damaged(query) | State::Restarting(query) = &mut self.state {
+                *query = RestartQuery::new(&mut self.context);
+            }
+        }
+    }
+
+    pub(super) fn answer_restart_query(&mut self, from: ReplicaIndex, nonce: Nonce) {
+        if self.query_nonces.insert(from, nonce) != Some(nonce) {
+            self.space_query.cancel();
+        }
+        let raft = &self.context.raft;
+        let flushed =
+            if self.is_store_open() { raft.store().flushed_state() } else { Default::default() };
+        let response = RestartResponse {
+            nonce,
+            term: flushed.hard_state.term,
+            position: flushed.last,
+            has_data: self.has_data(),
+            has_lost_data: match &self.state {
+                State::Joined(member) => member.has_lost_data(),
+                State::Restarting(query) => query.has_lost_data(&self.context),
+                _ => true,
+            },
+            configuration: Box::new(raft.configurations().find_up_to(*raft.flushed_lsn()).clone()),
+            acknowledged: self.state.as_leader().map(|leader| leader.get_discarded_lsn(from)),
+        };
+        self.context.send_message(from, ConsensusMessage::RestartResponse(response));
+    }
+}
