@@ -195,3 +195,25 @@ fn concurrent_network_faults_all_take_effect() {
         });
     }
 }
+
+#[test]
+fn dead_links_are_bypassed_and_shown_until_they_work_again() {
+    let cluster = TestCluster::start("--shards 2 --replicas 3 --disk simulated");
+    cluster.run("fs mkdir /s1 --shard 1");
+    cluster.run("fs create /a");
+    for peers in ["clients", "other-shards", "one-replica"] {
+        inject_fault(&cluster, &format!("partition --one-way --peers {peers}"), "leader");
+    }
+    cluster.run("fs mv /a /s1/a");
+    assert_eq!(cluster.list_names("/s1"), json!(["a"]));
+    let expected_lines =
+        ["a client at 127.0.0.1 cannot reach s0r", ": cannot reach s1r", ": cannot reach s0r"];
+    wait_until("the status shows each bad link", || {
+        let status = cluster.run("cluster status");
+        expected_lines.iter().all(|line| status.contains(line))
+    });
+    inject_fault(&cluster, "restore-network", "all");
+    wait_until("the status shows no bad link between servers", || {
+        !cluster.run("cluster status").contains("bad link: cannot reach")
+    });
+}

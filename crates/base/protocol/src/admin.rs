@@ -194,7 +194,6 @@ pub struct ReplicaStatus {
     pub in_doubt: Vec<InDoubtTransaction>,
     /// How often this process has reached each crash point.
     pub crash_point_counts: Vec<(CrashPoint, u64)>,
-    /// Only in a status with details.
     pub bad_links: Vec<BadLink>,
 }
 

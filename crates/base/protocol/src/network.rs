@@ -96,7 +96,7 @@ impl MessageRef<'_> {
 }
 
 /// The sender or the receiver of a message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Endpoint {
     /// A client process, by the id in its [`ClientMessage::Identify`].
     Client(ClientId),

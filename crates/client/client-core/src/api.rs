@@ -52,7 +52,7 @@ impl Config {
             replica_count,
             grant_client,
             operation_timeout: Self::DEFAULT_OPERATION_TIMEOUT,
-            batching_delay: Duration::ZERO,
+            batching_delay: RelayConfig::default().get_batching_delay(shard_count),
             relay: RelayConfig::default(),
             max_pending_operations: 1 << 17,
             sheds_load: false,

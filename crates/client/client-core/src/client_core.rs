@@ -271,6 +271,9 @@ impl<T> ClientCore<T> {
             }
             self.process_grant_events();
         }
+        if self.shared.pending_count == 0 {
+            self.relay.end_searches(self.shared.now);
+        }
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {

@@ -81,7 +81,6 @@ pub struct Driver<T, C = ClientCore<T>> {
 }
 
 impl<T> Driver<T> {
-    /// Sets [`Config::batching_delay`] from the topology.
     pub fn new(config: Config, cluster: Cluster) -> io::Result<Self> {
         Self::with_host(config, cluster)
     }
@@ -89,7 +88,7 @@ impl<T> Driver<T> {
 
 impl<T, C: CoreHost<T>> Driver<T, C> {
     /// Like [`Driver::new`], for a wrapped core.
-    pub fn with_host(mut config: Config, cluster: Cluster) -> io::Result<Self> {
+    pub fn with_host(config: Config, cluster: Cluster) -> io::Result<Self> {
         let topology = &cluster.topology;
         assert_eq!(
             (config.shard_count, config.replica_count),
@@ -97,8 +96,9 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             "config must match the topology"
         );
         let mut endpoint = Endpoint::new()?;
-        endpoint.set_linger(topology.linger);
-        config.batching_delay = topology.linger.compute_operation_delay();
+        if config.relay.is_grouped(config.shard_count) {
+            endpoint.enable_pacing();
+        }
         let process_id = config.grant_client;
         let mut core = C::from_config(config);
         let changes =

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use flushline_protocol::ClusterConfig;
-use flushline_transport::{ClusterDirectory, FileError, Linger, Secrets, read_toml};
+use flushline_transport::{ClusterDirectory, FileError, Secrets, read_toml};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::AgentError;
@@ -55,8 +55,9 @@ fn resolve_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SocketA
 #[serde(deny_unknown_fields)]
 struct InventoryFile {
     secrets: PathBuf,
-    #[serde(default)]
-    linger: Linger,
+    /// Files of release 0.1.0 may have this table.
+    #[serde(default, skip_serializing, rename = "linger")]
+    _linger: serde::de::IgnoredAny,
     agents: Vec<AgentEntry>,
 }
 
@@ -64,20 +65,19 @@ struct InventoryFile {
 #[derive(Clone)]
 pub struct Inventory {
     pub(crate) secrets: Secrets,
-    pub(crate) linger: Linger,
     pub(crate) agents: Vec<AgentEntry>,
 }
 
 impl Inventory {
     pub fn read_file(path: &Path) -> Result<Self, FileError> {
-        let InventoryFile { secrets, linger, agents } = read_toml(path)?;
+        let InventoryFile { secrets, agents, .. } = read_toml(path)?;
         let mut addresses = BTreeSet::new();
         if let Some(agent) = agents.iter().find(|agent| !addresses.insert(agent.address)) {
             return Err(FileError::new(path, format!("`agents` lists {} twice", agent.address)));
         }
         let secrets =
             ClusterDirectory::new(path.with_file_name("").join(secrets)).load_secrets()?;
-        Ok(Self { secrets, linger, agents })
+        Ok(Self { secrets, agents })
     }
 
     pub fn count_load_agents(&self) -> usize {

@@ -98,6 +98,11 @@ impl ClientRelay {
         self.selector.advance(now);
     }
 
+    /// Call it when no operation is pending.
+    pub fn end_searches(&mut self, now: Timestamp) {
+        self.selector.end_searches(now);
+    }
+
     pub fn next_deadline(&self) -> Option<Timestamp> {
         self.selector.next_deadline()
     }

@@ -194,6 +194,6 @@ mod tests {
 
     #[test]
     fn the_degree_grows_with_the_square_root_of_the_shard_count() {
-        assert_eq!([16, 32, 33, 64, 250, 256].map(compute_max_degree), [15, 31, 13, 16, 32, 31]);
+        assert_eq!([16, 32, 33, 64, 250, 256].map(compute_max_degree), [15, 31, 11, 15, 31, 31]);
     }
 }

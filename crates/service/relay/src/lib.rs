@@ -14,10 +14,12 @@
 mod client;
 mod layout;
 mod link_status;
+mod pacer;
 mod selector;
 mod server;
 mod virtual_connections;
 
 pub use client::{ClientRelay, ClientRelayAction};
 pub use layout::RelayConfig;
+pub use pacer::Pacer;
 pub use server::{RelayAction, ServerRelay};

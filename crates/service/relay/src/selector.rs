@@ -68,13 +68,21 @@ pub struct PathSelector {
     /// No entry has an earlier deadline.
     next_deadline: Timestamp,
     retry_time: Timestamp,
+    may_be_searching: bool,
     actions: VecDeque<SelectorAction>,
 }
 
 impl PathSelector {
     pub fn new(layout: Layout) -> Self {
         let (entries, actions) = Default::default();
-        Self { layout, entries, next_deadline: NEVER, retry_time: Timestamp(0), actions }
+        Self {
+            layout,
+            entries,
+            next_deadline: NEVER,
+            retry_time: Timestamp(0),
+            may_be_searching: false,
+            actions,
+        }
     }
 
     /// Returns the path for a message that is sent now.
@@ -107,6 +115,7 @@ impl PathSelector {
         let entry = self.get_entry(now, destination);
         if matches!(entry.state, State::Idle) && !Mutant::NoDetour.is_active() {
             entry.state = State::Searching { round: 0, deadline: now + delay };
+            self.may_be_searching = true;
             self.next_deadline = self.next_deadline.min(now + delay);
         }
     }
@@ -135,6 +144,15 @@ impl PathSelector {
             let deadline = now + SWITCH_DELAY + self.layout.get_batching_delay() / 2;
             entry.state = State::Switching { path, deadline };
             self.next_deadline = self.next_deadline.min(deadline);
+        }
+    }
+
+    /// The sender awaits no answer any more.
+    pub fn end_searches(&mut self, now: Timestamp) {
+        if std::mem::take(&mut self.may_be_searching) {
+            self.entries.values_mut().for_each(|entry| entry.state = State::Idle);
+            self.next_deadline = now;
+            self.advance(now);
         }
     }
 

@@ -50,7 +50,7 @@ impl Server {
         let cluster_id =
             topology.cluster_id.ok_or_else(|| FileError::new(cluster.path(), UPGRADE_REQUIRED))?;
         let (shard_count, replica_count) = (topology.shard_count(), topology.replica_count());
-        let batching_delay = topology.linger.compute_transaction_delay();
+        let batching_delay = RelayConfig::default().get_batching_delay(shard_count);
         let map = topology.map.clone().into();
         let seed = RandomState::new().hash_one(replica);
         // The port is exclusive, so a second process of this replica fails before it has any effect.
@@ -184,7 +184,7 @@ impl Server {
                     if let ServerEvent::Frozen { crash_point } = event {
                         // Batching must not move an earlier output behind the barrier.
                         self.submit_disk_requests()?;
-                        self.network.endpoint.flush_without_linger();
+                        self.network.endpoint.flush_all();
                         tracing::info!(?crash_point, "frozen");
                     }
                     self.record_event(event)?;

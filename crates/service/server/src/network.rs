@@ -9,6 +9,7 @@ use flushline_protocol::{
     MessageRef, MonitorRequest, NetworkFilter, NetworkRule, PeerMessage, ReplicaId, ServerEvent,
     ServerMessage, Timestamp,
 };
+use flushline_relay::RelayConfig;
 use flushline_replica::{Input, ServerInput};
 use flushline_transport::{
     CloseReason, ClusterDirectory, Connector, Endpoint, Event, Identity, Topology, read_clock,
@@ -46,6 +47,8 @@ pub(crate) struct Network {
     filter: NetworkFilter,
     replica: ReplicaId,
     topology: Topology,
+    /// Whether the cluster is so large that clients send through relays.
+    is_grouped: bool,
     connector: Connector,
     peer_links: FxHashMap<ReplicaId, PeerLink>,
     outgoing_peers: FxHashMap<ConnectionId, ReplicaId>,
@@ -68,7 +71,10 @@ impl Network {
     ) -> Result<Self, ServerError> {
         let address = topology.get_address(replica).ok_or(ServerError::UnknownReplica(replica))?;
         let mut endpoint = Endpoint::new()?;
-        endpoint.set_linger(topology.linger);
+        let is_grouped = RelayConfig::default().is_grouped(topology.shard_count());
+        if is_grouped {
+            endpoint.enable_pacing();
+        }
         endpoint
             .listen(address, directory.load_acceptor()?.with_destination(&topology, replica))
             .map_err(|error| ServerError::Listen { address, error })?;
@@ -77,6 +83,7 @@ impl Network {
             filter: NetworkFilter::new(seed),
             replica,
             topology,
+            is_grouped,
             connector: directory.load_connector(Identity::Peer(replica))?,
             peer_links: FxHashMap::default(),
             outgoing_peers: FxHashMap::default(),
@@ -236,6 +243,8 @@ impl Network {
         // If this process dies, the reset of this connection starts the election.
         if peer.shard == self.replica.shard {
             self.endpoint.prioritize_close(connection);
+        } else if self.is_grouped {
+            self.endpoint.apply_read_budget(connection);
         }
     }
 

@@ -87,6 +87,7 @@ pub(crate) struct Connection {
     pub backlog_bytes: usize,
     /// See [`Endpoint::prioritize_close`](crate::Endpoint::prioritize_close).
     pub has_close_priority: bool,
+    pub relays_clients: bool,
 }
 
 impl Connection {
@@ -108,7 +109,12 @@ impl Connection {
             is_closing: false,
             backlog_bytes: 0,
             has_close_priority: false,
+            relays_clients: false,
         }
+    }
+
+    pub fn has_read_budget(&self) -> bool {
+        self.origin.is_client() || self.relays_clients
     }
 
     pub fn count_unsent_bytes(&self) -> usize {

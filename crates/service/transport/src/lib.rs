@@ -20,7 +20,7 @@ pub use blocking::{BlockingConnection, CallError};
 pub use clock::read_clock;
 pub use cluster_directory::{ClusterDirectory, FileError, read_toml, write_toml};
 pub use connection::{CloseReason, MAX_CLIENT_OUTPUT_BYTES, MAX_OUTPUT_BYTES};
-pub use endpoint::{Endpoint, Event, Linger, Waker};
+pub use endpoint::{Endpoint, Event, Waker};
 pub use frame::{MAX_CLIENT_FRAME_BYTES, MAX_FRAME_BYTES};
 pub use handshake::{Acceptor, Connector, HANDSHAKE_TIMEOUT, Identity};
 pub use secrets::{Credentials, Secrets, TlsIdentity, Token};

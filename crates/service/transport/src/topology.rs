@@ -8,8 +8,6 @@ use flushline_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Linger;
-
 /// The error for a directory that has no cluster id.
 pub const UPGRADE_REQUIRED: &str =
     "this cluster was created by release 0.1.0; run `flushline cluster up` once to upgrade it";
@@ -20,7 +18,6 @@ pub struct Topology {
     /// `None` in a file of release 0.1.0.
     pub cluster_id: Option<ClusterId>,
     pub map: ClusterMap,
-    pub linger: Linger,
 }
 
 impl std::ops::Deref for Topology {
@@ -37,8 +34,9 @@ pub(crate) struct TopologyFile {
     cluster_id: Option<ClusterId>,
     /// The members with which the cluster was created, by shard and then by index.
     shards: Vec<Vec<SocketAddr>>,
-    #[serde(default)]
-    linger: Linger,
+    /// Files of release 0.1.0 may have this table.
+    #[serde(default, skip_serializing, rename = "linger")]
+    _linger: serde::de::IgnoredAny,
     /// The members that have since been added, moved or removed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     changes: Vec<MemberChange>,
@@ -67,7 +65,7 @@ impl TopologyFile {
                 changes.push(MemberChange { shard, replica: index, address, version, is_removed });
             }
         }
-        Self { cluster_id: topology.cluster_id, shards, linger: topology.linger, changes }
+        Self { cluster_id: topology.cluster_id, shards, _linger: Default::default(), changes }
     }
 
     pub fn into_topology(self) -> Result<Topology, String> {
@@ -93,6 +91,6 @@ impl TopologyFile {
                 MemberRecord { is_removed, version, address },
             );
         }
-        Ok(Topology { cluster_id: self.cluster_id, map, linger: self.linger })
+        Ok(Topology { cluster_id: self.cluster_id, map })
     }
 }

@@ -263,44 +263,27 @@ fn slow_requests_end_the_iteration_and_keep_their_order() {
 }
 
 #[test]
-fn linger_delays_a_message_and_ends_the_wait_when_it_is_due() {
+fn paced_messages_all_leave_without_further_input() {
+    const CONNECTION_COUNT: u32 = 50;
     let server = RepeatServer::start(None);
     let mut client = Endpoint::new().unwrap();
-    client.set_linger(Linger { request_ms: 50, ..Linger::default() });
+    client.enable_pacing();
     let connector = server.secrets.create_connector(Identity::Client).unwrap();
-    let connection = client.connect(server.address, &connector);
-    // The first request leaves with the handshake.
-    for min_latency in [Duration::ZERO, Duration::from_millis(50)] {
-        let start_time = read_clock();
-        client.send(connection, &("text", 1u16));
-        while !matches!(client.next_event(), Some(Event::Frame { .. })) {
+    let connections: Vec<_> =
+        (0..CONNECTION_COUNT).map(|_| client.connect(server.address, &connector)).collect();
+    // The first requests leave with the handshakes.
+    for min_time in [Duration::ZERO, Duration::from_millis(15)] {
+        let (start_time, mut reply_count) = (read_clock(), 0);
+        connections.iter().for_each(|&connection| client.send(connection, &("text", 1u16)));
+        while reply_count < CONNECTION_COUNT {
             client.wait(Some(TIMEOUT)).unwrap();
+            while let Some(Event::Frame { .. }) = client.next_event() {
+                reply_count += 1;
+            }
             assert!(read_clock() - start_time < TIMEOUT);
         }
-        assert!(read_clock() - start_time >= min_latency);
+        assert!(read_clock() - start_time >= min_time);
     }
-}
-
-#[test]
-fn flush_without_linger_writes_a_lingering_reply() {
-    let secrets = Secrets::generate(None);
-    let (mut server, address) = open_listener(&secrets);
-    server.set_linger(Linger { reply_ms: 255, ..Linger::default() });
-    let connector = secrets.create_connector(Identity::Client).unwrap();
-    let client = std::thread::spawn(move || {
-        BlockingConnection::new(address, &connector).unwrap().call::<u8>(&(), TIMEOUT)
-    });
-    let connection = loop {
-        match server.next_event() {
-            Some(Event::Frame { connection, .. }) => break connection,
-            Some(_) => {}
-            None => server.wait(Some(TIMEOUT)).unwrap(),
-        }
-    };
-    server.flush();
-    server.send(connection, &7u8);
-    server.flush_without_linger();
-    assert_eq!(client.join().unwrap().unwrap(), 7);
 }
 
 #[test]

@@ -108,11 +108,29 @@ pub struct NetworkConfig {
     pub latency_ms: LatencyConfig,
     /// Of the links of clients and between shards, for the whole run. It excuses no timeout.
     pub dead_links_percent: f64,
+    /// What a machine can send and receive together.
+    pub packets_per_s: Option<NonZeroU32>,
+    /// These machines handle half as many packets.
+    pub slow_machines_percent: f64,
+    /// The delay of the first packet between two machines.
+    pub link_setup_ms: Option<LatencyConfig>,
+    /// Several, so that one can still trust a leader that another has seen replaced.
+    pub client_processes: u32,
+    /// Replaces the number of shards above which all traffic is relayed.
+    pub max_direct_shards: Option<u16>,
 }
 
 impl Default for NetworkConfig {
     fn default() -> Self {
-        Self { latency_ms: LatencyConfig { median: 0.1, p99: 1.0 }, dead_links_percent: 0.0 }
+        Self {
+            latency_ms: LatencyConfig { median: 0.1, p99: 1.0 },
+            dead_links_percent: 0.0,
+            packets_per_s: None,
+            slow_machines_percent: 0.0,
+            link_setup_ms: None,
+            client_processes: 3,
+            max_direct_shards: None,
+        }
     }
 }
 
@@ -310,6 +328,13 @@ impl Campaign {
         check_choice("disk.atomic_write_bytes", self.disk.atomic_write_bytes, &[512, 4096])?;
         self.disk.flush_latency_ms.validate("disk.flush_latency_ms")?;
         check_range("network.dead_links_percent", self.network.dead_links_percent, 0.0..=20.0)?;
+        check_range(
+            "network.slow_machines_percent",
+            self.network.slow_machines_percent,
+            0.0..=100.0,
+        )?;
+        check_range("network.client_processes", self.network.client_processes, 1..=1000)?;
+        self.network.link_setup_ms.map_or(Ok(()), |it| it.validate("network.link_setup_ms"))?;
         self.network.latency_ms.validate("network.latency_ms")?;
         self.namespace.validate()?;
         validate_store_config(self.build_store_config())?;

@@ -1,6 +1,6 @@
 //! The [`Driver`] for virtual time: a [`Cluster`] with the load of a campaign.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,8 +17,6 @@ use flushline_workload::{Context, LoadRequest, LoadShare, LoadStatus, Workload};
 
 use crate::Cluster;
 
-/// Several, so that one client can still trust a leader that another has seen replaced.
-const MAX_LOAD_SHARE_COUNT: u32 = 3;
 /// Far below the default, so that id grants happen throughout a run.
 const GRANTED_IDS_PER_CLIENT: u32 = 4;
 const START_WALL_TIME: FileTime = FileTime(1_800_000_000_000_000_000);
@@ -85,26 +83,37 @@ impl Driver for Simulation<'_> {
 
     fn wait_for_events(&mut self, deadline: Timestamp) -> anyhow::Result<Vec<ClusterEvent>> {
         let mut events = Vec::new();
+        let get_timer =
+            |index: usize, workload: &Workload| Some((workload.next_deadline()?, index));
+        // Holds the deadline of every workload, and possibly outdated ones.
+        let mut timers: BTreeSet<_> =
+            self.workloads.iter().filter_map(|(&index, it)| get_timer(index, it)).collect();
         while events.is_empty() || self.cluster.has_queued_event() {
-            let load_deadlines = self.workloads.values().filter_map(Workload::next_deadline);
+            let load_deadlines = timers.first().into_iter().map(|&(time, _)| time);
             let step_deadline =
                 load_deadlines.fold(deadline.min(self.next_poll_time), Timestamp::min);
             match self.cluster.run_until(step_deadline) {
                 Some(ClusterEvent::Client { core_index, output }) => {
                     match self.workloads.get_mut(&core_index) {
-                        Some(workload) => workload.handle_output(output),
+                        Some(workload) => {
+                            workload.handle_output(output);
+                            timers.extend(get_timer(core_index, workload));
+                        }
                         None => events.push(ClusterEvent::Client { core_index, output }),
                     }
                 }
                 Some(event) => events.push(event),
                 None => {
                     let now = self.now();
-                    for (&core_index, workload) in &mut self.workloads {
+                    let due: Vec<_> = timers.extract_if(..=(now, usize::MAX), |_| true).collect();
+                    for (_, core_index) in due {
+                        let workload = self.workloads.get_mut(&core_index).expect("it has a timer");
                         if workload.next_deadline().is_some_and(|deadline| deadline <= now) {
                             self.cluster.call_client_core(core_index, |now, core| {
                                 workload.advance(now, core)
                             });
                         }
+                        timers.extend(get_timer(core_index, workload));
                     }
                     if now >= self.next_poll_time {
                         self.poll_statuses(&mut events);
@@ -147,7 +156,7 @@ impl Driver for Simulation<'_> {
 
     fn spawn_load(&mut self) -> anyhow::Result<()> {
         let Campaign { cluster, seed, ref load, ref phases, .. } = *self.campaign;
-        let count = load.clients.min(MAX_LOAD_SHARE_COUNT);
+        let count = load.clients.min(self.campaign.network.client_processes);
         let ids_per_grant = (GRANTED_IDS_PER_CLIENT * load.clients.div_ceil(count)).min(1 << 14);
         for index in 0..count {
             let mut workload =

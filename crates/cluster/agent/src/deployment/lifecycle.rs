@@ -53,9 +53,7 @@ impl Deployment {
         inventory: Option<&Inventory>,
     ) -> Result<Self, AgentError> {
         let mut manifest = load_manifest(directory)?;
-        if inventory.is_some_and(|inventory| {
-            (&inventory.agents, inventory.linger) != (&manifest.agents, manifest.linger)
-        }) {
+        if inventory.is_some_and(|inventory| inventory.agents != manifest.agents) {
             let message = "the inventory differs from the one with which the cluster was created";
             return Err(AgentError::InvalidRequest(message.into()));
         }
@@ -216,7 +214,7 @@ impl Deployment {
         let replies = self.call_many(requested.into_iter().map(build_request).enumerate())?;
         let addresses: BTreeMap<_, _> = replies.into_iter().flatten().collect();
         let map = ClusterMap::new(cluster, |replica| addresses[&replica]);
-        Ok(Topology { cluster_id: self.config().cluster_id, map, linger: self.manifest.linger })
+        Ok(Topology { cluster_id: self.config().cluster_id, map })
     }
 }
 

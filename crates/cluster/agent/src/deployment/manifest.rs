@@ -3,7 +3,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 
-use flushline_transport::{ClusterDirectory, FileError, Linger, read_toml, write_toml};
+use flushline_transport::{ClusterDirectory, FileError, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
 use crate::inventory::{AgentEntry, assign_replicas};
@@ -22,8 +22,9 @@ pub struct Manifest {
     /// The index in `agents` of each replica, in the cluster's flat order.
     pub assignment: Vec<usize>,
     pub agents: Vec<AgentEntry>,
-    #[serde(default)]
-    pub linger: Linger,
+    /// Files of release 0.1.0 may have this table.
+    #[serde(default, skip_serializing, rename = "linger")]
+    _linger: serde::de::IgnoredAny,
     pub config: DeploymentConfig,
 }
 
@@ -48,7 +49,7 @@ impl Manifest {
             has_private_agent: inventory.is_none(),
             assignment,
             agents,
-            linger: inventory.map(|inventory| inventory.linger).unwrap_or_default(),
+            _linger: Default::default(),
             config,
         })
     }

@@ -139,8 +139,10 @@ impl ServerCore {
     }
 
     pub fn get_status(&self, with_details: bool) -> ReplicaStatus {
-        let bad_links = if with_details { self.relay.list_bad_links() } else { Vec::new() };
-        ReplicaStatus { bad_links, ..self.replica.get_status(with_details) }
+        ReplicaStatus {
+            bad_links: self.relay.list_bad_links(),
+            ..self.replica.get_status(with_details)
+        }
     }
 
     pub fn is_frozen(&self) -> bool {

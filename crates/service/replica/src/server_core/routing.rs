@@ -1,8 +1,8 @@
 //! Passes messages between the network, the relay layer and the replica.
 
 use flushline_protocol::{
-    ClientMessage, ConnectionId, InputDelay, PeerMessage, Received, ReplicaId, ServerMessage,
-    Timestamp,
+    AdminReply, ClientMessage, ConnectionId, InputDelay, PeerMessage, Received, ReplicaId,
+    ServerMessage, Timestamp,
 };
 use flushline_relay::{RelayAction, ServerRelay};
 
@@ -94,6 +94,11 @@ impl ServerCore {
                     _ => {}
                 }
                 self.send_peer_message(now, to, message);
+            }
+            Output::Admin { connection, reply: AdminReply::Status(mut status) } => {
+                status.bad_links = self.relay.list_bad_links();
+                self.recorder
+                    .push_output(Output::Admin { connection, reply: AdminReply::Status(status) });
             }
             output => self.recorder.push_output(output),
         }

@@ -97,7 +97,7 @@ impl InputState {
         if !std::mem::replace(&mut connection.is_read_queued, true) {
             let queue = match connection.origin {
                 Origin::Unauthenticated => &mut self.handshake_queue,
-                Origin::Accepted(Identity::Client) => &mut self.client_queue,
+                _ if connection.has_read_budget() => &mut self.client_queue,
                 Origin::Accepted(_) | Origin::Outgoing => &mut self.priority_queue,
             };
             queue.ids.push_back(id);
@@ -218,7 +218,7 @@ impl Endpoint {
         }
         input.delay =
             InputDelay { duration: input.poll_time - connection.unparsed_since, frame_number: 0 };
-        if connection.origin.is_client() {
+        if connection.has_read_budget() {
             let cost_bytes = READ_COST_BYTES + input.read_buffer.len();
             input.client_budget_bytes = input.client_budget_bytes.saturating_sub(cost_bytes);
         } else if connection.origin == Origin::Unauthenticated {
@@ -242,7 +242,7 @@ impl Endpoint {
 
     fn parse_input(&mut self, id: ConnectionId) -> Result<Parsed, CloseReason> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(Parsed::Nothing) };
-        if connection.origin.is_client() && self.input.is_client_budget_exhausted() {
+        if connection.has_read_budget() && self.input.is_client_budget_exhausted() {
             self.input.client_budget_bytes = 0;
             self.input.continue_read(id, connection);
             connection.unparsed_input = self.input.take_unparsed_bytes();
@@ -269,7 +269,7 @@ impl Endpoint {
             connection.origin = Origin::Accepted(identity);
             Parsed::Hello(identity)
         } else {
-            self.input.client_budget_frames -= usize::from(connection.origin.is_client());
+            self.input.client_budget_frames -= usize::from(connection.has_read_budget());
             Parsed::Frame(connection.origin.to_identity(), start..end)
         };
         self.input.parse_offset = end;

@@ -7,7 +7,6 @@ mod close_order;
 mod coalescing;
 mod handshake_pool;
 mod input;
-mod linger;
 mod listener;
 
 use std::collections::VecDeque;
@@ -18,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_protocol::{ClientId, ConnectionId};
+use flushline_relay::Pacer;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry};
@@ -26,8 +26,6 @@ use serde::Serialize;
 
 use self::coalescing::{CLIENT_POLL_INTERVAL, Coalescer, POLL_INTERVAL};
 use self::input::InputState;
-pub use self::linger::Linger;
-use self::linger::{LingerQueue, MAX_LINGERING_BYTES};
 use self::listener::Listener;
 use crate::connection::{Connection, Origin};
 use crate::tls::TlsSession;
@@ -44,6 +42,8 @@ const MAX_READINESS_EVENTS: usize = 32_768;
 /// The bounds on the initial capacity of an output buffer.
 const MIN_RESERVED_BYTES: usize = 256;
 const MAX_RESERVED_BYTES: usize = 64 << 10;
+/// This much output is written without waiting for the pacer.
+const MAX_PACED_BYTES: usize = 32 << 10;
 const WAKE_TOKEN: mio::Token = mio::Token(usize::MAX);
 const LISTENER_TOKEN: mio::Token = mio::Token(usize::MAX - 1);
 const DESCRIPTOR_TOKEN: mio::Token = mio::Token(usize::MAX - 2);
@@ -79,7 +79,7 @@ pub struct Endpoint {
     last_id: ConnectionId,
     input: InputState,
     coalescer: Coalescer,
-    linger_queue: LingerQueue,
+    pacer: Option<Pacer<ConnectionId>>,
     write_queue: Vec<ConnectionId>,
     queued_events: VecDeque<Event<'static>>,
     client_backlog_bytes: usize,
@@ -99,7 +99,7 @@ impl Endpoint {
             last_id: ConnectionId(0),
             input: InputState::new(),
             coalescer: Coalescer::default(),
-            linger_queue: LingerQueue::default(),
+            pacer: None,
             write_queue: Vec::new(),
             queued_events: VecDeque::new(),
             client_backlog_bytes: 0,
@@ -107,8 +107,9 @@ impl Endpoint {
         })
     }
 
-    pub fn set_linger(&mut self, linger: Linger) {
-        self.linger_queue.config = linger;
+    /// Lets messages wait for a [`Pacer`], except those on admin connections.
+    pub fn enable_pacing(&mut self) {
+        self.pacer.get_or_insert_default();
     }
 
     pub fn waker(&self) -> Waker {
@@ -156,8 +157,8 @@ impl Endpoint {
         id
     }
 
-    /// Queues `message` for the first flush after its [`Linger`]. Does nothing if the connection has
-    /// closed.
+    /// Queues `message` for the next flush, or a later one if it is paced. Does nothing if the
+    /// connection has closed.
     pub fn send<T: Serialize + ?Sized>(&mut self, id: ConnectionId, message: &T) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
         let is_overflow = if connection.origin.is_client() {
@@ -176,12 +177,22 @@ impl Endpoint {
             connection.output.reserve(expected_bytes.clamp(MIN_RESERVED_BYTES, MAX_RESERVED_BYTES));
         }
         frame::append_message(message, &mut connection.output);
-        let delay = self.linger_queue.get_delay(connection.origin, self.listener.is_some());
-        if delay.is_zero() || connection.output.len() >= MAX_LINGERING_BYTES {
-            queue_write(&mut self.write_queue, id, connection);
-        } else if starts_batch {
-            self.linger_queue.schedule_write(id, delay);
+        let is_paced = matches!(
+            connection.origin,
+            Origin::Outgoing | Origin::Accepted(Identity::Client | Identity::Peer(_))
+        ) && connection.output.len() < MAX_PACED_BYTES;
+        match self.pacer.as_mut().filter(|_| is_paced) {
+            None => queue_write(&mut self.write_queue, id, connection),
+            Some(pacer) if starts_batch => {
+                pacer.schedule_write(read_clock(), id, connection.has_close_priority)
+            }
+            Some(_) => {}
         }
+    }
+
+    /// Reads this connection in turn with those of clients, because it relays their traffic.
+    pub fn apply_read_budget(&mut self, id: ConnectionId) {
+        self.connections.entry(id).and_modify(|connection| connection.relays_clients = true);
     }
 
     /// Reports that a frame of `connection` was a request of `client`, or a reply to it. These calls
@@ -205,8 +216,8 @@ impl Endpoint {
         self.fail_connection(id, CloseReason::Rejected(reason));
     }
 
-    /// Like [`Self::flush`], including the messages whose [`Linger`] has not passed.
-    pub fn flush_without_linger(&mut self) {
+    /// Like [`Self::flush`], including the messages that wait for the pacer.
+    pub fn flush_all(&mut self) {
         for (&id, connection) in &mut self.connections {
             if !connection.output.is_empty() {
                 queue_write(&mut self.write_queue, id, connection);
@@ -217,7 +228,7 @@ impl Endpoint {
 
     /// Writes queued messages, those for clients last. [`Self::wait`] does this too.
     pub fn flush(&mut self) {
-        while let Some(id) = self.linger_queue.pop_due() {
+        while let Some(id) = self.pacer.as_mut().and_then(|pacer| pacer.pop_due(read_clock())) {
             if let Some(connection) = self.connections.get_mut(&id) {
                 queue_write(&mut self.write_queue, id, connection);
             }
@@ -237,9 +248,10 @@ impl Endpoint {
         let has_work = self.input.has_work() || !self.queued_events.is_empty();
         let has_client_backlog = self.input.has_client_backlog();
         let listener_timeout = self.listener.as_ref().and_then(Listener::get_timeout);
-        let linger_timeout = self.linger_queue.get_timeout();
+        let pacer_timeout =
+            self.pacer.as_ref().and_then(Pacer::next_deadline).map(|time| time - read_clock());
         let timeouts =
-            [timeout, listener_timeout, linger_timeout, has_work.then_some(Duration::ZERO)];
+            [timeout, listener_timeout, pacer_timeout, has_work.then_some(Duration::ZERO)];
         let mut timeout = timeouts.into_iter().flatten().min();
         if timeout != Some(Duration::ZERO) {
             // Input does not wake a thread that sleeps outside `poll`.

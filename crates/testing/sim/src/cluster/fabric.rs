@@ -1,13 +1,34 @@
-//! The lasting imperfections of a simulated network, as opposed to injected faults.
+//! The lasting limits of a simulated network, as opposed to injected faults: dead links, the packet
+//! rate of each machine, and the time to set up a link.
+
+use std::time::Duration;
 
 use flushline_campaign::{Campaign, NetworkConfig};
-use flushline_protocol::Endpoint;
+use flushline_protocol::{Endpoint, Timestamp};
 use flushline_random::{Random, derive_seed};
+use rustc_hash::FxHashMap;
+
+use super::to_latency;
+
+/// Without a packet in the other direction, TCP acknowledges after this long.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
 
 pub struct Fabric {
     config: NetworkConfig,
     replica_count: u64,
     seed: u64,
+    random: Random,
+    machines: FxHashMap<Endpoint, PacketQueue>,
+    /// When each link that has been used is set up. The lesser end comes first.
+    ready_times: FxHashMap<(Endpoint, Endpoint), Timestamp>,
+    /// By sender and receiver, the time of a packet that is not yet acknowledged.
+    unacknowledged: FxHashMap<(Endpoint, Endpoint), Timestamp>,
+}
+
+/// A machine handles the packets that it sends and receives one after another.
+struct PacketQueue {
+    packet_time: Duration,
+    busy_until: Timestamp,
 }
 
 impl Fabric {
@@ -16,7 +37,45 @@ impl Fabric {
             config: campaign.network.clone(),
             replica_count: campaign.cluster.replicas.into(),
             seed,
+            random: Random::new(seed),
+            machines: FxHashMap::default(),
+            ready_times: FxHashMap::default(),
+            unacknowledged: FxHashMap::default(),
         }
+    }
+
+    pub fn has_limits(&self) -> bool {
+        self.config.packets_per_s.is_some() || self.config.link_setup_ms.is_some()
+    }
+
+    /// Queues one packet on `machine`, and returns when it has been handled.
+    pub fn queue_packet(&mut self, now: Timestamp, machine: Endpoint) -> Timestamp {
+        let Some(rate) = self.config.packets_per_s else { return now };
+        let queue = self.machines.entry(machine).or_insert_with(|| {
+            let is_slow = self.random.sample_bool(self.config.slow_machines_percent / 100.0);
+            let packet_time = Duration::from_secs(1 + u64::from(is_slow)) / rate.get();
+            PacketQueue { packet_time, busy_until: now }
+        });
+        queue.busy_until = queue.busy_until.max(now) + queue.packet_time;
+        queue.busy_until
+    }
+
+    /// Accounts for the acknowledgements around a packet that is sent now, and returns when the link
+    /// can carry it. Every second packet in one direction is acknowledged by a packet of its own.
+    pub fn use_link(&mut self, now: Timestamp, from: Endpoint, to: Endpoint) -> Timestamp {
+        let reverse_time = self.unacknowledged.remove(&(to, from));
+        let is_late = |time| now - time > ACKNOWLEDGEMENT_DELAY;
+        let previous_time = self.unacknowledged.remove(&(from, to));
+        if previous_time.is_none_or(is_late) {
+            self.unacknowledged.insert((from, to), now);
+        }
+        for _ in reverse_time.filter(|&time| is_late(time)).iter().chain(&previous_time) {
+            self.queue_packet(now, from);
+            self.queue_packet(now, to);
+        }
+        let Some(setup) = self.config.link_setup_ms.map(to_latency) else { return now };
+        let ready_time = self.ready_times.entry((from.min(to), from.max(to)));
+        now.max(*ready_time.or_insert_with(|| now + setup.sample_duration(&mut self.random)))
     }
 
     /// A machine has at most one dead link to each other shard, and none to its own. So there is a

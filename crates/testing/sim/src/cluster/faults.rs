@@ -80,10 +80,11 @@ impl<T> Cluster<T> {
 
     pub(super) fn start_process(&mut self, replica: ReplicaId, crash_points: Vec<CrashPoint>) {
         let (now, seed, map) = (self.now(), self.random.next_u64(), self.map.clone());
+        let relay = self.network.relay_config;
         let machine = self.get_machine_mut(replica);
         machine.config.node.seed = seed;
         machine.process_number += 1;
-        machine.process = Some(Box::new(Process::new(machine.config, map, now)));
+        machine.process = Some(Box::new(Process::new(machine.config, map, relay, now)));
         self.network.handle_process_start(replica);
         self.inject_server_fault(replica, ServerFault::ArmCrashPoints(crash_points));
     }

@@ -48,9 +48,18 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(config: ReplicaConfig, map: Arc<ClusterMap>, now: Timestamp) -> Self {
+    pub fn new(
+        config: ReplicaConfig,
+        map: Arc<ClusterMap>,
+        relay: RelayConfig,
+        now: Timestamp,
+    ) -> Self {
+        let config = ReplicaConfig {
+            batching_delay: relay.get_batching_delay(config.shard_count),
+            ..config
+        };
         Self {
-            core: ServerCore::new(config, map, RelayConfig::default(), now),
+            core: ServerCore::new(config, map, relay, now),
             inbox: Vec::new(),
             is_paused: false,
             busy_until: now,

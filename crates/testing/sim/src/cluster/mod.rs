@@ -32,7 +32,7 @@ use flushline_workload::RecordedCore;
 
 use self::faults::PendingPowerLoss;
 use self::machine::{Machine, Process};
-use self::network::{Network, Packet};
+use self::network::{Network, NetworkEvent, Packet};
 use crate::SimulationError;
 use crate::queue::{EventQueue, Timer};
 use crate::recorder::Recorder;
@@ -47,6 +47,9 @@ const ADMIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 enum Event {
     Arrival(Packet),
+    /// The arrivals that follow at this time belong to one iteration of the replica.
+    BatchStart(ReplicaId),
+    Network(NetworkEvent),
     MachineTimer(ReplicaId),
     ClientTimer(usize),
     TriggerTimeout(ActionId),
@@ -110,7 +113,9 @@ impl<T> Cluster<T> {
 
     /// Adds a client process that records its operations, and returns its index.
     pub fn add_client_core(&mut self, config: ClientConfig) -> usize {
-        let core = RecordedCore::new(config);
+        let relay = self.network.relay_config;
+        let batching_delay = relay.get_batching_delay(config.shard_count);
+        let core = RecordedCore::new(ClientConfig { relay, batching_delay, ..config });
         self.client_cores.push((core, Timer::default()));
         self.client_cores.len() - 1
     }
@@ -235,6 +240,12 @@ impl<T> Cluster<T> {
             | Event::Arrival(Packet::ToClient { .. } | Packet::ClientReset(_))
                 if self.are_clients_stopped => {}
             Event::Arrival(packet) => self.handle_arrival(packet),
+            Event::BatchStart(replica) => {
+                if let Some(process) = self.get_process_mut(replica) {
+                    process.busy_until = process.busy_until.max(now + MIN_STEP);
+                }
+            }
+            Event::Network(event) => self.network.handle_event(&mut self.queue, event),
             Event::MachineTimer(replica) => {
                 if self.get_machine_mut(replica).timer.take_expiry(now) {
                     self.run_machine(replica);

@@ -1,5 +1,8 @@
 //! The simulated network. Like TCP, a link delivers in order; only injected faults lose, repeat or
 //! reorder messages.
+//!
+//! If machines are paced or have a packet limit, the messages of a link wait for their turn and
+//! then travel as one batch.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,12 +15,13 @@ use flushline_protocol::{
     NetworkRule, PeerMessage, ReplicaId, ServerMessage, Timestamp,
 };
 use flushline_random::Random;
+use flushline_relay::{Pacer, RelayConfig};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::fabric::Fabric;
 use super::{Event, to_latency};
-use crate::queue::EventQueue;
+use crate::queue::{EventQueue, Timer};
 
 #[derive(Clone, Debug, Serialize)]
 pub enum Packet {
@@ -44,11 +48,40 @@ pub enum Packet {
     },
 }
 
+impl Packet {
+    fn split(&self) -> (Link, Option<MessageRef<'_>>) {
+        match self {
+            Self::ToServer { connection, message } => {
+                (Link::ToServer(*connection), Some(MessageRef::Client(message)))
+            }
+            Self::ToClient { connection, message } => {
+                (Link::ToClient(*connection), Some(MessageRef::Server(message)))
+            }
+            Self::Peer { from, to, message } => {
+                (Link::Peer(*from, *to), Some(MessageRef::Peer(message)))
+            }
+            Self::ClientReset(id) => (Link::ToClient(*id), None),
+            Self::ClientClose(id) => (Link::ToServer(*id), None),
+            Self::PeerReset { from, to } => (Link::Peer(*from, *to), None),
+        }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Link {
+pub enum Link {
     ToServer(ConnectionId),
     ToClient(ConnectionId),
     Peer(ReplicaId, ReplicaId),
+}
+
+type Batch = Vec<(Packet, Delivery)>;
+
+pub enum NetworkEvent {
+    PacerTimer(Endpoint),
+    /// The sender has handled the link's next packet.
+    Departure(Link),
+    /// The batch has reached this machine, which has yet to handle it.
+    Reception(Endpoint, Batch),
 }
 
 #[derive(Clone, Copy)]
@@ -65,10 +98,14 @@ pub struct Network {
     rules: Vec<NetworkRule>,
     /// As on real machines, each server process applies the rules with counts of its own.
     filters: BTreeMap<ReplicaId, NetworkFilter>,
-    /// When every packet sent so far will have arrived.
+    /// When every packet that has left its sender will have arrived.
     pub last_arrival: Timestamp,
     latency: Latency,
     fabric: Fabric,
+    pub relay_config: RelayConfig,
+    /// Present if the cluster is large enough for its machines to be paced.
+    pacers: Option<FxHashMap<Endpoint, (Pacer<Link>, Timer)>>,
+    unsent_batches: FxHashMap<Link, Batch>,
     random: Random,
     link_arrivals: FxHashMap<Link, Timestamp>,
     /// Indexed by id.
@@ -78,7 +115,16 @@ pub struct Network {
 
 impl Network {
     pub fn new(campaign: &Campaign, random: &mut Random) -> Self {
+        let relay_config = campaign
+            .network
+            .max_direct_shards
+            .map_or_else(RelayConfig::default, |max_direct_shards| RelayConfig {
+                max_direct_shards,
+            });
         Self {
+            relay_config,
+            pacers: relay_config.is_grouped(campaign.cluster.shards).then(FxHashMap::default),
+            unsent_batches: FxHashMap::default(),
             rules: Vec::new(),
             filters: BTreeMap::new(),
             last_arrival: Timestamp(0),
@@ -141,11 +187,81 @@ impl Network {
     }
 
     pub(super) fn send_packet(&mut self, queue: &mut EventQueue<Event>, packet: Packet) {
-        let (link, delivery) = self.route_packet(&packet);
-        let link_arrival = self.link_arrivals.entry(link).or_default();
-        let arrival =
-            (queue.now() + self.latency.sample_duration(&mut self.random)).max(*link_arrival);
-        *link_arrival = arrival;
+        let (link, message) = packet.split();
+        let (from, to) = self.get_link_ends(link);
+        let delivery = message.map_or(Delivery::Immediate, |it| self.filter_message(from, to, it));
+        if self.pacers.is_none() && !self.fabric.has_limits() {
+            let arrival = self.sample_arrival(queue.now(), link);
+            return self.schedule_arrival(queue, arrival, packet, delivery);
+        }
+        if delivery == Delivery::Dropped {
+            return;
+        }
+        let batch = self.unsent_batches.entry(link).or_default();
+        batch.push((packet, delivery));
+        match &mut self.pacers {
+            _ if batch.len() > 1 => {}
+            None => self.write_link(queue, from, link),
+            Some(pacers) => {
+                let is_replication = matches!(link, Link::Peer(from, to) if from.shard == to.shard);
+                let (pacer, timer) = pacers.entry(from).or_default();
+                pacer.schedule_write(queue.now(), link, is_replication);
+                arm_pacer_timer(queue, from, pacer, timer);
+            }
+        }
+    }
+
+    pub(super) fn handle_event(&mut self, queue: &mut EventQueue<Event>, event: NetworkEvent) {
+        let now = queue.now();
+        match event {
+            NetworkEvent::PacerTimer(machine) => {
+                let (pacer, timer) =
+                    self.pacers.as_mut().expect("machines are paced").entry(machine).or_default();
+                if timer.take_expiry(now) {
+                    let links: Vec<_> = std::iter::from_fn(|| pacer.pop_due(now)).collect();
+                    arm_pacer_timer(queue, machine, pacer, timer);
+                    links.into_iter().for_each(|link| self.write_link(queue, machine, link));
+                }
+            }
+            NetworkEvent::Departure(link) => {
+                let ((from, to), batch) = (
+                    self.get_link_ends(link),
+                    self.unsent_batches.remove(&link).expect("each batch departs once"),
+                );
+                let ready_time = self.fabric.use_link(now, from, to);
+                let arrival = self.sample_arrival(ready_time, link);
+                queue.push_event(arrival, Event::Network(NetworkEvent::Reception(to, batch)));
+            }
+            NetworkEvent::Reception(machine, batch) => {
+                let arrival = self.fabric.queue_packet(now, machine);
+                if let (Endpoint::Replica(replica), 2..) = (machine, batch.len()) {
+                    queue.push_event(arrival, Event::BatchStart(replica));
+                }
+                for (packet, delivery) in batch {
+                    self.schedule_arrival(queue, arrival, packet, delivery);
+                }
+            }
+        }
+    }
+
+    fn write_link(&mut self, queue: &mut EventQueue<Event>, from: Endpoint, link: Link) {
+        let departure = self.fabric.queue_packet(queue.now(), from);
+        queue.push_event(departure, Event::Network(NetworkEvent::Departure(link)));
+    }
+
+    fn sample_arrival(&mut self, departure: Timestamp, link: Link) -> Timestamp {
+        let arrival = self.link_arrivals.entry(link).or_default();
+        *arrival = (departure + self.latency.sample_duration(&mut self.random)).max(*arrival);
+        *arrival
+    }
+
+    fn schedule_arrival(
+        &mut self,
+        queue: &mut EventQueue<Event>,
+        arrival: Timestamp,
+        packet: Packet,
+        delivery: Delivery,
+    ) {
         let delay = match delivery {
             Delivery::Dropped => return,
             Delivery::Immediate => Duration::ZERO,
@@ -160,38 +276,36 @@ impl Network {
         queue.push_event(arrival + delay, Event::Arrival(packet));
     }
 
-    fn route_packet(&mut self, packet: &Packet) -> (Link, Delivery) {
+    fn get_link_ends(&self, link: Link) -> (Endpoint, Endpoint) {
         let get_server = |id| Endpoint::Replica(self.get_connection(id).route.replica);
         let get_client = |id| Endpoint::Client(ClientId(self.get_connection(id).core_index as u64));
-        let (link, from, to, message) = match *packet {
-            Packet::ToServer { connection: id, ref message } => {
-                (Link::ToServer(id), get_client(id), get_server(id), MessageRef::Client(message))
-            }
-            Packet::ToClient { connection: id, ref message } => {
-                (Link::ToClient(id), get_server(id), get_client(id), MessageRef::Server(message))
-            }
-            Packet::Peer { from, to, ref message } => {
-                let [sender, receiver] = [from, to].map(Endpoint::Replica);
-                (Link::Peer(from, to), sender, receiver, MessageRef::Peer(message))
-            }
-            Packet::ClientReset(id) => return (Link::ToClient(id), Delivery::Immediate),
-            Packet::ClientClose(id) => return (Link::ToServer(id), Delivery::Immediate),
-            Packet::PeerReset { from, to } => return (Link::Peer(from, to), Delivery::Immediate),
-        };
+        match link {
+            Link::ToServer(id) => (get_client(id), get_server(id)),
+            Link::ToClient(id) => (get_server(id), get_client(id)),
+            Link::Peer(from, to) => (Endpoint::Replica(from), Endpoint::Replica(to)),
+        }
+    }
+
+    fn filter_message(
+        &mut self,
+        from: Endpoint,
+        to: Endpoint,
+        message: MessageRef<'_>,
+    ) -> Delivery {
         let ((Endpoint::Replica(server), _) | (_, Endpoint::Replica(server))) = (from, to) else {
             unreachable!("clients send only to servers")
         };
         if self.fabric.is_link_dead(from, to) {
-            return (link, Delivery::Dropped);
+            return Delivery::Dropped;
         }
         if self.rules.is_empty() {
-            return (link, Delivery::Immediate);
+            return Delivery::Immediate;
         }
-        match (self.get_filter(server).filter_message(from, to, message), packet) {
-            (Delivery::Immediate, Packet::Peer { to, message, .. }) => {
-                (link, self.get_filter(*to).filter_relayed_request(*to, message))
+        match (self.get_filter(server).filter_message(from, to, message), to, message) {
+            (Delivery::Immediate, Endpoint::Replica(to), MessageRef::Peer(message)) => {
+                self.get_filter(to).filter_relayed_request(to, message)
             }
-            (delivery, _) => (link, delivery),
+            (delivery, ..) => delivery,
         }
     }
 
@@ -201,5 +315,17 @@ impl Network {
             filter.set_rules(self.rules.clone());
             filter
         })
+    }
+}
+
+fn arm_pacer_timer(
+    queue: &mut EventQueue<Event>,
+    machine: Endpoint,
+    pacer: &Pacer<Link>,
+    timer: &mut Timer,
+) {
+    if let Some(deadline) = pacer.next_deadline() {
+        let time = deadline.max(queue.now());
+        timer.arm(queue, time, Event::Network(NetworkEvent::PacerTimer(machine)));
     }
 }
