@@ -257,8 +257,9 @@ fn fsck_repairs_every_replica_and_reports_damage_without_a_good_copy() {
     }
 
     damage_tables([1400; 3]);
-    let output = common::run_command(&mut cluster.build_command("fsck --timeout 1"), 1);
-    assert!(output.contains("s0r2 has 1 damaged key ranges"), "{output}");
+    let output = cluster.build_command("fsck --timeout 1").output().unwrap();
+    let is_reported = String::from_utf8_lossy(&output.stdout).contains("s0r2 has 1 damaged key");
+    assert!(is_reported && output.status.code() == Some(1), "{output:?}");
     let replacement = "cluster replace-replica --shard 0 --replica 1 --timeout 3";
     cluster.assert_fails(replacement, 4, "s0r1 keeps its data");
 }

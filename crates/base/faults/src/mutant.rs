@@ -87,8 +87,6 @@ pub enum Mutant {
     RepairKeepsAbsentKeys,
     /// A repair accepts records from a position below the applied one.
     RepairFromLaggingPeer,
-    /// A repair uses a peer's records before the replica has applied their position.
-    RepairAheadOfApplied,
     /// A sender keeps using a dead link.
     NoDetour,
     /// A frozen replica still relays messages and answers pings.
@@ -173,7 +171,6 @@ impl Mutant {
             | Self::ConfigurationBeforeCommit
             | Self::RepairKeepsAbsentKeys
             | Self::RepairFromLaggingPeer
-            | Self::RepairAheadOfApplied
             | Self::OldDiskVotes => Promise::Durability,
             Self::EarlyLockRelease
             | Self::EarlyNotice

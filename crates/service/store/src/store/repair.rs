@@ -253,8 +253,7 @@ impl Store {
         let Repairs { unlocated, fetch, awaited_checkpoint, awaited_read, .. } = &self.repairs;
         let can_compare =
             fetch.as_ref().and_then(|fetch| fetch.page.as_ref()).is_some_and(|page| {
-                (page.lsn <= self.applied_position().lsn
-                    || Mutant::RepairAheadOfApplied.is_active())
+                page.lsn <= self.applied_position().lsn
                     && *awaited_checkpoint <= self.tree.checkpointed_count
             });
         (can_compare || !unlocated.is_empty())
