@@ -39,6 +39,7 @@ fn build_request(client: u64, operation: Operation) -> ClientMessage {
         acknowledged_below: Sequence(1),
         after: None,
         mode: ReplyMode::Sync,
+        sent_after: Some(Default::default()),
         age_ms: 0,
         call: Call { caller: Credentials::default(), time: FileTime(1), operation },
     })

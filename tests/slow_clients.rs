@@ -34,6 +34,7 @@ fn subscriber_that_never_reads_is_disconnected_and_blocks_nobody() {
             acknowledged_below: id.sequence,
             after: None,
             mode: ReplyMode::Sync,
+            sent_after: Some(Default::default()),
             age_ms: 0,
             call,
         };

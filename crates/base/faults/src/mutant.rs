@@ -105,6 +105,10 @@ pub enum Mutant {
     UncommittedExclusionCounts,
     /// A restarted replica waits only for a majority, itself included.
     RestartWithMajority,
+    /// A delayed copy of a request executes after its idle session was released.
+    ReleasedCopyExecutes,
+    /// The client replays a mutation that depends on a lost one.
+    DependentSurvivesLoss,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -146,7 +150,7 @@ impl Mutant {
 
     /// Whether it takes a longer outage than a simulated campaign has, so only a scenario detects it.
     pub fn needs_scenario(self) -> bool {
-        matches!(self, Self::FsyncForgetsTimeout)
+        matches!(self, Self::FsyncForgetsTimeout | Self::ReleasedCopyExecutes)
     }
 
     /// The promise that the checker must report as violated.
@@ -174,6 +178,7 @@ impl Mutant {
             | Self::OldDiskVotes => Promise::Durability,
             Self::EarlyLockRelease
             | Self::EarlyNotice
+            | Self::DependentSurvivesLoss
             | Self::EarlyVote
             | Self::EarlyDecision
             | Self::HopChecksExecutedLsn => Promise::Dependency,
@@ -181,7 +186,9 @@ impl Mutant {
             Self::PrepareLostAtTruncation | Self::AbortOnTimeout | Self::UnsavedRetirement => {
                 Promise::Atomicity
             }
-            Self::ReplyNotPersisted | Self::LateCopyExecutes => Promise::ExactlyOnce,
+            Self::ReplyNotPersisted | Self::LateCopyExecutes | Self::ReleasedCopyExecutes => {
+                Promise::ExactlyOnce
+            }
             Self::NoCycleCheck => Promise::Namespace,
             Self::StaleRead | Self::HiddenWatchGap => Promise::Linearizability,
             Self::SuccessWhileFrozen | Self::FrozenRelayForwards | Self::IgnoredFreeze => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BadLink, Call, Child, ClientEnvelope, ClientId, Errno, InodeId, LogPosition, MemberRecord,
+    BadLink, Call, Child, ClientEnvelope, ClientId, Errno, InodeId, LogPosition, Lsn, MemberRecord,
     Name, ReplicaId, ReplicaIndex, RequestId, Sequence, ShardId, Success, Term,
 };
 
@@ -19,6 +19,7 @@ pub const SESSION_TIMEOUT: Duration = Duration::from_secs(60);
 pub const SESSION_RELEASE_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a box would cost an allocation per request")]
 pub enum ClientMessage {
     Request(Request),
     /// Answered with [`ServerMessage::Leader`] at once, and again whenever the replica is elected.
@@ -40,8 +41,11 @@ pub struct Request {
     /// sequence number. The shard releases their reply records and rejects late copies.
     pub acknowledged_below: Sequence,
     /// The client's latest provisional mutation on this shard that it does not know to be saved.
-    /// The request executes only after that one, and a mutation is lost if that one is.
+    /// The request executes only after that one has succeeded.
     pub after: Option<Sequence>,
+    /// For a mutation, an LSN of this shard that was saved before any attempt named it, so that every
+    /// execution has a higher one. All attempts name the same. One that names none never executes.
+    pub sent_after: Option<Lsn>,
     pub mode: ReplyMode,
     /// The time since the call was invoked, by its senders' monotonic clocks. It orders lock queues.
     pub age_ms: u64,
@@ -57,6 +61,8 @@ pub enum ReplyMode {
     Provisional { term: Term },
     /// Repeats a mutation that got a provisional reply. It is lost unless it gives `expected`.
     Replay { expected: Box<Success> },
+    /// Records a mutation as lost, because one on which it depends is.
+    Cancel,
 }
 
 /// When a mutation returns to the application.
@@ -118,16 +124,19 @@ pub enum Refusal {
     NotLeader(LeaderHint),
     /// Not executed: a queue is full. Retry after a delay.
     Overloaded,
-    /// Not executed: the shard has no record of the request named by `after`. Replay that first.
+    /// Not executed: the request named by `after` has not executed, or is lost. Replay that first.
     PredecessorMissing,
     /// Not executed: the client has already acknowledged this sequence number.
     Acknowledged,
-    /// Not executed: the client id is rejected permanently.
+    /// Not executed: the client id is rejected permanently, or the request is so old that the shard may
+    /// have released its reply record.
     Evicted,
     /// Not executed: the request belongs to another shard, or names one that does not exist.
     WrongShard,
     /// The outcome is unknown, because leadership or the time to wait ended. Retry the same id.
     Interrupted,
+    /// Not executed: the mutation has no `sent_after`. Retry with this LSN.
+    PositionRequired(Lsn),
 }
 
 /// What a replica knows of its shard's leader.

@@ -61,3 +61,11 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
         (_, remainder) => Err(DecodeError::TrailingBytes(remainder.len())),
     }
 }
+
+/// Decodes a stored value and the extension that follows it, which older records lack.
+pub fn decode_extended<'a, T: Deserialize<'a>, E: Deserialize<'a> + Default>(
+    bytes: &'a [u8],
+) -> Result<(T, E), DecodeError> {
+    let (value, remainder) = postcard::take_from_bytes(bytes)?;
+    Ok((value, if remainder.is_empty() { E::default() } else { decode(remainder)? }))
+}

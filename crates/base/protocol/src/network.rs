@@ -365,6 +365,7 @@ mod tests {
                 acknowledged_below: Sequence(0),
                 after: None,
                 mode: ReplyMode::Sync,
+                sent_after: Some(Default::default()),
                 age_ms: 0,
                 call: Call { caller: Credentials::default(), time: FileTime(0), operation },
             });

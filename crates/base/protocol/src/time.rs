@@ -77,7 +77,10 @@ impl RunningClock {
             let delay = driver_time - deadline.max(self.driver_time);
             elapsed -= delay.saturating_sub(Self::MAX_SCHEDULING_DELAY);
         }
-        Self { driver_time, running_time: self.running_time + elapsed }
+        Self {
+            driver_time: driver_time.max(self.driver_time),
+            running_time: self.running_time + elapsed,
+        }
     }
 
     pub fn running_time(&self) -> Timestamp {

@@ -96,7 +96,7 @@ impl<T> ClientCore<T> {
 
     /// Requests inode ids of every shard, so that no first create waits for a grant.
     pub fn prefetch_ids(&mut self, now: Timestamp) {
-        self.shared.now = now;
+        self.shared.advance_clock(now);
         for shard in (0..self.shared.config.shard_count).map(ShardId) {
             self.shared.refill_id_pool(shard);
         }
@@ -121,7 +121,7 @@ impl<T> ClientCore<T> {
         durability: Durability,
         context: T,
     ) -> RequestId {
-        self.shared.now = now;
+        self.shared.advance_clock(now);
         let session = self.sessions.get_mut(&client).expect("the session must be open");
         let id = session.submit_call(&mut self.shared, call, durability, Some(context));
         self.process_grant_events();
@@ -133,13 +133,14 @@ impl<T> ClientCore<T> {
     /// # Panics
     /// If the session `client` is not open.
     pub fn submit_fsync(&mut self, now: Timestamp, client: ClientId, context: T) -> RequestId {
-        self.shared.now = now;
+        self.shared.advance_clock(now);
         let session = self.sessions.get_mut(&client).expect("the session must be open");
         session.submit_fsync(&mut self.shared, context)
     }
 
     pub fn handle_message(&mut self, now: Timestamp, route: Route, message: ServerMessage) {
-        self.shared.now = now;
+        self.shared.advance_clock(now);
+        let now = self.shared.now;
         let Some((sender, message)) = self.relay.unwrap_message(now, route.replica, message) else {
             return self.run_relay_actions();
         };
@@ -217,7 +218,7 @@ impl<T> ClientCore<T> {
 
     /// The connection broke or could not be opened.
     pub fn handle_disconnect(&mut self, now: Timestamp, route: Route) {
-        self.shared.now = now;
+        self.shared.advance_clock(now);
         if self.relay.is_direct(route.replica) {
             self.interrupt_sessions(route.replica, route.group..=route.group);
         }
@@ -248,7 +249,8 @@ impl<T> ClientCore<T> {
 
     /// Runs the timers that are due.
     pub fn advance(&mut self, now: Timestamp) {
-        self.shared.now = now;
+        self.shared.advance_clock(now);
+        let now = self.shared.now;
         self.relay.advance(now);
         self.run_relay_actions();
         while self.shared.timers.first().is_some_and(|&(deadline, _)| deadline <= now) {
@@ -277,8 +279,9 @@ impl<T> ClientCore<T> {
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        let deadline = self.shared.timers.first().map(|(time, _)| *time);
-        deadline.into_iter().chain(self.relay.next_deadline()).min()
+        let deadline =
+            self.relay.next_deadline().map(|time| self.shared.clock.to_driver_time(time));
+        deadline.into_iter().chain(self.shared.next_deadline()).min()
     }
 
     pub fn poll_output(&mut self) -> Option<Output<T>> {

@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use flushline_protocol::{ClientId, LeaderHint, ReplicaIndex, Term, Timestamp};
+use flushline_protocol::{
+    ClientId, LeaderHint, Lsn, ReplicaIndex, SESSION_RELEASE_TIMEOUT, Term, Timestamp,
+};
 
 use crate::Config;
 use crate::backlog::{Backlog, MAX_RESUME_TIME};
@@ -35,6 +37,9 @@ const MAX_BACKLOG_OPERATIONS: usize = 8192;
 /// many clients occupy the leader with refusals, and an overload outlasts its cause.
 const MAX_EXCESS_RETRIES: u32 = 16;
 
+/// A mutation names no older LSN, so that it can be retried for the rest of the release timeout.
+const MAX_LSN_AGE: Duration = Duration::from_secs(SESSION_RELEASE_TIMEOUT.as_secs() / 4);
+
 #[derive(Clone, Copy, Default)]
 struct ProbeState {
     member: ReplicaIndex,
@@ -56,6 +61,9 @@ pub(crate) struct LeaderTracker {
     last_leader_change: Option<Timestamp>,
     silent_since: Timestamp,
     batching_delay: Duration,
+    /// A saved LSN, and a time at which the frontier was not above it. The time is the driver's,
+    /// because the shard goes on while this process is paused.
+    saved_lsn: Option<(Lsn, Timestamp)>,
     /// One for each member.
     probes: Vec<ProbeState>,
     last_member_query: Timestamp,
@@ -110,6 +118,15 @@ impl LeaderTracker {
             self.backlog.defer_session(client);
         }
         self.claim.leader.filter(|_| self.is_confirmed)
+    }
+
+    pub(crate) fn record_saved_lsn(&mut self, lsn: Lsn, submission_time: Timestamp) {
+        let (known_lsn, known_time) = self.saved_lsn.unwrap_or_default();
+        self.saved_lsn = Some((known_lsn.max(lsn), known_time.max(submission_time)));
+    }
+
+    pub(crate) fn get_recent_lsn(&self, driver_time: Timestamp) -> Option<Lsn> {
+        self.saved_lsn.filter(|(_, time)| driver_time - *time < MAX_LSN_AGE).map(|(lsn, _)| lsn)
     }
 
     pub(crate) fn is_confirmed(&self) -> bool {

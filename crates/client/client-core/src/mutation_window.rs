@@ -14,13 +14,16 @@ pub(crate) struct MutationWindow {
     pub(crate) replay_order: BTreeSet<(LogPosition, Sequence)>,
     /// Those of `replay_order` whose timeout has not been reported.
     pub(crate) unsettled_count: usize,
+    /// The mutations that are being cancelled. Nothing else is sent meanwhile: a replay that skipped
+    /// a lost mutation would let a delayed attempt of a cancelled one execute after it.
+    pub(crate) cancelled_count: usize,
+    /// A loss has changed what the requests must name. The session's timer sends them again.
+    pub(crate) needs_resend: bool,
 }
 
 struct Entry {
     sequence: Sequence,
     pin_count: u32,
-    /// It returned provisionally, and then the shard failed it.
-    has_failed: bool,
 }
 
 impl MutationWindow {
@@ -30,7 +33,7 @@ impl MutationWindow {
 
     /// Appends a mutation, pinned by itself.
     pub(crate) fn push_mutation(&mut self, sequence: Sequence) {
-        self.entries.push_back(Entry { sequence, pin_count: 1, has_failed: false });
+        self.entries.push_back(Entry { sequence, pin_count: 1 });
     }
 
     /// Whether the shard has room for the reply record of `sequence`. Sending beyond the limit
@@ -56,15 +59,6 @@ impl MutationWindow {
             self.entries.pop_front();
         }
         admitted
-    }
-
-    pub(crate) fn mark_failed(&mut self, sequence: Sequence) {
-        let index = self.find_index(sequence);
-        self.entries[index].has_failed = true;
-    }
-
-    pub(crate) fn has_failed(&self, sequence: Sequence) -> bool {
-        self.entries[self.find_index(sequence)].has_failed
     }
 
     fn find_index(&self, sequence: Sequence) -> usize {

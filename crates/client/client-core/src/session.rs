@@ -3,6 +3,7 @@
 //! Invariants:
 //! - A mutation is not sent while a provisional mutation that returned before its invocation is
 //!   unsettled on another shard. On the same shard, `after` makes the server keep that order.
+//! - A mutation is lost with the provisional ones that returned before its invocation, and no others.
 //! - Only a server can declare a sent mutation lost; one that was never sent fails locally.
 //! - All operations have the same timeout, so the oldest expires first, and an fsync or a waiting
 //!   mutation never outlasts its own deadline while it waits for earlier operations.
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Call, ClientEvent, ClientId, Credentials, Durability, FileTime, LogPosition, Operation,
+    Call, ClientEvent, ClientId, Credentials, Durability, FileTime, LogPosition, Lsn, Operation,
     OperationResult, Outcome, Reply, RequestId, Sequence, ShardId, Success, Term, Timestamp,
 };
 use rustc_hash::FxHashMap;
@@ -44,8 +45,8 @@ pub(crate) struct Session<T> {
     /// Each waits until the provisional mutations with an ordinal below the number are settled.
     order_waiters: VecDeque<(u64, Sequence)>,
     fsyncs: Fsyncs<T>,
-    /// Avoids one scan of `operations` for each mutation of a lost chain.
-    may_have_unsent_mutations: bool,
+    /// No unsent mutation has a higher `dependency_limit`. It saves a scan for each lost mutation.
+    max_unsent_limit: u64,
     is_evicted: bool,
     leases: Leases,
     timer: Option<Timestamp>,
@@ -62,6 +63,12 @@ struct PendingOperation<T> {
     /// `None` once the timeout was reported.
     deadline: Option<Timestamp>,
     stage: Stage,
+    /// The submission time on the driver's clock.
+    submission_time: Timestamp,
+    sent_after: Option<Lsn>,
+    /// A mutation depends on the provisional mutations with a lower ordinal, a read on none.
+    dependency_limit: u64,
+    is_cancelled: bool,
     /// The predecessor that the latest attempt named.
     after: Option<Sequence>,
     /// The entry of the shard's [`MutationWindow`] that this operation pins.
@@ -133,7 +140,7 @@ impl<T> Session<T> {
             unsettled_ordinals: BTreeSet::new(),
             order_waiters: VecDeque::new(),
             fsyncs: Fsyncs::new(),
-            may_have_unsent_mutations: false,
+            max_unsent_limit: 0,
             is_evicted: false,
             leases: Leases::default(),
             timer: None,
@@ -171,6 +178,10 @@ impl<T> Session<T> {
             scheduled_time: Timestamp(shared.now.0.saturating_sub(delay.as_nanos() as u64)),
             deadline: Some(deadline),
             stage: Stage::Incomplete,
+            submission_time: shared.clock.driver_time(),
+            sent_after: None,
+            dependency_limit: if is_mutation { self.provisional_count } else { 0 },
+            is_cancelled: false,
             after: None,
             pinned: is_mutation.then_some(id.sequence),
             attempt_count: 0,
@@ -183,7 +194,7 @@ impl<T> Session<T> {
         }
         if is_mutation {
             self.windows.entry(shard).or_default().push_mutation(id.sequence);
-            self.may_have_unsent_mutations = true;
+            self.max_unsent_limit = self.provisional_count;
         }
         self.schedule_timer(shared, deadline.min(shared.now + RETRANSMIT_CHECK_INTERVAL));
         self.leases.handle_submission(&operation.call);
@@ -228,6 +239,11 @@ impl<T> Session<T> {
             Outcome::Failed(errno) => Resolution::Finished(position, Err(errno)),
             Outcome::Lost => Resolution::Failed(Failure::Lost),
         };
+        if let Some(operation) = self.operations.get(&id.sequence) {
+            shared
+                .leader_mut(operation.shard)
+                .record_saved_lsn(position.lsn, operation.submission_time);
+        }
         self.resolve_operation(shared, id.sequence, resolution);
     }
 
@@ -243,6 +259,13 @@ impl<T> Session<T> {
         let is_due = |deadline| deadline <= now;
         for sequence in self.find_operations(|operation| operation.deadline.is_some_and(is_due)) {
             self.expire_operation(shared, sequence);
+        }
+        let windows = self.windows.iter_mut();
+        let shards = windows.filter_map(|(shard, window)| {
+            std::mem::take(&mut window.needs_resend).then_some(*shard)
+        });
+        for shard in Vec::from_iter(shards) {
+            self.resend_requests(shared, shard);
         }
         for sequence in self.find_operations(|operation| operation.retry_time <= now) {
             self.retry_if_due(shared, sequence);

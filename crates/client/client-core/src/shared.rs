@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_protocol::{
-    ClientEvent, ClientId, ClientMessage, ClusterMap, InodeId, ReplicaId, RequestId, ShardId,
-    Timestamp,
+    ClientEvent, ClientId, ClientMessage, ClusterMap, InodeId, ReplicaId, ReplicaIndex, RequestId,
+    RunningClock, ShardId, Timestamp,
 };
 use flushline_random::Random;
 
@@ -33,6 +33,8 @@ pub(crate) enum GrantEvent {
 pub(crate) struct Shared<T> {
     pub(crate) config: Config,
     pub(crate) cluster_map: Arc<ClusterMap>,
+    pub(crate) clock: RunningClock,
+    /// The running time of `clock`, in which all timers are expressed.
     pub(crate) now: Timestamp,
     pub(crate) pending_count: usize,
     pub(crate) renews_leases: bool,
@@ -49,6 +51,7 @@ impl<T> Shared<T> {
     pub(crate) fn new(config: Config, cluster_map: Arc<ClusterMap>) -> Self {
         Self {
             cluster_map,
+            clock: RunningClock::default(),
             now: Timestamp::default(),
             pending_count: 0,
             renews_leases: true,
@@ -61,6 +64,16 @@ impl<T> Shared<T> {
             id_pools: (0..config.shard_count).map(|_| IdPool::default()).collect(),
             config,
         }
+    }
+
+    pub(crate) fn advance_clock(&mut self, driver_time: Timestamp) {
+        self.clock = self.clock.advance_to(driver_time, || self.next_deadline());
+        self.now = self.clock.running_time();
+    }
+
+    /// On the driver's clock.
+    pub(crate) fn next_deadline(&self) -> Option<Timestamp> {
+        self.timers.first().map(|(time, _)| self.clock.to_driver_time(*time))
     }
 
     pub(crate) fn has_shard(&self, shard: ShardId) -> bool {

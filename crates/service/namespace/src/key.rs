@@ -21,6 +21,7 @@ pub enum Table {
     Prepare = 8,
     Decision = 9,
     ResolvedBelow = 10,
+    ReleaseWatermark = 20,
 }
 
 /// A key or a key prefix. All but those with very long names stay on the stack. At 128 bytes in

@@ -45,6 +45,8 @@ fn scenario_fails_with_the_mutant_of_its_bug() {
         ("clients/dependent-client", EarlyLockRelease),
         ("clients/fsync-after-timeout", FsyncForgetsTimeout),
         ("clients/read-from-deposed-leader", StaleRead),
+        ("clients/release", ReleasedCopyExecutes),
+        ("clients/concurrent-replays", DependentSurvivesLoss),
         ("clients/watch", EarlyNotice),
         ("cross-shard/rename-without-client", HopChecksExecutedLsn),
         ("cross-shard/vote-to-deposed-leader", UnsavedRetirement),

@@ -1,5 +1,6 @@
 //! Final results and timeouts, and their effect on the operations that wait for them.
 
+use flushline_faults::Mutant;
 use flushline_protocol::{
     ClientEvent, Completion, LogPosition, Operation, RequestId, Sequence, ShardId, Success,
 };
@@ -20,6 +21,18 @@ impl<T> PendingOperation<T> {
     }
 }
 
+impl Resolution {
+    /// Returns how an unsent mutation fails if it depends on one with this resolution.
+    fn to_dependent_failure(&self) -> Option<Failure> {
+        match self {
+            Self::Finished(_, Ok(_)) => None,
+            Self::Failed(Failure::TimedOut) => Some(Failure::Unavailable),
+            Self::Failed(Failure::Evicted) => Some(Failure::Evicted),
+            _ => Some(Failure::Lost),
+        }
+    }
+}
+
 impl<T> Session<T> {
     pub(super) fn resolve_operation(
         &mut self,
@@ -30,12 +43,24 @@ impl<T> Session<T> {
         let Some(operation) = self.operations.remove(&sequence) else { return };
         let (shard, pinned) = (operation.shard, operation.pinned);
         shared.remove_operation(shard);
+        if operation.is_cancelled {
+            let window = self.windows.get_mut(&shard).expect("a mutation pins its window");
+            window.cancelled_count -= 1;
+            window.needs_resend |= window.cancelled_count == 0;
+        }
+        let dependent_failure = resolution.to_dependent_failure();
         if let Some(provisional) = &operation.provisional {
             let window = self.windows.get_mut(&shard).expect("a mutation pins its window");
             window.replay_order.remove(&(provisional.position, sequence));
-            if !matches!(resolution, Resolution::Finished(_, Ok(_))) {
-                window.mark_failed(sequence);
+            // Whatever was sent and depends on a cancelled mutation was cancelled with it.
+            if dependent_failure.is_some() && !operation.is_cancelled {
+                self.cancel_dependents(shard, provisional.ordinal);
             }
+        }
+        if dependent_failure.is_some()
+            && self.windows.get(&shard).is_some_and(|window| window.needs_resend)
+        {
+            self.schedule_timer(shared, shared.now);
         }
         if operation.deadline.is_some() {
             self.settle_operation(shared, sequence, *operation, resolution);
@@ -49,6 +74,9 @@ impl<T> Session<T> {
             self.record_outcome(provisional.ordinal, sequence, &operation.call.operation, result);
             let id = RequestId { client: self.client, sequence };
             shared.outputs.push_back(Output::Resolved { id, result });
+            if let Some(failure) = dependent_failure {
+                self.fail_unsent_dependents(shared, provisional.ordinal, failure);
+            }
             self.complete_fsyncs(shared);
         }
         if let Some(pinned) = pinned {
@@ -59,7 +87,8 @@ impl<T> Session<T> {
     pub(super) fn expire_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
         let Some(operation) = self.operations.get_mut(&sequence) else { return };
         let failure = if operation.is_sent() { Failure::TimedOut } else { Failure::Unavailable };
-        let is_ordered = operation.provisional.is_some() || operation.after.is_some();
+        let is_ordered =
+            operation.provisional.is_some() || operation.after.is_some() || operation.is_cancelled;
         if !is_ordered || !operation.call.operation.is_mutation() {
             return self.resolve_operation(shared, sequence, Resolution::Failed(failure));
         }
@@ -83,20 +112,15 @@ impl<T> Session<T> {
     ) {
         let mut successor_failure = None;
         if let Some(provisional) = &operation.provisional {
-            successor_failure = match resolution {
-                Resolution::Finished(_, Ok(_)) => None,
-                Resolution::Failed(Failure::TimedOut) => Some(Failure::Unavailable),
-                Resolution::Failed(Failure::Evicted) => Some(Failure::Evicted),
-                _ => Some(Failure::Lost),
-            };
+            successor_failure = resolution.to_dependent_failure().zip(Some(provisional.ordinal));
             self.unsettled_ordinals.remove(&provisional.ordinal);
             let window = self.windows.get_mut(&operation.shard);
             window.expect("a mutation pins its window").unsettled_count -= 1;
         }
         let id = RequestId { client: self.client, sequence };
         self.report_result(shared, id, operation, resolution);
-        if let Some(failure) = successor_failure {
-            self.fail_unsent_mutations(shared, failure);
+        if let Some((failure, ordinal)) = successor_failure {
+            self.fail_unsent_dependents(shared, ordinal, failure);
         }
         self.release_order_waiters(shared);
         self.complete_fsyncs(shared);
@@ -156,12 +180,40 @@ impl<T> Session<T> {
         }
     }
 
-    pub(super) fn fail_unsent_mutations(&mut self, shared: &mut Shared<T>, failure: Failure) {
-        if !std::mem::take(&mut self.may_have_unsent_mutations) {
-            return;
+    fn cancel_dependents(&mut self, shard: ShardId, ordinal: u64) {
+        let window = self.windows.get_mut(&shard).expect("a mutation pins its window");
+        window.needs_resend = true;
+        for operation in self.operations.values_mut() {
+            if operation.shard == shard
+                && operation.dependency_limit > ordinal
+                && operation.is_sent()
+                && !Mutant::DependentSurvivesLoss.is_active()
+                && !std::mem::replace(&mut operation.is_cancelled, true)
+            {
+                window.cancelled_count += 1;
+            }
         }
-        let sequences = self
-            .find_operations(|pending| !pending.is_sent() && pending.call.operation.is_mutation());
+    }
+
+    fn fail_unsent_dependents(&mut self, shared: &mut Shared<T>, ordinal: u64, failure: Failure) {
+        if self.max_unsent_limit > ordinal {
+            self.max_unsent_limit = ordinal;
+            self.fail_unsent_mutations(shared, ordinal + 1, failure);
+        }
+    }
+
+    /// Fails those with a `dependency_limit` of at least `min_limit`.
+    pub(super) fn fail_unsent_mutations(
+        &mut self,
+        shared: &mut Shared<T>,
+        min_limit: u64,
+        failure: Failure,
+    ) {
+        let sequences = self.find_operations(|pending| {
+            !pending.is_sent()
+                && pending.call.operation.is_mutation()
+                && pending.dependency_limit >= min_limit
+        });
         // Remove all before the first pin is released, which could send one of the others.
         let mut pins = Vec::new();
         for sequence in sequences {

@@ -36,13 +36,8 @@ impl Backoff {
 impl<T> PendingOperation<T> {
     /// Chooses the predecessor of the next attempt, and pins it.
     fn update_predecessor(&mut self, sequence: Sequence, window: &mut MutationWindow) {
-        // A mutation keeps naming a failed predecessor, so that the shard fails it too.
-        if self.call.operation.is_mutation()
-            && self.after.is_some_and(|after| window.has_failed(after))
-        {
-            return;
-        }
         let predecessor = match &self.provisional {
+            _ if self.is_cancelled => None,
             Some(reply) => window.replay_order.range(..(reply.position, sequence)).next_back(),
             // A read need not wait for mutations whose outcome was reported as unknown.
             None if window.unsettled_count == 0 && !self.call.operation.is_mutation() => None,
@@ -67,12 +62,14 @@ impl<T> Session<T> {
         if matches!(operation.stage, Stage::Incomplete | Stage::AwaitingOtherShards) {
             return;
         }
-        let shard = operation.shard;
+        let (shard, driver_time) = (operation.shard, shared.clock.driver_time());
         let leader = shared.leader_mut(shard);
         let Some(index) = leader.get_leader_or_defer(self.client) else { return };
-        let term = leader.term();
+        let (term, recent_lsn) = (leader.term(), leader.get_recent_lsn(driver_time));
         if let Some(window) = self.windows.get_mut(&shard) {
-            if operation.call.operation.is_mutation() && !window.is_within_limit(sequence) {
+            if operation.call.operation.is_mutation() && !window.is_within_limit(sequence)
+                || window.cancelled_count > 0 && !operation.is_cancelled
+            {
                 return;
             }
             operation.update_predecessor(sequence, window);
@@ -80,10 +77,14 @@ impl<T> Session<T> {
         let is_same_term = operation.stage == Stage::Sent(term);
         operation.attempt_count = if is_same_term { operation.attempt_count + 1 } else { 1 };
         operation.stage = Stage::Sent(term);
+        if operation.call.operation.is_mutation() {
+            operation.sent_after = operation.sent_after.or(recent_lsn);
+        }
         operation.retry_time = shared.now
             + shared.config.batching_delay
             + RETRANSMIT_BACKOFF.compute_delay(operation.attempt_count);
         let mode = match (&operation.provisional, operation.durability) {
+            _ if operation.is_cancelled => ReplyMode::Cancel,
             (Some(reply), _) => ReplyMode::Replay { expected: Box::new(reply.success.clone()) },
             (None, Durability::Async) => ReplyMode::Provisional { term },
             (None, Durability::Sync) => ReplyMode::Sync,
@@ -162,11 +163,18 @@ impl<T> Session<T> {
         sequence: Sequence,
         reason: Refusal,
     ) {
-        let Some(operation) = self.operations.get(&sequence) else { return };
+        let Some(operation) = self.operations.get_mut(&sequence) else { return };
         match reason {
+            Refusal::PositionRequired(lsn) => {
+                shared.leader_mut(operation.shard).record_saved_lsn(lsn, operation.submission_time);
+                if operation.sent_after.is_none() {
+                    (operation.sent_after, operation.attempt_count) = (Some(lsn), 0);
+                    self.send_request(shared, sequence);
+                }
+            }
             Refusal::Evicted => {
                 self.is_evicted = true;
-                self.fail_unsent_mutations(shared, Failure::Evicted);
+                self.fail_unsent_mutations(shared, 0, Failure::Evicted);
                 self.resolve_operation(shared, sequence, Resolution::Failed(Failure::Evicted));
                 self.end_leases(shared);
             }
@@ -232,7 +240,8 @@ impl<T> Session<T> {
             self.windows.get(&replica.shard).and_then(MutationWindow::first_sequence);
         let acknowledged_below = first_pinned.map_or(sequence, |first| first.min(sequence));
         let age_ms = age.as_millis() as u64;
-        let request = Request { id, acknowledged_below, after, mode, age_ms, call };
+        let sent_after = self.operations.get(&sequence).and_then(|operation| operation.sent_after);
+        let request = Request { id, acknowledged_below, after, sent_after, mode, age_ms, call };
         let route = Route { group: self.group, replica };
         Output::Send { route, message: ClientMessage::Request(request) }
     }

@@ -71,9 +71,8 @@ fn loss_fails_waiting_mutations_locally_and_sent_ones_through_the_server() {
         [Settled(first, Err(Failure::Lost)), Failed(waiting, Failure::Lost)]
     );
 
-    fixture.advance_ms(700);
-    let [retransmission] = fixture.take_requests();
-    assert_eq!((retransmission.after, retransmission.acknowledged_below), (Some(first), first));
+    let [cancellation] = fixture.take_requests();
+    assert_eq!((cancellation.mode, cancellation.acknowledged_below), (ReplyMode::Cancel, first));
     fixture.send_reply(&second_replay, Outcome::Lost);
     fixture.submit_fsync();
     fixture.submit_fsync();
@@ -201,5 +200,24 @@ fn eviction_fails_the_session_permanently() {
             Failed(later, Failure::Evicted),
             Fsync(vec![(provisional.id.sequence, Failure::Evicted)]),
         ]
+    );
+}
+
+#[test]
+fn concurrent_mutation_survives_a_loss_once_the_dependents_are_cancelled() {
+    let mut fixture = Fixture::new();
+    let concurrent = fixture.submit_sync(build_mutation(0));
+    fixture.take_all_requests();
+    let [lost, dependent] = [(); 2].map(|()| fixture.execute_provisional(0));
+    fixture.fail_over(0);
+    fixture.take_all_requests();
+    fixture.send_reply(&lost, Outcome::Lost);
+    fixture.advance_ms(3000);
+    assert!(fixture.take_all_requests().iter().all(|request| request.id == dependent.id));
+    fixture.send_reply(&dependent, Outcome::Lost);
+    let [request] = fixture.take_requests();
+    assert_eq!(
+        (request.id.sequence, request.after, request.mode),
+        (concurrent, None, ReplyMode::Sync)
     );
 }

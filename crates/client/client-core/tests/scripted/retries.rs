@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use flushline_client_core::{AUTOMATIC_ID, ConnectionGroup, Failure, Route, select_shard};
 use flushline_protocol::{
-    ClientEvent, ClientId, Durability, Errno, InodeId, MAX_UNACKNOWLEDGED_MUTATIONS, Operation,
-    Outcome, Refusal, Request, ShardId, Success,
+    ClientEvent, ClientId, Durability, Errno, InodeId, Lsn, MAX_UNACKNOWLEDGED_MUTATIONS,
+    Operation, Outcome, Refusal, Request, ShardId, Success,
 };
 
 use crate::fixture::*;
 
 fn clear_age(request: Request) -> Request {
-    Request { age_ms: 0, ..request }
+    Request { age_ms: 0, sent_after: None, ..request }
 }
 
 #[test]
@@ -303,4 +303,21 @@ fn refusal_of_an_ordinary_backlog_after_a_failover_does_not_limit_new_operations
         }
         assert_eq!(2000 - fixture.take_observed().len(), expected_admission_count, "{case:?}");
     }
+}
+
+#[test]
+fn a_pause_expires_the_known_lsn_but_no_operation() {
+    let mut fixture = Fixture::new();
+    let sequence = fixture.submit_sync(build_mutation(0));
+    let [request] = fixture.take_requests();
+    fixture.send_refusal(&request, Refusal::PositionRequired(Lsn(7)));
+    assert_eq!(fixture.take_requests().map(|request| request.sent_after), [Some(Lsn(7))]);
+
+    fixture.now = fixture.now + std::time::Duration::from_millis(10 * TIMEOUT_MS);
+    fixture.advance_ms(TIMEOUT_MS / 2);
+    assert_eq!(fixture.take_all_requests().last().unwrap().sent_after, Some(Lsn(7)));
+    fixture.send_success(&request);
+    assert_eq!(fixture.take_observed(), [Observed::Saved(sequence)]);
+    fixture.submit_sync(build_mutation(0));
+    assert_eq!(fixture.take_requests().map(|request| request.sent_after), [None]);
 }

@@ -11,11 +11,13 @@ mod overlay;
 mod participant;
 mod peers;
 mod reads;
+mod release;
 mod requests;
 mod router;
 mod scheduler;
 mod sessions;
 mod state;
+mod stored_prepare;
 mod tasks;
 mod transactions;
 mod unsaved_writes;
@@ -37,6 +39,7 @@ use self::eviction::Evictor;
 use self::origin::Prediction;
 pub use self::overlay::IndependenceProof;
 use self::participant::Participant;
+use self::release::{SweepSchedule, release_sessions};
 use self::requests::{Origin, RequestTask, is_for_other_term};
 use self::router::{Exchange, Router};
 use self::scheduler::Scheduler;
@@ -66,6 +69,7 @@ pub struct Leader {
     scheduler: Scheduler,
     router: Router,
     transactions: Transactions,
+    sweep_schedule: SweepSchedule,
     /// Whether the stored prepares hold their locks again. Nothing executes before that.
     is_loaded: bool,
     tick_deadline: Timestamp,
@@ -81,6 +85,7 @@ impl Leader {
             scheduler,
             router: Router::new(host.config.shard_count),
             transactions: Transactions::default(),
+            sweep_schedule: SweepSchedule::default(),
             is_loaded: false,
             tick_deadline: host.now,
             cleanup_deadline: host.now + CLEANUP_INTERVAL,
@@ -161,6 +166,11 @@ impl Leader {
                 self.as_participant(host).retire_decisions();
                 self.state.sessions.drop_idle(host.now);
                 self.scheduler.start_reclaiming();
+                if let Some(max_lsn) =
+                    self.sweep_schedule.poll_sweep(host.now, host.node.frontier().lsn)
+                {
+                    self.scheduler.start_releasing(max_lsn);
+                }
             }
         }
         if host.node.has_capacity() {
@@ -214,6 +224,9 @@ impl Leader {
             Task::ReclaimHandles { cursor } => {
                 Evictor { host, state, scheduler }.reclaim_handles(task_id, cursor)
             }
+            Task::ReleaseSessions { cursor, max_lsn } => {
+                release_sessions(host, state, cursor, *max_lsn)
+            }
             Task::LoadTransactions { cursor } => {
                 self.as_participant(host).load_transactions(cursor).map(|()| self.is_loaded = true)
             }
@@ -263,6 +276,7 @@ impl Leader {
                     .remove(&ProposalKey::new(proposal, host.config.shard));
             }
             Task::ReclaimHandles { .. } => self.scheduler.is_reclaiming = false,
+            Task::ReleaseSessions { .. } => self.scheduler.is_releasing = false,
             _ => {}
         }
     }
@@ -286,8 +300,9 @@ impl Leader {
     }
 
     pub fn fill_status(&self, status: &mut ReplicaStatus, now: Timestamp, with_details: bool) {
-        status.waiter_count +=
-            self.scheduler.parked_count() as u64 - u64::from(self.scheduler.is_reclaiming);
+        status.waiter_count += self.scheduler.parked_count() as u64
+            - u64::from(self.scheduler.is_reclaiming)
+            - u64::from(self.scheduler.is_releasing);
         status.has_saved_mutation =
             self.state.first_mutation.is_some_and(|lsn| lsn <= status.log.frontier.lsn);
         status.lock_count = self.scheduler.locks.object_count() as u64;

@@ -5,9 +5,10 @@ use std::hash::BuildHasher;
 use std::ops::ControlFlow;
 
 use flushline_faults::Mutant;
-use flushline_protocol::{ClientId, Lock, LockMode, Lsn, Object};
+use flushline_protocol::{ClientId, Lock, LockMode, Lsn, Object, codec};
 use flushline_store::{CacheMiss, Store, WriteBatch};
 use rustc_hash::FxBuildHasher;
+use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 
 use super::indexed_queue::IndexedQueue;
@@ -108,6 +109,14 @@ impl Overlay {
         key: &[u8],
     ) -> Result<Option<&'a [u8]>, CacheMiss> {
         self.writes.find_value(key).map_or_else(|| store.get_borrowed(key), Ok)
+    }
+
+    pub fn read_record<T: DeserializeOwned>(
+        &self,
+        store: &mut Store,
+        key: &[u8],
+    ) -> TaskResult<Option<T>> {
+        Ok(self.get(store, key)?.map(codec::decode).transpose()?)
     }
 
     /// Visits in order the records from `start` on whose keys begin with `prefix`.

@@ -15,10 +15,10 @@ use flushline_faults::CrashPoint::{
     TransactionPrepareSaved, TransactionVoteSent,
 };
 use flushline_faults::Mutant;
-use flushline_namespace::key::Key;
+use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
-    Decision, EntryLabel, Fact, Lock, Object, Prepare, Proposal, RequestId, ServerEvent,
-    TransactionId, TransactionMessage,
+    Decision, EntryLabel, Fact, Lock, Object, Prepare, Proposal, ServerEvent, TransactionId,
+    TransactionMessage,
 };
 
 use super::locks::LockDuration::{Instant, UntilResolved};
@@ -65,10 +65,10 @@ impl Participant<'_> {
         let participants = list_participants(proposal);
         let is_last = participants.last() == Some(&shard);
         let id = get_transaction_id(proposal);
-        let (request, RequestId { client, sequence }) = (&proposal.request, proposal.request.id);
+        let (request, client) = (&proposal.request, proposal.request.id.client);
         let is_settled = is_origin(self.host, proposal)
             && (is_for_other_term(self.host, request)
-                || self.state.load_session(self.host, client)?.is_settled(sequence));
+                || self.state.load_session(self.host, client)?.is_settled(request));
         match id {
             Some(id) if is_last => self.decide_transaction(task_id, id, proposal, is_settled),
             None if is_settled => {
@@ -311,8 +311,8 @@ impl Participant<'_> {
     }
 
     pub fn load_transactions(&mut self, cursor: &mut Key) -> TaskResult {
-        let mut result = Ok(());
-        self.host.node.store_mut().scan(&cursor.clone(), None, |key, value| {
+        let (mut result, end) = (Ok(()), [Table::ResolvedBelow as u8 + 1]);
+        self.host.node.store_mut().scan(&cursor.clone(), Some(&end), |key, value| {
             let task_id = self.scheduler.allocate_id();
             result = self.transactions.load_record(key, value, task_id, self.host.now);
             if result.is_err() {

@@ -21,7 +21,6 @@ pub fn run_read(
     scheduler: &mut Scheduler,
     task_id: TaskId,
     task: &RequestTask,
-    dependency: Dependency,
 ) -> TaskResult {
     let Request { id, ref call, .. } = task.request;
     if let Operation::Readdir { directory, .. } = call.operation
@@ -41,7 +40,7 @@ pub fn run_read(
     scheduler.acquire_locks(host, task_id, id, set, Instant)?;
     let mut result = execution.expect("a read stays on its origin shard").result;
     let mut position = *host.node.frontier();
-    if let Dependency::Entry(lsn) = dependency.max(state.overlay.find_dependency(&locks)) {
+    if let Dependency::Entry(lsn) = state.overlay.find_dependency(&locks) {
         position.lsn = position.lsn.max(lsn);
     }
     match call.operation {

@@ -95,6 +95,12 @@ impl Origin<'_> {
             } else if session.is_acknowledged(id.sequence) && !Mutant::LateCopyExecutes.is_active()
             {
                 return task.refuse(self.host, Refusal::Acknowledged);
+            } else if task.request.sent_after.is_none() {
+                return task
+                    .refuse(self.host, Refusal::PositionRequired(self.host.node.frontier().lsn));
+            } else if session.is_too_old(&task.request) {
+                self.host.send_when_all_saved(Message::EvictionRefusal(task.requester()));
+                return Ok(());
             } else if !session.has_capacity_for(self.host, &task.request)
                 && !task.prediction.is_proposed()
             {
@@ -117,22 +123,34 @@ impl Origin<'_> {
 
         let dependency = predecessor.map_or(Dependency::None, |entry| Dependency::Entry(entry.lsn));
         match (&call.operation, predecessor) {
+            _ if is_lost => self.answer_after_loss(task_id, task),
             (Operation::Fsync { .. }, Some(position)) => {
-                let outcome =
-                    if is_lost { Outcome::Lost } else { Outcome::Succeeded(Success::Done) };
-                let reply = task.build_reply(position, outcome);
+                let reply = task.build_reply(position, Outcome::Succeeded(Success::Done));
                 self.host.gate.send_once_when_saved(dependency, reply);
                 Ok(())
             }
-            _ if !is_mutation => {
-                // The read observes that its client's mutation is lost. Until that is saved, a later
-                // leader could still replay the mutation.
-                let dependency = if is_lost { dependency } else { Dependency::None };
-                run_read(self.host, self.state, self.scheduler, task_id, task, dependency)
+            _ if !is_mutation => run_read(self.host, self.state, self.scheduler, task_id, task),
+            _ if task.request.mode == ReplyMode::Cancel => {
+                self.log_mutation(task_id, task, Vec::new(), None)
             }
-            _ if is_lost => self.log_mutation(task_id, task, Vec::new(), None),
             _ => self.run_mutation(task_id, task, dependency),
         }
+    }
+
+    /// Only the client knows whether a request depends on its lost predecessor, so it has to send it
+    /// again. A replay that conflicts by itself is lost at once, which saves a flush for each.
+    fn answer_after_loss(&mut self, task_id: TaskId, task: &RequestTask) -> TaskResult {
+        let request = &task.request;
+        if matches!(request.mode, ReplyMode::Replay { .. })
+            && let Ok(execution) = self
+                .state
+                .evaluate_call(self.host, request.id, &request.call, &[], false)?
+                .execution
+            && has_conflict(request, &execution)
+        {
+            return self.log_mutation(task_id, task, Vec::new(), None);
+        }
+        task.refuse(self.host, Refusal::PredecessorMissing)
     }
 
     fn run_mutation(

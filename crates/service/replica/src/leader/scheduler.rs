@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use flushline_namespace::key::{Key, Table};
-use flushline_protocol::{ConnectionId, Proposal, RequestId, ServerEvent, Timestamp};
+use flushline_protocol::{ConnectionId, Lsn, Proposal, RequestId, ServerEvent, Timestamp};
 use rustc_hash::FxHashMap;
 
 use super::locks::{LockDuration, LockSet, LockTable};
@@ -23,6 +23,7 @@ pub struct Scheduler {
     /// The proposals that are parked or prepared here, and when their last copy arrived.
     pub active_proposals: FxHashMap<ProposalKey, Timestamp>,
     pub is_reclaiming: bool,
+    pub is_releasing: bool,
     id_count: u64,
     /// They run as soon as the current input or task has been handled.
     spawned: VecDeque<Task>,
@@ -126,6 +127,12 @@ impl Scheduler {
         let key = ProposalKey::new(&proposal, host.config.shard);
         if self.active_proposals.insert(key, host.now).is_none() {
             self.spawn_task(Task::Participate(proposal));
+        }
+    }
+
+    pub fn start_releasing(&mut self, max_lsn: Lsn) {
+        if !std::mem::replace(&mut self.is_releasing, true) {
+            self.spawn_task(Task::ReleaseSessions { cursor: Key::new(Table::Session), max_lsn });
         }
     }
 

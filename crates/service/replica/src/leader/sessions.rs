@@ -1,8 +1,8 @@
 //! Client sessions: the reply records that make a retry execute at most once.
 //!
-//! Invariant: every mutation of a client that is in the log either has a stored reply record, or is
-//! below the `acknowledged_below` of one. A record overwrites the slot of an acknowledged one, so a
-//! mutation costs one write and leaves no tombstone. Only a shard that is low on space deletes slots.
+//! Invariant: every mutation of a client that is in the log has a stored reply record, is below
+//! the `acknowledged_below` of one, or is covered by the release watermark. A record overwrites the
+//! slot of an acknowledged one, so a mutation costs one write and leaves no tombstone.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -12,8 +12,8 @@ use std::ops::ControlFlow;
 use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_protocol::{
-    ClientId, LogPosition, MAX_UNACKNOWLEDGED_MUTATIONS, Outcome, ReplyMode, Request, RequestId,
-    SESSION_TIMEOUT, Sequence, Timestamp, codec,
+    ClientId, LogPosition, Lsn, MAX_UNACKNOWLEDGED_MUTATIONS, Outcome, ReplyMode, Request,
+    RequestId, SESSION_RELEASE_TIMEOUT, Sequence, Timestamp, codec,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -44,12 +44,39 @@ pub struct Session {
     /// The last request, or the time at which this leader loaded the session.
     pub active_at: Timestamp,
     acknowledged_below: Sequence,
+    /// The shard's watermark when the session began. Each reply record stores it.
+    release_watermark: Lsn,
     /// Each unacknowledged record with its slot.
     replies: BTreeMap<Sequence, (u64, Box<ReplyRecord>)>,
     free_slots: Vec<u64>,
 }
 
 impl Session {
+    /// Returns the stored session of `client`, and the LSN of its last reply record.
+    pub fn read(
+        host: &mut Host,
+        overlay: &mut Overlay,
+        client: ClientId,
+    ) -> TaskResult<(Self, Option<Lsn>)> {
+        let release_watermark = read_release_watermark(host, overlay)?;
+        let mut session = Self { active_at: host.now, release_watermark, ..Self::default() };
+        let (prefix, mut last_lsn) = (build_session_key(client), None);
+        overlay.scan(host.node.store_mut(), &prefix, &prefix, |key, value| {
+            if key == &*prefix {
+                session.is_evicted = true;
+            } else {
+                let record: Box<ReplyRecord>;
+                (record, session.release_watermark) = codec::decode_extended(value)?;
+                last_lsn = last_lsn.max(Some(record.position.lsn));
+                let acknowledged_below = record.acknowledged_below;
+                session.replies.insert(record.sequence, (decode_integer(key, 1)?, record));
+                session.acknowledge_below(acknowledged_below);
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok((session, last_lsn))
+    }
+
     pub fn acknowledge_below(&mut self, sequence: Sequence) {
         self.acknowledged_below = self.acknowledged_below.max(sequence);
         // An empty map keeps its root node, and reading that is a CPU cache miss.
@@ -69,9 +96,19 @@ impl Session {
         self.replies.get(&sequence).map(|(_, record)| &**record)
     }
 
-    /// Whether the mutation `sequence` must not execute now or later.
-    pub fn is_settled(&self, sequence: Sequence) -> bool {
-        self.is_evicted || self.is_acknowledged(sequence) || self.replies.contains_key(&sequence)
+    /// Whether `request` may have had a reply record that was released.
+    pub fn is_too_old(&self, request: &Request) -> bool {
+        request.sent_after.unwrap_or_default() < self.release_watermark
+            && !Mutant::ReleasedCopyExecutes.is_active()
+    }
+
+    /// Whether the mutation `request` must not execute now or later.
+    pub fn is_settled(&self, request: &Request) -> bool {
+        let sequence = request.id.sequence;
+        self.is_evicted
+            || self.is_too_old(request)
+            || self.is_acknowledged(sequence)
+            || self.replies.contains_key(&sequence)
     }
 
     /// Whether `request` may take a reply record. The oldest mutation always may, because the
@@ -80,10 +117,16 @@ impl Session {
     pub fn has_capacity_for(&self, host: &Host, request: &Request) -> bool {
         let has_slot = !self.free_slots.is_empty()
             || !host.lacks_reply_space(&request.call.operation)
-            || matches!(request.mode, ReplyMode::Replay { .. })
+            || matches!(request.mode, ReplyMode::Replay { .. } | ReplyMode::Cancel)
             || request.age_ms >= MAX_SLOT_DELAY_MS;
         has_slot && self.replies.len() < MAX_UNACKNOWLEDGED_MUTATIONS
             || request.id.sequence == self.acknowledged_below
+    }
+
+    pub fn delete_all_slots(&self, draft: &mut DraftEntry, client: ClientId) {
+        for slot in 0..self.replies.len() + self.free_slots.len() {
+            draft.delete(&build_session_key(client).with_integer(slot as u64));
+        }
     }
 
     /// Deletes the free slots at the end, so that the others stay consecutive, and makes the lowest
@@ -109,6 +152,12 @@ fn build_session_key(client: ClientId) -> Key {
     Key::new(Table::Session).with_integer(client.0)
 }
 
+pub fn read_release_watermark(host: &mut Host, overlay: &Overlay) -> TaskResult<Lsn> {
+    Ok(overlay
+        .read_record(host.node.store_mut(), &Key::new(Table::ReleaseWatermark))?
+        .unwrap_or_default())
+}
+
 impl Sessions {
     pub fn load(
         &mut self,
@@ -120,20 +169,7 @@ impl Sessions {
             Entry::Occupied(entry) => return Ok(entry.into_mut()),
             Entry::Vacant(entry) => entry,
         };
-        let mut session = Session { active_at: host.now, ..Session::default() };
-        let prefix = build_session_key(client);
-        overlay.scan(host.node.store_mut(), &prefix, &prefix, |key, value| {
-            if key == &*prefix {
-                session.is_evicted = true;
-            } else {
-                let record: Box<ReplyRecord> = codec::decode(value)?;
-                let acknowledged_below = record.acknowledged_below;
-                session.replies.insert(record.sequence, (decode_integer(key, 1)?, record));
-                session.acknowledge_below(acknowledged_below);
-            }
-            Ok(ControlFlow::Continue(()))
-        })?;
-        Ok(vacant_entry.insert(session))
+        Ok(vacant_entry.insert(Session::read(host, overlay, client)?.0))
     }
 
     /// The CPU cache misses of consecutive calls overlap.
@@ -145,6 +181,10 @@ impl Sessions {
         if let Some(session) = self.0.get_mut(&client) {
             session.active_at = now;
         }
+    }
+
+    pub fn is_cached(&self, client: ClientId) -> bool {
+        self.0.contains_key(&client)
     }
 
     pub fn cached_count(&self) -> usize {
@@ -175,7 +215,10 @@ impl Sessions {
             outcome,
         };
         if !Mutant::ReplyNotPersisted.is_active() {
-            draft.put(&build_session_key(id.client).with_integer(slot), &record);
+            draft.put(
+                &build_session_key(id.client).with_integer(slot),
+                &(&record, session.release_watermark),
+            );
         }
         session.replies.insert(id.sequence, (slot, Box::new(record)));
     }
@@ -183,9 +226,7 @@ impl Sessions {
     /// Adds to `draft` the permanent rejection of `client` and the removal of its reply records.
     pub fn record_eviction(&mut self, draft: &mut DraftEntry, client: ClientId) {
         let session = self.get_loaded(client);
-        for slot in 0..session.replies.len() + session.free_slots.len() {
-            draft.delete(&build_session_key(client).with_integer(slot as u64));
-        }
+        session.delete_all_slots(draft, client);
         draft.put(&build_session_key(client), &());
         *session = Session { is_evicted: true, active_at: session.active_at, ..Session::default() };
     }
@@ -193,7 +234,9 @@ impl Sessions {
     /// Drops idle sessions from memory, but not before those with open handles can be evicted.
     pub fn drop_idle(&mut self, now: Timestamp) {
         let is_within_limit = self.0.len() <= MAX_CACHED_SESSIONS;
-        self.0
-            .retain(|_, session| is_within_limit && now - session.active_at < 2 * SESSION_TIMEOUT);
+        self.0.retain(|_, session| {
+            is_within_limit && now - session.active_at < SESSION_RELEASE_TIMEOUT
+        });
+        self.0.shrink_to(2 * self.0.len());
     }
 }

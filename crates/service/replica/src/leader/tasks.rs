@@ -4,7 +4,7 @@ use flushline_namespace::key::Key;
 use flushline_namespace::value::MalformedRecord;
 use flushline_protocol::codec::DecodeError;
 use flushline_protocol::{
-    ClientId, ConnectionId, Decision, Object, Proposal, ReplicaId, RequestId, Timestamp,
+    ClientId, ConnectionId, Decision, Lsn, Object, Proposal, ReplicaId, RequestId, Timestamp,
     TransactionId,
 };
 use flushline_store::{CacheMiss, ReadToken};
@@ -51,6 +51,10 @@ pub enum Task {
     /// Looks for the open handles of absent clients, from `cursor` on.
     ReclaimHandles {
         cursor: Key,
+    },
+    ReleaseSessions {
+        cursor: Key,
+        max_lsn: Lsn,
     },
 }
 

@@ -37,6 +37,7 @@ pub struct Cluster {
     pub probe_count: usize,
     /// How far the host lets each sparse disk grow.
     pub host_bytes: u64,
+    admin_reply: Option<AdminReply>,
     pub is_dropped: fn(&TransactionMessage) -> bool,
 }
 
@@ -46,6 +47,7 @@ pub fn build_request(client: u64, sequence: u64, operation: Operation) -> Reques
         acknowledged_below: Sequence(1),
         after: None,
         mode: ReplyMode::Sync,
+        sent_after: Some(Default::default()),
         age_ms: 0,
         call: Call { caller: Credentials::default(), time: FileTime(1), operation },
     }
@@ -101,6 +103,7 @@ impl Cluster {
             transaction_messages: Vec::new(),
             probe_count: 0,
             host_bytes: u64::MAX,
+            admin_reply: None,
             is_dropped: |_| false,
         }
     }
@@ -127,6 +130,20 @@ impl Cluster {
         self.send_input(shard, Input::Admin { connection: ConnectionId(u64::MAX), request });
     }
 
+    pub fn call_admin(&mut self, shard: u16, request: AdminRequest) -> Option<AdminReply> {
+        self.send_input(shard, Input::Admin { connection: ConnectionId(u64::MAX), request });
+        self.run_for(Duration::from_millis(10));
+        self.admin_reply.take()
+    }
+
+    pub fn count_records(&mut self, shard: u16) -> InternalRecordCounts {
+        match self.call_admin(shard, AdminRequest::DigestInternalRecords) {
+            Some(AdminReply::Digest { counts, .. }) => counts,
+            reply => panic!("expected a digest: {reply:?}"),
+        }
+    }
+
+    /// Replaces the process of `shard`, and waits for its election.
     pub fn restart_shard(&mut self, shard: u16) {
         let Shard { replica, config, .. } = &mut self.shards[usize::from(shard)];
         *replica = Replica::new(*config, self.now);
@@ -200,7 +217,8 @@ impl Cluster {
                     self.deliver(envelope);
                 }
                 Output::Fatal(error) => panic!("shard {shard} failed: {error}"),
-                Output::Admin { .. } | Output::Event(_) => {}
+                Output::Admin { reply, .. } => self.admin_reply = Some(reply),
+                Output::Event(_) => {}
             }
         }
         output_count

@@ -19,8 +19,9 @@ struct Client {
 impl Client {
     fn build_request(&mut self, operation: Operation) -> Request {
         self.sequence += 1;
+        let sent_after = Some(self.cluster.get_status(operation.origin_shard().0).log.frontier.lsn);
         let request = build_request(1, self.sequence, operation);
-        Request { acknowledged_below: request.id.sequence, ..request }
+        Request { sent_after, acknowledged_below: request.id.sequence, ..request }
     }
 
     fn send_request(&mut self, request: Request) -> Result<(), Errno> {

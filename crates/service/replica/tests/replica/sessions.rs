@@ -53,7 +53,7 @@ fn only_independent_mutations_are_answered_while_flushes_stall() {
 }
 
 #[test]
-fn a_replay_that_would_remove_another_file_is_lost_with_its_successor() {
+fn a_replay_that_would_remove_another_file_is_lost_and_stops_its_successor() {
     let mut cluster = Cluster::start(1);
     assert_succeeded(&cluster.call(build_request(2, 1, build_create(ROOT, "f", 11))));
     let mode = ReplyMode::Replay { expected: Box::new(Success::Removed(InodeId(10))) };
@@ -64,6 +64,9 @@ fn a_replay_that_would_remove_another_file_is_lost_with_its_successor() {
         cluster.call(Request { mode, ..build_request(1, 1, build_unlink("f")) }),
         [Ok(Outcome::Lost)]
     );
+    assert_eq!(cluster.call(successor.clone()), [Err(Refusal::PredecessorMissing)]);
+    let cancellation = Request { mode: ReplyMode::Cancel, after: None, ..successor.clone() };
+    assert_eq!(cluster.call(cancellation), [Ok(Outcome::Lost)]);
     assert_eq!(cluster.call(successor), [Ok(Outcome::Lost)]);
     assert_succeeded(&cluster.call(build_request(2, 2, build_lookup(ROOT, "f"))));
 }
@@ -91,19 +94,16 @@ fn an_unlinked_file_lives_until_its_silent_client_is_evicted() {
 }
 
 #[test]
-fn a_read_waits_until_the_loss_of_its_predecessor_is_saved() {
+fn a_read_does_not_observe_the_unsaved_loss_of_its_predecessor() {
     let mut cluster = Cluster::start(1);
     cluster.stall_flushes(0);
     let mode = ReplyMode::Replay { expected: Box::new(Success::Removed(InodeId(10))) };
     assert_eq!(cluster.call(Request { mode, ..build_request(1, 1, build_unlink("f")) }), []);
     let lookup =
         Request { after: Some(Sequence(1)), ..build_request(1, 2, build_lookup(ROOT, "f")) };
-    assert_eq!(cluster.call(lookup), []);
+    assert_eq!(cluster.call(lookup), [Err(Refusal::PredecessorMissing)]);
     cluster.resume_flushes(0);
-    assert_eq!(
-        cluster.run_for(Duration::from_millis(10)),
-        [Ok(Outcome::Lost), Ok(Outcome::Failed(Errno::ENOENT))]
-    );
+    assert_eq!(cluster.run_for(Duration::from_millis(10)), [Ok(Outcome::Lost)]);
 }
 
 #[test]
@@ -114,4 +114,36 @@ fn a_pause_of_the_leader_does_not_count_toward_the_session_timeout() {
     cluster.pause_for(10 * SESSION_TIMEOUT);
     cluster.run_for(SESSION_TIMEOUT / 2);
     assert_succeeded(&cluster.call(build_request(1, 3, Operation::Getattr { inode })));
+}
+
+#[test]
+fn idle_sessions_are_released_and_late_copies_are_refused() {
+    let mut cluster = Cluster::start(1);
+    let create = build_request(1, 1, build_create(ROOT, "f", 10));
+    assert_succeeded(&cluster.call(create.clone()));
+    let unlink = build_request(2, 1, build_unlink("f"));
+    for client in 2..1000 {
+        cluster.send_request(build_request(client, 1, build_unlink("f")));
+    }
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.count_records(0).reply_count, 1000);
+    for _ in 0..3 {
+        cluster.run_for(SESSION_RELEASE_TIMEOUT / 2);
+        assert_succeeded(&cluster.call(unlink.clone()));
+    }
+    assert_eq!((cluster.count_records(0).reply_count, cluster.get_status(0).session_count), (1, 1));
+    assert_eq!(cluster.call(create.clone()), [Err(Refusal::Evicted)]);
+
+    let mut later =
+        Request { sent_after: None, ..build_request(1, 2, build_create(ROOT, "g", 11)) };
+    let frontier = cluster.get_status(0).log.frontier.lsn;
+    assert_eq!(cluster.call(later.clone()), [Err(Refusal::PositionRequired(frontier))]);
+    later.sent_after = Some(frontier);
+    assert_succeeded(&cluster.call(later));
+    assert_eq!(cluster.call(create.clone()), [Err(Refusal::Evicted)]);
+
+    cluster.restart_shard(0);
+    assert_eq!(cluster.call(create), [Err(Refusal::Evicted)]);
+    // This session was never released, so it accepts a request of any age.
+    assert_succeeded(&cluster.call(build_request(2, 2, build_unlink("g"))));
 }

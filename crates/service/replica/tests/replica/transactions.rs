@@ -73,6 +73,7 @@ fn an_in_doubt_entry_blocks_only_what_observes_it() {
     assert_eq!(cluster.call(rename), []);
     assert_eq!(cluster.call(build_request(3, 1, build_lookup(ROOT, "source"))), []);
     assert_eq!(cluster.call(build_request(3, 2, Operation::Getattr { inode: ROOT })), []);
+    assert_succeeded(&cluster.call(build_request(3, 9, Operation::GetPermissions { inode: ROOT })));
     assert_succeeded(&cluster.call(build_request(4, 1, build_create(ROOT, "other", 12))));
     cluster.send_request(build_request(
         4,
@@ -176,4 +177,20 @@ fn damaged_transaction_messages_never_stop_a_replica() {
         }
         assert!((0..3).all(|shard| cluster.get_status(shard).is_serving));
     }
+}
+
+#[test]
+fn a_late_begin_does_not_execute_after_the_release_of_its_session() {
+    let (mut cluster, _) = prepare_three_shard_rename();
+    let name = build_name("target");
+    let unlink = Operation::Unlink { parent: LAST, name: name.clone() };
+    assert_succeeded(&cluster.call(build_request(2, 1, unlink)));
+    let messages = cluster.transaction_messages.clone();
+    let link = Operation::Link { parent: LAST, name, inode: REPLACED };
+    assert_succeeded(&cluster.call(build_request(3, 1, link)));
+    cluster.run_for(2 * SESSION_RELEASE_TIMEOUT);
+    messages.into_iter().for_each(|envelope| cluster.deliver(envelope));
+    cluster.run_for(Duration::from_secs(5));
+    assert_eq!(cluster.count_records(2), InternalRecordCounts::default());
+    assert_succeeded(&cluster.call(build_request(4, 1, build_lookup(LAST, "target"))));
 }

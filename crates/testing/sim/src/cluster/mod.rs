@@ -45,6 +45,7 @@ const TRANSFER_LATENCY: Latency =
     Latency { median: Duration::from_micros(50), p99: Duration::from_micros(800) };
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(5);
 
+#[allow(clippy::large_enum_variant, reason = "a box would cost an allocation per request")]
 enum Event {
     Arrival(Packet),
     /// The arrivals that follow at this time belong to one iteration of the replica.

@@ -1,0 +1,66 @@
+//! Deletes the reply records of clients that have gone silent.
+//!
+//! Invariant: every deleted record was written at or below the shard's release watermark. A request
+//! names an LSN below any record that it can have, so a session that began after a release refuses
+//! the requests that name an LSN below the watermark.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use flushline_namespace::key::{Key, Table, decode_integer};
+use flushline_protocol::{ClientId, EntryLabel, Lsn, SESSION_RELEASE_TIMEOUT, Timestamp};
+
+use super::sessions::{Session, read_release_watermark};
+use super::state::ExecutedState;
+use super::tasks::{Stop, TaskResult, Wait};
+use crate::host::Host;
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+/// The most sessions that one run of the releasing task visits.
+const MAX_RELEASE_STEPS: usize = 256;
+
+/// The durable frontier at each interval of the last [`SESSION_RELEASE_TIMEOUT`].
+#[derive(Default)]
+pub struct SweepSchedule(VecDeque<(Timestamp, Lsn)>);
+
+impl SweepSchedule {
+    /// If a sweep is due, returns the last LSN that is old enough to become the watermark.
+    pub fn poll_sweep(&mut self, now: Timestamp, frontier: Lsn) -> Option<Lsn> {
+        if self.0.back().is_none_or(|(time, _)| now - *time >= SWEEP_INTERVAL) {
+            self.0.push_back((now, frontier));
+        }
+        Some(self.0.pop_front_if(|(time, _)| now - *time >= SESSION_RELEASE_TIMEOUT)?.1)
+    }
+}
+
+/// Releases each session from `cursor` on that is idle and has no record above `max_lsn`.
+pub fn release_sessions(
+    host: &mut Host,
+    state: &mut ExecutedState,
+    cursor: &mut Key,
+    max_lsn: Lsn,
+) -> TaskResult {
+    let prefix = Key::new(Table::Session);
+    for _ in 0..MAX_RELEASE_STEPS {
+        let mut next_client = None;
+        state.overlay.scan(host.node.store_mut(), &prefix, cursor, |key, _| {
+            next_client = Some(ClientId(decode_integer(key, 0)?));
+            Ok(ControlFlow::Break(()))
+        })?;
+        let Some(client) = next_client else { return Ok(()) };
+        if !state.sessions.is_cached(client) {
+            let (session, last_lsn) = Session::read(host, &mut state.overlay, client)?;
+            if let Some(last_lsn) = last_lsn.filter(|lsn| *lsn <= max_lsn) {
+                let watermark = read_release_watermark(host, &state.overlay)?.max(last_lsn);
+                let mut draft = state.draft_entry(host, &[])?;
+                session.delete_all_slots(&mut draft, client);
+                draft.put(&Key::new(Table::ReleaseWatermark), &watermark);
+                state.append_entry(host, &EntryLabel::Released(client), draft);
+            }
+        }
+        let Some(successor) = client.0.checked_add(1) else { return Ok(()) };
+        *cursor = prefix.clone().with_integer(successor);
+    }
+    Err(Stop::Wait(Wait::Tick))
+}
