@@ -16,6 +16,14 @@ pub enum Command {
         #[arg(long, value_name = "ID")]
         client: u64,
     },
+    /// Make a shard serve again after it was restored from an older copy than the others
+    AcceptRollback {
+        #[arg(long, value_name = "N")]
+        shard: u16,
+        /// Confirm that operations are lost, and that other shards may keep their parts of them
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
     /// Make a restarted replica join without the peers that it waits for
     ForceStart {
         #[command(flatten)]
@@ -62,6 +70,10 @@ impl Command {
             Self::Evict { client } => {
                 operator.evict_client(ClientId(client))?;
                 format!("client {client} is evicted")
+            }
+            Self::AcceptRollback { shard, .. } => {
+                operator.accept_rollback(ShardId(shard))?;
+                format!("shard {shard} serves; `flushline fsck` lists the remaining damage")
             }
             Self::ForceStart { replica, .. } => {
                 format!("{} leads", operator.force_start(replica.to_id())?)

@@ -71,6 +71,7 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
     if let count @ 1.. = replica.integrity.damaged_count {
         details.push(format!("has {count} damaged key ranges or structures that await repair"));
     }
+    details.extend(replica.rollback.iter().map(ToString::to_string));
     details.extend(replica.last_exit.iter().map(|reason| format!("last exit: {reason}")));
     let in_doubt = replica.in_doubt.iter().map(|transaction| {
         format!(

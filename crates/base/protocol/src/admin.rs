@@ -50,6 +50,8 @@ pub enum AdminRequest {
     ChangeMembership(MembershipChange),
     /// Accepted even by a frozen replica.
     MergeClusterMap(ClusterMap),
+    /// Makes a leader that has detected a [`Rollback`] serve again.
+    AcceptRollback,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,6 +192,7 @@ pub struct ReplicaStatus {
     /// Clients from which this leader got a request within [`SESSION_RELEASE_TIMEOUT`](crate::SESSION_RELEASE_TIMEOUT).
     pub session_count: u64,
     pub subscription_count: u64,
+    pub rollback: Option<Rollback>,
     pub lock_waits: Vec<LockWait>,
     pub in_doubt: Vec<InDoubtTransaction>,
     /// How often this process has reached each crash point.
@@ -224,4 +227,16 @@ pub struct InDoubtTransaction {
     pub request: RequestId,
     pub deciding_shard: ShardId,
     pub age_ms: u64,
+}
+
+/// Shows that a shard restarted without entries that it had saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error(
+    "the shard was restored from an older copy: its log resumed at LSN {restart_lsn}, but shard \
+     {peer} has seen LSN {known_lsn} (see `cluster accept-rollback`)"
+)]
+pub struct Rollback {
+    pub peer: ShardId,
+    pub known_lsn: Lsn,
+    pub restart_lsn: Lsn,
 }

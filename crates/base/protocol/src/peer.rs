@@ -52,6 +52,10 @@ pub enum TransactionMessage {
         lsn: Lsn,
         position: LogPosition,
     },
+    /// From a shard that has restarted as a whole.
+    QueryKnownLsn,
+    /// The last saved LSN of the receiver that the sender has seen.
+    KnownLsn(Lsn),
 }
 
 /// A unit of locking and of dependency tracking.

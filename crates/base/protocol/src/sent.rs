@@ -122,6 +122,8 @@ impl Sent {
             TransactionMessage::Fetch { .. }
             | TransactionMessage::Fetched { .. }
             | TransactionMessage::Begin(_)
+            | TransactionMessage::QueryKnownLsn
+            | TransactionMessage::KnownLsn(_)
             | TransactionMessage::QueryResolved => Self::Advisory,
         }
     }

@@ -81,6 +81,17 @@ impl Operator<'_> {
         })
     }
 
+    /// Makes `shard` serve again although it has lost saved entries.
+    pub fn accept_rollback(&self, shard: ShardId) -> Result<(), AgentError> {
+        if shard.0 >= self.deployment.topology().shard_count() {
+            return Err(AgentError::InvalidRequest(format!("the cluster has no shard {shard}")));
+        }
+        self.wait_until(shard, "the shard to serve", |statuses| {
+            let leader = find_leader(statuses, shard)?;
+            self.try_request(leader, &AdminRequest::AcceptRollback).then_some(())
+        })
+    }
+
     /// Returns once every shard has saved the eviction.
     pub fn evict_client(&self, client: ClientId) -> Result<(), AgentError> {
         self.deployment.config().cluster.list_shards().try_for_each(|shard| {

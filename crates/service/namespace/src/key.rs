@@ -22,6 +22,8 @@ pub enum Table {
     Decision = 9,
     ResolvedBelow = 10,
     ReleaseWatermark = 20,
+    PeerLsn = 21,
+    PeerCheck = 22,
 }
 
 /// A key or a key prefix. All but those with very long names stay on the stack. At 128 bytes in

@@ -13,6 +13,7 @@ use crate::layout::Layout;
 use crate::selector::{PathSelector, SelectorAction};
 
 #[derive(Debug, PartialEq, Eq)]
+#[allow(clippy::large_enum_variant, reason = "a box would cost an allocation per request")]
 pub enum ClientRelayAction {
     Send(ReplicaId, ClientMessage),
     /// This server sees a new connection, and whatever was in flight may be lost.

@@ -53,6 +53,12 @@ impl Replica {
                 }
                 Err(error) => refuse(&error.to_string()),
             },
+            AdminRequest::AcceptRollback => match &mut self.leader {
+                Some(leader) if is_serving => {
+                    return leader.accept_rollback(host, Some(connection));
+                }
+                _ => refuse("this replica is not the leader"),
+            },
             AdminRequest::EvictClient(client) => match &mut self.leader {
                 Some(leader) if is_serving => {
                     return leader.handle_eviction_request(host, connection, client);

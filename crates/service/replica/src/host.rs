@@ -35,6 +35,9 @@ pub struct Host {
     pub node: Node,
     pub gate: Gate,
     pub cluster_map: Arc<ClusterMap>,
+    /// Whether this process has applied an entry of a running leader. If not, all replicas may have
+    /// restarted together.
+    pub has_seen_service: bool,
     pub draft_buffers: DraftBuffers,
 }
 

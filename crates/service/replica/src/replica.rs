@@ -66,6 +66,7 @@ impl Replica {
                 node: Node::new(NodeConfig { shard: config.shard, ..config.node }, now),
                 gate: Gate::default(),
                 cluster_map: ClusterMap::without_addresses(cluster).into(),
+                has_seen_service: false,
                 draft_buffers: Default::default(),
             },
             leader: None,
@@ -290,6 +291,9 @@ impl Replica {
                         let entry = EntryLabel::from_bytes(&label);
                         host.record_event(ServerEvent::Applied { position: *position, entry });
                     }
+                    host.has_seen_service |= !label.is_empty()
+                        && position.term == host.node.term()
+                        && host.node.leader().is_some();
                     host.gate.advance_frontier(position);
                     if let Some(leader) = &mut self.leader {
                         leader.advance_frontier(position);

@@ -128,6 +128,7 @@ impl ExecutedState {
         label: &EntryLabel,
         mut draft: DraftEntry,
     ) -> ExecutedPosition {
+        self.rollback_detector.write_peer_lsns(&mut draft);
         draft.buffers.value.clear();
         codec::encode_into(label, &mut draft.buffers.value);
         let (position, batch) = host.node.propose(&draft.buffers.value, &draft.buffers.batch);

@@ -13,6 +13,7 @@ mod peers;
 mod reads;
 mod release;
 mod requests;
+mod rollback;
 mod router;
 mod scheduler;
 mod sessions;
@@ -47,7 +48,7 @@ use self::state::ExecutedState;
 use self::tasks::Wait::{Block, LockRelease, LogSpace};
 use self::tasks::{Stop, Task, TaskId, Wait};
 use self::transactions::{ProposalKey, Transactions, find_deciding_shard};
-use crate::gate::{Gate, Requester};
+use crate::gate::{Gate, Message, Requester};
 use crate::host::Host;
 use crate::{MAX_WAITERS, WAITER_TIMEOUT};
 
@@ -98,6 +99,7 @@ impl Leader {
 
     pub fn advance_frontier(&mut self, frontier: SavedPosition) {
         self.state.overlay.advance_frontier(frontier.lsn);
+        self.state.rollback_detector.advance_frontier(frontier.lsn);
     }
 
     pub fn handle_block_loaded(&mut self, token: ReadToken) {
@@ -143,6 +145,11 @@ impl Leader {
         self.run_spawned_tasks(host);
     }
 
+    pub fn accept_rollback(&mut self, host: &mut Host, connection: Option<ConnectionId>) {
+        self.scheduler.spawn_task(Task::AcceptRollback(connection));
+        self.run_spawned_tasks(host);
+    }
+
     pub fn handle_peer_reset(&mut self, peer: ReplicaId) {
         self.router.handle_peer_reset(peer);
     }
@@ -166,6 +173,11 @@ impl Leader {
                 self.as_participant(host).retire_decisions();
                 self.state.sessions.drop_idle(host.now);
                 self.scheduler.start_reclaiming();
+                self.scheduler.wake_waiters(Wait::PeerCheck);
+                // The operator who forced this start has accepted a loss already.
+                if host.config.node.override_restart_rule {
+                    self.accept_rollback(host, None);
+                }
                 if let Some(max_lsn) =
                     self.sweep_schedule.poll_sweep(host.now, host.node.frontier().lsn)
                 {
@@ -228,7 +240,21 @@ impl Leader {
                 release_sessions(host, state, cursor, *max_lsn)
             }
             Task::LoadTransactions { cursor } => {
-                self.as_participant(host).load_transactions(cursor).map(|()| self.is_loaded = true)
+                let mut participant = self.as_participant(host);
+                let result = participant.start_peer_checks();
+                result
+                    .and_then(|()| participant.load_transactions(cursor))
+                    .map(|()| self.is_loaded = true)
+            }
+            Task::FinishPeerCheck(peer, lsn) => {
+                self.as_participant(host).finish_peer_check(*peer, *lsn)
+            }
+            Task::AcceptRollback(connection) => {
+                self.as_participant(host).accept_rollback().map(|()| {
+                    if let Some(connection) = *connection {
+                        host.send_when_all_saved(Message::AdminDone(connection));
+                    }
+                })
             }
             Task::Fetch { from, request, objects } => {
                 self.as_participant(host).run_fetch(*from, *request, objects)
@@ -310,6 +336,8 @@ impl Leader {
         status.decision_count = self.transactions.decided.len() as u64;
         status.session_count = self.state.sessions.cached_count() as u64;
         status.subscription_count = self.state.watches.subscription_count() as u64;
+        status.rollback = self.state.rollback_detector.saved_rollback;
+        status.is_serving &= self.state.rollback_detector.find_rollback().is_none();
         if with_details {
             status.lock_waits =
                 self.scheduler.locks.iter_waits().take(MAX_STATUS_DETAILS).collect();
@@ -328,7 +356,9 @@ impl Leader {
 fn interrupt_task(gate: &mut Gate, task: &Task) {
     match task {
         Task::Request(task) => gate.send_refusal(task.requester(), Refusal::Interrupted),
-        Task::Evict(connection, _) => gate.interrupt_admin_request(*connection),
+        Task::Evict(connection, _) | Task::AcceptRollback(Some(connection)) => {
+            gate.interrupt_admin_request(*connection)
+        }
         _ => {}
     }
 }

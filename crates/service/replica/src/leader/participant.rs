@@ -92,6 +92,13 @@ impl Participant<'_> {
         }
     }
 
+    fn wait_for_peer_checks(&self, proposal: &Proposal) -> TaskResult {
+        let detector = &self.state.rollback_detector;
+        let is_checked = proposal.locks.iter().all(|lock| detector.is_checked(lock.object.shard()))
+            && detector.find_rollback().is_none();
+        if is_checked { Ok(()) } else { Err(Stop::Wait(Wait::PeerCheck)) }
+    }
+
     fn lacks_prepare_space(&self, task_id: TaskId, proposal: &Proposal) -> bool {
         if !self.host.node.is_low_on_space() {
             return false;
@@ -112,6 +119,7 @@ impl Participant<'_> {
         proposal: &Proposal,
         is_settled: bool,
     ) -> TaskResult {
+        self.wait_for_peer_checks(proposal)?;
         let (shard, request) = (self.host.config.shard, proposal.request.id);
         let locks = list_local_locks(self.host, &proposal.locks);
         let lock_set = LockSet::new(&locks);
@@ -177,6 +185,7 @@ impl Participant<'_> {
         if self.answer_repeated_vote(transaction, prepares) {
             return Ok(());
         }
+        self.wait_for_peer_checks(proposal)?;
         let mut evaluation =
             self.state.evaluate_call(self.host, request.id, &request.call, facts, true)?;
         evaluation.locks.push(build_reply_lock(request));

@@ -46,10 +46,20 @@ impl Leader {
         message: TransactionMessage,
     ) {
         self.router.verify_sender(host, from);
+        let (is_overloaded, detector) =
+            (self.is_overloaded(host), &mut self.state.rollback_detector);
         match message {
             // The origin repeats these. Later steps are always accepted, because they free locks.
-            TransactionMessage::Fetch { .. } | TransactionMessage::Begin(_)
-                if self.is_overloaded(host) => {}
+            TransactionMessage::Fetch { .. } | TransactionMessage::Begin(_) if is_overloaded => {}
+            TransactionMessage::Retired(_) | TransactionMessage::QueryResolved
+                if !detector.is_checked(from.shard) => {}
+            TransactionMessage::QueryKnownLsn => {
+                let answer = TransactionMessage::KnownLsn(detector.get_peer_lsn(from.shard)).into();
+                host.gate.send_when_saved(Dependency::None, Message::Transaction(from, answer));
+            }
+            TransactionMessage::KnownLsn(lsn) => {
+                self.scheduler.spawn_task(Task::FinishPeerCheck(from.shard, lsn))
+            }
             TransactionMessage::Fetch { request, objects } => {
                 self.scheduler.spawn_task(Task::Fetch { from, request, objects })
             }
@@ -58,12 +68,16 @@ impl Leader {
             }
             TransactionMessage::Begin(proposal) | TransactionMessage::Vote(proposal) => {
                 if is_valid_proposal(host, &proposal) {
+                    for prepare in &proposal.prepares {
+                        detector.record_peer_lsn(prepare.shard, prepare.position.lsn);
+                    }
                     self.scheduler.admit_proposal(host, proposal);
                 } else {
                     tracing::warn!(%from, request = %proposal.request.id, "dropped an invalid proposal");
                 }
             }
             TransactionMessage::Decision(decision) => {
+                detector.record_peer_lsn(from.shard, decision.position.lsn);
                 self.as_participant(host).handle_decision(decision.transaction, Some(decision))
             }
             TransactionMessage::Retired(id) => self.as_participant(host).handle_decision(id, None),
@@ -73,7 +87,8 @@ impl Leader {
                 let answer = Box::new(TransactionMessage::ResolvedBelow { lsn, position });
                 host.send_when_all_saved(Message::Transaction(from, answer));
             }
-            TransactionMessage::ResolvedBelow { lsn, .. } => {
+            TransactionMessage::ResolvedBelow { lsn, position } => {
+                detector.record_peer_lsn(from.shard, position.lsn);
                 self.transactions.advance_resolved(from.shard, lsn)
             }
         }

@@ -79,6 +79,9 @@ impl Origin<'_> {
     /// Answers the request from its session if possible, and otherwise executes it.
     pub fn run_request(&mut self, task_id: TaskId, task: &mut RequestTask) -> TaskResult {
         let Request { id, acknowledged_below, after, ref call, .. } = task.request;
+        if self.state.rollback_detector.find_rollback().is_some() {
+            return task.refuse(self.host, Refusal::Interrupted);
+        }
         let session = self.state.load_session(self.host, id.client)?;
         session.active_at = self.host.now;
         session.acknowledge_below(acknowledged_below);
@@ -132,6 +135,11 @@ impl Origin<'_> {
             _ if !is_mutation => run_read(self.host, self.state, self.scheduler, task_id, task),
             _ if task.request.mode == ReplyMode::Cancel => {
                 self.log_mutation(task_id, task, Vec::new(), None)
+            }
+            (Operation::GrantIds { .. }, _)
+                if !self.state.rollback_detector.may_grant_ids(self.host.now) =>
+            {
+                Err(Stop::Wait(Wait::PeerCheck))
             }
             _ => self.run_mutation(task_id, task, dependency),
         }

@@ -24,6 +24,7 @@ pub enum Exchange {
     /// A fetch or a begin.
     Request(RequestId),
     Vote(TransactionId),
+    PeerCheck(ShardId),
 }
 
 struct Unanswered {

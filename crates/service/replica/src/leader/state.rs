@@ -14,6 +14,7 @@ use flushline_store::Store;
 
 use super::locks::{NameRange, merge_lock};
 use super::overlay::Overlay;
+use super::rollback::RollbackDetector;
 use super::sessions::{Session, Sessions};
 use super::tasks::{Stop, TaskResult};
 use super::watches::Watches;
@@ -35,6 +36,7 @@ pub struct ExecutedState {
     pub overlay: Overlay,
     pub sessions: Sessions,
     pub watches: Watches,
+    pub rollback_detector: RollbackDetector,
     /// The first entry in which this leader executed a client's mutation.
     pub first_mutation: Option<Lsn>,
 }

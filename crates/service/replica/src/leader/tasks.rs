@@ -4,8 +4,8 @@ use flushline_namespace::key::Key;
 use flushline_namespace::value::MalformedRecord;
 use flushline_protocol::codec::DecodeError;
 use flushline_protocol::{
-    ClientId, ConnectionId, Decision, Lsn, Object, Proposal, ReplicaId, RequestId, Timestamp,
-    TransactionId,
+    ClientId, ConnectionId, Decision, Lsn, Object, Proposal, ReplicaId, RequestId, ShardId,
+    Timestamp, TransactionId,
 };
 use flushline_store::{CacheMiss, ReadToken};
 
@@ -56,6 +56,8 @@ pub enum Task {
         cursor: Key,
         max_lsn: Lsn,
     },
+    FinishPeerCheck(ShardId, Lsn),
+    AcceptRollback(Option<ConnectionId>),
 }
 
 /// What a parked task waits for. Waking a task early is always harmless.
@@ -70,6 +72,8 @@ pub enum Wait {
     Message,
     /// The next timer tick, so that a long task does not delay the others.
     Tick,
+    /// Another shard confirms that this one has lost no entries.
+    PeerCheck,
 }
 
 /// Why a task did not finish.

@@ -108,6 +108,17 @@ impl Cluster {
         }
     }
 
+    /// Returns a request that is newer than every released session.
+    pub fn build_recent_request(
+        &self,
+        client: u64,
+        sequence: u64,
+        operation: Operation,
+    ) -> Request {
+        let sent_after = Some(self.get_status(operation.origin_shard().0).log.frontier.lsn);
+        Request { sent_after, ..build_request(client, sequence, operation) }
+    }
+
     pub fn send_input(&mut self, shard: u16, input: Input) {
         self.shards[usize::from(shard)].replica.handle_input(self.now, input);
     }
@@ -143,10 +154,19 @@ impl Cluster {
         }
     }
 
+    pub fn copy_disk(&self, shard: u16) -> DiskModel {
+        self.shards[usize::from(shard)].disk.clone()
+    }
+
+    /// Starts a new process of `shard` on `copy`.
+    pub fn restore_disk(&mut self, shard: u16, copy: DiskModel) {
+        let Shard { replica, config, disk, .. } = &mut self.shards[usize::from(shard)];
+        (*replica, *disk) = (Replica::new(*config, self.now), copy);
+    }
+
     /// Replaces the process of `shard`, and waits for its election.
     pub fn restart_shard(&mut self, shard: u16) {
-        let Shard { replica, config, .. } = &mut self.shards[usize::from(shard)];
-        *replica = Replica::new(*config, self.now);
+        self.restore_disk(shard, self.copy_disk(shard));
         self.run_for(Duration::from_secs(1));
     }
 

@@ -19,9 +19,8 @@ struct Client {
 impl Client {
     fn build_request(&mut self, operation: Operation) -> Request {
         self.sequence += 1;
-        let sent_after = Some(self.cluster.get_status(operation.origin_shard().0).log.frontier.lsn);
-        let request = build_request(1, self.sequence, operation);
-        Request { sent_after, acknowledged_below: request.id.sequence, ..request }
+        let request = self.cluster.build_recent_request(1, self.sequence, operation);
+        Request { acknowledged_below: request.id.sequence, ..request }
     }
 
     fn send_request(&mut self, request: Request) -> Result<(), Errno> {
@@ -108,7 +107,7 @@ fn fill_and_empty_shard(full_index: usize, store: StoreConfig) {
     }
     assert_eq!(client.run_operation(build_lookup(other, "f")), Ok(()));
     assert_eq!(client.run_operation(build_lookup(other, "d")), Err(Errno::ENOENT));
-    let unacknowledged = build_request(2, 1, build_create(full, "f", 11));
+    let unacknowledged = client.cluster.build_recent_request(2, 1, build_create(full, "f", 11));
     assert_eq!(client.send_request(unacknowledged.clone()), Err(Errno::ENOSPC));
 
     // Far fewer removals than would cause a checkpoint by themselves.
@@ -194,7 +193,11 @@ fn full_shard_limits_its_prepares_for_each_deciding_shard() {
     let cluster = &mut client.cluster;
     cluster.is_dropped = |message| matches!(message, TransactionMessage::Vote(_));
     for (client_id, name) in (10..).zip(&names[1..=100]) {
-        cluster.send_request(build_request(client_id, 1, build_move(parent, name, first)));
+        cluster.send_request(cluster.build_recent_request(
+            client_id,
+            1,
+            build_move(parent, name, first),
+        ));
     }
     for (duration_ms, expected_count) in [(50, 32), (1000, 64)] {
         assert_eq!(cluster.run_for(Duration::from_millis(duration_ms)), []);

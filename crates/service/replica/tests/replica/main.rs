@@ -4,6 +4,7 @@ mod announcements;
 mod fixture;
 mod full_disk;
 mod malformed_records;
+mod rollback;
 mod scans;
 mod sessions;
 mod transactions;

@@ -1,0 +1,201 @@
+//! Detects that all replicas of this shard were restored from an older copy.
+//!
+//! Each shard stores the last saved LSN that it has seen of every other one. A restore restarts the
+//! whole shard, so the first leader after such a restart stores a check for each peer and asks it.
+//!
+//! Invariant: while a peer's check is stored, that peer learns no LSN from after the restart. So if
+//! it knows one that high, this shard has lost saved entries.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use flushline_namespace::key::{Key, Table, decode_integer};
+use flushline_namespace::value::decode_counter;
+use flushline_protocol::{
+    Effect, EntryLabel, Lsn, MAX_GRANT_IDS, Rollback, ShardId, Timestamp, TransactionMessage, codec,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::entry::DraftEntry;
+use super::participant::Participant;
+use super::router::Exchange;
+use super::tasks::{Stop, TaskResult, Wait};
+use crate::gate::Dependency;
+
+/// Id grants wait only this long for the checks, so that an absent peer does not stop this shard.
+const GRANT_DELAY: Duration = Duration::from_secs(1);
+/// An accepted rollback skips the ids that this many entries could grant, beyond the known ones.
+const MAX_UNKNOWN_GRANTS: u64 = 1 << 24;
+const MAX_EMPTY_ENTRIES_PER_RUN: usize = 8192;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum PeerCheck {
+    /// The LSN is above every entry that was saved before the restart.
+    Pending(Lsn),
+    Failed(Rollback),
+}
+
+#[derive(Default)]
+pub struct RollbackDetector {
+    peer_lsns: BTreeMap<ShardId, Lsn>,
+    /// The peers whose LSN the next entry has to write.
+    unwritten_peers: BTreeSet<ShardId>,
+    checks: BTreeMap<ShardId, PeerCheck>,
+    /// The rollback that is known to be saved. A deposed leader may find one that is not real.
+    pub saved_rollback: Option<Rollback>,
+    last_check_lsn: Lsn,
+    /// `None` until the stored records are loaded.
+    grant_time: Option<Timestamp>,
+}
+
+fn build_key(table: Table, peer: ShardId) -> Key {
+    Key::new(table).with_integer(peer.0.into())
+}
+
+impl RollbackDetector {
+    pub fn get_peer_lsn(&self, peer: ShardId) -> Lsn {
+        self.peer_lsns.get(&peer).copied().unwrap_or_default()
+    }
+
+    pub fn record_peer_lsn(&mut self, peer: ShardId, lsn: Lsn) {
+        if lsn > self.get_peer_lsn(peer) {
+            self.peer_lsns.insert(peer, lsn);
+            self.unwritten_peers.insert(peer);
+        }
+    }
+
+    pub fn write_peer_lsns(&mut self, draft: &mut DraftEntry) {
+        while let Some(peer) = self.unwritten_peers.pop_first() {
+            draft.put(&build_key(Table::PeerLsn, peer), &self.peer_lsns[&peer]);
+        }
+    }
+
+    pub fn advance_frontier(&mut self, frontier: Lsn) {
+        if frontier == self.last_check_lsn {
+            self.report_rollback();
+        }
+    }
+
+    fn report_rollback(&mut self) {
+        self.saved_rollback =
+            self.find_rollback().inspect(|rollback| tracing::error!("{rollback}"));
+    }
+
+    pub fn is_checked(&self, peer: ShardId) -> bool {
+        !self.checks.contains_key(&peer)
+    }
+
+    pub fn may_grant_ids(&self, now: Timestamp) -> bool {
+        self.checks.is_empty() || Some(now) >= self.grant_time
+    }
+
+    /// Returns the rollback with the highest known LSN. While there is one, the shard serves nothing.
+    pub fn find_rollback(&self) -> Option<Rollback> {
+        let rollbacks = self.checks.values().filter_map(|check| match check {
+            PeerCheck::Pending(_) => None,
+            PeerCheck::Failed(rollback) => Some(*rollback),
+        });
+        rollbacks.max_by_key(|rollback| rollback.known_lsn)
+    }
+}
+
+impl Participant<'_> {
+    /// Loads the stored checks, adds one for each peer after a restart of the shard, and asks.
+    pub fn start_peer_checks(&mut self) -> TaskResult {
+        if self.state.rollback_detector.grant_time.is_some() {
+            return Ok(());
+        }
+        let peer_lsns = self.read_table(Table::PeerLsn)?;
+        let mut checks = self.read_table(Table::PeerCheck)?;
+        let (shard, shard_count) = (self.host.config.shard, self.host.config.shard_count);
+        if !self.host.has_seen_service && shard_count > 1 {
+            let mut draft = self.state.draft_entry(self.host, &[])?;
+            let pending = PeerCheck::Pending(self.host.node.executed_position().lsn);
+            for peer in (0..shard_count).map(ShardId).filter(|peer| *peer != shard) {
+                draft
+                    .put(&build_key(Table::PeerCheck, peer), checks.entry(peer).or_insert(pending));
+            }
+            self.state.append_entry(self.host, &EntryLabel::Internal, draft);
+        }
+        for (&peer, _) in checks.iter().filter(|(_, check)| matches!(check, PeerCheck::Pending(_)))
+        {
+            let (exchange, query) = (Exchange::PeerCheck(peer), TransactionMessage::QueryKnownLsn);
+            self.router.send_until_answered(self.host, exchange, peer, Dependency::None, query);
+        }
+        let grant_time = Some(self.host.now + GRANT_DELAY);
+        self.state.rollback_detector =
+            RollbackDetector { peer_lsns, checks, grant_time, ..Default::default() };
+        self.state.rollback_detector.report_rollback();
+        Ok(())
+    }
+
+    fn read_table<T: DeserializeOwned>(
+        &mut self,
+        table: Table,
+    ) -> TaskResult<BTreeMap<ShardId, T>> {
+        let (prefix, mut records) = (Key::new(table), BTreeMap::new());
+        self.state.overlay.scan(self.host.node.store_mut(), &prefix, &prefix, |key, value| {
+            records.insert(ShardId(decode_integer(key, 0)? as u16), codec::decode(value)?);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(records)
+    }
+
+    /// `known_lsn` is the last LSN of this shard that `peer` has seen.
+    pub fn finish_peer_check(&mut self, peer: ShardId, known_lsn: Lsn) -> TaskResult {
+        let Some(&PeerCheck::Pending(restart_lsn)) = self.state.rollback_detector.checks.get(&peer)
+        else {
+            return Ok(());
+        };
+        let mut draft = self.state.draft_entry(self.host, &[])?;
+        let (key, checks) =
+            (build_key(Table::PeerCheck, peer), &mut self.state.rollback_detector.checks);
+        if known_lsn < restart_lsn {
+            draft.delete(&key);
+            checks.remove(&peer);
+        } else {
+            let rollback = Rollback { peer, known_lsn, restart_lsn };
+            draft.put(&key, &PeerCheck::Failed(rollback));
+            checks.insert(peer, PeerCheck::Failed(rollback));
+        }
+        self.state.rollback_detector.last_check_lsn =
+            self.state.append_entry(self.host, &EntryLabel::Internal, draft).lsn;
+        self.router.end_exchange(Exchange::PeerCheck(peer));
+        self.scheduler.wake_waiters(Wait::PeerCheck);
+        Ok(())
+    }
+
+    /// Resumes service without using the LSNs or the inode ids of the lost entries again. Transaction
+    /// ids are LSNs, so peers would mistake a new transaction for a retired one.
+    pub fn accept_rollback(&mut self) -> TaskResult {
+        let Some(rollback) = self.state.rollback_detector.find_rollback() else { return Ok(()) };
+        for _ in 0..MAX_EMPTY_ENTRIES_PER_RUN {
+            if self.host.node.executed_position().lsn >= rollback.known_lsn {
+                return self.skip_lost_ids(rollback);
+            }
+            let draft = self.state.draft_entry(self.host, &[])?;
+            self.state.append_entry(self.host, &EntryLabel::Internal, draft);
+        }
+        Err(Stop::Wait(Wait::Tick))
+    }
+
+    fn skip_lost_ids(&mut self, rollback: Rollback) -> TaskResult {
+        let stored =
+            self.state.overlay.get(self.host.node.store_mut(), &Key::new(Table::NextNumber))?;
+        let grant_count = rollback.known_lsn.0 - rollback.restart_lsn.0 + MAX_UNKNOWN_GRANTS;
+        let number = decode_counter(stored)? + grant_count * u64::from(MAX_GRANT_IDS);
+        let effect = Effect::SetNextNumber { shard: self.host.config.shard, number };
+        let mut draft = self.state.draft_entry(self.host, &[effect])?;
+        let checks = &mut self.state.rollback_detector.checks;
+        for (peer, _) in checks.extract_if(.., |_, check| matches!(check, PeerCheck::Failed(_))) {
+            draft.delete(&build_key(Table::PeerCheck, peer));
+        }
+        self.state.append_entry(self.host, &EntryLabel::Internal, draft);
+        self.scheduler.wake_waiters(Wait::PeerCheck);
+        self.state.rollback_detector.saved_rollback = None;
+        tracing::warn!("accepted the loss of saved entries");
+        Ok(())
+    }
+}

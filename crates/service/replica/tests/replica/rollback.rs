@@ -1,0 +1,77 @@
+use std::time::Duration;
+
+use flushline_protocol::*;
+
+use crate::fixture::{Cluster, build_request};
+use crate::{assert_succeeded, build_name};
+
+const GRANT: Operation = Operation::GrantIds { shard: ShardId(1), count: 1 };
+
+/// Creates a directory on shard 1 with a newly granted id.
+fn create_directory(cluster: &mut Cluster, client: u64) -> InodeId {
+    let answers = cluster.call(build_request(client, 1, GRANT));
+    let [Ok(Outcome::Succeeded(Success::Granted { first: id, .. }))] = answers[..] else {
+        panic!("expected a grant: {answers:?}")
+    };
+    let mkdir = Operation::Mkdir {
+        parent: InodeId::ROOT,
+        name: build_name(&client.to_string()),
+        id,
+        mode: 0o755,
+    };
+    assert_succeeded(&cluster.call(build_request(client, 2, mkdir)));
+    id
+}
+
+/// Returns a cluster in which the disk of `shard` lacks the creation of the returned directory.
+fn restore_old_disk(shard: u16) -> (Cluster, InodeId) {
+    let mut cluster = Cluster::start(2);
+    let backup = cluster.copy_disk(shard);
+    let lost_id = create_directory(&mut cluster, 1);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.restore_disk(shard, backup);
+    (cluster, lost_id)
+}
+
+#[test]
+fn a_restored_shard_stops_until_the_operator_accepts_the_loss() {
+    for shard in [0, 1] {
+        let (mut cluster, lost_id) = restore_old_disk(shard);
+        for _ in 0..2 {
+            cluster.restart_shard(1 - shard);
+            let status = cluster.get_status(shard);
+            assert_eq!((status.is_serving, status.rollback.unwrap().peer.0), (false, 1 - shard));
+            let statfs = build_request(2, 1, Operation::Statfs { shard: ShardId(shard) });
+            assert_eq!(cluster.call(statfs), [Err(Refusal::Interrupted)]);
+            assert!(cluster.get_status(1 - shard).is_serving);
+            cluster.restart_shard(shard);
+        }
+        assert_eq!(cluster.call_admin(shard, AdminRequest::AcceptRollback), Some(AdminReply::Done));
+        assert!(create_directory(&mut cluster, 3) > lost_id);
+    }
+}
+
+#[test]
+fn a_peer_that_returns_late_still_reveals_the_restore() {
+    let (mut cluster, _) = restore_old_disk(1);
+    cluster.is_dropped = |_| true;
+    cluster.run_for(Duration::from_secs(3));
+    for sequence in 1..100 {
+        assert_succeeded(&cluster.call(build_request(2, sequence, GRANT)));
+    }
+    cluster.restart_shard(1);
+    cluster.is_dropped = |_| false;
+    cluster.run_for(Duration::from_secs(2));
+    assert!(cluster.get_status(1).rollback.is_some());
+}
+
+#[test]
+fn a_restart_on_current_disks_is_no_rollback() {
+    let mut cluster = Cluster::start(2);
+    for shard in [0, 1] {
+        create_directory(&mut cluster, u64::from(shard) + 1);
+        cluster.restart_shard(shard);
+        assert_eq!(cluster.get_status(shard).rollback, None);
+    }
+    create_directory(&mut cluster, 3);
+}
