@@ -36,9 +36,11 @@ pub enum TransactionMessage {
     Fetched {
         request: RequestId,
         facts: Vec<Fact>,
+        /// A saved entry of the sender whose state has these values.
+        position: LogPosition,
     },
-    /// From the origin shard to the first participant.
-    Begin(Proposal),
+    /// From the origin shard to the first participant. The position is as in `Fetched`.
+    Begin(Proposal, LogPosition),
     /// From a participant to the next one: its prepare, the last of `prepares`, is saved.
     Vote(Proposal),
     /// From the last participant to the others.

@@ -121,7 +121,7 @@ impl Sent {
             &TransactionMessage::Retired(transaction) => Self::Retired { to, transaction },
             TransactionMessage::Fetch { .. }
             | TransactionMessage::Fetched { .. }
-            | TransactionMessage::Begin(_)
+            | TransactionMessage::Begin(..)
             | TransactionMessage::QueryKnownLsn
             | TransactionMessage::KnownLsn(_)
             | TransactionMessage::QueryResolved => Self::Advisory,

@@ -53,7 +53,8 @@ impl Origin<'_> {
         predecessor: Dependency,
     ) -> TaskResult {
         let Evaluation { mut locks, execution, .. } = evaluation;
-        let dependency = self.state.overlay.find_dependency(&locks).max(predecessor);
+        let position = self.state.overlay.find_read_position(self.host.node.frontier(), &locks);
+        let dependency = Dependency::Entry(position.lsn).max(predecessor);
         let request = &task.request;
         let exchange = Exchange::Request(request.id);
         if let Err(missing) = execution {
@@ -88,7 +89,7 @@ impl Origin<'_> {
         } else {
             let local_locks = list_local_locks(self.host, &proposal.locks);
             proposal.facts.extend(self.state.read_facts(self.host, &local_locks)?);
-            let begin = TransactionMessage::Begin(proposal);
+            let begin = TransactionMessage::Begin(proposal, position);
             self.router.send_until_answered(self.host, exchange, first_shard, dependency, begin);
         }
         task.prediction.phase = Phase::Proposed;

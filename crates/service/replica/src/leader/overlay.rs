@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::ops::ControlFlow;
 
+use flushline_consensus::SavedPosition;
 use flushline_faults::Mutant;
-use flushline_protocol::{ClientId, Lock, LockMode, Lsn, Object, codec};
+use flushline_protocol::{ClientId, Lock, LockMode, LogPosition, Lsn, Object, codec};
 use flushline_store::{CacheMiss, Store, WriteBatch};
 use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
@@ -14,7 +15,6 @@ use smallvec::SmallVec;
 use super::indexed_queue::IndexedQueue;
 use super::tasks::TaskResult;
 use super::unsaved_writes::UnsavedWrites;
-use crate::gate::Dependency;
 
 /// Shows that a mutation observed no unsaved state other than its own client's provisional
 /// mutations, which that client replays if they are lost.
@@ -87,10 +87,10 @@ impl Overlay {
         observed.filter_map(|lock| self.find_last_change(&ObjectHash::new(&lock.object)))
     }
 
-    /// Returns the last unsaved entry that an execution with `locks` observed.
-    pub fn find_dependency(&self, locks: &[Lock]) -> Dependency {
-        let last_lsn = self.iter_observed_changes(locks).map(|change| change.lsn).max();
-        last_lsn.map_or(Dependency::None, Dependency::Entry)
+    /// Returns the later of `frontier` and the last entry that an execution with `locks` observed.
+    pub fn find_read_position(&self, frontier: SavedPosition, locks: &[Lock]) -> LogPosition {
+        let lsns = self.iter_observed_changes(locks).map(|change| change.lsn);
+        LogPosition { lsn: lsns.fold(frontier.lsn, Lsn::max), ..*frontier }
     }
 
     pub fn prove_independence(

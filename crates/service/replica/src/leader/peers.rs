@@ -50,7 +50,7 @@ impl Leader {
             (self.is_overloaded(host), &mut self.state.rollback_detector);
         match message {
             // The origin repeats these. Later steps are always accepted, because they free locks.
-            TransactionMessage::Fetch { .. } | TransactionMessage::Begin(_) if is_overloaded => {}
+            TransactionMessage::Fetch { .. } | TransactionMessage::Begin(..) if is_overloaded => {}
             TransactionMessage::Retired(_) | TransactionMessage::QueryResolved
                 if !detector.is_checked(from.shard) => {}
             TransactionMessage::QueryKnownLsn => {
@@ -63,10 +63,10 @@ impl Leader {
             TransactionMessage::Fetch { request, objects } => {
                 self.scheduler.spawn_task(Task::Fetch { from, request, objects })
             }
-            TransactionMessage::Fetched { request, facts } => {
+            TransactionMessage::Fetched { request, facts, .. } => {
                 handle_fetched(&mut self.scheduler, &mut self.router, request, facts)
             }
-            TransactionMessage::Begin(proposal) | TransactionMessage::Vote(proposal) => {
+            TransactionMessage::Begin(proposal, _) | TransactionMessage::Vote(proposal) => {
                 if is_valid_proposal(host, &proposal) {
                     for prepare in &proposal.prepares {
                         detector.record_peer_lsn(prepare.shard, prepare.position.lsn);
@@ -113,8 +113,9 @@ impl Participant<'_> {
             .map(|object| Lock { object: object.clone(), mode: LockMode::Shared })
             .collect();
         let facts = self.state.read_facts(self.host, &reads)?;
-        let answer = Box::new(TransactionMessage::Fetched { request: id, facts });
-        let dependency = self.state.overlay.find_dependency(&reads);
+        let position = self.state.overlay.find_read_position(self.host.node.frontier(), &reads);
+        let answer = Box::new(TransactionMessage::Fetched { request: id, facts, position });
+        let dependency = Dependency::Entry(position.lsn);
         self.host.gate.send_when_saved(dependency, Message::Transaction(from, answer));
         Ok(())
     }

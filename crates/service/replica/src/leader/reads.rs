@@ -39,10 +39,7 @@ pub fn run_read(
     let set = LockSet { locks: &locks, range: range.as_ref() };
     scheduler.acquire_locks(host, task_id, id, set, Instant)?;
     let mut result = execution.expect("a read stays on its origin shard").result;
-    let mut position = *host.node.frontier();
-    if let Dependency::Entry(lsn) = state.overlay.find_dependency(&locks) {
-        position.lsn = position.lsn.max(lsn);
-    }
+    let mut position = state.overlay.find_read_position(host.node.frontier(), &locks);
     match call.operation {
         _ if result.is_err() => {}
         Operation::Statfs { .. } => {

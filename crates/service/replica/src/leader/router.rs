@@ -161,7 +161,7 @@ impl Router {
             // A copy that still waits at the gate after this long is enough.
             if age < MIN_RETRANSMIT_DELAY || unanswered.dependency <= saved {
                 let mut message = unanswered.message.clone();
-                if let TransactionMessage::Begin(proposal) | TransactionMessage::Vote(proposal) =
+                if let TransactionMessage::Begin(proposal, _) | TransactionMessage::Vote(proposal) =
                     &mut *message
                 {
                     let request = &mut proposal.request;

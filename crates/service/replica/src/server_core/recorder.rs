@@ -5,7 +5,11 @@ use std::collections::VecDeque;
 
 use flushline_device::IoCommand;
 use flushline_faults::Mutant;
-use flushline_protocol::{Received, Refusal, Sent, ServerCounters, ServerEvent, ServerMessage};
+use flushline_namespace::value::decode_child;
+use flushline_protocol::{
+    Fact, Object, PeerMessage, Received, RecordKey, Refusal, Sent, ServerCounters, ServerEvent,
+    ServerMessage, TransactionMessage, codec,
+};
 
 use crate::Output;
 
@@ -50,6 +54,9 @@ impl Recorder {
             Output::Peer { to, message } => {
                 counters.sent_peer_message_count += 1;
                 self.record_event(|| ServerEvent::Sent(Sent::from_peer_message(*to, message)));
+                if self.emits_events {
+                    self.outputs.extend(describe_facts(message).map(Output::Event));
+                }
             }
             Output::Disk(request) => match &request.command {
                 IoCommand::Read { length, .. } => counters.disk_read_bytes += u64::from(*length),
@@ -93,4 +100,34 @@ impl Recorder {
             self.outputs.push_back(Output::Event(build_event()));
         }
     }
+}
+
+/// Returns the unlocked values of the sender's own shard that `message` carries.
+fn describe_facts(message: &PeerMessage) -> Option<ServerEvent> {
+    let PeerMessage::Transaction(message) = message else { return None };
+    let (facts, &position, shard) = match &**message {
+        TransactionMessage::Fetched { facts, position, .. } => {
+            (facts, position, facts.first()?.object.shard())
+        }
+        TransactionMessage::Begin(proposal, position) => {
+            (&proposal.facts, position, proposal.request.call.operation.origin_shard())
+        }
+        _ => return None,
+    };
+    let describe_fact = |Fact { object, value }: &Fact| {
+        let value = value.as_deref();
+        Some(match *object {
+            Object::Entry(parent, ref name) => (
+                RecordKey::Entry(parent, name.clone()),
+                value.and_then(|value| Some(decode_child(parent, value).ok()?.id)),
+            ),
+            Object::Inode(id) => (RecordKey::Inode(id), value.map(|_| id)),
+            Object::Parent(id) => {
+                (RecordKey::Parent(id), value.and_then(|value| codec::decode(value).ok()))
+            }
+            _ => return None,
+        })
+    };
+    let own_facts = facts.iter().filter(|fact| fact.object.shard() == shard);
+    Some(ServerEvent::FactsSent { position, facts: own_facts.filter_map(describe_fact).collect() })
 }
