@@ -20,6 +20,16 @@ pin_encodings! {
     history_event: flushline_history::Event,
     history_source: flushline_history::Source,
     entry_label: EntryLabel,
-    proposal: Proposal,
+    proposal: PrepareRecord,
     decision: Decision,
+}
+
+/// Prints only the fields of a proposal that its stored form has.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct PrepareRecord(flushline_protocol::StoredProposal);
+
+impl std::fmt::Debug for PrepareRecord {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&format!("{:?}", self.0.0).replace("sent_after: None, ", ""))
+    }
 }

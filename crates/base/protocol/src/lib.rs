@@ -23,6 +23,7 @@ mod peer;
 mod received;
 mod relay;
 mod sent;
+mod stored_proposal;
 mod time;
 
 pub use admin::*;
@@ -43,4 +44,5 @@ pub use peer::*;
 pub use received::Received;
 pub use relay::*;
 pub use sent::{ReplyClass, Sent};
+pub use stored_proposal::StoredProposal;
 pub use time::*;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_protocol::{
-    ClientEvent, ClientId, ClientMessage, ClusterMap, InodeId, ReplicaId, ReplicaIndex, RequestId,
-    RunningClock, ShardId, Timestamp,
+    ClientEvent, ClientId, ClientMessage, ClusterMap, InodeId, ReplicaId, RequestId, RunningClock,
+    ShardId, Timestamp,
 };
 use flushline_random::Random;
 

@@ -18,7 +18,6 @@ mod router;
 mod scheduler;
 mod sessions;
 mod state;
-mod stored_prepare;
 mod tasks;
 mod transactions;
 mod unsaved_writes;

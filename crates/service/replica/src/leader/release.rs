@@ -30,7 +30,9 @@ impl SweepSchedule {
         if self.0.back().is_none_or(|(time, _)| now - *time >= SWEEP_INTERVAL) {
             self.0.push_back((now, frontier));
         }
-        Some(self.0.pop_front_if(|(time, _)| now - *time >= SESSION_RELEASE_TIMEOUT)?.1)
+        // A jump of the clock counts as one interval, or it would make recent requests too old.
+        let age = SWEEP_INTERVAL * (self.0.len() as u32 - 1);
+        Some(self.0.pop_front_if(|_| age >= SESSION_RELEASE_TIMEOUT)?.1)
     }
 }
 

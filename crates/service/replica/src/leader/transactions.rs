@@ -11,7 +11,6 @@ use flushline_protocol::{
 };
 
 use super::entry::DraftEntry;
-use super::stored_prepare::{decode_prepare, to_stored_prepare};
 use super::tasks::{Stop, TaskId, TaskResult};
 
 /// Returns the shards of `proposal` in the order in which it visits them.
@@ -119,7 +118,7 @@ impl Transactions {
     ) -> TaskResult {
         let number = decode_integer(key, 0)?;
         if key[0] == Table::Prepare as u8 {
-            let proposal = decode_prepare(value)?;
+            let proposal = Proposal::from_record(value)?;
             let id = get_transaction_id(&proposal).ok_or(Stop::Malformed)?;
             let slot = self.prepare_slots.reserve(number);
             self.prepared.insert(id, PreparedTransaction::new(proposal, task, now, slot));
@@ -147,7 +146,7 @@ impl Transactions {
         now: Timestamp,
     ) {
         let slot = self.prepare_slots.allocate();
-        draft.put(&Key::new(Table::Prepare).with_integer(slot), &to_stored_prepare(&proposal));
+        draft.put(&Key::new(Table::Prepare).with_integer(slot), &proposal.as_record());
         self.prepared.insert(id, PreparedTransaction::new(proposal, task, now, slot));
     }
 
