@@ -85,6 +85,26 @@ fn client_token_cannot_join_administer_or_reach_the_agent() {
 }
 
 #[test]
+fn monitor_token_reads_statuses_and_nothing_else() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let mut connection = connect_as(&cluster, Identity::Monitor);
+    let reply = connection.call(&MonitorRequest::GetStatus, TIMEOUT).unwrap();
+    assert!(matches!(reply, AdminReply::Status(status) if status.is_serving));
+    for request in
+        [AdminRequest::Scan { after: None, limit: 1 }, AdminRequest::EvictClient(ClientId(1))]
+    {
+        assert!(get_rejection(&mut connection, &request).contains("invalid message"));
+    }
+    let credentials =
+        ClusterDirectory::new(cluster.path()).load_credentials(Identity::Monitor).unwrap();
+    for identity in [Identity::Client, Identity::Admin, Identity::Peer(ReplicaId::default())] {
+        let mut connection =
+            connect_with(&cluster, &credentials.create_connector(identity).unwrap());
+        assert!(get_rejection(&mut connection, &()).contains("token is not valid"));
+    }
+}
+
+#[test]
 fn production_cluster_refuses_faults() {
     let cluster = TestCluster::start("--shards 1 --replicas 1");
     cluster.assert_fails("fault freeze --shard 0 --replica 0", 2, "--allow-faults");

@@ -1,21 +1,27 @@
 //! The `cluster` command on real processes.
 
 mod common;
+#[path = "cluster/machines.rs"]
+mod machines;
+#[path = "cluster/monitoring.rs"]
+mod monitoring;
+#[path = "cluster/rollouts.rs"]
+mod rollouts;
 
 use std::fs;
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::io::Write;
 use std::time::Duration;
 
-use common::{
-    BackgroundProcess, TIMEOUT, TestAgents, TestCluster, list_processes, send_signal, wait_until,
-};
+use common::{BackgroundProcess, TestAgents, TestCluster, list_processes, send_signal, wait_until};
 use rustix::process::Signal;
 use serde_json::json;
 
 /// Creates files while `procedure` runs. Every create must succeed and be listed afterwards.
 fn run_under_load(cluster: &TestCluster, procedure: impl FnOnce() + Send) {
-    let mut client = cluster.start_batch_client();
+    // With its own directory, the client learns of changes only from the servers.
+    let directory = cluster.copy_files(&["topology.toml", "client.token", "tls.crt"]);
+    let mut client =
+        BackgroundProcess::spawn(common::build_command("fs batch --cluster").arg(directory.path()));
     let mut names = Vec::new();
     std::thread::scope(|scope| {
         let procedure = scope.spawn(procedure);
@@ -105,10 +111,17 @@ fn zeroed_superblock_never_yields_an_empty_shard() {
 fn agent_restarts_a_killed_server_and_reports_the_exit() {
     let cluster = TestCluster::start("--shards 1");
     cluster.run("fs mkdir /a");
-    for index in 0..3 {
-        send_signal(cluster.get_replica_status(0, index)["pid"].as_u64().unwrap(), Signal::KILL);
+    // A delay that doubled although the servers serve in between would exceed the last timeout.
+    for _ in 0..5 {
+        for index in 0..3 {
+            send_signal(
+                cluster.get_replica_status(0, index)["pid"].as_u64().unwrap(),
+                Signal::KILL,
+            );
+        }
+        assert_eq!(cluster.run("fs ls / --timeout 15"), "a\n");
+        std::thread::sleep(Duration::from_millis(700));
     }
-    assert_eq!(cluster.list_names("/"), json!(["a"]));
     assert!(cluster.run("cluster status").contains("SIGKILL"));
 }
 
@@ -188,27 +201,6 @@ fn restarted_replica_waits_for_an_absent_peer_until_it_is_forced() {
     });
     cluster.run(force_start);
     assert_eq!(cluster.list_names("/"), json!(["a"]));
-}
-
-#[test]
-fn metrics_require_the_token() {
-    let cluster = TestCluster::start("--shards 1 --replicas 1");
-    let exporter = BackgroundProcess::spawn(
-        &mut cluster.build_command("cluster metrics --listen 127.0.0.1:0"),
-    );
-    let url = exporter.read_line(TIMEOUT).unwrap();
-    let fetch_metrics = |token: &str| {
-        let mut stream = TcpStream::connect(url.split('/').nth(2).unwrap()).unwrap();
-        write!(stream, "GET /metrics HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
-        let mut response = String::new();
-        stream.read_to_string(&mut response).unwrap();
-        response
-    };
-    assert!(fetch_metrics(&"0".repeat(64)).starts_with("HTTP/1.0 401"));
-    let response =
-        fetch_metrics(fs::read_to_string(cluster.path().join("client.token")).unwrap().trim());
-    assert!(response.contains(r#"flushline_serving{shard="0",replica="0"} 1"#), "{response}");
-    assert!(response.contains(r#"flushline_starts_total{shard="0",replica="0"} 1"#));
 }
 
 #[test]

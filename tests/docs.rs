@@ -74,3 +74,35 @@ fn examples_equal_the_shipped_files_and_overwrite_nothing() {
     run_command(build_command("examples").arg(directory.path()), 2);
     assert_eq!(fs::read_to_string(edited_path).unwrap(), "seed = 9");
 }
+
+/// ARCHITECTURE.md states this order. A crate's own tests may use any group.
+#[test]
+fn no_crate_depends_on_a_later_group() {
+    const GROUPS: [&str; 5] = ["base", "service", "client", "cluster", "testing"];
+    let find_group = |path: &serde_json::Value| {
+        let path = Path::new(path.as_str()?).strip_prefix(env!("CARGO_MANIFEST_DIR")).unwrap();
+        let group = path.strip_prefix("crates").ok()?.iter().next()?;
+        Some(GROUPS.iter().position(|&name| group == name).expect("every crate is in a group"))
+    };
+    let mut command = Command::new(env!("CARGO"));
+    command.args(["metadata", "--no-deps", "--offline", "--format-version=1"]);
+    let metadata: serde_json::Value = run_command(&mut command, 0).parse().unwrap();
+    let mut edge_count = 0;
+    for package in metadata["packages"].as_array().unwrap() {
+        let Some(group) = find_group(&package["manifest_path"]) else { continue };
+        for dependency in package["dependencies"].as_array().unwrap() {
+            if let Some(dependency_group) = find_group(&dependency["path"])
+                && dependency["kind"] != "dev"
+            {
+                assert!(
+                    dependency_group <= group,
+                    "{} uses {}",
+                    package["name"],
+                    dependency["name"]
+                );
+                edge_count += 1;
+            }
+        }
+    }
+    assert!(edge_count > 0);
+}

@@ -64,10 +64,13 @@ impl Arguments {
         };
         let deployment = Testbed::new(self.options.attach_deployment()?)?;
         let operator = self.options.create_operator(&deployment);
+        if shard.0 >= deployment.config().cluster.shards {
+            deployment.check_replica(ReplicaId { shard, index: ReplicaIndex(0) })?;
+        }
         let replicas = match selector {
             Selector::Index(index) => vec![ReplicaId { shard, index }],
             Selector::Leader if !self.fault.ends_fault() => vec![operator.wait_for_leader(shard)?],
-            _ => deployment.config().cluster.list_shard_replicas(shard).collect(),
+            _ => operator.list_replicas(shard).collect(),
         };
         replicas.iter().try_for_each(|&replica| deployment.check_replica(replica))?;
         let cluster = deployment.config().cluster;

@@ -175,6 +175,15 @@ impl TestCluster {
         assert!(message.contains(expected_message), "expected {expected_message:?} in {message:?}");
     }
 
+    /// Returns a new directory with those of the named files that the cluster has.
+    pub fn copy_files(&self, names: &[&str]) -> TempDir {
+        let directory = TempDir::new().unwrap();
+        for name in names.iter().filter(|name| self.path().join(name).exists()) {
+            fs::copy(self.path().join(name), directory.path().join(name)).unwrap();
+        }
+        directory
+    }
+
     pub fn start_batch_client(&self) -> BackgroundProcess {
         BackgroundProcess::spawn(&mut self.build_command("fs batch"))
     }
@@ -230,7 +239,8 @@ fn allocate_loopback_subnet() -> String {
 /// Agents that stand for separate machines: each has its own directory, and all use TLS.
 pub struct TestAgents {
     pub processes: Vec<BackgroundProcess>,
-    addresses: Vec<String>,
+    pub addresses: Vec<String>,
+    subnet: String,
     directory: TempDir,
 }
 
@@ -245,23 +255,14 @@ impl TestAgents {
         let mut agents = Self {
             processes: Vec::new(),
             addresses: Vec::new(),
+            subnet: allocate_loopback_subnet(),
             directory: TempDir::new().unwrap(),
         };
         let secrets = agents.path().join("secrets");
         run_command(build_command("cluster create-secrets --cluster").arg(&secrets), 0);
         let mut inventory = String::from("secrets = \"secrets\"\n");
-        let subnet = allocate_loopback_subnet();
-        for (index, keys) in inventory_keys.iter().enumerate() {
-            let directory = agents.agent_path(index);
-            fs::create_dir(&directory).unwrap();
-            for entry in secrets.read_dir().unwrap().flatten() {
-                fs::copy(entry.path(), directory.join(entry.file_name())).unwrap();
-            }
-            let process = agents.spawn_agent(index, &format!("{subnet}.{}:0", index + 1));
-            let address = process.read_line(TIMEOUT).unwrap();
-            inventory += &format!("[[agents]]\naddress = {address:?}\n{keys}\n");
-            agents.addresses.push(address);
-            agents.processes.push(process);
+        for keys in inventory_keys {
+            inventory += &format!("[[agents]]\naddress = {:?}\n{keys}\n", agents.start_agent());
         }
         fs::write(agents.inventory_path(), inventory).unwrap();
         agents
@@ -269,6 +270,29 @@ impl TestAgents {
 
     pub fn path(&self) -> &Path {
         self.directory.path()
+    }
+
+    /// Starts an agent that the inventory does not list, and returns its address.
+    pub fn start_agent(&mut self) -> String {
+        let index = self.addresses.len();
+        fs::create_dir(self.agent_path(index)).unwrap();
+        for entry in self.path().join("secrets").read_dir().unwrap().flatten() {
+            fs::copy(entry.path(), self.agent_path(index).join(entry.file_name())).unwrap();
+        }
+        let process = self.spawn_agent(index, &format!("{}.{}:0", self.subnet, index + 1));
+        self.addresses.push(process.read_line(TIMEOUT).unwrap());
+        self.processes.push(process);
+        self.addresses[index].clone()
+    }
+
+    pub fn start_cluster(&self, options: &str) -> TestCluster {
+        TestCluster::start(&format!("{options} --inventory {}", self.inventory_path().display()))
+    }
+
+    /// The agent must have served exactly one deployment.
+    pub fn get_deployment_path(&self, index: usize) -> PathBuf {
+        let mut entries = self.agent_path(index).join("deployments").read_dir().unwrap();
+        entries.next().unwrap().unwrap().path()
     }
 
     pub fn agent_path(&self, index: usize) -> PathBuf {

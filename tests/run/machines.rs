@@ -15,7 +15,9 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::TestRun;
-use crate::common::{TIMEOUT, TestAgents, list_processes, run_command, send_signal, wait_until};
+use crate::common::{
+    TIMEOUT, TestAgents, build_command, list_processes, run_command, send_signal, wait_until,
+};
 
 const EXTERNAL_CAMPAIGN: &str = r#"
 cluster.shards = 2
@@ -213,4 +215,24 @@ fn audits_on_the_agents_find_what_a_later_check_finds() {
     for violation in violations {
         assert!(sequential.contains(&violation.rule.to_string()), "{violation}\n{sequential}");
     }
+}
+
+#[test]
+fn load_agent_with_its_own_secrets_gets_only_those_of_a_client() {
+    let load_keys = "roles = ['load']\nsecrets = 'agent1'";
+    let mut agents = TestAgents::start_with_keys(&["roles = ['server']", load_keys]);
+    agents.kill_agent(1);
+    fs::remove_dir_all(agents.agent_path(1)).unwrap();
+    run_command(build_command("cluster create-secrets --cluster").arg(agents.agent_path(1)), 0);
+    agents.restart_agent(1);
+    let campaign = "cluster = { shards = 1, replicas = 1 }\nnamespace.files = 1000\n\
+                    load = { clients = 4, ops_per_s = 100 }\n[[phases]]\nduration_s = 1";
+    let options = format!("--inventory {}", agents.inventory_path().display());
+    TestRun::start(Some(campaign), &options).wait_for_exit(0);
+    let entries = agents.get_deployment_path(1).read_dir().unwrap();
+    let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let mut secrets: Vec<_> =
+        names.filter(|it| it.ends_with(".token") || it.contains("tls")).collect();
+    secrets.sort();
+    assert_eq!(secrets, ["client.token", "tls.crt"]);
 }

@@ -2,6 +2,10 @@
 
 use flushline_operator::Operator;
 use flushline_protocol::{ClientId, ReplicaId, ReplicaIndex, ShardId};
+use flushline_testbed::TestConfig;
+
+use super::up::CAPACITY_GIB_RANGE;
+use crate::exit::reject_input;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -11,6 +15,24 @@ pub enum Command {
     ReplaceReplica(ReplicaArguments),
     /// Restart every server, one at a time, with no client error
     RollingRestart,
+    /// Restart each machine's agent and servers from its installed executable, with no client error
+    Upgrade,
+    /// Extend every disk file, with no client error
+    GrowDisks {
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(CAPACITY_GIB_RANGE))]
+        capacity_gib: u64,
+    },
+    /// Replace the tokens and the certificate, with no client error
+    RotateSecrets {
+        /// Revoke the old secrets, once every client has the new files
+        #[arg(long)]
+        finish: bool,
+    },
+    /// Show what resuming the stopped shards without their absent replicas risks, or do it
+    Resume {
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     /// Reject a client id permanently, and release its reply records and open files
     Evict {
         #[arg(long, value_name = "ID")]
@@ -61,12 +83,30 @@ impl Command {
                 format!("{} is rebuilt", replica.to_id())
             }
             Self::RollingRestart => {
-                for shard in operator.deployment.config().cluster.list_shards() {
-                    eprintln!("restarting shard {shard}");
-                    operator.restart_shard(shard)?;
-                }
+                operator.restart_servers()?;
                 "all servers are restarted".into()
             }
+            Self::Upgrade => {
+                operator.restart_agents()?;
+                "all agents and servers run the installed executable".into()
+            }
+            Self::GrowDisks { capacity_gib } => {
+                if TestConfig::from_deployment(operator.deployment.config())?.drive.is_some() {
+                    return Err(reject_input("simulated disks cannot grow"));
+                }
+                operator.grow_disks(capacity_gib << 30)?;
+                format!("all disks have {capacity_gib} GiB")
+            }
+            Self::RotateSecrets { finish: false } => {
+                operator.start_rotation()?;
+                "the cluster accepts the old and the new secrets. Copy the new client.token, \
+                 monitor.token and tls.crt to their users, and then run `cluster rotate-secrets --finish`".into()
+            }
+            Self::RotateSecrets { finish: true } => {
+                operator.finish_rotation()?;
+                "the cluster accepts only the secrets in its directory".into()
+            }
+            Self::Resume { accept_data_loss } => resume_shards(operator, accept_data_loss)?,
             Self::Evict { client } => {
                 operator.evict_client(ClientId(client))?;
                 format!("client {client} is evicted")
@@ -80,4 +120,18 @@ impl Command {
             }
         })
     }
+}
+
+fn resume_shards(operator: &Operator, accepts_data_loss: bool) -> anyhow::Result<String> {
+    let shards = operator.list_stopped_shards()?;
+    shards.iter().for_each(|shard| println!("{shard}"));
+    if !shards.is_empty() && !accepts_data_loss {
+        return Err(reject_input("nothing was changed; pass --accept-data-loss to resume"));
+    }
+    let (resumable, blocked): (Vec<_>, _) = shards.iter().partition(|shard| shard.can_resume());
+    for shard in resumable {
+        println!("{} leads", operator.resume_shard(shard)?);
+    }
+    anyhow::ensure!(blocked.is_empty(), "{} shards remain stopped", blocked.len());
+    Ok("every shard has a leader".into())
 }

@@ -1,3 +1,4 @@
+mod machines;
 mod maintenance;
 mod status;
 mod up;
@@ -54,12 +55,16 @@ enum Command {
     Down,
     /// Print Prometheus metrics, or serve them
     Metrics {
-        /// Serve HTTP on this loopback address; the bearer token is that in client.token
+        /// Serve HTTP on this loopback address; the bearer token is that in monitor.token
         #[arg(long, value_name = "IP:PORT")]
         listen: Option<SocketAddr>,
     },
     #[command(flatten)]
     Maintenance(maintenance::Command),
+    /// List the machines and their replicas
+    Machines,
+    #[command(flatten)]
+    Placement(machines::Command),
     /// Write tokens and a TLS key, for agents on other machines
     CreateSecrets,
 }
@@ -74,21 +79,25 @@ impl Arguments {
 impl Command {
     fn execute(self, options: &OperatorOptions) -> anyhow::Result<()> {
         let directory = ClusterDirectory::new(options.cluster.get_directory()?);
-        let collect_report = || ClusterReport::collect(&Deployment::attach(&directory)?);
+        let collect_report = || ClusterReport::collect(&Deployment::observe(&directory)?);
+        let collect_running_report = || {
+            Some(collect_report()?).filter(|report| report.is_running).ok_or(AgentError::NotRunning)
+        };
         let message = match self {
             Self::Up(arguments) => arguments.start_cluster(&directory, options.timeout)?,
-            Self::Status { json: true } => serde_json::to_string_pretty(&collect_report()?)?,
-            Self::Status { json: false } => status::format_report(&collect_report()?),
+            Self::Status { json: true } => {
+                serde_json::to_string_pretty(&collect_running_report()?)?
+            }
+            Self::Status { json: false } => status::format_report(&collect_running_report()?),
+            Self::Machines => status::format_machines(&collect_report()?),
             Self::Down => stop_cluster(&directory)?.into(),
             Self::Metrics { listen: None } => encode_metrics(&collect_report()?),
             Self::Metrics { listen: Some(address) } => {
-                let secrets = directory.load_secrets();
-                let token = secrets.map_err(reject_input)?.client_token;
-                return Ok(serve_metrics(
-                    &open_metrics_listener(address)?,
-                    &token,
-                    collect_report,
-                )?);
+                Deployment::observe(&directory)?;
+                return Ok(serve_metrics(open_metrics_listener(address)?, &directory)?);
+            }
+            Self::Placement(command) => {
+                command.execute(&options.create_operator(&options.attach_deployment()?))?
             }
             Self::Maintenance(command) => {
                 command.execute(&options.create_operator(&options.attach_deployment()?))?
@@ -140,5 +149,5 @@ fn create_secrets(directory: &ClusterDirectory) -> anyhow::Result<String> {
         return Err(reject_input(format!("{path} already holds secrets")));
     }
     directory.store_secrets(&Secrets::generate(Some(TlsIdentity::generate()?)))?;
-    Ok(format!("wrote three tokens, tls.crt and tls.key to {path}"))
+    Ok(format!("wrote four tokens, tls.crt and tls.key to {path}"))
 }

@@ -12,22 +12,54 @@ const MAX_DETAIL_LINES: usize = 10;
 /// Returns a table, followed by a line for everything that waits or has failed.
 pub fn format_report(report: &ClusterReport) -> String {
     let rows = report.list_replicas().map(|(id, replica)| format_row(id, replica));
-    let rows: Vec<_> = [HEADINGS.map(String::from)].into_iter().chain(rows).collect();
-    let widths: [usize; HEADINGS.len()] =
-        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
-    let align_row = |row: &[String; HEADINGS.len()]| {
-        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
-        cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
-    };
-    let mut lines: Vec<_> = rows.iter().map(align_row).collect();
+    let mut lines = format_table(HEADINGS, rows);
     lines.push(String::new());
     lines.extend(report.agent_errors.iter().cloned());
     let unavailable = report.shards.iter().filter(|shard| shard.leader.is_none());
     lines.extend(unavailable.map(|shard| format!("shard {} has no serving leader", shard.shard)));
+    for rebuild in &report.placement.rebuilds {
+        let get_id = |index| ReplicaId { shard: rebuild.shard, index };
+        let purpose = rebuild
+            .replaces
+            .map_or(String::new(), |index| format!(" to replace {}", get_id(index)));
+        let percent = 100.0 * rebuild.progress;
+        lines.push(format!("{}: is being built{purpose} ({percent:.0}%)", get_id(rebuild.replica)));
+    }
+    for blocked in &report.placement.blocked_rebuilds {
+        let id = ReplicaId { shard: blocked.shard, index: blocked.replaces };
+        lines.push(format!("{id}: its rebuild waits, because {}", blocked.reason));
+    }
     for (id, replica) in report.list_replicas() {
         lines.extend(list_details(id, replica).iter().map(|detail| format!("{id}: {detail}")));
     }
     lines.join("\n")
+}
+
+pub fn format_machines(report: &ClusterReport) -> String {
+    let rows = report.placement.machines.iter().map(|machine| {
+        [
+            machine.address.to_string(),
+            machine.domain.escape_debug().to_string(),
+            machine.status.to_string(),
+            if machine.is_up { "up" } else { "down" }.to_owned(),
+            machine.replicas.join(" "),
+        ]
+    });
+    format_table(["MACHINE", "DOMAIN", "STATUS", "AGENT", "REPLICAS"], rows).join("\n")
+}
+
+fn format_table<const N: usize>(
+    headings: [&str; N],
+    rows: impl Iterator<Item = [String; N]>,
+) -> Vec<String> {
+    let rows: Vec<_> = [headings.map(String::from)].into_iter().chain(rows).collect();
+    let widths: [usize; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let align_row = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+        cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
+    };
+    rows.iter().map(align_row).collect()
 }
 
 fn format_row(id: ReplicaId, replica: &ReplicaReport) -> [String; HEADINGS.len()] {
@@ -62,7 +94,7 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
         let peers =
             replica.awaited_replicas.iter().map(|&index| ReplicaId { index, ..id }.to_string());
         details.push(format!(
-            "waits for {} to confirm that its disk is current (see `cluster force-start`)",
+            "waits for {} to confirm that its disk is current (see `cluster resume`)",
             peers.collect::<Vec<_>>().join(" and ")
         ));
     } else if replica.role == Some(Role::Learner) {

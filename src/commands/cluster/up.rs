@@ -3,14 +3,17 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
-use flushline_agent::{Deployment, DeploymentConfig, Inventory};
+use flushline_agent::{ClusterSettings, Deployment, DeploymentConfig, Inventory};
 use flushline_campaign::Campaign;
 use flushline_operator::Operator;
 use flushline_protocol::MAX_SHARD_COUNT;
 use flushline_testbed::TestConfig;
 use flushline_transport::{ClusterDirectory, FileError};
 
+use super::machines::RebuildOptions;
 use crate::exit::reject_input;
+
+pub const CAPACITY_GIB_RANGE: std::ops::RangeInclusive<u64> = 1..=1 << 14;
 
 /// Create a cluster, or reopen it, and return when it serves
 #[derive(clap::Args)]
@@ -26,7 +29,7 @@ pub struct Arguments {
     #[arg(long, value_name = "KIND")]
     disk: Option<DiskKind>,
     /// The size of each disk, which is a sparse file [default: 16]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..=1 << 14))]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(CAPACITY_GIB_RANGE))]
     capacity_gib: Option<u64>,
     /// Use the agents that this file lists, not this machine
     #[arg(long, value_name = "FILE")]
@@ -34,6 +37,8 @@ pub struct Arguments {
     /// Accept `flushline fault` on real files; simulated disks always do
     #[arg(long)]
     allow_faults: bool,
+    #[command(flatten)]
+    rebuild: RebuildOptions,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum, strum::Display)]
@@ -59,7 +64,7 @@ impl Arguments {
                     let message = "this directory belongs to a run";
                     return Err(reject_input(FileError::new(directory.path(), message)));
                 }
-                self.check_unchanged(&config, &test_config)?;
+                self.check_unchanged(&config, &test_config, Deployment::load_settings(directory)?)?;
                 let allows_faults = self.allow_faults || test_config.drive.is_some();
                 TestConfig { allows_faults, ..test_config }.store_in(&mut config);
                 Deployment::resume(directory, config, inventory.as_ref())?
@@ -69,7 +74,13 @@ impl Arguments {
         deployment.detach()?;
         let cluster = deployment.config().cluster;
         let operator = Operator { deployment: &deployment, timeout };
-        cluster.list_shards().try_for_each(|shard| operator.wait_until_healthy(shard).map(drop))?;
+        operator.change_settings(|settings| self.rebuild.apply_to(settings))?;
+        for error in deployment.absent_agents().values() {
+            eprintln!(
+                "warning: starting without a machine, since {error}. If a shard waits for it, see `cluster resume`"
+            );
+        }
+        cluster.list_shards().try_for_each(|shard| operator.wait_until_started(shard).map(drop))?;
         Ok(format!(
             "the cluster is up (shards: {}, replicas per shard: {})",
             cluster.shards, cluster.replicas
@@ -93,12 +104,13 @@ impl Arguments {
         &self,
         config: &DeploymentConfig,
         test_config: &TestConfig,
+        settings: ClusterSettings,
     ) -> anyhow::Result<()> {
         let disk = if test_config.drive.is_some() { DiskKind::Simulated } else { DiskKind::File };
         check_option("--shards", self.shards, config.cluster.shards)?;
         check_option("--replicas", self.replicas, config.cluster.replicas)?;
         check_option("--disk", self.disk, disk)?;
-        check_option("--capacity-gib", self.capacity_gib, config.store.capacity_bytes >> 30)
+        check_option("--capacity-gib", self.capacity_gib, settings.capacity_bytes >> 30)
     }
 }
 

@@ -10,18 +10,18 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::AgentError;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum AgentRole {
     Server,
     Load,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AgentEntry {
     /// The agent's servers listen on the same IP address.
-    #[serde(deserialize_with = "resolve_address")]
+    #[serde(deserialize_with = "deserialize_address")]
     pub address: SocketAddr,
     #[serde(default = "list_all_roles")]
     pub roles: Vec<AgentRole>,
@@ -29,11 +29,19 @@ pub struct AgentEntry {
     pub domain: Option<String>,
     /// For firewalls: the servers take consecutive ports from here, instead of any free ones.
     pub first_server_port: Option<u16>,
+    /// The secrets of an agent without the role `server`, if it does not share the cluster's.
+    pub secrets: Option<PathBuf>,
 }
 
 impl AgentEntry {
     pub fn new(address: SocketAddr) -> Self {
-        Self { address, roles: list_all_roles(), domain: None, first_server_port: None }
+        Self {
+            address,
+            roles: list_all_roles(),
+            domain: None,
+            first_server_port: None,
+            secrets: None,
+        }
     }
 
     pub fn get_domain(&self) -> String {
@@ -45,10 +53,15 @@ fn list_all_roles() -> Vec<AgentRole> {
     vec![AgentRole::Server, AgentRole::Load]
 }
 
-fn resolve_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SocketAddr, D::Error> {
-    let text = String::deserialize(deserializer)?;
-    let address = text.to_socket_addrs().ok().and_then(Iterator::min);
-    address.ok_or_else(|| serde::de::Error::custom("expected a resolvable HOST:PORT"))
+pub fn resolve_address(text: &str) -> Result<SocketAddr, &'static str> {
+    text.to_socket_addrs().ok().and_then(Iterator::min).ok_or("expected a resolvable HOST:PORT")
+}
+
+fn deserialize_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SocketAddr, D::Error> {
+    if !deserializer.is_human_readable() {
+        return SocketAddr::deserialize(deserializer);
+    }
+    resolve_address(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
 }
 
 #[derive(Deserialize)]
@@ -70,10 +83,22 @@ pub struct Inventory {
 
 impl Inventory {
     pub fn read_file(path: &Path) -> Result<Self, FileError> {
-        let InventoryFile { secrets, agents, .. } = read_toml(path)?;
+        let InventoryFile { secrets, mut agents, .. } = read_toml(path)?;
         let mut addresses = BTreeSet::new();
         if let Some(agent) = agents.iter().find(|agent| !addresses.insert(agent.address)) {
             return Err(FileError::new(path, format!("`agents` lists {} twice", agent.address)));
+        }
+        for AgentEntry { address, roles, secrets, .. } in &mut agents {
+            let Some(secrets) = secrets else { continue };
+            if roles.contains(&AgentRole::Server) {
+                let message = format!(
+                    "agent {address} has its own `secrets`, so it needs `roles = [\"load\"]`"
+                );
+                return Err(FileError::new(path, message));
+            }
+            let absolute = std::path::absolute(path.with_file_name("").join(&secrets));
+            *secrets = absolute.map_err(|error| FileError::new(path, error))?;
+            ClusterDirectory::new(&*secrets).load_secrets()?;
         }
         let secrets =
             ClusterDirectory::new(path.with_file_name("").join(secrets)).load_secrets()?;

@@ -11,10 +11,11 @@ mod inventory;
 mod message;
 mod process;
 mod service;
+mod state;
 
 pub use config::DeploymentConfig;
 pub use deployment::{Deployment, PendingReply};
-pub use inventory::{AgentEntry, AgentRole, Inventory};
+pub use inventory::{AgentEntry, AgentRole, Inventory, resolve_address};
 pub use message::{
     AgentError, AgentRequest, AgentStatus, Request, RestartMode, ServerObservation,
     ServerProcessStatus, ServerState,
@@ -22,5 +23,7 @@ pub use message::{
 pub use process::{ProcessStatistics, announce_ready, build_command, exit_with_parent};
 pub use service::{
     Agent, AgentConfig, Extension, ExtensionFactory, Machine, MachineContext, ManagedServer,
-    NoExtension, ProcessSlot, create_disk_file, fetch_status, reject_request, run_in_parallel,
+    NoExtension, ProcessSlot, RebuildBlocker, create_disk_file, fetch_status, reject_request,
+    run_in_parallel,
 };
+pub use state::{ClusterSettings, ClusterState, MachineRecord, MachineStatus};

@@ -1,4 +1,4 @@
-//! The messages between a controller and an agent. They require the admin token.
+//! The messages between a controller and an agent. Agents also send them to each other.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -7,11 +7,13 @@ use bytes::Bytes;
 use flushline_faults::ProcessExit;
 use flushline_protocol::{ReplicaId, ReplicaStatus, ShardId, Timestamp, codec};
 use flushline_store::upgrade::DiskSummary;
-use flushline_transport::{FileError, Topology};
+use flushline_transport::{Credentials, FileError, Rotation, Secrets};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::ProcessStatistics;
+use crate::service::Capacity;
+use crate::state::StateDigest;
+use crate::{ClusterState, ProcessStatistics, RebuildBlocker};
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -33,6 +35,16 @@ pub enum AgentRequest {
     Work(WorkRequest),
     /// An encoded request for the deployment's [`Extension`](crate::Extension). It may block.
     Extension(Bytes),
+}
+
+impl AgentRequest {
+    /// Whether the monitor token suffices. Every other request needs the admin token.
+    pub(crate) fn is_read_only(&self) -> bool {
+        matches!(
+            self,
+            Self::Control(ControlRequest::GetState(_)) | Self::Work(WorkRequest::GetStatus(_))
+        )
+    }
 }
 
 /// Ties a request to the type of its reply, for the caller and for the agent.
@@ -87,9 +99,18 @@ define_requests! {
     /// A request that the event loop answers at once.
     ControlRequest => AgentRequest::Control;
     ReadClock {} -> Timestamp;
-    /// Begins the deployment, unless it has begun, and reserves a port for each replica: the given
-    /// one if it is free.
-    Open { config_json: String, replicas: ServerAddresses } -> ServerAddresses;
+    /// Begins the deployment, unless it has begun. Returns the agent's state, unless it is `state`. A
+    /// machine without the role `server` gets no secret but `client`.
+    Open { config_json: String, machine_index: usize, state: ClusterState, client: Credentials }
+        -> Option<ClusterState>;
+    /// Returns `None` if the agent's state has `known_digest`.
+    GetState { known_digest: StateDigest } -> Option<ClusterState>;
+    /// Takes effect in the agent at once, and in each server when it next starts.
+    StoreRotation { rotation: Box<Rotation> } -> ();
+    /// Also closes the agent's other connections, which may have presented an old token.
+    FinishRotation { secrets: Secrets } -> ();
+    /// Replaces the agent's process and its servers by those of the installed executable.
+    RestartAgent {} -> ();
     /// Ends the deployment and its processes, as the close of the opening connection also does.
     Close {} -> ();
     /// Lets the deployment outlive its connection. The agent then restarts servers that exit,
@@ -103,6 +124,8 @@ define_requests! {
 define_requests! {
     /// A request that may block, and so runs on its own thread.
     WorkRequest => AgentRequest::Work;
+    /// Reserves a port for each replica of the machine: that in the map if it is free.
+    ReservePorts { state: ClusterState } -> ServerAddresses;
     /// Returns the replicas that have a disk file.
     ListDisks {} -> Vec<ReplicaId>;
     /// Creates each disk that does not exist. It gets the initial namespace only if
@@ -111,8 +134,12 @@ define_requests! {
     /// Reads a disk of release 0.1.0. Returns `None` for one that is missing or blank.
     InspectDisk { replica: ReplicaId } -> Option<DiskSummary>;
     UpgradeDisk { replica: ReplicaId } -> ();
-    /// Starts the servers that have no process. A changed topology restarts the others.
-    StartServers { topology: Topology } -> ();
+    /// Starts the servers that have no process.
+    StartServers { state: ClusterState } -> ();
+    MergeState { state: ClusterState } -> ();
+    MeasureCapacity {} -> Capacity;
+    /// Returns the address that `replica` will have if its shard adds it.
+    ReserveReplica { replica: ReplicaId, required_bytes: u64 } -> Result<SocketAddr, RebuildBlocker>;
     StopServers {} -> ();
     RestartServer { replica: ReplicaId, mode: RestartMode } -> ();
     GetStatus {} -> AgentStatus;
@@ -186,6 +213,10 @@ pub struct AgentStatus {
     /// Of the agent itself, which includes the simulated drives.
     pub statistics: ProcessStatistics,
     pub servers: Vec<ServerProcessStatus>,
+    /// Members that should be replaced, of the shards that this machine leads.
+    pub blocked_rebuilds: Vec<(ReplicaId, RebuildBlocker)>,
+    /// Differs after each restart of the agent.
+    pub start_time: Timestamp,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -222,7 +253,11 @@ mod tests {
 
     #[test]
     fn agent_messages_survive_mutations() {
-        let request = StartServers { topology: Topology::default() }.into();
+        let machines = vec![crate::MachineRecord::new(crate::AgentEntry::new(([1; 4], 1).into()))];
+        let settings = crate::ClusterSettings::new(1);
+        let request =
+            MergeState { state: ClusterState { topology: Default::default(), machines, settings } }
+                .into();
         let call = AgentCall { call_id: 1, deployment: DeploymentId(2), request };
         fuzz_decoder(&codec::encode(&call), |data| codec::decode::<AgentCall>(&data).is_ok());
         let status =

@@ -1,11 +1,18 @@
 //! Status, metrics and maintenance procedures for a running cluster.
 
+mod exporter;
 pub mod fsck;
+mod machines;
 mod maintenance;
 mod metrics;
+mod placement;
+mod resumption;
+mod rollouts;
 mod status;
 pub mod verification;
 
+pub use exporter::serve_metrics;
 pub use maintenance::Operator;
-pub use metrics::{encode_metrics, serve_metrics};
+pub use metrics::encode_metrics;
+pub use placement::PlacementReport;
 pub use status::{ClusterReport, LinkReport, ReplicaReport, ShardReport};

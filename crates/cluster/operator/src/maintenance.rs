@@ -25,7 +25,15 @@ impl Operator<'_> {
 
     /// Returns the leader once it serves and every other replica follows it.
     pub fn wait_until_healthy(&self, shard: ShardId) -> Result<ReplicaId, AgentError> {
-        self.wait_for_followers(shard, None)
+        self.wait_for_followers(shard, |_| true)
+    }
+
+    /// Like [`Self::wait_until_healthy`], without the replicas of absent agents.
+    pub fn wait_until_started(&self, shard: ShardId) -> Result<ReplicaId, AgentError> {
+        let is_absent = |agent| self.deployment.absent_agents().contains_key(&agent);
+        self.wait_for_followers(shard, |replica| {
+            !self.deployment.find_agent(replica).is_ok_and(is_absent)
+        })
     }
 
     pub fn transfer_leadership(&self, target: ReplicaId) -> Result<(), AgentError> {
@@ -83,7 +91,7 @@ impl Operator<'_> {
 
     /// Makes `shard` serve again although it has lost saved entries.
     pub fn accept_rollback(&self, shard: ShardId) -> Result<(), AgentError> {
-        if shard.0 >= self.deployment.topology().shard_count() {
+        if shard.0 >= self.deployment.config().cluster.shards {
             return Err(AgentError::InvalidRequest(format!("the cluster has no shard {shard}")));
         }
         self.wait_until(shard, "the shard to serve", |statuses| {
@@ -103,16 +111,19 @@ impl Operator<'_> {
     }
 
     fn restart_replica(&self, replica: ReplicaId, mode: RestartMode) -> Result<(), AgentError> {
-        let leader = self.wait_for_followers(replica.shard, Some(replica))?;
-        if matches!(mode, RestartMode::EraseDisk) {
-            self.verify_peers(replica)?;
-        }
+        self.prepare_restart(replica)?;
+        self.deployment.restart_server(replica, mode)?;
+        self.wait_until_healthy(replica.shard).map(drop)
+    }
+
+    /// Returns once the shard serves without `replica`.
+    pub(crate) fn prepare_restart(&self, replica: ReplicaId) -> Result<(), AgentError> {
+        let leader = self.wait_for_followers(replica.shard, |other| other != replica)?;
         let successor = self.list_replicas(replica.shard).find(|&other| other != replica);
         if let Some(successor) = successor.filter(|_| leader == replica) {
             self.transfer_leadership(successor)?;
         }
-        self.deployment.restart_server(replica, mode)?;
-        self.wait_until_healthy(replica.shard).map(drop)
+        Ok(())
     }
 
     /// Fails unless a quorum of the other replicas have verified their copies in full. Call it before
@@ -136,7 +147,7 @@ impl Operator<'_> {
     fn wait_for_followers(
         &self,
         shard: ShardId,
-        excluded: Option<ReplicaId>,
+        is_required: impl Fn(ReplicaId) -> bool,
     ) -> Result<ReplicaId, AgentError> {
         // Under load the frontier keeps moving, so followers must reach its first observed value.
         let mut required_lsn = None;
@@ -145,23 +156,26 @@ impl Operator<'_> {
                 find_leader(statuses, shard).filter(|leader| statuses[leader].is_serving)?;
             let frontier = statuses[&leader].log.frontier;
             let required_lsn = *required_lsn.get_or_insert(frontier.lsn);
-            let is_following = |replica| {
+            let membership = &statuses[&leader].log.membership;
+            let is_following = |replica: ReplicaId| {
                 statuses.get(&replica).is_some_and(|status| {
                     let log = &status.log;
                     log.role == Role::Follower
+                        && membership.voters.contains(&replica.index)
                         && !status.is_frozen
                         && log.term == frontier.term
                         && log.flushed >= required_lsn
                 })
             };
-            let mut others =
-                self.list_replicas(shard).filter(|&id| id != leader && Some(id) != excluded);
+            let mut others = self
+                .list_replicas(shard)
+                .filter(|&id| id != leader && is_required(id) && !membership.is_removed(id.index));
             others.all(is_following).then_some(leader)
         })
     }
 
-    fn list_replicas(&self, shard: ShardId) -> impl Iterator<Item = ReplicaId> + use<> {
-        self.deployment.config().cluster.list_shard_replicas(shard)
+    pub fn list_replicas(&self, shard: ShardId) -> impl Iterator<Item = ReplicaId> + use<> {
+        Vec::from_iter(self.deployment.get_state().topology.list_members(shard)).into_iter()
     }
 
     /// Returns whether `replica` reported success.
@@ -170,7 +184,7 @@ impl Operator<'_> {
         replies.is_ok_and(|replies| replies.get(&replica) == Some(&AdminReply::Done))
     }
 
-    fn wait_until<T>(
+    pub(crate) fn wait_until<T>(
         &self,
         shard: ShardId,
         description: &str,

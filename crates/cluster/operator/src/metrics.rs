@@ -1,22 +1,16 @@
-//! A Prometheus exporter for a whole cluster, so that servers need no HTTP listener.
+//! The status of a cluster as Prometheus metrics.
 
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
-use flushline_agent::AgentError;
-use flushline_transport::Token;
+use flushline_protocol::{LatencyHistogram, ReplicaId};
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
-use crate::{ClusterReport, ReplicaReport};
-
-const MAX_REQUEST_BYTES: u64 = 8 << 10;
-const SOCKET_TIMEOUT: Duration = Duration::from_secs(2);
-const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+use crate::{ClusterReport, PlacementReport, ReplicaReport};
 
 /// The name, the help text and the value of a metric.
 type Metric = (&'static str, &'static str, fn(&ReplicaReport) -> f64);
@@ -25,12 +19,13 @@ type Labels = [(&'static str, u64); 2];
 #[rustfmt::skip]
 const GAUGES: &[Metric] = &[
     ("up", "Whether the replica answers", |r| r.role.is_some().into()),
-    ("serving", "Whether the replica leads and serves", |r| r.is_serving.into()),
+    ("serving", "Whether the replica leads and serves", |r| (r.is_serving && !r.is_frozen).into()),
     ("term", "The Raft term", |r| r.term.0 as f64),
     ("executed_lsn", "The last log entry", |r| r.executed_lsn.0 as f64),
     ("flushed_lsn", "The last entry that a local flush covers", |r| r.flushed_lsn.0 as f64),
     ("frontier_lsn", "The durable frontier", |r| r.frontier.lsn.0 as f64),
     ("waiters", "Parked requests and messages", |r| r.waiter_count as f64),
+    ("sessions", "Clients that the leader has heard recently", |r| r.session_count as f64),
     ("locks", "Locked objects", |r| r.lock_count as f64),
     ("in_doubt_transactions", "Prepares without a decision", |r| r.in_doubt_count as f64),
     ("disk_used_bytes", "Allocated disk space", |r| r.used_bytes as f64),
@@ -60,15 +55,14 @@ const COUNTERS: &[Metric] = &[
     ("disk_flushes", "Flushes submitted", |r| r.counters.flush_count as f64),
 ];
 
-/// Returns the OpenMetrics text. A replica that does not answer has only `flushline_up`.
+/// Returns the OpenMetrics text. A replica that does not answer has only `flushline_up` and
+/// `flushline_serving`, since an alert cannot fire on a series that is missing.
 pub fn encode_metrics(report: &ClusterReport) -> String {
     let list_samples = |&(name, _, get_value): &Metric| {
         let replicas = report.list_replicas();
-        replicas.filter(move |(_, replica)| replica.role.is_some() || name == "up").map(
-            move |(id, replica)| {
-                ([("shard", id.shard.0.into()), ("replica", id.index.0.into())], get_value(replica))
-            },
-        )
+        replicas
+            .filter(move |(_, replica)| replica.role.is_some() || matches!(name, "up" | "serving"))
+            .map(move |(id, replica)| (build_labels(id), get_value(replica)))
     };
     let mut registry = Registry::with_prefix("flushline");
     for metric @ (name, help, _) in GAUGES {
@@ -83,47 +77,86 @@ pub fn encode_metrics(report: &ClusterReport) -> String {
             .for_each(|(labels, value)| _ = family.get_or_create(&labels).inc_by(value));
         registry.register(*name, *help, family);
     }
+    register_placement(&mut registry, &report.placement);
+    register_latencies(&mut registry, report);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)
         .expect("a string accepts any text");
     text
 }
 
-/// Answers HTTP requests that present `token` as a bearer token, one at a time and without end.
-pub fn serve_metrics(
-    listener: &TcpListener,
-    token: &Token,
-    collect_report: impl Fn() -> Result<ClusterReport, AgentError>,
-) -> std::io::Result<()> {
-    for stream in listener.incoming() {
-        if let Err(error) = answer_request(&stream?, token, &collect_report) {
-            tracing::warn!(%error, "cannot answer a metrics request");
-        }
-    }
-    Ok(())
+fn register_placement(registry: &mut Registry, placement: &PlacementReport) {
+    let mut register_gauge = |name, help, label: &'static str, samples: Vec<(String, f64)>| {
+        let family = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+        samples
+            .into_iter()
+            .for_each(|(key, value)| _ = family.get_or_create(&[(label, key)]).set(value));
+        registry.register(name, help, family);
+    };
+    let agents = placement
+        .machines
+        .iter()
+        .map(|machine| (machine.address.to_string(), machine.is_up.into()));
+    register_gauge(
+        "agent_up",
+        "Whether the agent answers and runs the cluster",
+        "agent",
+        agents.collect(),
+    );
+    let rebuilds =
+        placement.rebuilds.iter().map(|rebuild| (rebuild.shard.to_string(), rebuild.progress));
+    register_gauge(
+        "rebuild_progress_ratio",
+        "How much a new member has copied",
+        "shard",
+        rebuilds.collect(),
+    );
+    let blocked = placement.blocked_rebuilds.iter().map(|rebuild| (rebuild.shard.to_string(), 1.0));
+    register_gauge(
+        "rebuild_blocked",
+        "A rebuild is due and cannot start",
+        "shard",
+        blocked.collect(),
+    );
 }
 
-fn answer_request(
-    mut stream: &TcpStream,
-    token: &Token,
-    collect_report: impl Fn() -> Result<ClusterReport, AgentError>,
-) -> std::io::Result<()> {
-    stream.set_read_timeout(Some(SOCKET_TIMEOUT))?;
-    stream.set_write_timeout(Some(SOCKET_TIMEOUT))?;
-    let mut is_authorized = false;
-    for line in BufReader::new(stream.take(MAX_REQUEST_BYTES)).lines() {
-        let line = line?.to_ascii_lowercase();
-        if let Some(text) = line.strip_prefix("authorization: bearer ") {
-            is_authorized = Token::parse_hex(text).as_ref() == Some(token);
-        } else if line.is_empty() {
-            break;
-        }
+fn register_latencies(registry: &mut Registry, report: &ClusterReport) {
+    let replicas = report.list_replicas().filter(|(_, replica)| replica.role.is_some());
+    let (reads, mutations) = replicas
+        .map(|(id, ReplicaReport { counters, .. })| {
+            (
+                (build_labels(id), counters.read_latency.clone()),
+                (build_labels(id), counters.mutation_latency.clone()),
+            )
+        })
+        .unzip();
+    let help = "The time from the arrival of a request to its final reply";
+    registry.register("read_latency_seconds", help, LatencyFamily(reads));
+    registry.register("mutation_latency_seconds", help, LatencyFamily(mutations));
+}
+
+fn build_labels(replica: ReplicaId) -> Labels {
+    [("shard", replica.shard.0.into()), ("replica", replica.index.0.into())]
+}
+
+/// The library's histogram takes single observations only, and not the buckets of a server.
+#[derive(Debug)]
+struct LatencyFamily(Vec<(Labels, LatencyHistogram)>);
+
+impl EncodeMetric for LatencyFamily {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        self.0.iter().try_for_each(|(labels, LatencyHistogram { bucket_counts, sum })| {
+            let bounds = (0..bucket_counts.len() - 1).map(LatencyHistogram::get_upper_bound);
+            let bounds = bounds.map(|bound| bound.as_secs_f64()).chain([f64::MAX]);
+            let buckets: Vec<_> = bounds.zip(*bucket_counts).collect();
+            let (sum, count) = (sum.as_secs_f64(), bucket_counts.iter().sum());
+            encoder
+                .encode_family(labels)?
+                .encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+        })
     }
-    let (status, body) = match is_authorized.then(collect_report) {
-        None => ("401 Unauthorized", "expected client.token as the bearer token\n".to_owned()),
-        Some(Ok(report)) => ("200 OK", encode_metrics(&report)),
-        Some(Err(error)) => ("503 Service Unavailable", format!("{error}\n")),
-    };
-    let headers = format!("Content-Type: {CONTENT_TYPE}\r\nContent-Length: {}", body.len());
-    stream.write_all(format!("HTTP/1.0 {status}\r\n{headers}\r\n\r\n{body}").as_bytes())
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
 }

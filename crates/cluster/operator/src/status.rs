@@ -11,6 +11,8 @@ use flushline_protocol::{
 };
 use serde::{Serialize, Serializer};
 
+use crate::PlacementReport;
+
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) type Statuses = BTreeMap<ReplicaId, ReplicaStatus>;
@@ -20,6 +22,11 @@ pub struct ClusterReport {
     pub shards: Vec<ShardReport>,
     pub agent_pids: Vec<u32>,
     pub agent_errors: Vec<String>,
+    #[serde(flatten)]
+    pub placement: PlacementReport,
+    /// False if every agent is known not to run the cluster.
+    #[serde(skip)]
+    pub is_running: bool,
 }
 
 #[derive(Serialize)]
@@ -50,6 +57,7 @@ pub struct ReplicaReport {
     pub waiter_count: u64,
     pub parked_fsync_count: u64,
     pub lock_count: u64,
+    pub session_count: u64,
     pub in_doubt_count: u64,
     pub rollback: Option<flushline_protocol::Rollback>,
     pub lock_waits: Vec<LockWait>,
@@ -105,38 +113,38 @@ fn serialize_role<S: Serializer>(role: &Option<Role>, serializer: S) -> Result<S
 
 impl ClusterReport {
     pub fn collect(deployment: &Deployment) -> Result<Self, AgentError> {
-        let mut report =
-            Self { shards: Vec::new(), agent_pids: Vec::new(), agent_errors: Vec::new() };
-        let results = deployment.get_each_status();
-        if results.iter().all(|result| matches!(result, Err(AgentError::NotRunning))) {
-            return Err(AgentError::NotRunning);
-        }
-        let mut processes = BTreeMap::new();
-        for result in results {
-            match result {
-                Ok(agent) => {
-                    report.agent_pids.push(agent.pid);
-                    processes
-                        .extend(agent.servers.into_iter().map(|server| (server.replica, server)));
-                }
-                Err(error) => report.agent_errors.push(error.to_string()),
-            }
-        }
-        let cluster = deployment.config().cluster;
+        let (state, agents) = (deployment.get_state(), deployment.get_each_status());
+        let servers = agents.values().flatten().flat_map(|agent| &agent.servers);
+        let mut processes =
+            BTreeMap::from_iter(servers.map(|server| (server.replica, server.clone())));
+        let replicas = state.topology.list_replicas().map(|(replica, _)| replica);
         let may_answer = |replica: &ReplicaId| {
             processes.get(replica).is_none_or(|process| process.state == ServerState::Running)
         };
-        let mut statuses = fetch_statuses(deployment, cluster.list_replicas().filter(may_answer))?;
+        let mut statuses = fetch_statuses(deployment, replicas.filter(may_answer))?;
         remove_links_to_silent_servers(&mut statuses);
         let answering = statuses.keys().copied();
         let mut counters =
             deployment.call_servers(answering, &AdminRequest::GetCounters, STATUS_TIMEOUT)?;
-        for shard in cluster.list_shards() {
+        let mut report = Self {
+            shards: Vec::new(),
+            agent_pids: agents.values().flatten().map(|agent| agent.pid).collect(),
+            agent_errors: agents
+                .values()
+                .filter_map(|agent| Some(agent.as_ref().err()?.to_string()))
+                .collect(),
+            placement: PlacementReport::new(&state, &agents, &statuses),
+            is_running: !statuses.is_empty()
+                || !processes.is_empty()
+                || !deployment.lacks_private_agent()
+                    && !agents.values().all(|agent| matches!(agent, Err(AgentError::NotRunning))),
+        };
+        for shard in state.topology.config().list_shards() {
             let leader = find_leader(&statuses, shard).filter(|leader| statuses[leader].is_serving);
             let leader = leader.map(|leader| leader.index);
             report.shards.push(ShardReport { shard, leader, replicas: Vec::new() });
         }
-        for (replica, address) in deployment.topology().list_replicas() {
+        for (replica, address) in state.topology.list_replicas() {
             let (status, process) = (statuses.remove(&replica), processes.remove(&replica));
             let mut replica_report = ReplicaReport::new(replica.index, address, status, process);
             if let Some(AdminReply::Counters(counters)) = counters.remove(&replica) {
@@ -181,6 +189,7 @@ impl ReplicaReport {
             awaited_replicas: status.log.awaited_replicas,
             waiter_count: status.waiter_count,
             parked_fsync_count: status.parked_fsync_count,
+            session_count: status.session_count,
             lock_count: status.lock_count,
             in_doubt_count: status.in_doubt_count,
             rollback: status.rollback,

@@ -23,6 +23,7 @@ pub use connection::{CloseReason, MAX_CLIENT_OUTPUT_BYTES, MAX_OUTPUT_BYTES};
 pub use endpoint::{Endpoint, Event, Waker};
 pub use frame::{MAX_CLIENT_FRAME_BYTES, MAX_FRAME_BYTES};
 pub use handshake::{Acceptor, Connector, HANDSHAKE_TIMEOUT, Identity};
+pub use secret_files::Rotation;
 pub use secrets::{Credentials, Secrets, TlsIdentity, Token};
 pub use socket::{PortReservation, raise_descriptor_limit};
 pub use tls::TlsError;

@@ -17,13 +17,20 @@ const CERTIFICATE_FILE: &str = "tls.crt";
 const PRIVATE_KEY_FILE: &str = "tls.key";
 const ROTATION_FILE: &str = "rotation.toml";
 
-#[derive(Serialize, Deserialize)]
+/// A replacement of all secrets that is under way. Listeners accept both generations.
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct RotationFile {
-    /// Opens connections.
-    primary: Secrets,
-    /// Listeners accept it too.
-    secondary: Secrets,
+pub struct Rotation {
+    /// Whether every listener is known to accept `new`, so that connections are opened with it.
+    pub uses_new: bool,
+    pub old: Secrets,
+    pub new: Secrets,
+}
+
+impl Rotation {
+    fn active(&self) -> &Secrets {
+        if self.uses_new { &self.new } else { &self.old }
+    }
 }
 
 fn get_token_file_name(identity: Identity) -> &'static str {
@@ -49,7 +56,7 @@ impl ClusterDirectory {
     pub fn load_credentials(&self, identity: Identity) -> Result<Credentials, FileError> {
         // A client that shares the directory may lack the permission to read it.
         if let Ok(Some(rotation)) = self.load_rotation() {
-            return Ok(rotation.primary.get_credentials(identity));
+            return Ok(rotation.active().get_credentials(identity));
         }
         Ok(Credentials { token: self.load_token(identity)?, certificate: self.load_certificate()? })
     }
@@ -72,14 +79,17 @@ impl ClusterDirectory {
 
     /// During a rotation, the acceptor admits the old and the new secrets.
     pub fn load_acceptor(&self) -> Result<Acceptor, FileError> {
-        let generations = [self.load_secrets()?].into_iter().chain(self.load_secondary_secrets()?);
-        Acceptor::new(generations.collect())
+        let generations = match self.load_rotation()? {
+            Some(Rotation { old, new, .. }) => vec![old, new],
+            None => vec![self.load_secrets()?],
+        };
+        Acceptor::new(generations)
             .map_err(|error| FileError::new(&self.path().join(PRIVATE_KEY_FILE), error))
     }
 
     pub fn load_secrets(&self) -> Result<Secrets, FileError> {
         if let Some(rotation) = self.load_rotation()? {
-            return Ok(rotation.primary);
+            return Ok(rotation.active().clone());
         }
         let load_identity = |certificate| {
             let private_key = read_text(&self.path().join(PRIVATE_KEY_FILE))?;
@@ -93,20 +103,21 @@ impl ClusterDirectory {
         })
     }
 
-    /// Returns the other secrets of a rotation, if one is under way.
-    pub fn load_secondary_secrets(&self) -> Result<Option<Secrets>, FileError> {
-        Ok(self.load_rotation()?.map(|rotation| rotation.secondary))
-    }
-
     /// Ends a rotation.
     pub fn store_secrets(&self, secrets: &Secrets) -> Result<(), FileError> {
         self.write_secret_files(secrets).and_then(|()| self.remove_file(ROTATION_FILE))
     }
 
-    pub fn store_rotation(&self, primary: &Secrets, secondary: &Secrets) -> Result<(), FileError> {
-        let rotation = RotationFile { primary: primary.clone(), secondary: secondary.clone() };
-        write_toml(&self.path().join(ROTATION_FILE), &rotation)?;
-        self.write_secret_files(primary)
+    pub fn store_rotation(&self, rotation: &Rotation) -> Result<(), FileError> {
+        write_toml(&self.path().join(ROTATION_FILE), rotation)?;
+        self.write_secret_files(rotation.active())
+    }
+
+    pub fn copy_secrets_to(&self, target: &Self) -> Result<(), FileError> {
+        match self.load_rotation()? {
+            Some(rotation) => target.store_rotation(&rotation),
+            None => target.store_secrets(&self.load_secrets()?),
+        }
     }
 
     pub fn remove_secrets(&self) -> Result<(), FileError> {
@@ -138,7 +149,7 @@ impl ClusterDirectory {
         result.map_err(|error| FileError::new(&path, error))
     }
 
-    fn load_rotation(&self) -> Result<Option<RotationFile>, FileError> {
+    pub fn load_rotation(&self) -> Result<Option<Rotation>, FileError> {
         let path = self.path().join(ROTATION_FILE);
         // The parser's message would quote a line of the file.
         let hide_content = |_| FileError::new(&path, "the file is unreadable or malformed");

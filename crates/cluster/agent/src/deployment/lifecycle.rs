@@ -2,17 +2,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
+use std::sync::Arc;
 
-use flushline_protocol::{ClusterId, ClusterMap};
-use flushline_transport::{ClusterDirectory, FileError, Identity, Secrets, Topology};
+use flushline_protocol::ClusterId;
+use flushline_transport::{ClusterDirectory, FileError, Identity, Secrets};
 
 use super::Deployment;
 use super::links::AgentLinks;
 use super::manifest::Manifest;
-use crate::message::{Close, Detach, ListDisks, Open, PrepareDisks, StartServers, StopServers};
+use crate::message::{
+    Close, Detach, ListDisks, Open, PrepareDisks, ReservePorts, StartServers, StopServers,
+};
 use crate::process::{ChildProcess, ExitWatch};
 use crate::service::lock_directory;
-use crate::{AgentError, DeploymentConfig, Inventory, build_command};
+use crate::{
+    AgentEntry, AgentError, ClusterSettings, ClusterState, DeploymentConfig, Inventory,
+    MachineRecord, MachineStatus, build_command,
+};
 
 impl Deployment {
     /// Creates a cluster in `directory`, loads its disks and starts its servers. Without an
@@ -42,10 +48,13 @@ impl Deployment {
             None if directory.has_secrets() => {}
             None => directory.store_secrets(&Secrets::generate(None))?,
         }
-        Self::open(directory, manifest).map_err(AgentError::from_failure)
+        let mut deployment = Self::open(directory, manifest).map_err(AgentError::from_failure)?;
+        deployment.require_all_agents()?;
+        deployment.reserve_ports().map(|()| deployment)
     }
 
-    /// Starts whatever is not running of the cluster in `directory`, on its existing disks.
+    /// Starts whatever is not running of the cluster in `directory`, on its existing disks and
+    /// without the [absent agents](Self::absent_agents).
     /// `config` replaces the stored one, but has no effect on agents that still run the cluster.
     pub fn resume(
         directory: &ClusterDirectory,
@@ -53,15 +62,20 @@ impl Deployment {
         inventory: Option<&Inventory>,
     ) -> Result<Self, AgentError> {
         let mut manifest = load_manifest(directory)?;
-        if inventory.is_some_and(|inventory| inventory.agents != manifest.agents) {
-            let message = "the inventory differs from the one with which the cluster was created";
-            return Err(AgentError::InvalidRequest(message.into()));
+        if let Some(inventory) = inventory {
+            check_inventory(inventory, &manifest, &manifest.load_state(directory)?)?;
         }
+        // Adds the monitor token to a directory of release 0.1.0.
+        directory.copy_secrets_to(directory)?;
         manifest.config = config;
         // The id is stored only after the upgrade, so a repeated attempt must choose the same one.
         let needs_upgrade = manifest.config.cluster_id.is_none();
         manifest.config.cluster_id.get_or_insert(ClusterId(manifest.id.0));
-        let deployment = Self::open(directory, manifest).map_err(AgentError::from_failure)?;
+        let mut deployment = Self::open(directory, manifest).map_err(AgentError::from_failure)?;
+        if needs_upgrade || deployment.list_agents().is_empty() {
+            deployment.require_all_agents()?;
+        }
+        deployment.reserve_ports()?;
         deployment.check_disks_exist()?;
         if needs_upgrade {
             deployment.upgrade_disks()?;
@@ -72,14 +86,50 @@ impl Deployment {
     /// Connects to the running cluster of `directory`. Calls to an unreachable agent fail.
     pub fn attach(directory: &ClusterDirectory) -> Result<Self, AgentError> {
         let manifest = load_manifest(directory)?;
-        let attach = || {
-            anyhow::ensure!(!needs_private_agent(directory, &manifest)?, AgentError::NotRunning);
-            let mut deployment = Self::connect(directory, manifest, None)?;
-            deployment.is_detached = true;
-            deployment.topology = load_topology(directory, deployment.config())?;
-            Ok(deployment)
-        };
-        attach().map_err(AgentError::from_failure)
+        directory.load_credentials(Identity::Admin)?;
+        if needs_private_agent(directory, &manifest).map_err(AgentError::from_failure)? {
+            return Err(AgentError::NotRunning);
+        }
+        Self::attach_as(directory, manifest, Identity::Admin)
+    }
+
+    /// Like [`Self::attach`], for reading statuses: the cluster need not run, and the monitor token
+    /// suffices.
+    pub fn observe(directory: &ClusterDirectory) -> Result<Self, AgentError> {
+        let is_admin = directory.load_credentials(Identity::Admin).is_ok();
+        let identity = if is_admin { Identity::Admin } else { Identity::Monitor };
+        Self::attach_as(directory, load_manifest(directory)?, identity)
+    }
+
+    /// Whether the cluster has an agent on this machine only, and that agent does not run.
+    pub fn lacks_private_agent(&self) -> bool {
+        needs_private_agent(&self.directory, &self.manifest).unwrap_or(false)
+    }
+
+    fn attach_as(
+        directory: &ClusterDirectory,
+        manifest: Manifest,
+        identity: Identity,
+    ) -> Result<Self, AgentError> {
+        let state = manifest.load_state(directory)?;
+        let mut deployment = Self::connect(directory, manifest, state, identity)?;
+        deployment.is_detached = true;
+        deployment.refresh_state().map(|_| deployment)
+    }
+
+    /// Makes the idle agent of `entry` a machine of the running cluster. If the agent cannot join,
+    /// the cluster stays unchanged.
+    pub fn add_agent(&self, entry: AgentEntry) -> Result<(), AgentError> {
+        let agent = self.change_state(|state| {
+            let agent = state.machines.len();
+            self.merge_state(state)?;
+            state.machines.push(MachineRecord::new(entry));
+            self.merge_state(state)?;
+            self.call_agent(agent, self.build_open_request(agent)?)?;
+            Ok(agent)
+        })?;
+        self.call_agent(agent, StartServers { state: (*self.get_state()).clone() })?;
+        self.detach_agents([agent])
     }
 
     /// Returns `None` if `directory` has never held a cluster.
@@ -89,9 +139,13 @@ impl Deployment {
         Ok(Manifest::load(directory)?.map(|manifest| manifest.config))
     }
 
+    pub fn load_settings(directory: &ClusterDirectory) -> Result<ClusterSettings, AgentError> {
+        Ok(load_manifest(directory)?.load_state(directory)?.settings)
+    }
+
     /// Leaves the cluster running after this handle is dropped, supervised by its agents.
     pub fn detach(&mut self) -> Result<(), AgentError> {
-        self.detach_agents(0..self.agents().len())?;
+        self.detach_agents(self.list_agents())?;
         self.is_detached = true;
         Ok(())
     }
@@ -140,7 +194,7 @@ impl Deployment {
     }
 
     fn open(directory: &ClusterDirectory, mut manifest: Manifest) -> anyhow::Result<Self> {
-        let mut private_agent = None;
+        let (mut private_agent, mut state) = (None, manifest.load_state(directory)?);
         if needs_private_agent(directory, &manifest)? {
             let mut command = build_command("agent");
             command.arg("--directory").arg(std::path::absolute(directory.path())?);
@@ -148,26 +202,63 @@ impl Deployment {
             let log_path = directory.log_directory().join("agent.log");
             let (process, address) = ChildProcess::spawn(command, &log_path)?;
             manifest.agents[0].address = address.parse()?;
+            state.machines[0].agent = manifest.agents[0].clone();
+            state.machines[0].version += 1;
             private_agent = Some(process);
         }
-        let mut deployment = Self::connect(directory, manifest, private_agent)?;
-        deployment.topology = deployment.reserve_ports()?;
+        let mut deployment = Self::connect(directory, manifest, state, Identity::Admin)?;
+        deployment.private_agent = private_agent;
+        // An agent may know of machines that this directory does not.
+        let mut opened_count = 0;
+        while opened_count < deployment.get_state().machines.len() {
+            let mut replies = Vec::new();
+            for agent in deployment.list_agents().into_iter().filter(|&agent| agent >= opened_count)
+            {
+                replies.push((
+                    agent,
+                    deployment.start_call(agent, deployment.build_open_request(agent)?),
+                ));
+            }
+            opened_count = deployment.get_state().machines.len();
+            for (agent, reply) in replies {
+                match reply.wait() {
+                    Ok(state) => state.map_or(Ok(()), |state| deployment.merge_state(&state))?,
+                    Err(error) => _ = deployment.absent_agents.insert(agent, error),
+                }
+            }
+        }
         Ok(deployment)
+    }
+
+    fn build_open_request(&self, machine_index: usize) -> Result<Open, AgentError> {
+        Ok(Open {
+            config_json: serde_json::to_string(self.config()).map_err(AgentError::from_failure)?,
+            machine_index,
+            state: (*self.get_state()).clone(),
+            client: self.directory.load_credentials(Identity::Client)?,
+        })
+    }
+
+    fn require_all_agents(&mut self) -> Result<(), AgentError> {
+        self.absent_agents.pop_first().map_or(Ok(()), |(_, error)| Err(error))
     }
 
     /// Prepares the disks first, with the initial namespace if `is_new_cluster`.
     pub fn start_servers(&self, is_new_cluster: bool) -> Result<(), AgentError> {
         self.call_all(PrepareDisks { is_new_cluster })?;
         self.manifest.store(&self.directory)?;
-        self.call_all(StartServers { topology: self.topology.clone() })?;
-        Ok(self.directory.store_topology(&self.topology)?)
+        self.get_state().store(&self.directory)?;
+        self.call_all(StartServers { state: (*self.get_state()).clone() }).map(drop)
     }
 
     /// A missing file is created empty and catches up from its peers. If no peer has a file, as
     /// when a filesystem is not mounted, the shard would wait forever.
     fn check_disks_exist(&self) -> Result<(), AgentError> {
         let existing = self.call_all(ListDisks {})?;
-        let shards: BTreeSet<_> = existing.iter().flatten().map(|replica| replica.shard).collect();
+        let state = self.get_state();
+        let absent = self.absent_agents.keys().flat_map(|&agent| state.list_hosted_replicas(agent));
+        let replicas = existing.into_iter().flatten().chain(absent);
+        let shards: BTreeSet<_> = replicas.map(|replica| replica.shard).collect();
         match self.config().cluster.list_shards().find(|shard| !shards.contains(shard)) {
             None => Ok(()),
             Some(shard) => {
@@ -179,42 +270,33 @@ impl Deployment {
     fn connect(
         directory: &ClusterDirectory,
         manifest: Manifest,
-        private_agent: Option<ChildProcess>,
-    ) -> anyhow::Result<Self> {
+        state: ClusterState,
+        identity: Identity,
+    ) -> Result<Self, AgentError> {
         flushline_transport::raise_descriptor_limit();
-        let connector = directory.load_connector(Identity::Admin)?;
-        let agents = manifest.agents.iter().map(|agent| agent.address);
-        Ok(Self {
+        let deployment = Self {
             directory: directory.clone(),
-            topology: Topology::default(),
-            links: AgentLinks::connect(manifest.id, agents, &connector)?,
-            connector,
-            private_agent,
+            state: Arc::new(state).into(),
+            absent_agents: BTreeMap::new(),
+            identity,
+            links: AgentLinks::start(manifest.id).map_err(AgentError::from_failure)?,
+            connector: directory.load_connector(identity)?,
+            private_agent: None,
             is_detached: false,
             manifest,
-        })
+        };
+        let state = deployment.get_state();
+        (0..state.machines.len()).try_for_each(|agent| deployment.connect_agent(&state, agent))?;
+        Ok(deployment)
     }
 
     /// Prefers the previous ports, so that clients which outlived the cluster can reconnect.
-    fn reserve_ports(&self) -> Result<Topology, AgentError> {
-        let previous = self.directory.load_topology().ok();
-        let cluster = self.config().cluster;
-        let mut requested = vec![Vec::new(); self.manifest.agents.len()];
-        for (replica, &agent) in cluster.list_replicas().zip(&self.manifest.assignment) {
-            let previous_address =
-                previous.as_ref().and_then(|previous| previous.get_address(replica));
-            let (entry, servers) = (&self.manifest.agents[agent], &mut requested[agent]);
-            let next_port =
-                entry.first_server_port.map_or(0, |port| port.saturating_add(servers.len() as u16));
-            let port = previous_address.map_or(next_port, |address| address.port());
-            servers.push((replica, (entry.address.ip(), port).into()));
+    fn reserve_ports(&self) -> Result<(), AgentError> {
+        let mut state = (*self.get_state()).clone();
+        for (replica, address) in self.call_all(ReservePorts { state: state.clone() })?.concat() {
+            state.topology.map.set_address(replica, address);
         }
-        let config_json = serde_json::to_string(self.config()).map_err(AgentError::from_failure)?;
-        let build_request = |replicas| Open { config_json: config_json.clone(), replicas };
-        let replies = self.call_many(requested.into_iter().map(build_request).enumerate())?;
-        let addresses: BTreeMap<_, _> = replies.into_iter().flatten().collect();
-        let map = ClusterMap::new(cluster, |replica| addresses[&replica]);
-        Ok(Topology { cluster_id: self.config().cluster_id, map })
+        self.merge_state(&state)
     }
 }
 
@@ -233,19 +315,21 @@ fn load_manifest(directory: &ClusterDirectory) -> Result<Manifest, FileError> {
     Manifest::load(directory)?.ok_or_else(|| FileError::new(directory.path(), message))
 }
 
-fn load_topology(
-    directory: &ClusterDirectory,
-    config: &DeploymentConfig,
-) -> Result<Topology, AgentError> {
-    let topology = directory.load_topology()?;
-    if topology.list_replicas().map(|(replica, _)| replica).ne(config.cluster.list_replicas()) {
-        return Err(FileError::new(
-            directory.path(),
-            "topology.toml does not match deployment.toml",
-        )
-        .into());
+fn check_inventory(
+    inventory: &Inventory,
+    manifest: &Manifest,
+    state: &ClusterState,
+) -> Result<(), AgentError> {
+    let machines = state.machines.iter().filter(|machine| machine.status != MachineStatus::Removed);
+    let current = BTreeSet::from_iter(machines.map(|machine| &machine.agent));
+    let is_known =
+        inventory.agents == manifest.agents || current == inventory.agents.iter().collect();
+    if is_known {
+        return Ok(());
     }
-    Ok(topology)
+    let message = "the inventory differs from the one with which the cluster was created; \
+                   `cluster add-machine`, `remove-machine` and `change-address` change machines";
+    Err(AgentError::InvalidRequest(message.into()))
 }
 
 fn needs_private_agent(directory: &ClusterDirectory, manifest: &Manifest) -> anyhow::Result<bool> {

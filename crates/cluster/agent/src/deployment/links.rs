@@ -32,6 +32,7 @@ type ReplySender = Sender<Result<(Bytes, Timestamp), AgentError>>;
 type Subscriber = Box<dyn Fn(ServerObservation) + Send>;
 
 enum Command {
+    Connect { agent: usize, address: SocketAddr, connector: Option<Connector> },
     Call { agent: usize, request: AgentRequest, sender: ReplySender },
     Subscribe(Subscriber),
     EnableReconnection { agent: usize },
@@ -44,6 +45,12 @@ pub struct PendingReply<T>(Receiver<Result<(Bytes, Timestamp), AgentError>>, Pha
 impl<T: DeserializeOwned> PendingReply<T> {
     pub fn wait(self) -> Result<T, AgentError> {
         self.wait_with_arrival_time().map(|(reply, _)| reply)
+    }
+
+    /// Returns `None` if there is no result at `deadline`.
+    pub fn wait_until(self, deadline: Timestamp) -> Option<Result<T, AgentError>> {
+        let result = self.0.recv_timeout(deadline - read_clock()).ok()?;
+        Some(result.and_then(|(bytes, _)| codec::decode(&bytes).map_err(AgentError::from_failure)))
     }
 
     pub fn wait_with_arrival_time(self) -> Result<(T, Timestamp), AgentError> {
@@ -61,31 +68,16 @@ pub struct AgentLinks {
 }
 
 impl AgentLinks {
-    pub fn connect(
-        deployment: DeploymentId,
-        agents: impl Iterator<Item = SocketAddr>,
-        connector: &Connector,
-    ) -> io::Result<Self> {
-        let mut endpoint = Endpoint::new()?;
-        let open_link = |address| Link {
-            address,
-            reconnects: false,
-            connection: Ok(endpoint.connect(address, connector)),
-            last_input_time: read_clock(),
-            pending_calls: HashMap::new(),
-        };
-        let links: Vec<_> = agents.map(open_link).collect();
-        let connections = links.iter().flat_map(|link| link.connection.clone());
-        let link_indexes = connections.zip(0..).collect();
+    pub fn start(deployment: DeploymentId) -> io::Result<Self> {
+        let endpoint = Endpoint::new()?;
         let (commands, receiver) = mpsc::channel();
         let waker = endpoint.waker();
         let has_progressed = Arc::default();
         let worker = Worker {
             deployment,
             endpoint,
-            connector: connector.clone(),
-            links,
-            link_indexes,
+            links: Vec::new(),
+            link_indexes: HashMap::new(),
             last_call_id: 0,
             subscriber: None,
             has_progressed: Arc::clone(&has_progressed),
@@ -93,6 +85,11 @@ impl AgentLinks {
         let builder = std::thread::Builder::new().name("agent-links".into());
         let thread = Some(builder.spawn(move || worker.run(&receiver))?);
         Ok(Self { commands, waker, has_progressed, thread })
+    }
+
+    /// Replaces the link of `agent`, or adds it as the next one. Without `connector`, its calls fail.
+    pub fn connect_agent(&self, agent: usize, address: SocketAddr, connector: Option<Connector>) {
+        self.send_command(Command::Connect { agent, address, connector });
     }
 
     pub fn take_progress(&self) -> bool {
@@ -134,6 +131,8 @@ impl AgentLinks {
 
 struct Link {
     address: SocketAddr,
+    /// `None` for an agent that is not to be contacted.
+    connector: Option<Connector>,
     reconnects: bool,
     connection: Result<ConnectionId, AgentError>,
     last_input_time: Timestamp,
@@ -143,7 +142,6 @@ struct Link {
 struct Worker {
     deployment: DeploymentId,
     endpoint: Endpoint,
-    connector: Connector,
     links: Vec<Link>,
     link_indexes: HashMap<ConnectionId, usize>,
     last_call_id: u64,
@@ -161,6 +159,9 @@ impl Worker {
             self.handle_events();
             for command in commands.try_iter() {
                 match command {
+                    Command::Connect { agent, address, connector } => {
+                        self.replace_link(agent, address, connector)
+                    }
                     Command::Call { agent, request, sender } => {
                         self.send_call(agent, request, sender)
                     }
@@ -176,7 +177,8 @@ impl Worker {
                         self.fail_link(agent, format!("no heartbeat for {SILENCE_TIMEOUT:?}"));
                     }
                     if self.links[agent].reconnects && self.links[agent].connection.is_err() {
-                        self.reopen_link(agent);
+                        self.open_link(agent);
+                        self.send_call(agent, Subscribe {}.into(), mpsc::channel().0);
                     }
                 }
             }
@@ -234,12 +236,30 @@ impl Worker {
         }
     }
 
-    fn reopen_link(&mut self, agent: usize) {
+    fn replace_link(&mut self, agent: usize, address: SocketAddr, connector: Option<Connector>) {
+        let link = Link {
+            address,
+            connector,
+            reconnects: false,
+            connection: Err(AgentError::NotRunning),
+            last_input_time: read_clock(),
+            pending_calls: HashMap::new(),
+        };
+        if agent == self.links.len() {
+            self.links.push(link);
+        } else {
+            self.fail_link(agent, "the connection was replaced".into());
+            self.links[agent] = link;
+        }
+        self.open_link(agent);
+    }
+
+    fn open_link(&mut self, agent: usize) {
         let link = &mut self.links[agent];
-        let connection = self.endpoint.connect(link.address, &self.connector);
+        let Some(connector) = &link.connector else { return };
+        let connection = self.endpoint.connect(link.address, connector);
         (link.connection, link.last_input_time) = (Ok(connection), read_clock());
         self.link_indexes.insert(connection, agent);
-        self.send_call(agent, Subscribe {}.into(), mpsc::channel().0);
     }
 
     fn fail_link(&mut self, agent: usize, reason: String) {

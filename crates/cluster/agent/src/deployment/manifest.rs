@@ -3,12 +3,15 @@
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
 
-use flushline_transport::{ClusterDirectory, FileError, read_toml, write_toml};
+use flushline_protocol::ClusterMap;
+use flushline_transport::{ClusterDirectory, FileError, Topology, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
 use crate::inventory::{AgentEntry, assign_replicas};
 use crate::message::DeploymentId;
-use crate::{AgentError, DeploymentConfig, Inventory};
+use crate::{
+    AgentError, ClusterSettings, ClusterState, DeploymentConfig, Inventory, MachineRecord,
+};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -19,7 +22,7 @@ pub struct Manifest {
     pub id: DeploymentId,
     /// Whether the only agent is started on demand, on this machine and in this directory.
     pub has_private_agent: bool,
-    /// The index in `agents` of each replica, in the cluster's flat order.
+    /// The index in `agents` of each replica when the cluster was created, in the cluster's flat order.
     pub assignment: Vec<usize>,
     pub agents: Vec<AgentEntry>,
     /// Files of release 0.1.0 may have this table.
@@ -73,6 +76,33 @@ impl Manifest {
             return Err(FileError::new(&path, "`assignment` must name an agent for each replica"));
         }
         Ok(Some(manifest))
+    }
+
+    /// Returns the stored state, or else that with which the cluster was created.
+    pub fn load_state(&self, directory: &ClusterDirectory) -> Result<ClusterState, FileError> {
+        let cluster = self.config.cluster;
+        let mut state = ClusterState::load(directory)?.unwrap_or_else(|| {
+            let mut machines: Vec<_> =
+                self.agents.iter().cloned().map(MachineRecord::new).collect();
+            for (replica, &agent) in cluster.list_replicas().zip(&self.assignment) {
+                machines[agent].replicas.insert(replica);
+            }
+            let stored_map = directory.load_topology().map(|topology| topology.map).ok();
+            let stored_map = stored_map.filter(|map| map.config() == cluster);
+            let map = stored_map.unwrap_or_else(|| ClusterMap::without_addresses(cluster));
+            let settings = ClusterSettings::new(self.config.store.capacity_bytes);
+            ClusterState { topology: Topology { map, ..Default::default() }, machines, settings }
+        });
+        let Topology { cluster_id, map } = &mut state.topology;
+        if map.config() != cluster
+            || cluster_id.is_some_and(|id| self.config.cluster_id.is_some_and(|own| own != id))
+            || state.machines.len() < self.agents.len()
+        {
+            let message = "topology.toml or placement.toml does not match deployment.toml";
+            return Err(FileError::new(directory.path(), message));
+        }
+        *cluster_id = self.config.cluster_id;
+        Ok(state)
     }
 
     pub fn store(&self, directory: &ClusterDirectory) -> Result<(), FileError> {

@@ -5,11 +5,15 @@ mod lifecycle;
 mod links;
 mod manifest;
 mod servers;
+mod synchronization;
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
-use flushline_transport::{ClusterDirectory, Connector, Topology};
+use flushline_transport::{ClusterDirectory, Connector, Identity};
+use parking_lot::Mutex;
 
 use self::links::AgentLinks;
 pub use self::links::PendingReply;
@@ -17,7 +21,8 @@ use self::manifest::Manifest;
 use crate::message::{GetStatus, ReadClock, RestartServer, SetPollInterval, Subscribe};
 use crate::process::ChildProcess;
 use crate::{
-    AgentEntry, AgentError, AgentStatus, DeploymentConfig, Request, RestartMode, ServerObservation,
+    AgentEntry, AgentError, AgentStatus, ClusterState, DeploymentConfig, Request, RestartMode,
+    ServerObservation,
 };
 
 /// The number of agents that a controller can poll at its shortest intervals.
@@ -28,7 +33,10 @@ const AGENTS_PER_POLL_INTERVAL: usize = 200;
 pub struct Deployment {
     directory: ClusterDirectory,
     manifest: Manifest,
-    topology: Topology,
+    state: Mutex<Arc<ClusterState>>,
+    /// The agents without which the cluster was resumed, and why.
+    absent_agents: BTreeMap<usize, AgentError>,
+    identity: Identity,
     links: AgentLinks,
     connector: Connector,
     private_agent: Option<ChildProcess>,
@@ -44,11 +52,13 @@ impl Deployment {
         &self.directory
     }
 
-    pub fn topology(&self) -> &Topology {
-        &self.topology
+    /// The agents that [`Self::resume`] could not use.
+    pub fn absent_agents(&self) -> &BTreeMap<usize, AgentError> {
+        &self.absent_agents
     }
 
-    /// Other methods name an agent by its index here.
+    /// The agents with which the cluster was created. Other methods name an agent by its index in
+    /// [`ClusterState::machines`], which starts with these.
     pub fn agents(&self) -> &[AgentEntry] {
         &self.manifest.agents
     }
@@ -97,12 +107,12 @@ impl Deployment {
 
     /// Returns the status of each agent.
     pub fn get_status(&self) -> Result<Vec<AgentStatus>, AgentError> {
-        self.get_each_status().into_iter().collect()
+        self.call_all(GetStatus {})
     }
 
     /// Like [`Self::get_status`], but one agent's failure does not hide the others.
-    pub fn get_each_status(&self) -> Vec<Result<AgentStatus, AgentError>> {
-        self.call_each(GetStatus {})
+    pub fn get_each_status(&self) -> BTreeMap<usize, Result<AgentStatus, AgentError>> {
+        self.call_briefly(GetStatus {})
     }
 
     /// Returns whether a bulk load or a scan has advanced since the last call. Does not block.
@@ -120,18 +130,21 @@ impl Deployment {
     }
 
     pub fn find_agent(&self, replica: ReplicaId) -> Result<usize, AgentError> {
-        let cluster = self.config().cluster;
-        let agent = self.manifest.assignment.get(cluster.to_flat_index(replica));
-        let agent = agent.filter(|_| replica.index.0 < cluster.replicas);
-        agent.copied().ok_or_else(|| self.reject_replica(replica))
+        let state = self.get_state();
+        let agent = state.topology.get_address(replica).and(state.find_host(replica));
+        agent.ok_or_else(|| self.reject_replica(replica))
     }
 
     fn reject_replica(&self, replica: ReplicaId) -> AgentError {
-        let cluster = self.config().cluster;
-        AgentError::InvalidRequest(format!(
-            "no replica {replica}: the cluster has {} shards of {} replicas, numbered from 0",
-            cluster.shards, cluster.replicas
-        ))
+        let topology = &self.get_state().topology;
+        let members: Vec<_> =
+            topology.list_members(replica.shard).map(|id| id.to_string()).collect();
+        AgentError::InvalidRequest(if members.is_empty() {
+            let shard_count = topology.shard_count();
+            format!("no replica {replica}: the cluster has {shard_count} shards, numbered from 0")
+        } else {
+            format!("no replica {replica}: its shard has the members {}", members.join(", "))
+        })
     }
 
     pub fn start_call<R: Request>(&self, agent: usize, request: R) -> PendingReply<R::Reply> {
@@ -159,7 +172,7 @@ impl Deployment {
     }
 
     fn broadcast_request<R: Request>(&self, request: R) -> Vec<PendingReply<R::Reply>> {
-        self.start_calls((0..self.manifest.agents.len()).map(|agent| (agent, request.clone())))
+        self.start_calls(self.list_agents().into_iter().map(|agent| (agent, request.clone())))
     }
 
     fn start_calls<R: Request>(

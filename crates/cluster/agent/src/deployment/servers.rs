@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, ReplicaStatus, codec};
-use flushline_transport::{BlockingConnection, Endpoint, Event, read_clock};
+use flushline_protocol::{
+    AdminReply, AdminRequest, MonitorRequest, ReplicaId, ReplicaStatus, codec,
+};
+use flushline_transport::{BlockingConnection, Endpoint, Event, Identity, read_clock};
 
 use super::Deployment;
 use crate::AgentError;
@@ -16,9 +18,9 @@ impl Deployment {
         &self,
         replica: ReplicaId,
     ) -> Result<BlockingConnection, AgentError> {
-        let address =
-            self.topology.get_address(replica).ok_or_else(|| self.reject_replica(replica))?;
-        BlockingConnection::new(address, &self.connector.with_destination(&self.topology, replica))
+        let topology = &self.get_state().topology;
+        let address = topology.get_address(replica).ok_or_else(|| self.reject_replica(replica))?;
+        BlockingConnection::new(address, &self.connector.with_destination(topology, replica))
             .map_err(AgentError::from_failure)
     }
 
@@ -53,15 +55,23 @@ impl Deployment {
         request: &AdminRequest,
         timeout: Duration,
     ) -> Result<BTreeMap<ReplicaId, AdminReply>, AgentError> {
-        let deadline = read_clock() + timeout;
+        let (deadline, topology) = (read_clock() + timeout, &self.get_state().topology);
         let mut endpoint = Endpoint::new().map_err(AgentError::from_failure)?;
         let (mut pending, mut replies) = (HashMap::new(), BTreeMap::new());
         for replica in replicas {
             let address =
-                self.topology.get_address(replica).ok_or_else(|| self.reject_replica(replica))?;
-            let connection = endpoint
-                .connect(address, &self.connector.with_destination(&self.topology, replica));
-            endpoint.send(connection, request);
+                topology.get_address(replica).ok_or_else(|| self.reject_replica(replica))?;
+            let connection =
+                endpoint.connect(address, &self.connector.with_destination(topology, replica));
+            match (self.identity, request) {
+                (Identity::Monitor, AdminRequest::GetCounters) => {
+                    endpoint.send(connection, &MonitorRequest::GetCounters)
+                }
+                (Identity::Monitor, AdminRequest::GetStatus { .. }) => {
+                    endpoint.send(connection, &MonitorRequest::GetStatus)
+                }
+                _ => endpoint.send(connection, request),
+            }
             pending.insert(connection, replica);
         }
         while !pending.is_empty() && read_clock() < deadline {

@@ -5,9 +5,7 @@ use std::time::Duration;
 use flushline_protocol::{
     AdminReply, AdminRequest, LogStatus, Lsn, ReplicaId, ReplicaIndex, Role, Term, Timestamp,
 };
-use flushline_transport::BlockingConnection;
 
-use super::monitor::fetch_status;
 use super::server::ManagedServer;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,20 +23,14 @@ pub struct LeaderBalancer {
 }
 
 impl LeaderBalancer {
-    pub fn poll_server(
-        &mut self,
-        now: Timestamp,
-        server: &ManagedServer,
-        connection: &mut BlockingConnection,
-    ) {
-        let ReplicaId { shard, index } = server.replica;
-        let replica_count = server.context.config.cluster.replicas;
-        if now < self.check_time || index != shard.get_preferred_leader(replica_count) {
+    pub fn poll_server(&mut self, now: Timestamp, server: &ManagedServer, log: &LogStatus) {
+        let shard = server.replica.shard;
+        let preferred = server.context.get_state().topology.get_preferred_leader(shard);
+        if now < self.check_time || server.replica != preferred {
             return;
         }
         self.check_time = now + CHECK_INTERVAL;
-        let status = fetch_status(connection).filter(|status| !status.is_frozen);
-        if let Some(index) = self.check_status(&status.unwrap_or_default().log)
+        if let Some(index) = self.check_status(log)
             && let Err(error) = request_leadership(server, ReplicaId { shard, index })
         {
             tracing::warn!(replica = %server.replica, "cannot request the leadership: {error:#}");
@@ -59,12 +51,11 @@ impl LeaderBalancer {
 }
 
 fn request_leadership(server: &ManagedServer, leader: ReplicaId) -> anyhow::Result<()> {
-    let topology = server.context.directory.load_topology()?;
-    let Some(address) = topology.get_address(leader) else {
+    let Some(address) = server.context.get_state().topology.get_address(leader) else {
         anyhow::bail!("the topology has no replica {leader}")
     };
     let request = AdminRequest::TransferLeadership { to: server.replica.index };
-    let mut connection = BlockingConnection::new(address, &server.context.connector)?;
+    let mut connection = server.context.create_connection(address)?;
     let reply: AdminReply = connection.call(&request, CALL_TIMEOUT)?;
     anyhow::ensure!(reply == AdminReply::Done, "{leader} answered {reply:?}");
     Ok(())

@@ -75,7 +75,26 @@ impl ManagedServer {
 
     /// The replica must have no process.
     pub fn create_blank_disk(&self) -> anyhow::Result<()> {
-        create_disk_file(&self.disk_path(), self.context.config.store.capacity_bytes, |_| Ok(()))
+        let capacity_bytes = self.context.get_state().settings.capacity_bytes;
+        create_disk_file(&self.disk_path(), capacity_bytes, |_| Ok(()))
+    }
+
+    /// Extends a regular file to the cluster's capacity. The replica must have no process.
+    pub(super) fn extend_disk(&self) -> anyhow::Result<()> {
+        let (path, capacity_bytes) =
+            (self.disk_path(), self.context.get_state().settings.capacity_bytes);
+        // Until an operator grows the disks, a short file may be foreign and stays untouched.
+        if capacity_bytes > self.context.config.store.capacity_bytes
+            && path.metadata().is_ok_and(|file| file.is_file() && file.len() < capacity_bytes)
+        {
+            let file = File::options().write(true).open(&path)?;
+            let result = file.set_len(capacity_bytes).and_then(|()| file.sync_all());
+            // The server is still useful with its old capacity, which `cluster grow-disks` reports.
+            if let Err(error) = result {
+                tracing::error!(path = %path.display(), %error, "cannot extend the disk");
+            }
+        }
+        Ok(())
     }
 }
 

@@ -3,67 +3,65 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use flushline_protocol::ReplicaId;
+use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use flushline_server::get_store_config_path;
-use flushline_transport::{ClusterDirectory, Connector, Topology, write_toml};
-use parking_lot::RwLock;
+use flushline_transport::{read_clock, write_toml};
+use parking_lot::{Mutex, RwLock};
 
-use super::{Extension, ManagedServer, Notifier, reject_request, run_in_parallel};
+use super::rebuild::Reservations;
+use super::{MachineContext, ManagedServer, reject_request, run_in_parallel};
 use crate::message::{ServerAddresses, WorkRequest};
-use crate::{AgentStatus, DeploymentConfig, ProcessStatistics, Request, RestartMode, ServerState};
-
-/// What the servers of a machine share.
-pub struct MachineContext {
-    pub directory: ClusterDirectory,
-    pub config: DeploymentConfig,
-    pub connector: Connector,
-    pub(super) notifier: Notifier,
-    pub(super) extension: Box<dyn Extension>,
-    pub is_detached: AtomicBool,
-    /// Once set, no process starts.
-    pub is_ending: AtomicBool,
-    /// Each heartbeat reports and clears it.
-    pub has_progressed: AtomicBool,
-}
-
-impl MachineContext {
-    pub fn record_progress(&self) {
-        self.has_progressed.store(true, Ordering::Relaxed);
-    }
-}
+use crate::{
+    AgentError, AgentStatus, ClusterState, ProcessStatistics, RebuildBlocker, Request, RestartMode,
+    ServerState,
+};
 
 pub struct Machine {
     pub context: Arc<MachineContext>,
-    servers: RwLock<BTreeMap<ReplicaId, Arc<ManagedServer>>>,
+    pub(super) servers: RwLock<BTreeMap<ReplicaId, Arc<ManagedServer>>>,
+    /// Held while servers are added, moved or removed.
+    pub(super) change_lock: Mutex<()>,
+    pub(super) reservations: Mutex<Reservations>,
+    pub(super) blocked_rebuilds: Mutex<BTreeMap<ShardId, (ReplicaId, RebuildBlocker)>>,
+    start_time: Timestamp,
 }
 
 impl Machine {
-    pub(super) fn open(
-        directory: ClusterDirectory,
-        config: DeploymentConfig,
-        extension: Box<dyn Extension>,
-        replicas: &[(ReplicaId, SocketAddr)],
-        connector: Connector,
-        notifier: Notifier,
-    ) -> anyhow::Result<Arc<Self>> {
-        let context = Arc::new(MachineContext {
-            directory,
-            config,
-            connector,
-            notifier,
-            extension,
-            is_detached: AtomicBool::new(false),
-            is_ending: AtomicBool::new(false),
-            has_progressed: AtomicBool::new(false),
+    pub(super) fn open(context: MachineContext) -> anyhow::Result<Arc<Self>> {
+        let machine = Arc::new(Self {
+            context: Arc::new(context),
+            servers: RwLock::default(),
+            change_lock: Mutex::default(),
+            reservations: Mutex::default(),
+            blocked_rebuilds: Mutex::default(),
+            start_time: read_clock(),
         });
-        let mut servers = BTreeMap::new();
-        for &(replica, address) in replicas {
-            servers.insert(replica, ManagedServer::open(Arc::clone(&context), replica, address)?);
-        }
-        Ok(Arc::new(Self { context, servers: RwLock::new(servers) }))
+        machine.start_background_tasks()?;
+        Ok(machine)
+    }
+
+    /// Starts no process.
+    pub(super) fn open_server(
+        &self,
+        replica: ReplicaId,
+        address: SocketAddr,
+    ) -> anyhow::Result<Arc<ManagedServer>> {
+        self.reservations.lock().entry(replica).and_modify(|reservation| reservation.port = None);
+        let server = ManagedServer::open(Arc::clone(&self.context), replica, address)?;
+        self.servers.write().insert(replica, Arc::clone(&server));
+        Ok(server)
+    }
+
+    /// Lists what the cluster state places on this machine.
+    pub(super) fn list_placed_replicas(&self) -> ServerAddresses {
+        let state = self.context.get_state();
+        let replicas = state.list_hosted_replicas(self.context.machine_index);
+        replicas
+            .filter_map(|replica| Some((replica, state.topology.get_address(replica)?)))
+            .collect()
     }
 
     pub fn list_servers(&self) -> Vec<Arc<ManagedServer>> {
@@ -82,6 +80,17 @@ impl Machine {
     pub(super) fn execute_request(&self, request: WorkRequest) -> anyhow::Result<Bytes> {
         let extension = &self.context.extension;
         match request {
+            WorkRequest::ReservePorts(call) => {
+                call.answer_with(|call| self.reserve_ports(&call.state))
+            }
+            WorkRequest::MergeState(call) => call.answer_with(|call| self.merge_state(&call.state)),
+            WorkRequest::MeasureCapacity(call) => call.answer_with(|_| {
+                anyhow::ensure!(self.context.is_self_managed(), AgentError::NotRunning);
+                self.measure_capacity()
+            }),
+            WorkRequest::ReserveReplica(call) => {
+                call.answer_with(|call| self.reserve_replica(call.replica, call.required_bytes))
+            }
             WorkRequest::ListDisks(call) => call.answer_with(|_| {
                 let mut servers = self.list_servers();
                 servers
@@ -89,6 +98,7 @@ impl Machine {
                 Ok(servers.iter().map(|server| server.replica).collect())
             }),
             WorkRequest::PrepareDisks(call) => {
+                let _guard = self.change_lock.lock();
                 call.answer_with(|call| extension.prepare_disks(self, call.is_new_cluster))
             }
             WorkRequest::InspectDisk(call) => {
@@ -98,7 +108,7 @@ impl Machine {
                 call.answer_with(|call| self.get_server(call.replica)?.upgrade_disk())
             }
             WorkRequest::StartServers(call) => {
-                call.answer_with(|call| self.start_servers(&call.topology))
+                call.answer_with(|call| self.start_servers(&call.state))
             }
             WorkRequest::StopServers(call) => call.answer_with(|_| {
                 self.end_processes().and_then(|()| extension.finish_deployment(self))
@@ -122,20 +132,51 @@ impl Machine {
         Ok(())
     }
 
-    fn start_servers(&self, topology: &Topology) -> anyhow::Result<()> {
-        let cluster = &self.context.directory;
-        let is_changed = cluster.load_topology().ok().as_ref() != Some(topology);
-        cluster.store_topology(topology)?;
-        write_toml(&get_store_config_path(cluster.path()), &self.context.config.store)?;
+    fn merge_state(&self, other: &ClusterState) -> anyhow::Result<()> {
+        self.context.update_state(|state| _ = state.merge(other)).map(drop)
+    }
+
+    /// A server gets another port only if it cannot listen on its own.
+    fn reserve_ports(&self, state: &ClusterState) -> anyhow::Result<ServerAddresses> {
+        let _guard = self.change_lock.lock();
+        self.merge_state(state)?;
+        for (replica, address) in self.list_placed_replicas() {
+            let can_listen = match self.get_server(replica) {
+                Ok(server) if server.is_running() || server.has_reserved_port() => true,
+                Ok(server) => server.restart_process(RestartMode::KeepDisk).is_ok(),
+                Err(_) => self.open_server(replica, address)?.has_reserved_port(),
+            };
+            if !can_listen {
+                let port = self.context.reserve_free_port()?;
+                self.context.update_state(|state| {
+                    state.topology.map.set_address(replica, port.address())
+                })?;
+                self.get_server(replica)?.set_port(port);
+            }
+        }
+        Ok(self.list_addresses())
+    }
+
+    fn start_servers(&self, state: &ClusterState) -> anyhow::Result<()> {
+        let _guard = self.change_lock.lock();
+        self.merge_state(state)?;
+        self.context.start_storing_state()?;
+        write_toml(
+            &get_store_config_path(self.context.directory.path()),
+            &self.context.config.store,
+        )?;
         let mut servers = self.list_servers();
-        servers.retain(|server| is_changed || !server.is_running());
+        servers.retain(|server| !server.is_running());
         run_in_parallel(servers, |server| server.restart_process(RestartMode::KeepDisk))?;
         Ok(())
     }
 
     fn get_status(&self) -> anyhow::Result<AgentStatus> {
+        let blocked_rebuilds = self.blocked_rebuilds.lock().values().cloned().collect();
         Ok(AgentStatus {
             pid: std::process::id(),
+            start_time: self.start_time,
+            blocked_rebuilds,
             statistics: ProcessStatistics::read(std::process::id())?,
             servers: self.list_servers().iter().map(|server| server.get_process_status()).collect(),
         })

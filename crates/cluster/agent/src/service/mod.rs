@@ -1,11 +1,16 @@
 //! The agent's event loop. It never blocks on a request, so it always notices a lost controller.
 
 mod balance;
+mod context;
+mod control;
 mod disks;
 mod extension;
+mod gossip;
 mod logs;
 mod machine;
 mod monitor;
+mod rebuild;
+mod reconcile;
 mod resume;
 mod server;
 
@@ -22,21 +27,20 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
-use flushline_protocol::{ConnectionId, ReplicaId, Timestamp, codec};
+use flushline_protocol::{ConnectionId, Timestamp, codec};
 use flushline_transport::{
-    ClusterDirectory, Endpoint, Event, Identity, Secrets, Waker, read_clock,
+    Acceptor, ClusterDirectory, Endpoint, Event, Identity, Waker, read_clock,
 };
 
+pub use self::context::MachineContext;
 pub use self::disks::create_disk_file;
 pub use self::extension::{Extension, ExtensionFactory, NoExtension};
-pub use self::machine::{Machine, MachineContext};
+pub use self::machine::Machine;
 pub use self::monitor::fetch_status;
+pub use self::rebuild::{Capacity, RebuildBlocker};
 pub use self::server::{ManagedServer, ProcessSlot};
-use crate::message::{
-    AgentCall, AgentMessage, AgentRequest, ControlRequest, DeploymentId, HEARTBEAT_INTERVAL, Open,
-    ServerAddresses,
-};
-use crate::{AgentError, DeploymentConfig, Request, ServerObservation};
+use crate::message::{AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL};
+use crate::{AgentError, ServerObservation};
 
 /// Further requests fail.
 const MAX_RUNNING_REQUESTS: usize = 1024;
@@ -44,7 +48,6 @@ const MAX_RUNNING_REQUESTS: usize = 1024;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 /// A run with external faults ends if its controller stays disconnected for this long.
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(300);
-const DEPLOYMENTS_DIRECTORY: &str = "deployments";
 
 pub struct AgentConfig {
     /// Holds the secrets, and each deployment in a subdirectory.
@@ -101,7 +104,7 @@ impl ActiveDeployment {
 pub struct Agent {
     directory_lock: File,
     config: AgentConfig,
-    secrets: Secrets,
+    acceptor: Acceptor,
     endpoint: Endpoint,
     connections: BTreeSet<ConnectionId>,
     notifier: Notifier,
@@ -109,6 +112,7 @@ pub struct Agent {
     running_request_count: usize,
     deployment: Option<ActiveDeployment>,
     has_ended_deployment: bool,
+    is_restart_requested: bool,
 }
 
 /// Returns `None` if an agent holds the lock on `directory`.
@@ -126,24 +130,24 @@ pub(crate) fn lock_directory(
 
 impl Agent {
     pub fn open(mut config: AgentConfig) -> anyhow::Result<Self> {
-        if config.is_private {
+        if config.is_private && rustix::process::getsid(None)? != rustix::process::getpid() {
             // Signals from the terminal then reach only the controller.
             rustix::process::setsid()?;
         }
         std::sync::LazyLock::force(&crate::process::EXECUTABLE);
         config.directory = std::path::absolute(&config.directory)?;
-        let secrets = ClusterDirectory::new(&config.directory).load_secrets()?;
+        let acceptor = ClusterDirectory::new(&config.directory).load_acceptor()?;
         let directory_lock = lock_directory(&config.directory, File::try_lock)?
             .with_context(|| format!("another agent uses {}", config.directory.display()))?;
         let mut endpoint = Endpoint::new()?;
         config.address = endpoint
-            .listen(config.address, secrets.create_acceptor()?)
+            .listen(config.address, acceptor.clone())
             .with_context(|| format!("cannot listen on {}", config.address))?;
         let (sender, notifications) = mpsc::channel();
         let mut agent = Self {
             directory_lock,
             config,
-            secrets,
+            acceptor,
             notifier: Notifier { sender, waker: endpoint.waker() },
             endpoint,
             connections: BTreeSet::new(),
@@ -151,6 +155,7 @@ impl Agent {
             running_request_count: 0,
             deployment: None,
             has_ended_deployment: false,
+            is_restart_requested: false,
         };
         agent.resume_deployment().context("cannot resume the previous deployment")?;
         Ok(agent)
@@ -169,6 +174,10 @@ impl Agent {
             self.handle_events();
             while let Ok(notification) = self.notifications.try_recv() {
                 self.handle_notification(notification);
+            }
+            if self.is_restart_requested {
+                self.endpoint.flush();
+                return self.restart_process();
             }
             let now = read_clock();
             if now >= heartbeat_time {
@@ -211,18 +220,30 @@ impl Agent {
     fn handle_events(&mut self) {
         while let Some(event) = self.endpoint.next_event() {
             match event {
-                Event::Accepted { connection, identity: Identity::Admin } => {
+                Event::Accepted { connection, identity: Identity::Admin | Identity::Monitor } => {
                     self.connections.insert(connection);
                 }
                 Event::Accepted { connection, .. } => {
-                    self.endpoint.reject(connection, "an agent requires the admin token".into());
+                    self.endpoint.reject(
+                        connection,
+                        "an agent requires the admin or the monitor token".into(),
+                    );
                 }
-                Event::Frame { connection, payload, .. } => match codec::decode(payload) {
-                    Ok(call) => self.handle_call(connection, call),
-                    Err(error) => {
-                        self.endpoint.reject(connection, format!("invalid call: {error}"))
+                Event::Frame { connection, payload, identity } => {
+                    match codec::decode::<AgentCall>(payload) {
+                        Ok(call)
+                            if identity != Some(Identity::Admin)
+                                && !call.request.is_read_only() =>
+                        {
+                            let error = reject_request("this request needs the admin token");
+                            self.send_reply(connection, call.call_id, Err(error));
+                        }
+                        Ok(call) => self.handle_call(connection, call),
+                        Err(error) => {
+                            self.endpoint.reject(connection, format!("invalid call: {error}"))
+                        }
                     }
-                },
+                }
                 Event::Closed { connection, .. } => {
                     self.connections.remove(&connection);
                     let Some(active) = &mut self.deployment else { continue };
@@ -285,62 +306,6 @@ impl Agent {
         Ok(None)
     }
 
-    fn execute_control_request(
-        &mut self,
-        connection: ConnectionId,
-        id: DeploymentId,
-        request: ControlRequest,
-    ) -> anyhow::Result<Bytes> {
-        match request {
-            ControlRequest::ReadClock(call) => call.answer_with(|_| Ok(read_clock())),
-            ControlRequest::Open(call) => {
-                call.answer_with(|call| self.open_deployment(connection, id, call))
-            }
-            ControlRequest::Close(call) => call
-                .answer_with(|_| self.get_deployment(id).map(drop).map(|()| self.end_deployment())),
-            ControlRequest::Detach(call) => call.answer_with(|_| {
-                let active = self.get_deployment(id)?;
-                active.subscriber = active.owner.take();
-                active.machine.context.is_detached.store(true, Ordering::Relaxed);
-                self.write_resume_file()
-            }),
-            ControlRequest::Subscribe(call) => call.answer_with(|_| {
-                self.get_deployment(id).map(|active| active.subscriber = Some(connection))
-            }),
-            ControlRequest::SetPollInterval(call) => call.answer_with(|call| {
-                let servers = self.get_deployment(id)?.machine.list_servers().into_iter();
-                let servers = servers.filter(|server| server.replica.shard == call.shard);
-                servers.for_each(|server| server.set_poll_interval(call.interval));
-                Ok(())
-            }),
-        }
-    }
-
-    fn get_deployment(&mut self, id: DeploymentId) -> anyhow::Result<&mut ActiveDeployment> {
-        Ok(self
-            .deployment
-            .as_mut()
-            .filter(|active| active.id == id)
-            .ok_or(AgentError::NotRunning)?)
-    }
-
-    fn open_deployment(
-        &mut self,
-        connection: ConnectionId,
-        id: DeploymentId,
-        request: Open,
-    ) -> anyhow::Result<ServerAddresses> {
-        if self.get_deployment(id).is_err() {
-            if self.deployment.as_ref().is_some_and(ActiveDeployment::awaits_controller) {
-                self.end_deployment();
-            }
-            let config = serde_json::from_str(&request.config_json)?;
-            let machine = self.open_machine(id, config, &request.replicas)?;
-            self.deployment = Some(ActiveDeployment::new(id, machine, Some(connection)));
-        }
-        Ok(self.get_deployment(id)?.machine.list_addresses())
-    }
-
     fn start_work(
         &mut self,
         connection: ConnectionId,
@@ -359,25 +324,6 @@ impl Agent {
         })?;
         self.running_request_count += 1;
         Ok(())
-    }
-
-    fn open_machine(
-        &self,
-        id: DeploymentId,
-        config: DeploymentConfig,
-        replicas: &[(ReplicaId, SocketAddr)],
-    ) -> anyhow::Result<Arc<Machine>> {
-        ensure!(self.deployment.is_none(), "the agent at {} runs another cluster", self.address());
-        let mut path = self.config.directory.clone();
-        if !self.config.is_private {
-            path.push(format!("{DEPLOYMENTS_DIRECTORY}/{}", id.0));
-            ClusterDirectory::new(&path).store_secrets(&self.secrets)?;
-        }
-        tracing::info!(directory = %path.display(), "deployment opened");
-        let connector = self.secrets.create_connector(Identity::Admin)?;
-        let extension = (self.config.create_extension)(&path, &config, self.config.is_private)?;
-        let directory = ClusterDirectory::new(path);
-        Machine::open(directory, config, extension, replicas, connector, self.notifier.clone())
     }
 
     fn end_deployment(&mut self) {

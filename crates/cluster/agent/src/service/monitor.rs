@@ -5,27 +5,31 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use flushline_protocol::{AdminReply, AdminRequest, ReplicaStatus, Timestamp};
+use flushline_protocol::{AdminReply, AdminRequest, ReplicaStatus, Role, Timestamp};
 use flushline_transport::{BlockingConnection, read_clock};
 
 use super::Notification;
 use super::balance::LeaderBalancer;
 use super::server::{ManagedServer, ProcessSlot};
-use crate::{RestartMode, ServerObservation, ServerState};
+use crate::{ClusterState, RestartMode, ServerObservation, ServerState};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-/// The delay before a restart doubles with each exit that comes within the maximum of the last one.
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// The delay before a restart doubles with each process that exits before it has joined its shard.
 const MIN_RESTART_DELAY: Duration = Duration::from_secs(1);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
 
 pub fn start_monitor(server: &Arc<ManagedServer>) -> io::Result<()> {
     let mut monitor = Monitor {
         connection: server.create_connection()?,
+        start_count: 0,
         balancer: LeaderBalancer::default(),
         sample_time: Timestamp(0),
         restart_time: Timestamp(0),
         restart_delay: Duration::ZERO,
+        status_time: Timestamp(0),
+        delivered_state: server.context.get_state(),
     };
     let server = Arc::downgrade(server);
     std::thread::Builder::new().name("monitor".into()).spawn(move || {
@@ -47,10 +51,15 @@ pub fn fetch_status(connection: &mut BlockingConnection) -> Option<Box<ReplicaSt
 
 struct Monitor {
     connection: BlockingConnection,
+    /// Of the process for which `connection` was created.
+    start_count: u32,
     balancer: LeaderBalancer,
     sample_time: Timestamp,
     restart_time: Timestamp,
     restart_delay: Duration,
+    status_time: Timestamp,
+    /// The server has its map. A new process reads the current one from its file.
+    delivered_state: Arc<ClusterState>,
 }
 
 impl Monitor {
@@ -76,6 +85,12 @@ impl Monitor {
             slot.status.last_exit = Some(exit.to_string());
             observe(ServerObservation::Exited { replica, exit });
         }
+        // Each process may have another address and other secrets.
+        if slot.status.start_count != self.start_count
+            && let Ok(connection) = server.create_connection()
+        {
+            (self.connection, self.start_count) = (connection, slot.status.start_count);
+        }
         let is_detached = context.is_detached.load(Ordering::Relaxed);
         match slot.status.state {
             ServerState::Exited if is_detached && now >= self.restart_time => {
@@ -92,23 +107,39 @@ impl Monitor {
                     observe(ServerObservation::Status { replica, status });
                 }
             }
-            // A run with external faults would take a transfer for an outage.
-            ServerState::Running if !context.extension.requires_controller() => {
+            ServerState::Running if context.is_self_managed() => {
                 drop(slot);
-                self.balancer.poll_server(now, server, &mut self.connection);
+                self.manage_server(now, server);
             }
             _ => {}
         }
+    }
+
+    fn manage_server(&mut self, now: Timestamp, server: &ManagedServer) {
+        let state = server.context.get_state();
+        if !Arc::ptr_eq(&state, &self.delivered_state) {
+            let request = AdminRequest::MergeClusterMap(state.topology.map.clone());
+            if let Ok(AdminReply::Done) = self.connection.call(&request, STATUS_TIMEOUT) {
+                self.delivered_state = state;
+            }
+        }
+        if now < self.status_time {
+            return;
+        }
+        self.status_time = now + STATUS_INTERVAL;
+        let status = server.refresh_status(&mut self.connection).filter(|status| !status.is_frozen);
+        let log = &status.unwrap_or_default().log;
+        if matches!(log.role, Role::Follower | Role::Leader) {
+            self.restart_delay = Duration::ZERO;
+        }
+        self.balancer.poll_server(now, server, log);
     }
 
     fn record_exit(&mut self, slot: &mut ProcessSlot, reason: String) {
         tracing::error!(replica = %slot.status.replica, "server exited: {reason}");
         slot.set_state(ServerState::Exited);
         slot.status.last_exit = Some(reason);
-        let now = read_clock();
-        let is_repeated = now - self.restart_time < MAX_RESTART_DELAY;
-        let delay = if is_repeated { self.restart_delay * 2 } else { Duration::ZERO };
-        self.restart_delay = delay.clamp(MIN_RESTART_DELAY, MAX_RESTART_DELAY);
-        self.restart_time = now + self.restart_delay;
+        self.restart_delay = (self.restart_delay * 2).clamp(MIN_RESTART_DELAY, MAX_RESTART_DELAY);
+        self.restart_time = read_clock() + self.restart_delay;
     }
 }

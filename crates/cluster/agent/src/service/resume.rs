@@ -5,51 +5,58 @@
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use flushline_protocol::ReplicaId;
-use flushline_transport::{PortReservation, read_clock, read_toml, write_toml};
+use flushline_transport::{read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
-use super::{ActiveDeployment, Agent, DEPLOYMENTS_DIRECTORY};
+use super::{ActiveDeployment, Agent};
 use crate::message::DeploymentId;
-use crate::{DeploymentConfig, ServerState};
+use crate::{ClusterState, DeploymentConfig, ServerState, build_command};
 
 const FORMAT_VERSION: u32 = 1;
-/// How long the servers of a killed agent may take to release their ports.
-const PORT_TIMEOUT: Duration = Duration::from_secs(10);
-const PORT_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ResumeFile {
     format_version: u32,
     id: DeploymentId,
-    replicas: Vec<(ReplicaId, SocketAddr)>,
+    #[serde(default)]
+    machine_index: usize,
+    /// Only release 0.1.0 wrote it. The cluster state has taken its place.
+    #[serde(default, skip_serializing, rename = "replicas")]
+    _replicas: Vec<(ReplicaId, SocketAddr)>,
     config: DeploymentConfig,
 }
 
 impl Agent {
-    /// Does nothing for a private agent, whose port changes, or for simulated disks, which end with it.
+    /// Does nothing for simulated disks, which end with the agent.
     pub(super) fn write_resume_file(&self) -> anyhow::Result<()> {
         let Some(ActiveDeployment { id, machine, .. }) = &self.deployment else { return Ok(()) };
         let config = machine.context.config.clone();
-        if self.config.is_private || machine.context.extension.has_volatile_disks() {
+        if machine.context.extension.has_volatile_disks() {
             return Ok(());
         }
         File::open(machine.context.directory.path())?.sync_all()?;
-        File::open(self.config.directory.join(DEPLOYMENTS_DIRECTORY))?.sync_all()?;
+        File::open(machine.context.directory.path().join(".."))?.sync_all()?;
         // The user copied the secrets here, probably without an fsync.
         for entry in self.config.directory.read_dir()? {
             if let Some(path) = Some(entry?.path()).filter(|path| path.is_file()) {
                 File::open(path)?.sync_all()?;
             }
         }
-        let replicas = machine.list_addresses();
-        let file = ResumeFile { format_version: FORMAT_VERSION, id: *id, replicas, config };
+        let machine_index = machine.context.machine_index;
+        let file = ResumeFile {
+            format_version: FORMAT_VERSION,
+            id: *id,
+            machine_index,
+            _replicas: Vec::new(),
+            config,
+        };
         Ok(write_toml(&self.get_resume_path(), &file)?)
     }
 
@@ -66,7 +73,7 @@ impl Agent {
         if !path.exists() {
             return Ok(());
         }
-        let ResumeFile { format_version, id, replicas, config } = read_toml(&path)?;
+        let ResumeFile { format_version, id, machine_index, config, .. } = read_toml(&path)?;
         ensure!(
             format_version == FORMAT_VERSION,
             "{}: `format_version` must be {FORMAT_VERSION}",
@@ -76,20 +83,33 @@ impl Agent {
             tracing::warn!("not resuming the deployment: {error}");
             return Ok(());
         }
-        let deadline = read_clock() + PORT_TIMEOUT;
-        for &(_, address) in &replicas {
-            while PortReservation::new(address).is_err() && read_clock() < deadline {
-                std::thread::sleep(PORT_RETRY_INTERVAL);
-            }
-        }
-        let machine = self.open_machine(id, config, &replicas)?;
-        machine.context.is_detached.store(true, Ordering::Relaxed);
+        let state = ClusterState::load(&self.get_deployment_directory(id))?;
+        let state = state.context("the deployment has no placement.toml")?;
+        let machine = self.open_machine(id, config, machine_index, state)?;
         // Each monitor starts its server, and retries with a delay if that fails.
-        for server in machine.list_servers() {
-            server.slot.lock().set_state(ServerState::Exited);
+        for (replica, address) in machine.list_placed_replicas() {
+            machine.open_server(replica, address)?.slot.lock().set_state(ServerState::Exited);
+        }
+        machine.context.start_storing_state()?;
+        machine.context.is_detached.store(true, Ordering::Relaxed);
+        if self.config.is_private {
+            // Any later start comes from `cluster up`, which may bring another configuration.
+            self.remove_resume_file()?;
         }
         self.deployment = Some(ActiveDeployment::new(id, machine, None));
         Ok(())
+    }
+
+    /// Replaces this process by the installed executable. Returns only on a failure.
+    pub(super) fn restart_process(&self) -> anyhow::Result<()> {
+        self.write_resume_file()?;
+        self.deployment.iter().try_for_each(|active| active.machine.end_processes())?;
+        let mut command = build_command("agent");
+        command.arg("--directory").arg(&self.config.directory);
+        command.args(["--listen", &self.address().to_string()]);
+        // Whoever read the first announcement may have closed the pipe.
+        command.stdout(std::process::Stdio::null());
+        Err(command.args(self.config.is_private.then_some("--private")).exec().into())
     }
 
     fn get_resume_path(&self) -> PathBuf {

@@ -7,24 +7,27 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use flushline_faults::{ExitCause, ProcessExit};
-use flushline_protocol::ReplicaId;
-use flushline_transport::{BlockingConnection, PortReservation};
+use flushline_protocol::{ReplicaId, ReplicaStatus, Timestamp};
+use flushline_transport::{BlockingConnection, PortReservation, read_clock};
 use parking_lot::{Condvar, Mutex};
 use rustix::process::Signal;
 
-use super::machine::MachineContext;
-use super::monitor::start_monitor;
+use super::MachineContext;
+use super::monitor::{fetch_status, start_monitor};
 use crate::process::{ChildProcess, classify_exit};
 use crate::{ProcessStatistics, RestartMode, ServerProcessStatus, ServerState, build_command};
 
+const MAX_STATUS_AGE: Duration = Duration::from_secs(2);
 const DEFAULT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct ManagedServer {
     pub context: Arc<MachineContext>,
     pub replica: ReplicaId,
-    port: PortReservation,
+    /// Without a reservation, another socket had the port at the last attempt.
+    port: Mutex<(SocketAddr, Option<PortReservation>)>,
+    last_status: Mutex<Option<(Timestamp, Arc<ReplicaStatus>)>>,
     pub slot: Mutex<ProcessSlot>,
     poll_interval: Mutex<Duration>,
     poll_requested: Condvar,
@@ -89,27 +92,53 @@ impl ManagedServer {
     pub fn open(
         context: Arc<MachineContext>,
         replica: ReplicaId,
-        preferred_address: SocketAddr,
+        address: SocketAddr,
     ) -> anyhow::Result<Arc<Self>> {
-        let ip = preferred_address.ip();
-        let port = PortReservation::new(preferred_address)
-            .or_else(|_| PortReservation::new((ip, 0).into()))
-            .with_context(|| format!("cannot reserve a port on {ip}"))?;
         let server = Arc::new(Self {
             context,
             replica,
-            port,
+            port: Mutex::new((address, None)),
+            last_status: Mutex::default(),
             slot: Mutex::default(),
             poll_interval: Mutex::new(DEFAULT_POLL_INTERVAL),
             poll_requested: Condvar::new(),
         });
         server.slot.lock().status.replica = replica;
+        server.set_address(address);
         start_monitor(&server)?;
         Ok(server)
     }
 
     pub fn address(&self) -> SocketAddr {
-        self.port.address()
+        self.port.lock().0
+    }
+
+    pub(super) fn has_reserved_port(&self) -> bool {
+        self.port.lock().1.is_some()
+    }
+
+    /// Keeps `address` even if it cannot be reserved now: clients know no other.
+    pub(super) fn set_address(&self, address: SocketAddr) {
+        let reservation = (address.port() != 0).then(|| PortReservation::new(address).ok());
+        *self.port.lock() = (address, reservation.flatten());
+    }
+
+    pub(super) fn set_port(&self, reservation: PortReservation) {
+        *self.port.lock() = (reservation.address(), Some(reservation));
+    }
+
+    pub(super) fn refresh_status(
+        &self,
+        connection: &mut BlockingConnection,
+    ) -> Option<Arc<ReplicaStatus>> {
+        let status = fetch_status(connection).map(Arc::from);
+        *self.last_status.lock() = status.clone().map(|status| (read_clock(), status));
+        status
+    }
+
+    pub(super) fn get_recent_status(&self) -> Option<Arc<ReplicaStatus>> {
+        let (time, status) = self.last_status.lock().clone()?;
+        (read_clock() - time < MAX_STATUS_AGE && !status.is_frozen).then_some(status)
     }
 
     pub fn disk_path(&self) -> PathBuf {
@@ -117,7 +146,7 @@ impl ManagedServer {
     }
 
     pub fn create_connection(&self) -> io::Result<BlockingConnection> {
-        BlockingConnection::new(self.address(), &self.context.connector)
+        self.context.create_connection(self.address())
     }
 
     pub fn is_running(&self) -> bool {
@@ -141,8 +170,10 @@ impl ManagedServer {
         self.poll_requested.wait_for(&mut guard, interval);
     }
 
+    /// If the start fails in a detached deployment, the monitor tries again.
     pub fn restart_process(&self, mode: RestartMode) -> anyhow::Result<()> {
-        self.start_process(&mut self.slot.lock(), mode)
+        let mut slot = self.slot.lock();
+        self.start_process(&mut slot, mode).inspect_err(|_| slot.set_state(ServerState::Exited))
     }
 
     /// Kills the previous process, and returns once the new process listens.

@@ -81,7 +81,7 @@ impl Testbed {
         Ok(Self {
             directory: RunDirectory::new(deployment.directory().path()),
             config: TestConfig::from_deployment(deployment.config())?,
-            clocks: Mutex::new(vec![Default::default(); deployment.agents().len()]),
+            clocks: Mutex::new(vec![Default::default(); deployment.get_state().machines.len()]),
             mirrors: Mutex::default(),
             secrets: Mutex::default(),
             deployment,

@@ -1,0 +1,146 @@
+//! The controller's copy of the cluster state, and its connections to the agents that it names.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flushline_transport::{ClusterDirectory, Identity, Rotation, Secrets, read_clock};
+
+use super::Deployment;
+use crate::message::{
+    Close, FinishRotation, GetState, GetStatus, MergeState, RestartAgent, StoreRotation,
+};
+use crate::{AgentError, ClusterState, MachineStatus, Request};
+
+/// A machine that is lost must not delay a command or a scrape for long.
+const BRIEF_TIMEOUT: Duration = Duration::from_secs(2);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Deployment {
+    /// Returns the state as of the last [`Self::refresh_state`].
+    pub fn get_state(&self) -> Arc<ClusterState> {
+        Arc::clone(&self.state.lock())
+    }
+
+    /// Merges the states of the agents that answer, and caches the result in the cluster directory.
+    pub fn refresh_state(&self) -> Result<Arc<ClusterState>, AgentError> {
+        let request = GetState { known_digest: self.get_state().compute_digest() };
+        for state in self.call_briefly(request).into_values().flatten().flatten() {
+            self.merge_state(&state)?;
+        }
+        // The directory of a monitor may be read-only, and one of release 0.1.0 awaits its upgrade.
+        if self.config().cluster_id.is_some()
+            && let Err(error) = self.get_state().store(&self.directory)
+        {
+            tracing::debug!(%error, "cannot cache the cluster state");
+        }
+        Ok(self.get_state())
+    }
+
+    /// Applies an operator's change. It is stored here first, and the agents that miss it now learn
+    /// it from the others or from the next `cluster up`.
+    pub fn change_state<T>(
+        &self,
+        change: impl FnOnce(&mut ClusterState) -> Result<T, AgentError>,
+    ) -> Result<T, AgentError> {
+        let (state, output) = self.refresh_state()?.store_change(&self.directory, change)?;
+        self.merge_state(&state)?;
+        self.call_briefly(MergeState { state });
+        Ok(output)
+    }
+
+    /// Ends the deployment on `agent`, if it answers.
+    pub fn close_agent(&self, agent: usize) {
+        self.start_call(agent, Close {}).wait_until(read_clock() + BRIEF_TIMEOUT);
+    }
+
+    /// Returns once `agent` runs the executable that is installed on its machine.
+    pub fn restart_agent(&self, agent: usize, timeout: Duration) -> Result<(), AgentError> {
+        let previous = self.call_agent(agent, GetStatus {})?.start_time;
+        self.call_agent(agent, RestartAgent {})?;
+        let deadline = read_clock() + timeout;
+        loop {
+            std::thread::sleep(RECONNECT_INTERVAL);
+            self.connect_agent(&self.get_state(), agent)?;
+            match self.call_agent(agent, GetStatus {}) {
+                Ok(status) if status.start_time != previous => return Ok(()),
+                _ if read_clock() < deadline => {}
+                result => {
+                    return result.and(Err(AgentError::Failed("the agent did not restart".into())));
+                }
+            }
+        }
+    }
+
+    pub fn distribute_rotation(&self, rotation: &Rotation) -> Result<(), AgentError> {
+        self.call_server_machines(StoreRotation { rotation: Box::new(rotation.clone()) })
+    }
+
+    pub fn distribute_final_secrets(&self, secrets: &Secrets) -> Result<(), AgentError> {
+        self.call_server_machines(FinishRotation { secrets: secrets.clone() })
+    }
+
+    fn call_server_machines(&self, request: impl Request) -> Result<(), AgentError> {
+        let state = self.get_state();
+        self.call_many(state.list_server_machines().map(|agent| (agent, request.clone()))).map(drop)
+    }
+
+    pub(super) fn merge_state(&self, other: &ClusterState) -> Result<(), AgentError> {
+        let mut state = self.state.lock();
+        let addresses: Vec<_> =
+            state.machines.iter().map(|machine| machine.agent.address).collect();
+        Arc::make_mut(&mut state).merge(other);
+        let agents = 0..state.machines.len();
+        agents
+            .filter(|&agent| addresses.get(agent) != Some(&state.machines[agent].agent.address))
+            .try_for_each(|agent| self.connect_agent(&state, agent))
+    }
+
+    pub(super) fn connect_agent(
+        &self,
+        state: &ClusterState,
+        agent: usize,
+    ) -> Result<(), AgentError> {
+        let entry = &state.machines[agent].agent;
+        let connector = match &entry.secrets {
+            _ if !self.is_contacted(state, agent) => None,
+            Some(path) => Some(ClusterDirectory::new(path).load_connector(Identity::Admin)?),
+            None => Some(self.connector.clone()),
+        };
+        self.links.connect_agent(agent, entry.address, connector);
+        Ok(())
+    }
+
+    /// Lists the agents that a broadcast goes to.
+    pub(super) fn list_agents(&self) -> Vec<usize> {
+        let state = self.get_state();
+        (0..state.machines.len()).filter(|&agent| self.is_contacted(&state, agent)).collect()
+    }
+
+    fn is_contacted(&self, state: &ClusterState, agent: usize) -> bool {
+        let machine = &state.machines[agent];
+        machine.status != MachineStatus::Removed
+            && !self.absent_agents.contains_key(&agent)
+            && (machine.agent.secrets.is_none() || self.identity == Identity::Admin)
+    }
+
+    pub(super) fn call_briefly<R: Request>(
+        &self,
+        request: R,
+    ) -> BTreeMap<usize, Result<R::Reply, AgentError>> {
+        let deadline = read_clock() + BRIEF_TIMEOUT;
+        let replies = self.list_agents().into_iter().zip(self.broadcast_request(request));
+        let build_error = |agent: usize| {
+            let address = self.get_state().machines[agent].agent.address;
+            Err(AgentError::Unreachable {
+                address,
+                reason: format!("no reply within {BRIEF_TIMEOUT:?}"),
+            })
+        };
+        replies
+            .map(|(agent, reply)| {
+                (agent, reply.wait_until(deadline).unwrap_or_else(|| build_error(agent)))
+            })
+            .collect()
+    }
+}

@@ -1,0 +1,92 @@
+//! What the servers and the background tasks of a machine share.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Context;
+use flushline_transport::{BlockingConnection, ClusterDirectory, Connector, PortReservation};
+use parking_lot::{Mutex, RwLock};
+
+use super::{Extension, Notifier};
+use crate::message::DeploymentId;
+use crate::{ClusterState, DeploymentConfig};
+
+pub struct MachineContext {
+    pub directory: ClusterDirectory,
+    pub config: DeploymentConfig,
+    pub(super) deployment: DeploymentId,
+    /// In [`ClusterState::machines`].
+    pub(super) machine_index: usize,
+    pub(super) connector: RwLock<Connector>,
+    pub(super) notifier: Notifier,
+    pub(super) extension: Box<dyn Extension>,
+    pub(super) state: RwLock<Arc<ClusterState>>,
+    /// Held during each update. False until the servers start, because a cluster whose creation
+    /// fails must leave no state behind.
+    pub(super) stores_state: Mutex<bool>,
+    pub is_detached: AtomicBool,
+    /// Once set, no process starts.
+    pub is_ending: AtomicBool,
+    /// Each heartbeat reports and clears it.
+    pub(super) has_progressed: AtomicBool,
+}
+
+impl MachineContext {
+    pub fn record_progress(&self) {
+        self.has_progressed.store(true, Ordering::Relaxed);
+    }
+
+    pub fn get_state(&self) -> Arc<ClusterState> {
+        Arc::clone(&self.state.read())
+    }
+
+    /// Whether the agents move leaders and replicas by themselves.
+    pub(super) fn is_self_managed(&self) -> bool {
+        self.is_detached.load(Ordering::Relaxed)
+            && !self.is_ending.load(Ordering::Relaxed)
+            && !self.extension.requires_controller()
+            && self.get_state().machines[self.machine_index].is_server()
+    }
+
+    /// The result is durable before any task sees it.
+    pub(super) fn update_state(
+        &self,
+        update: impl FnOnce(&mut ClusterState),
+    ) -> anyhow::Result<Arc<ClusterState>> {
+        let stores_state = self.stores_state.lock();
+        let mut state = (*self.get_state()).clone();
+        update(&mut state);
+        if state != *self.get_state() {
+            if *stores_state {
+                state.store(&self.directory)?;
+            }
+            *self.state.write() = Arc::new(state);
+        }
+        Ok(self.get_state())
+    }
+
+    pub(super) fn start_storing_state(&self) -> anyhow::Result<()> {
+        *self.stores_state.lock() = true;
+        Ok(self.get_state().store(&self.directory)?)
+    }
+
+    pub(super) fn create_connection(&self, address: SocketAddr) -> io::Result<BlockingConnection> {
+        BlockingConnection::new(address, &self.connector.read())
+    }
+
+    /// Avoids the ports of removed members, which clients with an old map still try.
+    pub(super) fn reserve_free_port(&self) -> anyhow::Result<PortReservation> {
+        let state = self.get_state();
+        let agent = &state.machines[self.machine_index].agent;
+        let ports = agent.first_server_port.into_iter().flat_map(|first| first..=u16::MAX);
+        let ip = agent.address.ip();
+        let mut addresses = ports.map(|port| SocketAddr::new(ip, port)).filter(|&address| {
+            state.topology.list_records().all(|(_, record)| record.address != address)
+        });
+        let any_port = PortReservation::new((ip, 0).into())
+            .with_context(|| format!("cannot reserve a port on {ip}"))?;
+        Ok(addresses.find_map(|address| PortReservation::new(address).ok()).unwrap_or(any_port))
+    }
+}

@@ -1,0 +1,182 @@
+//! The requests that concern the agent itself, and the start and the end of its deployment.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::ensure;
+use bytes::Bytes;
+use flushline_protocol::ConnectionId;
+use flushline_transport::{ClusterDirectory, FileError, Identity, read_clock};
+
+use super::{ActiveDeployment, Agent, Machine, MachineContext, reject_request};
+use crate::message::{ControlRequest, DeploymentId, Open};
+use crate::state::StateDigest;
+use crate::{AgentError, AgentRole, ClusterState, DeploymentConfig, Request, build_command};
+
+impl Agent {
+    pub(super) fn execute_control_request(
+        &mut self,
+        connection: ConnectionId,
+        id: DeploymentId,
+        request: ControlRequest,
+    ) -> anyhow::Result<Bytes> {
+        match request {
+            ControlRequest::ReadClock(call) => call.answer_with(|_| Ok(read_clock())),
+            ControlRequest::Open(call) => {
+                call.answer_with(|call| self.open_deployment(connection, id, call))
+            }
+            ControlRequest::GetState(call) => {
+                call.answer_with(|call| self.get_changed_state(id, call.known_digest))
+            }
+            ControlRequest::StoreRotation(call) => call.answer_with(|call| {
+                self.replace_secrets(id, |directory| directory.store_rotation(&call.rotation))
+            }),
+            ControlRequest::FinishRotation(call) => call.answer_with(|call| {
+                self.replace_secrets(id, |directory| directory.store_secrets(&call.secrets))?;
+                for &other in self.connections.iter().filter(|&&other| other != connection) {
+                    self.endpoint.reject(other, "the secrets were replaced".into());
+                }
+                Ok(())
+            }),
+            ControlRequest::RestartAgent(call) => call.answer_with(|_| self.request_restart(id)),
+            ControlRequest::Close(call) => call
+                .answer_with(|_| self.get_deployment(id).map(drop).map(|()| self.end_deployment())),
+            ControlRequest::Detach(call) => call.answer_with(|_| {
+                let active = self.get_deployment(id)?;
+                active.subscriber = active.owner.take();
+                active.machine.context.is_detached.store(true, Ordering::Relaxed);
+                self.write_resume_file()
+            }),
+            ControlRequest::Subscribe(call) => call.answer_with(|_| {
+                self.get_deployment(id).map(|active| active.subscriber = Some(connection))
+            }),
+            ControlRequest::SetPollInterval(call) => call.answer_with(|call| {
+                let servers = self.get_deployment(id)?.machine.list_servers().into_iter();
+                let servers = servers.filter(|server| server.replica.shard == call.shard);
+                servers.for_each(|server| server.set_poll_interval(call.interval));
+                Ok(())
+            }),
+        }
+    }
+
+    pub(super) fn get_deployment(
+        &mut self,
+        id: DeploymentId,
+    ) -> anyhow::Result<&mut ActiveDeployment> {
+        Ok(self
+            .deployment
+            .as_mut()
+            .filter(|active| active.id == id)
+            .ok_or(AgentError::NotRunning)?)
+    }
+
+    fn open_deployment(
+        &mut self,
+        connection: ConnectionId,
+        id: DeploymentId,
+        request: Open,
+    ) -> anyhow::Result<Option<ClusterState>> {
+        let known_digest = request.state.compute_digest();
+        if self.get_deployment(id).is_err() {
+            if self.deployment.as_ref().is_some_and(ActiveDeployment::awaits_controller) {
+                self.end_deployment();
+            }
+            let config = serde_json::from_str(&request.config_json)?;
+            ensure!(
+                self.deployment.is_none(),
+                "the agent at {} runs another cluster",
+                self.address()
+            );
+            let (directory, mut state) = (self.get_deployment_directory(id), request.state);
+            ClusterState::load(&directory)?.inspect(|stored| _ = state.merge(stored));
+            let machine = self.open_machine(id, config, request.machine_index, state)?;
+            if !directory.has_secrets() {
+                directory.store_credentials(Identity::Client, &request.client)?;
+            }
+            self.deployment = Some(ActiveDeployment::new(id, machine, Some(connection)));
+        }
+        if self.get_deployment(id)?.machine.context.machine_index != request.machine_index {
+            let message = format!(
+                "the agent at {} is already another machine of this cluster",
+                self.address()
+            );
+            return Err(reject_request(message));
+        }
+        self.get_changed_state(id, known_digest)
+    }
+
+    fn get_changed_state(
+        &mut self,
+        id: DeploymentId,
+        known_digest: StateDigest,
+    ) -> anyhow::Result<Option<ClusterState>> {
+        let state = self.get_deployment(id)?.machine.context.get_state();
+        Ok((state.compute_digest() != known_digest).then(|| (*state).clone()))
+    }
+
+    pub(super) fn get_deployment_directory(&self, id: DeploymentId) -> ClusterDirectory {
+        let mut path = self.config.directory.clone();
+        path.extend((!self.config.is_private).then(|| format!("deployments/{}", id.0)));
+        ClusterDirectory::new(path)
+    }
+
+    pub(super) fn open_machine(
+        &self,
+        deployment: DeploymentId,
+        config: DeploymentConfig,
+        machine_index: usize,
+        state: ClusterState,
+    ) -> anyhow::Result<Arc<Machine>> {
+        ensure!(machine_index < state.machines.len(), "the cluster has no machine {machine_index}");
+        let agent_directory = ClusterDirectory::new(&self.config.directory);
+        let directory = self.get_deployment_directory(deployment);
+        if state.machines[machine_index].agent.roles.contains(&AgentRole::Server) {
+            agent_directory.copy_secrets_to(&directory)?;
+        }
+        tracing::info!(directory = %directory.path().display(), "deployment opened");
+        Machine::open(MachineContext {
+            extension: (self.config.create_extension)(
+                directory.path(),
+                &config,
+                self.config.is_private,
+            )?,
+            directory,
+            config,
+            deployment,
+            machine_index,
+            connector: agent_directory.load_connector(Identity::Admin)?.into(),
+            notifier: self.notifier.clone(),
+            state: Arc::new(state).into(),
+            stores_state: false.into(),
+            is_detached: false.into(),
+            is_ending: false.into(),
+            has_progressed: false.into(),
+        })
+    }
+
+    fn replace_secrets(
+        &mut self,
+        id: DeploymentId,
+        store: impl Fn(&ClusterDirectory) -> Result<(), FileError>,
+    ) -> anyhow::Result<()> {
+        let context = Arc::clone(&self.get_deployment(id)?.machine.context);
+        let agent_directory = ClusterDirectory::new(&self.config.directory);
+        store(&agent_directory)?;
+        store(&context.directory)?;
+        self.acceptor.replace_secrets(&agent_directory.load_acceptor()?);
+        *context.connector.write() = agent_directory.load_connector(Identity::Admin)?;
+        Ok(())
+    }
+
+    fn request_restart(&mut self, id: DeploymentId) -> anyhow::Result<()> {
+        if self.get_deployment(id)?.machine.context.extension.has_volatile_disks() {
+            return Err(reject_request(
+                "simulated disks would end with the agent; use `cluster down`",
+            ));
+        }
+        let is_runnable = build_command("--version").output().is_ok_and(|it| it.status.success());
+        ensure!(is_runnable, "the executable that is installed at {} does not run", self.address());
+        self.is_restart_requested = true;
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! Spreads the cluster state among the agents.
+//!
+//! An agent compares its copy with that of one random agent per interval, and after a change with
+//! several at once. A change thus reaches all machines in a logarithmic number of steps.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flushline_protocol::{Timestamp, codec};
+use flushline_random::Random;
+use flushline_transport::{BlockingConnection, read_clock};
+
+use super::MachineContext;
+use crate::message::{AgentCall, AgentMessage, GetState, MergeState};
+use crate::state::StateDigest;
+use crate::{ClusterState, Request};
+
+const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
+const CHANGE_FANOUT: usize = 4;
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Gossip {
+    random: Random,
+    next_time: Timestamp,
+    sent_digest: Option<StateDigest>,
+}
+
+impl Gossip {
+    pub fn new(seed: u64) -> Self {
+        Self { random: Random::new(seed), next_time: Timestamp(0), sent_digest: None }
+    }
+
+    pub fn start_due_exchanges(&mut self, context: &Arc<MachineContext>, state: &ClusterState) {
+        let digest = state.compute_digest();
+        let is_changed = self.sent_digest.replace(digest) != Some(digest);
+        if !is_changed && read_clock() < self.next_time {
+            return;
+        }
+        self.next_time = read_clock() + GOSSIP_INTERVAL;
+        let mut peers: Vec<_> = state.list_server_machines().collect();
+        peers.retain(|&peer| peer != context.machine_index);
+        for _ in 0..peers.len().min(if is_changed { CHANGE_FANOUT } else { 1 }) {
+            let peer = peers.swap_remove(self.random.sample_index(peers.len()));
+            context.start_exchange(state.machines[peer].agent.address);
+        }
+    }
+}
+
+impl MachineContext {
+    /// Uses a thread, so that an unreachable agent delays nothing else.
+    pub(super) fn start_exchange(self: &Arc<Self>, address: SocketAddr) {
+        let context = Arc::clone(self);
+        let result = std::thread::Builder::new().name("gossip".into()).spawn(move || {
+            if let Err(error) = context.exchange_state(address) {
+                tracing::debug!(%address, "cannot exchange the cluster state: {error:#}");
+            }
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot start a thread");
+        }
+    }
+
+    fn exchange_state(&self, address: SocketAddr) -> anyhow::Result<()> {
+        let mut connection = self.create_connection(address)?;
+        let request = GetState { known_digest: self.get_state().compute_digest() };
+        let Some(remote) = self.call_agent(&mut connection, request)? else { return Ok(()) };
+        let state = self.update_state(|state| _ = state.merge(&remote))?;
+        if *state != remote {
+            self.call_agent(&mut connection, MergeState { state: (*state).clone() })?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn call_agent<R: Request>(
+        &self,
+        connection: &mut BlockingConnection,
+        request: R,
+    ) -> anyhow::Result<R::Reply> {
+        let deadline = read_clock() + CALL_TIMEOUT;
+        let call = AgentCall { call_id: 0, deployment: self.deployment, request: request.into() };
+        connection.send_request(&call);
+        loop {
+            let message = connection.receive_reply(deadline - read_clock())?;
+            if let AgentMessage::Reply { result, .. } = message {
+                return Ok(codec::decode(&result?)?);
+            }
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! Decides whether a shard needs a new member and where it goes. Nothing here does I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use flushline_protocol::{LogStatus, ReplicaId, ReplicaIndex, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterState, MachineStatus};
+
+/// A member that its leader has heard within this time is present.
+const PRESENCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The least time that a new member gets for its first answer.
+const LEARNER_START_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Replace { member: ReplicaIndex, is_requested: bool },
+    Cancel { learner: ReplicaIndex },
+}
+
+/// What a machine can still take.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Capacity {
+    /// Without what its current rebuilds will need.
+    pub free_bytes: u64,
+    pub rebuild_count: u32,
+    /// Includes the replicas that it has promised to take.
+    pub replica_count: usize,
+}
+
+/// Why a rebuild waits.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "kebab-case")]
+pub enum RebuildBlocker {
+    #[error(
+        "{silent_count} of {machine_count} machines are silent, which suggests a network failure; `cluster remove-machine` declares one lost"
+    )]
+    TooManySilentMachines { silent_count: usize, machine_count: usize },
+    #[error("no reachable machine is in an unused failure domain; see `cluster add-machine`")]
+    NoFailureDomain,
+    #[error("no machine in an unused failure domain has {required_bytes} bytes free")]
+    NoSpace { required_bytes: u64 },
+    #[error("the limit of concurrent rebuilds is reached")]
+    ConcurrencyLimit,
+    #[error("the shard has used all 256 member indexes")]
+    NoMemberIndex,
+}
+
+impl Capacity {
+    pub fn check_room(
+        &self,
+        state: &ClusterState,
+        required_bytes: u64,
+    ) -> Result<(), RebuildBlocker> {
+        if self.rebuild_count >= state.settings.max_concurrent_rebuilds.get() {
+            Err(RebuildBlocker::ConcurrencyLimit)
+        } else if self.free_bytes < required_bytes {
+            Err(RebuildBlocker::NoSpace { required_bytes })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// `log` is the status of the shard's leader. A shard has one learner at a time.
+pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Option<Step> {
+    let get_silence = |index| {
+        let follower = log.followers.iter().find(|follower| follower.index == index);
+        Duration::from_millis(follower.map_or(0, |follower| follower.silence_ms))
+    };
+    let is_leaving = |index| {
+        let host = state.find_host(ReplicaId { shard, index });
+        host.is_some_and(|host| state.machines[host].status != MachineStatus::Active)
+    };
+    let (membership, delay) = (&log.membership, state.settings.rebuild_delay());
+    if let Some((&learner, &replaced)) = membership.learners.first_key_value() {
+        // The agent that added a learner may have failed before it could publish its address.
+        let is_placed = state.topology.get_address(ReplicaId { shard, index: learner }).is_some();
+        let timeout = LEARNER_START_TIMEOUT.max(if is_placed { delay } else { Duration::ZERO });
+        let has_returned = |member| {
+            membership.voters.contains(&member)
+                && get_silence(member) < PRESENCE_TIMEOUT
+                && !is_leaving(member)
+        };
+        let is_obsolete = get_silence(learner) >= timeout
+            || is_leaving(learner)
+            || replaced.is_some_and(has_returned);
+        return is_obsolete.then_some(Step::Cancel { learner });
+    }
+    // The most silent member is first, because replacing it restores a copy.
+    let members = membership.iter_members();
+    let members = members.filter(|&member| get_silence(member) >= delay || is_leaving(member));
+    let member = members.max_by_key(|&member| get_silence(member))?;
+    Some(Step::Replace { member, is_requested: is_leaving(member) })
+}
+
+/// Many machines rarely fail together for good, and rebuilding them all would overload the rest. A
+/// silent machine stops counting once its replicas have been replaced or an operator has drained it.
+pub fn check_silent_machines(
+    state: &ClusterState,
+    capacities: &BTreeMap<usize, Capacity>,
+) -> Result<(), RebuildBlocker> {
+    let is_silent = |&machine: &usize| {
+        !capacities.contains_key(&machine)
+            && state.machines[machine].status == MachineStatus::Active
+            && state.list_hosted_replicas(machine).next().is_some()
+    };
+    let silent_count = state.list_server_machines().filter(is_silent).count();
+    let machine_count = silent_count + capacities.len();
+    if silent_count > 1 && 4 * silent_count > machine_count {
+        return Err(RebuildBlocker::TooManySilentMachines { silent_count, machine_count });
+    }
+    Ok(())
+}
+
+/// Returns the least loaded machine that can take the successor of `replaced`. `capacities` has
+/// the machines that answered.
+pub fn select_machine(
+    state: &ClusterState,
+    replaced: ReplicaId,
+    capacities: &BTreeMap<usize, Capacity>,
+    required_bytes: u64,
+) -> Result<usize, RebuildBlocker> {
+    let get_domain = |machine: usize| state.machines[machine].agent.get_domain();
+    let remaining = state.topology.list_members(replaced.shard).filter(|&id| id != replaced);
+    let used_domains: BTreeSet<_> =
+        remaining.filter_map(|member| state.find_host(member)).map(get_domain).collect();
+    let previous_host = state.find_host(replaced);
+    let mut candidates: Vec<_> = capacities.iter().collect();
+    candidates.retain(|&(&machine, _)| {
+        state.machines[machine].status == MachineStatus::Active
+            && Some(machine) != previous_host
+            && !used_domains.contains(&get_domain(machine))
+    });
+    // Rotating by shard spreads the rebuilds that several agents plan at the same moment.
+    let offset = usize::from(replaced.shard.0) % candidates.len().max(1);
+    candidates.rotate_left(offset);
+    candidates.sort_by_key(|(_, capacity)| capacity.replica_count);
+    let results = candidates
+        .into_iter()
+        .map(|(&machine, capacity)| capacity.check_room(state, required_bytes).map(|()| machine));
+    results.reduce(Result::or).unwrap_or(Err(RebuildBlocker::NoFailureDomain))
+}
+
+#[cfg(test)]
+mod tests {
+    use flushline_protocol::{ClusterConfig, ClusterMap, FollowerStatus, Membership};
+    use flushline_transport::Topology;
+
+    use super::*;
+    use crate::{AgentEntry, ClusterSettings, MachineRecord};
+
+    const SHARD: ShardId = ShardId(0);
+
+    fn get_replica(index: u8) -> ReplicaId {
+        ReplicaId { shard: SHARD, index: ReplicaIndex(index) }
+    }
+
+    /// One machine per character, which is its domain. The first three hold the only shard.
+    fn create_state(domains: &str) -> ClusterState {
+        let create_machine = |(domain, index): (char, u8)| MachineRecord {
+            replicas: (index < 3).then(|| get_replica(index)).into_iter().collect(),
+            ..MachineRecord::new(AgentEntry {
+                domain: Some(domain.into()),
+                ..AgentEntry::new(([127, 0, 0, index], 1).into())
+            })
+        };
+        let map = ClusterMap::without_addresses(ClusterConfig { shards: 1, replicas: 3 });
+        ClusterState {
+            topology: Topology { map, ..Default::default() },
+            machines: domains.chars().zip(0..).map(create_machine).collect(),
+            settings: ClusterSettings::new(0),
+        }
+    }
+
+    fn create_capacities(machines: impl IntoIterator<Item = usize>) -> BTreeMap<usize, Capacity> {
+        let capacity = Capacity { free_bytes: 100, rebuild_count: 0, replica_count: 0 };
+        machines.into_iter().map(|machine| (machine, capacity)).collect()
+    }
+
+    /// `silences_s` starts at member 1. A third element adds learner 3, which replaces member 2.
+    fn plan_for_silences(state: &ClusterState, silences_s: &[u64]) -> Option<Step> {
+        let mut log = LogStatus { membership: Membership::new(3), ..Default::default() };
+        for (silence_s, index) in silences_s.iter().zip((1..).map(ReplicaIndex)) {
+            log.followers.push(FollowerStatus {
+                index,
+                silence_ms: silence_s * 1000,
+                ..Default::default()
+            });
+        }
+        if silences_s.len() == 3 {
+            log.membership.learners.insert(ReplicaIndex(3), Some(ReplicaIndex(2)));
+        }
+        plan_step(state, SHARD, &log)
+    }
+
+    #[test]
+    fn member_is_replaced_after_the_delay_or_when_its_machine_drains() {
+        let mut state = create_state("abcd");
+        let replace =
+            |index, is_requested| Some(Step::Replace { member: ReplicaIndex(index), is_requested });
+        assert_eq!(plan_for_silences(&state, &[0, 299]), None);
+        assert_eq!(plan_for_silences(&state, &[0, 300]), replace(2, false));
+        state.machines[0].status = MachineStatus::Draining;
+        assert_eq!(plan_for_silences(&state, &[0, 0]), replace(0, true));
+        assert_eq!(plan_for_silences(&state, &[0, 300]), replace(2, false));
+    }
+
+    #[test]
+    fn rebuild_is_cancelled_when_its_member_returns_or_its_learner_is_lost() {
+        let mut state = create_state("abcd");
+        let cancel = Some(Step::Cancel { learner: ReplicaIndex(3) });
+        assert_eq!(plan_for_silences(&state, &[0, 400, 19]), None);
+        assert_eq!(plan_for_silences(&state, &[0, 400, 20]), cancel);
+        state.topology.map.set_address(get_replica(3), state.machines[3].agent.address);
+        assert_eq!(plan_for_silences(&state, &[0, 400, 299]), None);
+        assert_eq!(plan_for_silences(&state, &[0, 400, 300]), cancel);
+        assert_eq!(plan_for_silences(&state, &[0, 0, 0]), cancel);
+        state.machines[2].status = MachineStatus::Draining;
+        assert_eq!(plan_for_silences(&state, &[0, 0, 0]), None);
+    }
+
+    #[test]
+    fn successor_needs_an_unused_domain_space_and_a_free_slot() {
+        let (mut state, mut capacities) = (create_state("abcacd"), create_capacities(0..6));
+        let select = |state: &_, capacities: &_, bytes| {
+            select_machine(state, get_replica(2), capacities, bytes)
+        };
+        assert_eq!(select(&state, &capacities, 100), Ok(4));
+        assert_eq!(
+            select(&state, &capacities, 101),
+            Err(RebuildBlocker::NoSpace { required_bytes: 101 })
+        );
+        capacities.get_mut(&4).unwrap().replica_count = 1;
+        assert_eq!(select(&state, &capacities, 100), Ok(5));
+        state.machines[5].status = MachineStatus::Draining;
+        capacities.get_mut(&4).unwrap().rebuild_count = 2;
+        assert_eq!(select(&state, &capacities, 100), Err(RebuildBlocker::ConcurrencyLimit));
+        capacities.remove(&4);
+        assert_eq!(select(&state, &capacities, 100), Err(RebuildBlocker::NoFailureDomain));
+    }
+
+    #[test]
+    fn rebuilds_wait_while_over_a_quarter_of_the_machines_are_silent() {
+        let mut state = create_state("abcdefgh");
+        assert_eq!(check_silent_machines(&state, &create_capacities(2..8)), Ok(()));
+        let blocker = RebuildBlocker::TooManySilentMachines { silent_count: 2, machine_count: 7 };
+        assert_eq!(check_silent_machines(&state, &create_capacities(2..7)), Err(blocker));
+        state.topology.map.remove_member(get_replica(0));
+        assert_eq!(check_silent_machines(&state, &create_capacities(2..4)), Ok(()));
+    }
+}

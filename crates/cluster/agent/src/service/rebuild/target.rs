@@ -1,0 +1,83 @@
+//! The receiving side of a rebuild: a machine promises space and a port to a new member.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use flushline_protocol::{ReplicaId, Role, Timestamp};
+use flushline_transport::{PortReservation, read_clock};
+
+use super::{Capacity, RebuildBlocker};
+use crate::Machine;
+
+/// A reservation ends if the cluster state has not placed its member here by then.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub type Reservations = BTreeMap<ReplicaId, Reservation>;
+
+pub struct Reservation {
+    required_bytes: u64,
+    deadline: Timestamp,
+    /// Held until the member's server is opened.
+    pub port: Option<PortReservation>,
+}
+
+impl Machine {
+    pub(in crate::service) fn measure_capacity(&self) -> anyhow::Result<Capacity> {
+        self.measure_unreserved_capacity(&mut self.reservations.lock())
+    }
+
+    /// The check and the reservation are atomic, so concurrent senders cannot exceed a limit.
+    pub(in crate::service) fn reserve_replica(
+        &self,
+        replica: ReplicaId,
+        required_bytes: u64,
+    ) -> anyhow::Result<Result<SocketAddr, RebuildBlocker>> {
+        let mut reservations = self.reservations.lock();
+        reservations.remove(&replica);
+        let capacity = self.measure_unreserved_capacity(&mut reservations)?;
+        if let Err(blocker) = capacity.check_room(&self.context.get_state(), required_bytes) {
+            return Ok(Err(blocker));
+        }
+        let port = self.context.reserve_free_port()?;
+        let (address, deadline) = (port.address(), read_clock() + RESERVATION_TIMEOUT);
+        reservations.insert(replica, Reservation { required_bytes, deadline, port: Some(port) });
+        Ok(Ok(address))
+    }
+
+    fn measure_unreserved_capacity(
+        &self,
+        reservations: &mut Reservations,
+    ) -> anyhow::Result<Capacity> {
+        let (mut rebuilding, mut hosted) = (BTreeSet::new(), BTreeSet::new());
+        for server in self.list_servers() {
+            let is_rebuilding = match server.get_recent_status() {
+                Some(status) => {
+                    status.log.role == Role::Learner
+                        || reservations.contains_key(&server.replica)
+                            && !status.log.membership.voters.contains(&server.replica.index)
+                }
+                None => reservations.contains_key(&server.replica),
+            };
+            hosted.insert(server.replica);
+            rebuilding.extend(is_rebuilding.then_some(server.replica));
+        }
+        reservations.retain(|replica, reservation| {
+            rebuilding.contains(replica)
+                || !hosted.contains(replica) && read_clock() < reservation.deadline
+        });
+        rebuilding.extend(reservations.keys());
+        hosted.extend(reservations.keys());
+        // `disks` may be a link to another filesystem.
+        let disk_directory = self.context.directory.disk_directory();
+        std::fs::create_dir_all(&disk_directory)?;
+        let filesystem = rustix::fs::statvfs(disk_directory)?;
+        let reserved_bytes = reservations.values().map(|reservation| reservation.required_bytes);
+        Ok(Capacity {
+            free_bytes: (filesystem.f_bavail * filesystem.f_frsize)
+                .saturating_sub(reserved_bytes.sum()),
+            rebuild_count: rebuilding.len() as u32,
+            replica_count: hosted.len(),
+        })
+    }
+}

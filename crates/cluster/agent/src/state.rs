@@ -1,0 +1,201 @@
+//! The state that the agents of a cluster replicate among themselves.
+//!
+//! It extends the cluster map, which clients and servers also hold, with the machines and the
+//! settings. Like the map it has no primary copy: each part has a version or only grows, and two
+//! copies merge.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use flushline_protocol::{ReplicaId, codec};
+use flushline_transport::{ClusterDirectory, FileError, Topology, read_toml, write_toml};
+use serde::{Deserialize, Serialize};
+
+use crate::{AgentEntry, AgentError, AgentRole};
+
+const PLACEMENT_FILE: &str = "placement.toml";
+const LOCK_FILE: &str = "placement.lock";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateDigest(u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterState {
+    pub topology: Topology,
+    /// A machine keeps its index forever.
+    pub machines: Vec<MachineRecord>,
+    pub settings: ClusterSettings,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MachineRecord {
+    /// Counts an operator's changes of `status` and `agent`.
+    pub version: u32,
+    pub status: MachineStatus,
+    pub agent: AgentEntry,
+    /// Every member that was ever placed here. The map says which of them are removed.
+    pub replicas: BTreeSet<ReplicaId>,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display,
+)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum MachineStatus {
+    Active,
+    /// Its replicas move to other machines, and it gets no new ones.
+    Draining,
+    Removed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterSettings {
+    /// Counts an operator's changes of the other fields.
+    pub version: u32,
+    /// A member that its leader has not heard for this long is rebuilt elsewhere.
+    pub rebuild_delay_s: NonZeroU32,
+    /// How many rebuilds a machine sends at a time, and how many it receives.
+    pub max_concurrent_rebuilds: NonZeroU32,
+    /// A smaller disk file is extended before its server starts.
+    pub capacity_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PlacementFile {
+    format_version: u32,
+    settings: ClusterSettings,
+    machines: Vec<MachineRecord>,
+}
+
+impl ClusterSettings {
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self {
+            version: 0,
+            rebuild_delay_s: const { NonZeroU32::new(300).unwrap() },
+            max_concurrent_rebuilds: const { NonZeroU32::new(2).unwrap() },
+            capacity_bytes,
+        }
+    }
+
+    pub fn rebuild_delay(&self) -> Duration {
+        Duration::from_secs(self.rebuild_delay_s.get().into())
+    }
+}
+
+impl MachineRecord {
+    pub fn new(agent: AgentEntry) -> Self {
+        Self { version: 0, status: MachineStatus::Active, agent, replicas: BTreeSet::new() }
+    }
+
+    /// Whether the machine runs servers or could, and so holds a copy of the state.
+    pub fn is_server(&self) -> bool {
+        self.status != MachineStatus::Removed && self.agent.roles.contains(&AgentRole::Server)
+    }
+
+    fn merge(&mut self, other: &Self) {
+        if (other.version, other.status, &other.agent) > (self.version, self.status, &self.agent) {
+            (self.version, self.status, self.agent) =
+                (other.version, other.status, other.agent.clone());
+        }
+        self.replicas.extend(&other.replicas);
+    }
+}
+
+impl ClusterState {
+    /// Returns whether `other` had anything new.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let digest = self.compute_digest();
+        self.topology.map.merge(&other.topology);
+        self.settings = self.settings.max(other.settings);
+        self.machines.iter_mut().zip(&other.machines).for_each(|(own, other)| own.merge(other));
+        self.machines.extend(other.machines.iter().skip(self.machines.len()).cloned());
+        self.compute_digest() != digest
+    }
+
+    pub fn compute_digest(&self) -> StateDigest {
+        StateDigest(xxhash_rust::xxh3::xxh3_64(&codec::encode(self)))
+    }
+
+    pub fn list_server_machines(&self) -> impl Iterator<Item = usize> {
+        (0..self.machines.len()).filter(|&machine| self.machines[machine].is_server())
+    }
+
+    /// Lists the current members on `machine`.
+    pub fn list_hosted_replicas(&self, machine: usize) -> impl Iterator<Item = ReplicaId> {
+        let replicas = self.machines[machine].replicas.iter().copied();
+        replicas.filter(|&replica| !self.topology.is_removed(replica))
+    }
+
+    pub fn find_host(&self, replica: ReplicaId) -> Option<usize> {
+        self.machines.iter().position(|machine| machine.replicas.contains(&replica))
+    }
+
+    pub fn find_machine(&self, address: SocketAddr) -> Result<usize, AgentError> {
+        let is_match = |machine: &MachineRecord| {
+            machine.agent.address == address && machine.status != MachineStatus::Removed
+        };
+        self.machines.iter().position(is_match).ok_or_else(|| {
+            let message = format!("the cluster has no agent at {address}; see `cluster machines`");
+            AgentError::InvalidRequest(message)
+        })
+    }
+
+    /// Returns `None` if the cluster has never started, or only under release 0.1.0.
+    pub(crate) fn load(directory: &ClusterDirectory) -> Result<Option<Self>, FileError> {
+        let path = directory.path().join(PLACEMENT_FILE);
+        if !path.exists() {
+            return Ok(None);
+        }
+        let topology = directory.load_topology()?;
+        let PlacementFile { format_version, settings, machines } = read_toml(&path)?;
+        if format_version != FORMAT_VERSION {
+            return Err(FileError::new(
+                &path,
+                format!("`format_version` must be {FORMAT_VERSION}"),
+            ));
+        }
+        Ok(Some(Self { topology, machines, settings }))
+    }
+
+    /// Merges this state into that of `directory`. Several processes may do so at once.
+    pub(crate) fn store(&self, directory: &ClusterDirectory) -> Result<(), FileError> {
+        self.store_change(directory, |_| Ok::<_, FileError>(())).map(drop)
+    }
+
+    /// Like [`Self::store`], and applies `change` to the merged state under the same lock.
+    pub(crate) fn store_change<T, E: From<FileError>>(
+        &self,
+        directory: &ClusterDirectory,
+        change: impl FnOnce(&mut Self) -> Result<T, E>,
+    ) -> Result<(Self, T), E> {
+        let lock_path = directory.path().join(LOCK_FILE);
+        let lock = File::create(&lock_path).and_then(|file| file.lock().map(|()| file));
+        let _lock = lock.map_err(|error| FileError::new(&lock_path, error))?;
+        let (mut merged, stored) = (self.clone(), Self::load(directory)?);
+        match &stored {
+            Some(stored) => _ = merged.merge(stored),
+            None => directory.store_topology(&self.topology)?,
+        }
+        let output = change(&mut merged)?;
+        if stored.as_ref() != Some(&merged) {
+            merged.clone().write_files(directory)?;
+        }
+        Ok((merged, output))
+    }
+
+    fn write_files(self, directory: &ClusterDirectory) -> Result<(), FileError> {
+        // In this order, every member of the stored map has a host.
+        let Self { topology, machines, settings } = self;
+        let file = PlacementFile { format_version: FORMAT_VERSION, settings, machines };
+        write_toml(&directory.path().join(PLACEMENT_FILE), &file)?;
+        directory.update_topology(&topology)
+    }
+}

@@ -1,0 +1,106 @@
+//! Changes that every server or agent takes up when it restarts. Each can be repeated after an
+//! interruption.
+
+use flushline_agent::{AgentError, ClusterSettings};
+use flushline_transport::{Rotation, Secrets, TlsIdentity};
+
+use crate::Operator;
+use crate::status::fetch_statuses;
+
+impl Operator<'_> {
+    pub fn change_settings(
+        &self,
+        change: impl FnOnce(&mut ClusterSettings),
+    ) -> Result<ClusterSettings, AgentError> {
+        self.deployment.change_state(|state| {
+            let previous = state.settings;
+            change(&mut state.settings);
+            state.settings.version += u32::from(state.settings != previous);
+            Ok(state.settings)
+        })
+    }
+
+    pub fn restart_servers(&self) -> Result<(), AgentError> {
+        self.deployment.config().cluster.list_shards().try_for_each(|shard| {
+            tracing::info!("restarting shard {shard}");
+            self.restart_shard(shard)
+        })
+    }
+
+    /// Restarts one machine's agent and servers at a time, from the executable installed there.
+    pub fn restart_agents(&self) -> Result<(), AgentError> {
+        self.deployment.get_status()?;
+        let state = self.deployment.get_state();
+        for machine in state.list_server_machines() {
+            tracing::info!("restarting {}", state.machines[machine].agent.address);
+            let replicas: Vec<_> = state.list_hosted_replicas(machine).collect();
+            replicas.iter().try_for_each(|&replica| self.prepare_restart(replica))?;
+            self.deployment.restart_agent(machine, self.timeout)?;
+            replicas
+                .iter()
+                .try_for_each(|replica| self.wait_until_healthy(replica.shard).map(drop))?;
+        }
+        Ok(())
+    }
+
+    pub fn grow_disks(&self, capacity_bytes: u64) -> Result<(), AgentError> {
+        let state = self.deployment.get_state();
+        if capacity_bytes < state.settings.capacity_bytes {
+            let current_gib = state.settings.capacity_bytes >> 30;
+            return Err(AgentError::InvalidRequest(format!(
+                "the disks have {current_gib} GiB and cannot shrink"
+            )));
+        }
+        self.change_settings(|settings| settings.capacity_bytes = capacity_bytes)?;
+        self.restart_servers()?;
+        let replicas = state.topology.list_replicas().map(|(replica, _)| replica);
+        let statuses = fetch_statuses(self.deployment, replicas)?;
+        match statuses.iter().find(|(_, status)| status.log.capacity_bytes < capacity_bytes) {
+            None => Ok(()),
+            Some((replica, _)) => Err(AgentError::Failed(format!(
+                "the disk of {replica} did not grow. Extend it yourself if it is a block device, \
+                 or see its agent's log"
+            ))),
+        }
+    }
+
+    /// Makes the cluster use new secrets, while it still accepts the old ones.
+    pub fn start_rotation(&self) -> Result<(), AgentError> {
+        self.deployment.get_status()?;
+        let directory = self.deployment.directory();
+        let mut rotation = match directory.load_rotation()? {
+            Some(rotation) => rotation,
+            None => {
+                let old = directory.load_secrets()?;
+                let tls = old.tls.as_ref().map(|_| TlsIdentity::generate()).transpose();
+                let new = Secrets::generate(tls.map_err(AgentError::from_failure)?);
+                Rotation { uses_new: false, old, new }
+            }
+        };
+        if !rotation.uses_new {
+            self.apply_rotation(&rotation)?;
+            rotation.uses_new = true;
+        }
+        self.apply_rotation(&rotation)
+    }
+
+    /// Revokes the old secrets. The restarts close every connection that presented one.
+    pub fn finish_rotation(&self) -> Result<(), AgentError> {
+        let directory = self.deployment.directory();
+        if directory.load_rotation()?.is_some_and(|rotation| !rotation.uses_new) {
+            let message = "the rotation was interrupted; run `cluster rotate-secrets` again first";
+            return Err(AgentError::InvalidRequest(message.into()));
+        }
+        self.deployment.get_status()?;
+        let secrets = directory.load_secrets()?;
+        self.deployment.distribute_final_secrets(&secrets)?;
+        self.restart_servers()?;
+        Ok(directory.store_secrets(&secrets)?)
+    }
+
+    fn apply_rotation(&self, rotation: &Rotation) -> Result<(), AgentError> {
+        self.deployment.directory().store_rotation(rotation)?;
+        self.deployment.distribute_rotation(rotation)?;
+        self.restart_servers()
+    }
+}

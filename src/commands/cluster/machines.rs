@@ -1,0 +1,105 @@
+//! The commands that change which machines a cluster has, and when it replaces them by itself.
+
+use std::net::SocketAddr;
+use std::num::NonZeroU32;
+
+use flushline_agent::{AgentEntry, ClusterSettings, resolve_address};
+use flushline_operator::Operator;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Let rebuilds use the machine of a running agent, or end its draining
+    AddMachine {
+        #[command(flatten)]
+        machine: MachineArgument,
+        /// The failure domain [default: the machine is its own]
+        #[arg(long, value_name = "NAME")]
+        domain: Option<String>,
+        /// Its servers take free ports from here upward [default: any]
+        #[arg(long, value_name = "PORT")]
+        first_server_port: Option<u16>,
+    },
+    /// Rebuild a machine's replicas on other machines, and give it no new ones
+    DrainMachine(MachineArgument),
+    /// Drain a machine, which may be lost, and then forget it
+    RemoveMachine(MachineArgument),
+    /// Record that a machine's agent has another address, and move its servers to that IP address
+    ChangeAddress {
+        #[command(flatten)]
+        machine: MachineArgument,
+        #[arg(value_name = "NEW_HOST:PORT", value_parser = parse_address)]
+        new_address: SocketAddr,
+    },
+    /// Show or change when lost replicas are rebuilt
+    Configure(RebuildOptions),
+}
+
+#[derive(clap::Args)]
+pub struct MachineArgument {
+    /// The address of the machine's agent
+    #[arg(value_name = "HOST:PORT", value_parser = parse_address)]
+    address: SocketAddr,
+}
+
+#[derive(clap::Args)]
+pub struct RebuildOptions {
+    /// Rebuild a replica on another machine after it was absent this long [initially: 300]
+    #[arg(long, value_name = "SECONDS")]
+    rebuild_delay: Option<NonZeroU32>,
+    /// How many rebuilds a machine sends at a time, and how many it receives [initially: 2]
+    #[arg(long, value_name = "N")]
+    max_concurrent_rebuilds: Option<NonZeroU32>,
+}
+
+impl RebuildOptions {
+    pub fn apply_to(&self, settings: &mut ClusterSettings) {
+        let ClusterSettings { rebuild_delay_s, max_concurrent_rebuilds, .. } = settings;
+        *rebuild_delay_s = self.rebuild_delay.unwrap_or(*rebuild_delay_s);
+        *max_concurrent_rebuilds = self.max_concurrent_rebuilds.unwrap_or(*max_concurrent_rebuilds);
+    }
+}
+
+fn parse_address(text: &str) -> Result<SocketAddr, &'static str> {
+    let address = Some(resolve_address(text)?);
+    let address = address.filter(|address| !address.ip().is_unspecified() && address.port() != 0);
+    address.ok_or("expected an address at which other machines reach the agent")
+}
+
+impl Command {
+    /// Returns the message for the user.
+    pub fn execute(self, operator: &Operator) -> anyhow::Result<String> {
+        Ok(match self {
+            Self::AddMachine {
+                machine: MachineArgument { address },
+                domain,
+                first_server_port,
+            } => {
+                operator.add_machine(AgentEntry {
+                    domain,
+                    first_server_port,
+                    ..AgentEntry::new(address)
+                })?;
+                format!("{address} is active")
+            }
+            Self::DrainMachine(MachineArgument { address }) => {
+                operator.drain_machine(address)?;
+                format!("{address} is drained")
+            }
+            Self::RemoveMachine(MachineArgument { address }) => {
+                operator.remove_machine(address)?;
+                format!("{address} is removed; its disk files were not deleted")
+            }
+            Self::ChangeAddress { machine: MachineArgument { address }, new_address } => {
+                operator.change_address(address, new_address)?;
+                format!("{address} is now {new_address}")
+            }
+            Self::Configure(options) => {
+                let settings = operator.change_settings(|settings| options.apply_to(settings))?;
+                format!(
+                    "--rebuild-delay {} --max-concurrent-rebuilds {}",
+                    settings.rebuild_delay_s, settings.max_concurrent_rebuilds
+                )
+            }
+        })
+    }
+}

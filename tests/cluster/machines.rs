@@ -1,0 +1,161 @@
+//! Losing, adding, moving and removing machines.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use serde_json::{Value, json};
+
+use super::common::{
+    TestAgents, TestCluster, build_command, list_processes, run_command, wait_until,
+};
+use super::run_under_load;
+
+fn count_replicas(status: &Value, agent_address: &str) -> usize {
+    let mut machines = status["machines"].as_array().unwrap().iter();
+    let machine = machines.find(|machine| machine["address"] == agent_address).unwrap();
+    machine["replicas"].as_array().unwrap().len()
+}
+
+/// Every shard must have three working members, each in another domain.
+fn assert_fully_replicated(cluster: &TestCluster, shard_count: usize) {
+    for shard in 0..shard_count {
+        cluster.wait_until_healthy(shard);
+        let status = cluster.get_status();
+        assert_eq!(status["shards"][shard]["replicas"].as_array().unwrap().len(), 3);
+        let machines = status["machines"].as_array().unwrap().iter();
+        let hosts =
+            machines.filter(|it| it["replicas"].to_string().contains(&format!("s{shard}r")));
+        assert_eq!(BTreeSet::from_iter(hosts.map(|host| host["domain"].to_string())).len(), 3);
+    }
+}
+
+#[test]
+fn lost_machines_are_replaced_without_a_command() {
+    let domains = ["a", "b", "c", "a", "b", "c"].map(|name| format!("domain = {name:?}"));
+    let mut agents = TestAgents::start_with_keys(&domains.each_ref().map(String::as_str));
+    let cluster = agents.start_cluster("--shards 2 --rebuild-delay 1");
+    cluster.run("fs mkdir /a --shard 1");
+    run_under_load(&cluster, || {
+        for index in [0, 1, 5] {
+            agents.kill_agent(index);
+            wait_until("the machine's replicas are replaced", || {
+                count_replicas(&cluster.get_status(), &agents.addresses[index]) == 0
+            });
+        }
+        // It involves both shards, so their leaders must have found each other's new members.
+        cluster.run("fs rmdir /a");
+    });
+    assert_fully_replicated(&cluster, 2);
+    cluster.run("fsck");
+
+    agents.restart_agent(0);
+    let deployment = agents.get_deployment_path(0);
+    wait_until("the returned machine has learned of its removal and stopped its server", || {
+        fs::read_to_string(deployment.join("topology.toml")).unwrap().contains("is_removed = true")
+            && list_processes(&deployment).is_empty()
+    });
+    assert_eq!(deployment.join("disks").read_dir().unwrap().count(), 1);
+}
+
+#[test]
+fn rebuild_waits_for_a_failure_domain_and_says_so() {
+    let mut agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 1 --rebuild-delay 1");
+    cluster.assert_fails(
+        &format!("cluster drain-machine {}", agents.addresses[2]),
+        2,
+        "failure domain",
+    );
+    agents.kill_agent(2);
+    wait_until("the status explains the wait", || {
+        cluster.run("cluster status").contains("its rebuild waits, because no reachable machine")
+    });
+    assert!(cluster.run("cluster metrics").contains(r#"flushline_rebuild_blocked{shard="0"} 1"#));
+    let spare_address = agents.start_agent();
+    agents.kill_agent(3);
+    cluster.assert_fails(&format!("cluster add-machine {spare_address}"), 4, "unreachable");
+    assert_eq!(cluster.get_status()["machines"].as_array().unwrap().len(), 3);
+    agents.restart_agent(3);
+    cluster.run(&format!("cluster add-machine {spare_address}"));
+    cluster.run(&format!("cluster remove-machine {}", agents.addresses[2]));
+    assert_fully_replicated(&cluster, 1);
+    cluster.run("cluster down");
+}
+
+#[test]
+fn clients_follow_a_cluster_onto_entirely_new_machines() {
+    for replica_count in [1, 3] {
+        let mut agents = TestAgents::start(replica_count);
+        let cluster = agents.start_cluster(&format!("--shards 2 --replicas {replica_count}"));
+        let client_directory = cluster.copy_files(&["topology.toml", "client.token", "tls.crt"]);
+        let run_client = |arguments: &str| {
+            run_command(build_command(arguments).arg("--cluster").arg(client_directory.path()), 0)
+        };
+        run_under_load(&cluster, || {
+            for index in 0..replica_count {
+                cluster.run(&format!("cluster add-machine {}", agents.start_agent()));
+                cluster.run(&format!("cluster remove-machine {}", agents.addresses[index]));
+                agents.kill_agent(index);
+                if replica_count > 1 {
+                    run_client("fs mkdir /a --shard 1");
+                    run_client("fs rmdir /a");
+                }
+            }
+        });
+        cluster.run("cluster down");
+        cluster.run("cluster up");
+        cluster.run("fsck");
+    }
+}
+
+#[test]
+fn machines_change_their_addresses_under_load() {
+    let mut agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 1");
+    run_under_load(&cluster, || {
+        for index in 0..3 {
+            let address = agents.addresses[index].clone();
+            let new_address = address.replace(':', "0:");
+            agents.kill_agent(index);
+            agents.addresses[index] = new_address.clone();
+            agents.restart_agent(index);
+            cluster.run(&format!("cluster change-address {address} {new_address}"));
+            cluster.wait_until_healthy(0);
+        }
+    });
+    assert!(
+        (0..3).all(|index| cluster.get_replica_status(0, index)["address"]
+            .to_string()
+            .contains("0:"))
+    );
+}
+
+#[test]
+fn cluster_resumes_without_a_machine_only_on_request() {
+    let mut agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 2");
+    cluster.run("fs mkdir /a --shard 1");
+    cluster.run("cluster down");
+    agents.kill_agent(2);
+    cluster.assert_fails("cluster up --timeout 2", 4, "see `cluster resume`");
+    cluster.assert_fails("cluster resume", 2, "nothing was changed");
+    let output = cluster.run("cluster resume --accept-data-loss");
+    assert!(output.contains("shard 1: ") && output.contains("is absent"), "{output}");
+    cluster.run("fs create /a/f");
+    assert_eq!(cluster.run("cluster resume"), "every shard has a leader\n");
+}
+
+#[test]
+fn resumed_server_keeps_its_address_while_its_port_is_taken() {
+    let mut agents = TestAgents::start(1);
+    let cluster = agents.start_cluster("--shards 1 --replicas 1");
+    let address = cluster.get_replica_status(0, 0)["address"].take();
+    agents.kill_agent(0);
+    let listener = std::net::TcpListener::bind(address.as_str().unwrap()).unwrap();
+    agents.restart_agent(0);
+    wait_until("the start fails", || cluster.run("cluster status").contains("cannot listen"));
+    drop(listener);
+    cluster.run("cluster up");
+    assert_eq!(cluster.get_replica_status(0, 0)["address"], address);
+    assert_eq!(cluster.list_names("/"), json!([]));
+}

@@ -1,0 +1,49 @@
+//! Metrics and the monitor token.
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+
+use rustix::process::Signal;
+
+use super::common::{
+    BackgroundProcess, TIMEOUT, TestCluster, build_command, run_command, send_signal, wait_until,
+};
+
+#[test]
+fn exporter_needs_only_the_monitor_token_and_reports_a_dead_cluster() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    cluster.run("fs mkdir /a");
+    let directory = cluster.copy_files(&["deployment.toml", "topology.toml", "monitor.token"]);
+    let build_monitor_command = |arguments: &str| {
+        build_command(&format!("{arguments} --cluster {}", directory.path().display()))
+    };
+    assert!(run_command(&mut build_monitor_command("cluster status"), 0).contains("leader"));
+    assert!(run_command(&mut build_monitor_command("cluster down"), 2).contains("admin.token"));
+    let exporter = BackgroundProcess::spawn(&mut build_monitor_command(
+        "cluster metrics --listen 127.0.0.1:0",
+    ));
+    let url = exporter.read_line(TIMEOUT).unwrap();
+    let connect = || TcpStream::connect(url.split('/').nth(2).unwrap()).unwrap();
+    let fetch_metrics = |token: &str| {
+        let mut stream = connect();
+        write!(stream, "GET /metrics HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap()
+    };
+    let _idle_connection = connect();
+    assert!(fetch_metrics(&"0".repeat(64)).starts_with("HTTP/1.0 401"));
+    let token = fs::read_to_string(cluster.path().join("monitor.token")).unwrap();
+    let has_sample = |name: &str, value: &str| {
+        fetch_metrics(token.trim())
+            .contains(&format!(r#"flushline_{name}{{shard="0",replica="0"}} {value}"#))
+    };
+    assert!(has_sample("serving", "1") && has_sample("starts_total", "1"));
+    // The mkdir used a second session for its grant of inode ids.
+    assert!(
+        !has_sample("mutation_latency_seconds_count", "0")
+            && has_sample("mutation_latency_seconds_count", "")
+            && has_sample("sessions", "2")
+    );
+    send_signal(cluster.get_status()["agent_pids"][0].as_u64().unwrap(), Signal::KILL);
+    wait_until("both alerts fire", || has_sample("up", "0") && has_sample("serving", "0"));
+}

@@ -1,0 +1,80 @@
+//! Changes that restart every server or agent.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::process::Command;
+
+use serde_json::json;
+
+use super::common::{
+    BackgroundProcess, TestAgents, TestCluster, build_command, list_processes, run_command,
+};
+use super::run_under_load;
+
+#[test]
+fn rotation_keeps_updated_clients_and_revokes_the_others() {
+    let agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 1");
+    let names = ["topology.toml", "deployment.toml", "client.token", "admin.token", "tls.crt"];
+    let [updated, stale] = [(); 2].map(|()| cluster.copy_files(&names));
+    let run_with_stale_files = |arguments: &str, expected_code| {
+        run_command(build_command(arguments).arg("--cluster").arg(stale.path()), expected_code)
+    };
+    let mut client =
+        BackgroundProcess::spawn(build_command("fs batch --cluster").arg(updated.path()));
+    assert_eq!(client.call(json!({"op": "stat", "path": "/"}))["ok"], true);
+    run_under_load(&cluster, || _ = cluster.run("cluster rotate-secrets"));
+    run_with_stale_files("fs mkdir /a", 0);
+    for name in ["client.token", "tls.crt"] {
+        fs::copy(cluster.path().join(name), updated.path().join(name)).unwrap();
+    }
+    cluster.run("cluster rotate-secrets --finish");
+    assert_eq!(client.call(json!({"op": "mkdir", "path": "/b"}))["ok"], true);
+    assert!(run_with_stale_files("fs ls /", 1).contains("certificate"));
+    fs::copy(cluster.path().join("tls.crt"), stale.path().join("tls.crt")).unwrap();
+    assert!(run_with_stale_files("fs ls /", 1).contains("token is not valid"));
+    assert!(run_with_stale_files("cluster down", 4).contains("token is not valid"));
+    cluster.run("cluster down");
+    cluster.run("cluster up");
+}
+
+#[test]
+fn upgrade_runs_the_replaced_executable_in_every_process() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let path = directory.path().join("flushline");
+    // Another process copies it, or a concurrent fork of this one would keep it open for writing.
+    let install_executable = || {
+        let mut command = Command::new("cp");
+        command.args(["--remove-destination", env!("CARGO_BIN_EXE_flushline")]);
+        run_command(command.arg(&path), 0);
+    };
+    let cluster = TestCluster::create();
+    install_executable();
+    run_command(
+        Command::new(&path).args(["cluster", "up", "--shards=1", "--cluster"]).arg(cluster.path()),
+        0,
+    );
+    install_executable();
+    run_under_load(&cluster, || _ = cluster.run("cluster upgrade"));
+    let get_inode = |pid| fs::metadata(format!("/proc/{pid}/exe")).unwrap().ino();
+    let inodes: Vec<_> = list_processes(cluster.path()).into_iter().map(get_inode).collect();
+    assert_eq!(inodes, [path.metadata().unwrap().ino(); 4]);
+    fs::remove_file(&path).unwrap();
+    cluster.assert_fails("cluster upgrade", 4, "does not run");
+    cluster.run("fs mkdir /a");
+}
+
+#[test]
+fn disks_grow_under_load() {
+    let cluster = TestCluster::start("--shards 1 --capacity-gib 1");
+    run_under_load(&cluster, || {
+        cluster.run("cluster grow-disks --capacity-gib 3");
+        cluster.run("cluster replace-replica --shard 0 --replica 1");
+    });
+    cluster.assert_fails("cluster grow-disks --capacity-gib 2", 2, "cannot shrink");
+    cluster.run("cluster down");
+    cluster.run("cluster up --capacity-gib 3");
+    assert!(
+        (0..3).all(|index| cluster.get_replica_status(0, index)["capacity_bytes"] == 3u64 << 30)
+    );
+}
