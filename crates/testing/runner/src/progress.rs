@@ -9,7 +9,7 @@ use flushline_workload::LoadStatus;
 
 use crate::watchdog::Watchdog;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Counts {
     pub failover_count: u64,
     pub remaining_fault_count: usize,
@@ -33,7 +33,7 @@ impl Progress {
     pub fn update_counts(&self, update: impl FnOnce(&mut Counts)) -> Counts {
         let mut counts = self.counts.lock().expect("no update panics");
         update(&mut counts);
-        *counts
+        counts.clone()
     }
 
     pub fn print_counts(

@@ -96,7 +96,7 @@ impl Driver for Simulation<'_> {
                 Some(ClusterEvent::Client { core_index, output }) => {
                     match self.workloads.get_mut(&core_index) {
                         Some(workload) => {
-                            workload.handle_output(output);
+                            workload.handle_output(self.cluster.now(), output);
                             timers.extend(get_timer(core_index, workload));
                         }
                         None => events.push(ClusterEvent::Client { core_index, output }),

@@ -6,12 +6,16 @@ use std::time::Duration;
 use flushline_dataset::{ConfigError, check_percent_sum, check_range};
 use serde::{Deserialize, Serialize};
 
+use crate::HotSets;
+
 pub const MAX_CLIENT_COUNT: u32 = 1_000_000;
-const MAX_OPS_PER_S: f64 = 100_000_000.0;
+pub const MAX_OPS_PER_S: f64 = 100_000_000.0;
 const MAX_DURATION_S: f64 = 1_000_000.0;
 const MAX_HOT_DIRECTORY_COUNT: u32 = 100_000;
 const MAX_TRACKED_ENTRIES: u32 = 10_000_000;
 const MAX_CHAIN_DEPTH: u32 = 256;
+const MAX_GROUP_COUNT: usize = 64;
+const MAX_WORKER_COUNT: u32 = 100_000;
 
 /// The default is a light load with the nightly mix.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,8 +48,11 @@ pub struct LoadConfig {
     pub rename_pattern_percent: BTreeMap<RenamePattern, f64>,
     /// The wait-for edges that a `chain` pattern can form; it has one rename more.
     pub chain_depth: u32,
-    pub hot_directories: Option<HotDirectories>,
+    pub hot_directories: HotSets,
     pub fsync_burst: Option<FsyncBurst>,
+    /// The number of workers of each job.
+    pub jobs: BTreeMap<Job, u32>,
+    pub groups: Vec<GroupConfig>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,15 +135,20 @@ pub enum RenamePattern {
 /// Indexed by [`RenamePattern`].
 pub type PatternCounts = [u64; <RenamePattern as strum::EnumCount>::COUNT];
 
-/// A set of directories that takes a share of the load, uniformly.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct HotDirectories {
-    pub count: u32,
-    pub percent: f64,
-    /// The directories are placed round-robin on these shards; if empty, on all.
-    #[serde(default)]
-    pub shards: Vec<u16>,
+/// Closed-loop work that a number of workers divide.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[derive(strum::Display)]
+#[strum(serialize_all = "snake_case")]
+pub enum Job {
+    /// Reads every page of every leaf directory.
+    List,
+    /// Like `List`, and unlinks the files of each page.
+    Delete,
+    /// Adds hard links to one file until it has the maximum.
+    Link,
+    /// Nests directories until a move into the last one is too deep.
+    Nest,
 }
 
 /// Every `interval_s`, `clients` clients each make a provisional mutation, and call fsync
@@ -153,27 +165,68 @@ pub struct FsyncBurst {
     pub shard: u16,
 }
 
-/// A period in which the given keys replace those of `[load]`. Phases run in order from the start
-/// of the load; after the last one, `[load]` applies.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PhaseConfig {
-    #[serde(default)]
-    pub name: String,
-    pub duration_s: f64,
-    pub ops_per_s: Option<f64>,
-    pub zipf_exponent: Option<f64>,
-    pub sync_percent: Option<f64>,
-    pub cross_shard_percent: Option<f64>,
-    pub directory_rename_percent: Option<f64>,
-    pub negative_lookup_percent: Option<f64>,
-    pub conflict_percent: Option<f64>,
-    pub random_call_percent: Option<f64>,
-    pub mix_percent: Option<BTreeMap<MixOperation, f64>>,
-    pub rename_pattern_percent: Option<BTreeMap<RenamePattern, f64>>,
-    pub chain_depth: Option<u32>,
-    pub hot_directories: Option<HotDirectories>,
-    pub fsync_burst: Option<FsyncBurst>,
+/// Defines the sections in which each of `$key` can replace that of `[load]`. Serde cannot flatten a
+/// shared struct and still name the key of an error.
+macro_rules! define_overriding_sections {
+    ($($key:ident: $type:ty,)*) => {
+        /// A period in which the given keys replace those of `[load]`, for the clients outside the
+        /// groups. Phases run in order from the start of the load; after the last, `[load]` applies.
+        #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+        #[serde(deny_unknown_fields)]
+        pub struct PhaseConfig {
+            #[serde(default)]
+            pub name: String,
+            pub duration_s: f64,
+            $(pub $key: Option<$type>,)*
+        }
+
+        /// `clients` of the clients, for which the given keys replace those of `[load]`.
+        #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+        #[serde(deny_unknown_fields)]
+        pub struct GroupConfig {
+            #[serde(default)]
+            pub name: String,
+            pub clients: u32,
+            $(pub $key: Option<$type>,)*
+        }
+
+        impl LoadConfig {
+            /// Returns the load during `phase`.
+            pub fn apply_phase(&self, phase: &PhaseConfig) -> Self {
+                let (load, phase) = (self.clone(), phase.clone());
+                Self { $($key: phase.$key.map_or(load.$key, Into::into),)* ..load }
+            }
+
+            /// Returns the load of `group`. It inherits no key that would add operations.
+            pub fn apply_group(&self, group: &GroupConfig) -> Self {
+                let load = Self {
+                    clients: group.clients,
+                    ops_per_s: 0.0,
+                    fsync_burst: None,
+                    jobs: BTreeMap::new(),
+                    ..self.exclude_groups()
+                };
+                load.apply_phase(&PhaseConfig { $($key: group.$key.clone(),)* ..Default::default() })
+            }
+        }
+    };
+}
+
+define_overriding_sections! {
+    ops_per_s: f64,
+    zipf_exponent: f64,
+    sync_percent: f64,
+    cross_shard_percent: f64,
+    directory_rename_percent: f64,
+    negative_lookup_percent: f64,
+    conflict_percent: f64,
+    random_call_percent: f64,
+    mix_percent: BTreeMap<MixOperation, f64>,
+    rename_pattern_percent: BTreeMap<RenamePattern, f64>,
+    chain_depth: u32,
+    hot_directories: HotSets,
+    fsync_burst: FsyncBurst,
+    jobs: BTreeMap<Job, u32>,
 }
 
 impl Default for LoadConfig {
@@ -208,8 +261,10 @@ impl Default for LoadConfig {
             ]),
             rename_pattern_percent: BTreeMap::new(),
             chain_depth: 8,
-            hot_directories: None,
+            hot_directories: HotSets::default(),
             fsync_burst: None,
+            jobs: BTreeMap::new(),
+            groups: Vec::new(),
         }
     }
 }
@@ -226,43 +281,43 @@ impl LoadConfig {
             self.operation_deadline_s,
             0.001..=MAX_DURATION_S,
         )?;
-        self.validate_traffic("load", shard_count)?;
+        check_range("load.groups", self.groups.len(), 0..=MAX_GROUP_COUNT)?;
+        // At least one client stays outside the groups.
+        let mut available_count = self.clients - 1;
+        for (index, group) in self.groups.iter().enumerate() {
+            check_range(
+                format!("load.groups.{index}.clients"),
+                group.clients,
+                1..=available_count,
+            )?;
+            available_count -= group.clients;
+        }
+        let ungrouped = self.exclude_groups();
+        ungrouped.validate_traffic("load", shard_count)?;
+        for (index, group) in self.groups.iter().enumerate() {
+            self.apply_group(group)
+                .validate_traffic(&format!("load.groups.{index}"), shard_count)?;
+        }
         for (index, phase) in phases.iter().enumerate() {
             let section = format!("phases.{index}");
             check_range(format!("{section}.duration_s"), phase.duration_s, 0.001..=MAX_DURATION_S)?;
-            self.apply_phase(phase).validate_traffic(&section, shard_count)?;
+            ungrouped.apply_phase(phase).validate_traffic(&section, shard_count)?;
         }
         Ok(())
     }
 
-    /// Returns the load during `phase`.
-    pub fn apply_phase(&self, phase: &PhaseConfig) -> Self {
-        let (load, phase) = (self.clone(), phase.clone());
-        Self {
-            ops_per_s: phase.ops_per_s.unwrap_or(load.ops_per_s),
-            zipf_exponent: phase.zipf_exponent.unwrap_or(load.zipf_exponent),
-            sync_percent: phase.sync_percent.unwrap_or(load.sync_percent),
-            cross_shard_percent: phase.cross_shard_percent.unwrap_or(load.cross_shard_percent),
-            directory_rename_percent: phase
-                .directory_rename_percent
-                .unwrap_or(load.directory_rename_percent),
-            negative_lookup_percent: phase
-                .negative_lookup_percent
-                .unwrap_or(load.negative_lookup_percent),
-            conflict_percent: phase.conflict_percent.unwrap_or(load.conflict_percent),
-            random_call_percent: phase.random_call_percent.unwrap_or(load.random_call_percent),
-            mix_percent: phase.mix_percent.unwrap_or(load.mix_percent),
-            rename_pattern_percent: phase
-                .rename_pattern_percent
-                .unwrap_or(load.rename_pattern_percent),
-            chain_depth: phase.chain_depth.unwrap_or(load.chain_depth),
-            hot_directories: phase.hot_directories.or(load.hot_directories),
-            fsync_burst: phase.fsync_burst.or(load.fsync_burst),
-            ..load
-        }
+    /// Returns the load of the clients outside the groups.
+    pub fn exclude_groups(&self) -> Self {
+        let grouped_count: u32 = self.groups.iter().map(|group| group.clients).sum();
+        Self { clients: self.clients - grouped_count, groups: Vec::new(), ..self.clone() }
     }
 
-    /// Checks the keys that a phase can replace, naming them under `section`.
+    /// Returns the rate that the groups add to that of every phase.
+    pub fn sum_group_rates(&self) -> f64 {
+        self.groups.iter().filter_map(|group| group.ops_per_s).sum()
+    }
+
+    /// Checks the keys that a phase or a group can replace, naming them under `section`.
     fn validate_traffic(&self, section: &str, shard_count: u16) -> Result<(), ConfigError> {
         let qualify_key = |key: &str| format!("{section}.{key}");
         let check_percent = |key: &str, value| check_range(qualify_key(key), value, 0.0..=100.0);
@@ -286,7 +341,12 @@ impl LoadConfig {
         }
         check_percent("rename_pattern_percent", self.rename_pattern_percent.values().sum())?;
 
-        if let Some(hot) = &self.hot_directories {
+        for (job, &worker_count) in &self.jobs {
+            check_range(qualify_key(&format!("jobs.{job}")), worker_count, 0..=MAX_WORKER_COUNT)?;
+        }
+        let hot_sets = &self.hot_directories.0;
+        check_percent("hot_directories.percent", hot_sets.iter().map(|hot| hot.percent).sum())?;
+        for hot in hot_sets {
             check_range(
                 qualify_key("hot_directories.count"),
                 hot.count,

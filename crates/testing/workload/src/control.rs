@@ -1,8 +1,11 @@
 //! How a driver controls the shares of a load, wherever they run.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::LoadCounts;
+use crate::{LoadCounts, LoadResults};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LoadRequest {
@@ -17,24 +20,35 @@ pub enum LoadRequest {
     SkewClocks {
         offset_ms: i64,
     },
+    /// Adds arrivals with the current mix to the clients outside the groups, over all shares.
+    StartBurst {
+        ops_per_s: u32,
+        duration: Duration,
+    },
     /// Ends the arrivals and the renewals of subscriptions. Pending operations continue.
     Stop,
     /// Stops the clients for good, and ends their history.
     Finish,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoadStatus {
     pub counts: LoadCounts,
     /// Unresolved operations, provisional ones included.
     pub pending_count: u64,
+    /// By the name of a phase or group. Only the reply to [`LoadRequest::Finish`] has them.
+    pub results: BTreeMap<String, LoadResults>,
 }
 
 impl std::iter::Sum for LoadStatus {
     fn sum<I: Iterator<Item = Self>>(statuses: I) -> Self {
-        statuses.fold(Self::default(), |sum, next| Self {
-            counts: [sum.counts, next.counts].into_iter().sum(),
-            pending_count: sum.pending_count + next.pending_count,
+        statuses.fold(Self::default(), |mut sum, next| {
+            sum.counts = [sum.counts, next.counts].into_iter().sum();
+            sum.pending_count += next.pending_count;
+            for (name, results) in next.results {
+                sum.results.entry(name).or_default().merge(results);
+            }
+            sum
         })
     }
 }

@@ -17,6 +17,7 @@ use crate::pool::Pool;
 use crate::random_calls::RandomCalls;
 use crate::sampling::sample_weighted;
 use crate::targets::{Directory, Entry, EntryKey, OwnedInode, Targets};
+use crate::workers::WorkerId;
 use crate::{MixOperation, PatternCounts};
 
 const READDIR_LIMIT: u32 = 64;
@@ -65,6 +66,7 @@ pub(crate) enum Effect {
     Xattr(OwnedInode),
     Handle(InodeId),
     RandomCall,
+    Job(WorkerId),
 }
 
 pub(crate) struct Generator {

@@ -1,22 +1,29 @@
 //! Open-loop load as a state machine, shared by the simulator and the load process.
 //!
-//! A [`Workload`] submits operations to a client core that its driver owns. It measures nothing but
-//! the offered load: each operation carries its scheduled time into the history, from which the
-//! checker computes latency.
+//! A [`Workload`] submits operations to a client core that its driver owns. Each operation carries
+//! its scheduled time into the history, from which the checker computes latency. The workload itself
+//! measures only what the history lacks: the offered load, and the results by phase and group.
 
 mod config;
 mod control;
 mod generator;
+mod group;
+mod hot_sets;
+mod jobs;
 mod patterns;
 mod pool;
 mod random_calls;
 mod recorded_core;
+mod results;
 mod sampling;
 mod schedule;
 mod targets;
+mod workers;
 mod workload;
 
 pub use config::*;
 pub use control::{LoadRequest, LoadStatus};
+pub use hot_sets::{HotDirectories, HotSets};
 pub use recorded_core::RecordedCore;
+pub use results::{LoadResults, ResultCounts};
 pub use workload::{Context, LoadCounts, LoadShare, Workload};

@@ -10,7 +10,8 @@ use crate::sampling::sample_exponential;
 use crate::{LoadConfig, PhaseConfig};
 
 pub(crate) enum Step {
-    StartPhase(Arc<LoadConfig>),
+    /// With the name under which results count from now on, which may be empty.
+    StartPhase(String),
     Arrival,
     BurstMutations,
     BurstFsyncs,
@@ -22,33 +23,54 @@ pub(crate) struct Schedule {
     /// This workload's fraction of the configured rate.
     rate_fraction: f64,
     config: Arc<LoadConfig>,
-    /// The load and the duration of each phase that has not started.
-    phases: VecDeque<(Arc<LoadConfig>, f64)>,
+    /// The load, the name and the duration of each phase that has not started.
+    phases: VecDeque<(Arc<LoadConfig>, String, f64)>,
+    load_bursts: Vec<LoadBurst>,
     phase_end_s: f64,
     arrival_s: f64,
     burst_mutations_s: f64,
     burst_fsyncs_s: f64,
 }
 
+/// Arrivals in addition to those of the phase.
+struct LoadBurst {
+    ops_per_s: f64,
+    arrival_s: f64,
+    end_s: f64,
+}
+
 impl Schedule {
     pub fn new(
         config: Arc<LoadConfig>,
+        name: &str,
         phases: &[PhaseConfig],
         rate_fraction: f64,
         seed: u64,
     ) -> Self {
-        let phases =
-            phases.iter().map(|phase| (Arc::new(config.apply_phase(phase)), phase.duration_s));
+        let phases = phases.iter().map(|phase| {
+            (Arc::new(config.apply_phase(phase)), phase.name.clone(), phase.duration_s)
+        });
         Self {
             random: Random::new(seed),
             rate_fraction,
-            phases: phases.chain([(config.clone(), f64::INFINITY)]).collect(),
+            phases: phases.chain([(config.clone(), name.to_owned(), f64::INFINITY)]).collect(),
+            load_bursts: Vec::new(),
             config,
             phase_end_s: 0.0,
             arrival_s: f64::INFINITY,
             burst_mutations_s: f64::INFINITY,
             burst_fsyncs_s: f64::INFINITY,
         }
+    }
+
+    /// Returns the load of the current phase.
+    pub fn config(&self) -> &Arc<LoadConfig> {
+        &self.config
+    }
+
+    pub fn add_load_burst(&mut self, offset: Duration, ops_per_s: f64, duration: Duration) {
+        let (arrival_s, end_s) = (offset.as_secs_f64(), (offset + duration).as_secs_f64());
+        self.continue_load_burst(LoadBurst { ops_per_s, arrival_s, end_s });
     }
 
     /// Returns the time from the start of the load to the next step.
@@ -63,42 +85,62 @@ impl Schedule {
             self.burst_fsyncs_s = f64::INFINITY;
             Step::BurstFsyncs
         } else if time_s == self.phase_end_s {
-            let (config, duration_s) = self.phases.pop_front().expect("the last phase never ends");
+            let (config, name, duration_s) =
+                self.phases.pop_front().expect("the last phase never ends");
             self.config = config;
             self.phase_end_s += duration_s;
             self.burst_mutations_s =
                 if self.config.fsync_burst.is_some() { time_s } else { f64::INFINITY };
-            self.schedule_arrival(time_s);
-            Step::StartPhase(self.config.clone())
+            self.arrival_s = time_s + self.sample_interval(self.config.ops_per_s);
+            Step::StartPhase(name)
         } else if let Some(burst) = &self.config.fsync_burst
             && time_s == self.burst_mutations_s
         {
             self.burst_fsyncs_s = self.phase_end_s.min(time_s + burst.delay_s);
             self.burst_mutations_s += burst.interval_s;
             Step::BurstMutations
+        } else if let Some(index) = self.load_bursts.iter().position(|it| it.arrival_s == time_s) {
+            let burst = self.load_bursts.swap_remove(index);
+            self.continue_load_burst(burst);
+            Step::Arrival
         } else {
-            self.schedule_arrival(time_s);
+            self.arrival_s = time_s + self.sample_interval(self.config.ops_per_s);
             Step::Arrival
         }
     }
 
     /// Returns the expected number of arrivals that are overdue at `offset`.
     pub fn estimate_backlog(&self, offset: Duration) -> u64 {
-        ((offset.as_secs_f64() - self.arrival_s).max(0.0) * self.get_rate()) as u64
+        let count_overdue = |ops_per_s: f64, arrival_s: f64, end_s: f64| {
+            (offset.as_secs_f64().min(end_s) - arrival_s).max(0.0) * ops_per_s * self.rate_fraction
+        };
+        let bursts = self.load_bursts.iter();
+        let burst_count: f64 =
+            bursts.map(|it| count_overdue(it.ops_per_s, it.arrival_s, it.end_s)).sum();
+        (count_overdue(self.config.ops_per_s, self.arrival_s, f64::INFINITY) + burst_count) as u64
     }
 
     fn get_next_time(&self) -> f64 {
-        self.phase_end_s.min(self.arrival_s).min(self.burst_mutations_s).min(self.burst_fsyncs_s)
+        let times = [self.arrival_s, self.burst_mutations_s, self.burst_fsyncs_s];
+        self.load_bursts
+            .iter()
+            .map(|burst| burst.arrival_s)
+            .chain(times)
+            .fold(self.phase_end_s, f64::min)
     }
 
-    fn get_rate(&self) -> f64 {
-        self.config.ops_per_s * self.rate_fraction
+    fn continue_load_burst(&mut self, mut burst: LoadBurst) {
+        burst.arrival_s += self.sample_interval(burst.ops_per_s);
+        if burst.arrival_s < burst.end_s {
+            self.load_bursts.push(burst);
+        }
     }
 
-    fn schedule_arrival(&mut self, previous_s: f64) {
-        self.arrival_s = match self.get_rate() {
+    /// Returns the time to this share's next arrival, if all shares together have `ops_per_s`.
+    fn sample_interval(&mut self, ops_per_s: f64) -> f64 {
+        match ops_per_s * self.rate_fraction {
             0.0 => f64::INFINITY,
-            rate => previous_s + sample_exponential(&mut self.random) / rate,
-        };
+            rate => sample_exponential(&mut self.random) / rate,
+        }
     }
 }

@@ -31,6 +31,10 @@ pub(crate) struct OwnedInode {
     pub owner: Owner,
 }
 
+impl OwnedInode {
+    pub const ROOT: Self = Self { id: InodeId::ROOT, owner: Owner { uid: 0, gid: 0 } };
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct EntryKey {
     pub parent: OwnedInode,
@@ -54,6 +58,10 @@ pub(crate) struct Directory {
 impl Directory {
     pub fn shard(&self) -> ShardId {
         self.inode.id.shard()
+    }
+
+    pub fn get_first_file(&self) -> Option<InodeId> {
+        self.leaf.map(|leaf| leaf.get_file_id(0))
     }
 }
 
@@ -97,9 +105,11 @@ impl Targets {
         }
     }
 
-    pub fn set_config(&mut self, config: Arc<LoadConfig>) {
-        self.zipf = build_zipf(&config, &self.dataset);
-        self.config = config;
+    pub fn set_config(&mut self, config: &Arc<LoadConfig>) {
+        if !Arc::ptr_eq(&self.config, config) {
+            self.zipf = build_zipf(config, &self.dataset);
+            self.config = config.clone();
+        }
     }
 
     pub fn sample_percent(&mut self, percent: f64) -> bool {
@@ -190,15 +200,32 @@ impl Targets {
         }
     }
 
+    /// Consecutive numbers are on consecutive shards. Returns `None` after the last leaf.
+    pub fn get_leaf(&self, number: u64) -> Option<Directory> {
+        let (shard, index) = self.locate_rank(number, &[]);
+        (index < self.dataset.leaves_per_shard()).then(|| self.get_directory(shard, index))
+    }
+
     fn sample_leaf(&mut self) -> (ShardId, u64) {
-        let mut shards: &[u16] = &[];
-        let rank = match &self.config.hot_directories {
-            Some(hot) if self.random.sample_bool(hot.percent / 100.0) => {
-                shards = &hot.shards;
-                self.random.sample_below(hot.count.into())
+        let hot_sets = &self.config.hot_directories.0;
+        let mut fraction = if hot_sets.is_empty() { 0.0 } else { self.random.sample_fraction() };
+        // On each shard, the directories of a set follow those of the earlier sets.
+        let mut first_index = 0;
+        for hot in hot_sets {
+            fraction -= hot.percent / 100.0;
+            if fraction < 0.0 {
+                let rank = self.random.sample_below(hot.count.into());
+                let (shard, index) = self.locate_rank(rank, &hot.shards);
+                return (shard, first_index + index);
             }
-            _ => self.zipf.sample_rank(&mut self.random),
-        };
+            first_index += self.locate_rank(u64::from(hot.count) - 1, &hot.shards).1 + 1;
+        }
+        let rank = self.zipf.sample_rank(&mut self.random);
+        self.locate_rank(rank, &[])
+    }
+
+    /// Places ranks round-robin on `shards`, or on all shards if it is empty.
+    fn locate_rank(&self, rank: u64, shards: &[u16]) -> (ShardId, u64) {
         match shards.len() as u64 {
             0 => (ShardId((rank % self.shard_count) as u16), rank / self.shard_count),
             count => (ShardId(shards[(rank % count) as usize]), rank / count),
@@ -208,7 +235,7 @@ impl Targets {
     /// Wraps `index` around. A namespace without files has only its root to offer.
     fn get_directory(&self, shard: ShardId, index: u64) -> Directory {
         let Some(index) = index.checked_rem(self.dataset.leaves_per_shard()) else {
-            return OwnedInode { id: InodeId::ROOT, owner: Owner::default() }.into();
+            return OwnedInode::ROOT.into();
         };
         let leaf = self.dataset.get_leaf(shard, index);
         let inode = OwnedInode { id: leaf.id, owner: leaf.owner() };

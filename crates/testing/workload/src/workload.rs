@@ -13,10 +13,13 @@ use flushline_random::{Random, derive_seed};
 use serde::{Deserialize, Serialize};
 
 use crate::generator::{Effect, Generator, Submission, build_fsync};
-use crate::schedule::{Schedule, Step};
+use crate::group::{ClientGroup, Submitter, build_groups};
+use crate::schedule::Step;
 use crate::targets::Targets;
+use crate::workers::Workers;
 use crate::{
-    ConnectionMode, LoadConfig, LoadRequest, LoadStatus, PatternCounts, PhaseConfig, RecordedCore,
+    ConnectionMode, LoadConfig, LoadRequest, LoadResults, LoadStatus, PatternCounts, PhaseConfig,
+    RecordedCore,
 };
 
 /// While the client core has this many unresolved operations, arrivals are dropped and counted.
@@ -75,6 +78,8 @@ impl std::iter::Sum for LoadCounts {
 pub struct Context {
     effect: Effect,
     is_watch: bool,
+    due: Timestamp,
+    results_index: Option<usize>,
 }
 
 /// Generates the load of one [`LoadShare`].
@@ -85,8 +90,9 @@ pub struct Context {
 /// drained once the core has no pending operation.
 pub struct Workload {
     share: LoadShare,
-    schedule: Schedule,
+    groups: Vec<ClientGroup>,
     generator: Generator,
+    workers: Workers,
     /// The live clients, the watchers first.
     clients: Vec<ClientId>,
     session_count: u64,
@@ -94,11 +100,13 @@ pub struct Workload {
     start_time: Option<Timestamp>,
     start_wall_time: FileTime,
     clock_offset_ms: i64,
-    /// Submissions with a delay, by their due time, each with the index of its client.
-    delayed_submissions: BTreeMap<Timestamp, Vec<(usize, Submission, Durability)>>,
+    /// Submissions with a delay, by their due time.
+    delayed_submissions: BTreeMap<Timestamp, Vec<(Submitter, Submission, Durability)>>,
     unsubscribed_watchers: Vec<ClientId>,
     evicted_clients: Vec<ClientId>,
     counts: LoadCounts,
+    /// One for each name of a phase or group that has started.
+    results: Vec<(String, LoadResults)>,
 }
 
 impl Workload {
@@ -111,15 +119,14 @@ impl Workload {
         seed: u64,
     ) -> Self {
         let (config, seed) = (Arc::new(config.clone()), derive_seed(seed, share.index.into()));
-        let rate_fraction =
-            f64::from(share.divide_total(config.clients)) / f64::from(config.clients);
         Self {
             share,
-            schedule: Schedule::new(config.clone(), phases, rate_fraction, derive_seed(seed, 0)),
+            groups: build_groups(&config, phases, share, derive_seed(seed, 0)),
             generator: Generator::new(
                 Targets::new(config, dataset, share, derive_seed(seed, 1)),
                 derive_seed(seed, 2),
             ),
+            workers: Workers::default(),
             clients: Vec::new(),
             session_count: 0,
             start_time: None,
@@ -129,6 +136,7 @@ impl Workload {
             unsubscribed_watchers: Vec::new(),
             evicted_clients: Vec::new(),
             counts: LoadCounts::default(),
+            results: Vec::new(),
         }
     }
 
@@ -144,7 +152,7 @@ impl Workload {
     }
 
     pub fn open_sessions(&mut self, now: Timestamp, core: &mut RecordedCore<Context>) {
-        let client_count = self.share.divide_total(self.config().clients) as usize;
+        let client_count = self.groups.iter().map(|group| group.clients.len()).sum();
         self.clients = (0..client_count).map(|index| self.open_session(index, core)).collect();
         core.prefetch_ids(now);
     }
@@ -157,7 +165,9 @@ impl Workload {
     /// Overdue arrivals count as scheduled but not offered.
     pub fn stop_load(&mut self, now: Timestamp) {
         if let Some(start_time) = self.start_time.take() {
-            self.counts.scheduled += self.schedule.estimate_backlog(now - start_time);
+            for group in &self.groups {
+                self.counts.scheduled += group.schedule.estimate_backlog(now - start_time);
+            }
         }
     }
 
@@ -165,6 +175,7 @@ impl Workload {
     /// Returns the groups whose connections the driver should close.
     pub fn kill_clients(
         &mut self,
+        now: Timestamp,
         count: u32,
         seed: u64,
         core: &mut RecordedCore<Context>,
@@ -172,7 +183,7 @@ impl Workload {
         let mut indexes: Vec<_> = (0..self.clients.len()).collect();
         Random::new(seed).shuffle(&mut indexes);
         indexes.truncate(count as usize);
-        indexes.iter().for_each(|&index| self.replace_client(self.clients[index], core));
+        indexes.iter().for_each(|&index| self.replace_client(now, self.clients[index], core));
         indexes.into_iter().filter_map(|index| self.get_private_group(index)).collect()
     }
 
@@ -190,7 +201,11 @@ impl Workload {
             LoadRequest::GetStatus => {}
             LoadRequest::Start => self.start_load(now, wall_time),
             LoadRequest::KillClients { count, seed } => {
-                closed_groups = self.kill_clients(self.share.divide_total(count), seed, core);
+                closed_groups = self.kill_clients(now, self.share.divide_total(count), seed, core);
+            }
+            LoadRequest::StartBurst { ops_per_s, duration } => {
+                let offset = now - self.start_time.unwrap_or(now);
+                self.groups[0].schedule.add_load_burst(offset, ops_per_s.into(), duration);
             }
             LoadRequest::SkewClocks { offset_ms } => self.clock_offset_ms = offset_ms,
             LoadRequest::Stop | LoadRequest::Finish => {
@@ -199,7 +214,9 @@ impl Workload {
             }
         }
         let pending_count = core.pending_count() as u64;
-        (LoadStatus { counts: self.counts(), pending_count }, closed_groups)
+        let results = self.results.iter().filter(|_| request == LoadRequest::Finish);
+        let results = results.cloned().collect();
+        (LoadStatus { counts: self.counts(), pending_count, results }, closed_groups)
     }
 
     pub fn counts(&self) -> LoadCounts {
@@ -211,7 +228,11 @@ impl Workload {
         let start_time = self.start_time?;
         if self.unsubscribed_watchers.is_empty() && self.evicted_clients.is_empty() {
             let delayed_time = self.delayed_submissions.keys().next().copied();
-            return self.get_step_time().into_iter().chain(delayed_time).min();
+            let step_time = self.find_next_step().map(|(time, _)| time);
+            return [step_time, delayed_time, self.workers.next_deadline()]
+                .into_iter()
+                .flatten()
+                .min();
         }
         Some(start_time)
     }
@@ -222,71 +243,60 @@ impl Workload {
             return;
         }
         while let Some(client) = self.evicted_clients.pop() {
-            self.replace_client(client, core);
+            self.replace_client(now, client, core);
         }
         while let Some(client) = self.unsubscribed_watchers.pop() {
             let directory = self.generator.targets.sample_directory().inode;
             let watch =
                 Submission::new(directory.owner, Operation::Watch { directory: directory.id });
-            self.submit_operation(now, now, client, watch, Durability::Sync, core);
+            self.submit_unscheduled(now, client, watch, core);
         }
         while let Some(entry) = self.delayed_submissions.first_entry()
             && *entry.key() <= now
         {
             let (due, submissions) = entry.remove_entry();
-            for (index, submission, durability) in submissions {
-                self.submit_operation(now, due, self.clients[index], submission, durability, core);
+            for (submitter, submission, durability) in submissions {
+                self.submit_operation(now, due, submitter, submission, durability, core);
+            }
+        }
+        while let Some((submitter, submission)) =
+            self.workers.poll_worker(now, &mut self.generator.targets)
+        {
+            if let Some(submission) = submission {
+                let config = self.groups[submitter.group_index].schedule.config();
+                let durability = self.sample_durability(&submission, config.sync_percent);
+                self.submit_operation(now, now, submitter, submission, durability, core);
+            } else if let Some(index) = submitter.results_index {
+                self.results[index].1.counts.finished_workers += 1;
             }
         }
         let mut submissions = Vec::new();
         for _ in 0..MAX_STEPS_PER_ADVANCE {
-            let Some(due) = self.get_step_time().filter(|&due| due <= now) else { break };
-            let step = self.schedule.pop_step();
-            // A burst uses the same clients for its mutations and its fsyncs.
-            let (first_index, sync_percent) = match step {
-                Step::Arrival => (
-                    self.generator.targets.random.sample_index(self.clients.len()),
-                    self.config().sync_percent,
-                ),
-                _ => (0, 0.0),
-            };
-            self.expand_step(step, &mut submissions);
-            for (index, submission) in (first_index..).zip(submissions.drain(..)) {
-                let index = index % self.clients.len();
-                let is_async = submission.operation.is_mutation()
-                    && !self.generator.targets.sample_percent(sync_percent);
-                let durability = if is_async { Durability::Async } else { Durability::Sync };
-                if submission.delay.is_zero() {
-                    let client = submission.client.unwrap_or(self.clients[index]);
-                    self.submit_operation(now, due, client, submission, durability, core);
-                } else {
-                    let delayed = self.delayed_submissions.entry(due + submission.delay);
-                    delayed.or_default().push((index, submission, durability));
-                }
-            }
+            let Some(step) = self.find_next_step().filter(|&(due, _)| due <= now) else { break };
+            self.run_step(now, step, &mut submissions, core);
         }
     }
 
     /// Ignores the outputs that are for the driver: messages and records.
-    pub fn handle_output(&mut self, output: Output<Context>) {
+    pub fn handle_output(&mut self, now: Timestamp, output: Output<Context>) {
         match output {
             Output::Returned { id, context, result } => {
+                let result = result.map(|response| response.success);
                 self.counts.returned += 1;
-                self.counts.succeeded += u64::from(result.is_ok());
+                self.count_result(now, &context, result.as_ref().err().copied());
                 match result {
                     Err(Failure::Evicted) => self.evicted_clients.push(id.client),
                     Err(_) if context.is_watch => self.unsubscribed_watchers.push(id.client),
                     _ => {}
                 }
-                self.generator.apply_result(
-                    id,
-                    context.effect,
-                    result.map(|response| response.success),
-                );
+                match context.effect {
+                    Effect::Job(worker) => self.workers.apply_result(now, worker, result),
+                    effect => self.generator.apply_result(id, effect, result),
+                }
             }
-            Output::FsyncReturned { unsaved, .. } => {
+            Output::FsyncReturned { context, unsaved, .. } => {
                 self.counts.returned += 1;
-                self.counts.succeeded += u64::from(unsaved.is_empty());
+                self.count_result(now, &context, unsaved.first().map(|it| it.failure));
             }
             Output::Watch { client, event: WatchEvent::Ended(_), .. } => {
                 self.unsubscribed_watchers.push(client)
@@ -299,42 +309,118 @@ impl Workload {
         &self.generator.targets.config
     }
 
-    fn get_step_time(&self) -> Option<Timestamp> {
-        Some(self.start_time? + self.schedule.peek_offset()?)
+    fn count_result(&mut self, now: Timestamp, context: &Context, failure: Option<Failure>) {
+        self.counts.succeeded += u64::from(failure.is_none());
+        if let Some(index) = context.results_index {
+            self.results[index].1.record_result(failure, now - context.due);
+        }
     }
 
-    fn expand_step(&mut self, step: Step, submissions: &mut Vec<Submission>) {
-        let (burst_size, burst_shard) = self
-            .config()
-            .fsync_burst
-            .as_ref()
-            .map_or((0, 0), |burst| (self.share.divide_total(burst.clients), burst.shard));
+    /// Returns the time of the earliest step, and the index of its group.
+    fn find_next_step(&self) -> Option<(Timestamp, usize)> {
+        let start_time = self.start_time?;
+        let groups = self.groups.iter().enumerate();
+        groups
+            .filter_map(|(index, it)| Some((start_time + it.schedule.peek_offset()?, index)))
+            .min()
+    }
+
+    /// `submissions` is an empty buffer.
+    fn run_step(
+        &mut self,
+        now: Timestamp,
+        (due, group_index): (Timestamp, usize),
+        submissions: &mut Vec<Submission>,
+        core: &mut RecordedCore<Context>,
+    ) {
+        let (group, generator) = (&mut self.groups[group_index], &mut self.generator);
+        let step = group.schedule.pop_step();
+        let (clients, results_index) = (group.clients.clone(), group.results_index);
+        let config = group.schedule.config();
+        generator.targets.set_config(config);
+        let (burst_size, burst_shard) = (config.fsync_burst.as_ref())
+            .map_or((0, 0), |burst| (group.share.divide_total(burst.clients), burst.shard));
+        // A burst uses the same clients for its provisional mutations and its fsyncs.
+        let (mut first_offset, mut sync_percent) = (0, 0.0);
         match step {
-            Step::StartPhase(config) => self.generator.targets.set_config(config),
-            Step::Arrival => self.generator.generate_operations(submissions),
+            Step::StartPhase(name) => return self.start_phase(due, group_index, name),
+            Step::Arrival => {
+                first_offset = generator.targets.random.sample_index(clients.len());
+                sync_percent = config.sync_percent;
+                generator.generate_operations(submissions);
+            }
             Step::BurstMutations => submissions.extend((0..burst_size).map(|_| {
-                let directory = self.generator.targets.sample_directory_on(ShardId(burst_shard));
-                self.generator.build_unique_creation(FileKind::File, directory)
+                let directory = generator.targets.sample_directory_on(ShardId(burst_shard));
+                generator.build_unique_creation(FileKind::File, directory)
             })),
             Step::BurstFsyncs => submissions.extend((0..burst_size).map(|_| build_fsync())),
         }
+        for (offset, submission) in (first_offset..).zip(submissions.drain(..)) {
+            let client_index = clients.start + offset % clients.len();
+            let submitter = Submitter { group_index, client_index, results_index };
+            let durability = self.sample_durability(&submission, sync_percent);
+            if submission.delay.is_zero() {
+                self.submit_operation(now, due, submitter, submission, durability, core);
+            } else {
+                let delayed = self.delayed_submissions.entry(due + submission.delay);
+                delayed.or_default().push((submitter, submission, durability));
+            }
+        }
+    }
+
+    fn start_phase(&mut self, now: Timestamp, group_index: usize, name: String) {
+        let results_index = (!name.is_empty()).then(|| {
+            self.results.iter().position(|(other, _)| *other == name).unwrap_or_else(|| {
+                self.results.push((name, LoadResults::default()));
+                self.results.len() - 1
+            })
+        });
+        self.groups[group_index].results_index = results_index;
+        self.workers.stop_group(group_index);
+        for (client_index, state) in self.groups[group_index].list_workers() {
+            let submitter = Submitter { group_index, client_index, results_index };
+            self.workers.start_worker(now, submitter, state);
+        }
+    }
+
+    fn sample_durability(&mut self, submission: &Submission, sync_percent: f64) -> Durability {
+        let is_async = submission.operation.is_mutation()
+            && !self.generator.targets.sample_percent(sync_percent);
+        if is_async { Durability::Async } else { Durability::Sync }
+    }
+
+    /// Submits an operation that counts for no phase or group.
+    fn submit_unscheduled(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        submission: Submission,
+        core: &mut RecordedCore<Context>,
+    ) {
+        let submission = Submission { client: Some(client), ..submission };
+        self.submit_operation(now, now, Submitter::default(), submission, Durability::Sync, core);
     }
 
     fn submit_operation(
         &mut self,
         now: Timestamp,
         due: Timestamp,
-        client: ClientId,
-        Submission { caller, operation, effect, .. }: Submission,
+        Submitter { client_index, results_index, .. }: Submitter,
+        Submission { client, caller, operation, effect, .. }: Submission,
         durability: Durability,
         core: &mut RecordedCore<Context>,
     ) {
+        let client = client.unwrap_or(self.clients[client_index]);
+        let is_watch = matches!((&operation, &effect), (Operation::Watch { .. }, Effect::None));
+        let context = Context { effect, is_watch, due, results_index };
         self.counts.scheduled += 1;
         if core.pending_count() >= MAX_PENDING_OPERATIONS {
-            return;
+            if let Effect::Job(worker) = context.effect {
+                self.workers.apply_result(now, worker, Err(Failure::QueueFull));
+            }
+            return self.count_result(now, &context, Some(Failure::QueueFull));
         }
         self.counts.offered += 1;
-        let context = Context { effect, is_watch: matches!(operation, Operation::Watch { .. }) };
         core.set_schedule_delay(now - due);
         if matches!(operation, Operation::Fsync { .. }) {
             core.submit_fsync(now, client, context);
@@ -374,10 +460,16 @@ impl Workload {
         client
     }
 
-    fn replace_client(&mut self, client: ClientId, core: &mut RecordedCore<Context>) {
+    fn replace_client(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        core: &mut RecordedCore<Context>,
+    ) {
         let Some(index) = self.clients.iter().position(|&live| live == client) else { return };
         core.abandon_session(client);
         self.generator.remove_handles(client);
+        self.workers.handle_client_death(now, index);
         self.unsubscribed_watchers.retain(|&watcher| watcher != client);
         self.clients[index] = self.open_session(index, core);
     }

@@ -56,8 +56,29 @@ fn a_burst_issues_its_mutations_and_later_its_fsyncs() {
     assert_eq!([0.1, 0.6, 1.1].map(|time_s| fixture.advance_until(time_s).offered), [23, 43, 63]);
 
     // The replacements of dead watchers subscribe again.
-    fixture.workload.kill_clients(config.clients, 1, &mut fixture.core);
+    fixture.workload.kill_clients(Timestamp(0), config.clients, 1, &mut fixture.core);
     assert_eq!(fixture.advance_until(1.2).offered, 66);
+}
+
+#[test]
+fn groups_and_load_bursts_add_their_rates_over_all_shares() {
+    let build_group = |clients, ops_per_s| GroupConfig {
+        clients,
+        ops_per_s: Some(ops_per_s),
+        ..GroupConfig::default()
+    };
+    // Each share lacks some group, and two lack ungrouped clients.
+    let groups = vec![build_group(1, 4000.0), build_group(3, 2000.0)];
+    let config = LoadConfig { clients: 6, ops_per_s: 1000.0, groups, ..LoadConfig::default() };
+    let count_offered = |index| {
+        let mut fixture = Fixture::new(&config, &[], LoadShare { index, count: 4 });
+        let burst =
+            LoadRequest::StartBurst { ops_per_s: 16_000, duration: Duration::from_millis(500) };
+        fixture.workload.handle_request(Timestamp(0), FileTime(0), burst, &mut fixture.core);
+        fixture.advance_until(1.0).offered
+    };
+    let offered_count: u64 = (0..4).map(count_offered).sum();
+    assert!(offered_count.abs_diff(15_000) < 400, "{offered_count} operations");
 }
 
 #[test]

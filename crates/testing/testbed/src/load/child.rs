@@ -87,7 +87,7 @@ impl LoadRunner {
                 let result = self.history.append(time, &Event::Client(event));
                 history_error = history_error.take().or(result.err());
             }
-            output => self.workload.handle_output(output),
+            output => self.workload.handle_output(time, output),
         })?;
         history_error.map_or(Ok(()), |error| Err(error.into()))
     }

@@ -15,7 +15,7 @@ use flushline_protocol::{
 use strum::IntoEnumIterator;
 
 use super::*;
-use crate::{HotDirectories, LoadConfig, LoadShare, RenamePattern};
+use crate::{HotDirectories, HotSets, LoadConfig, LoadShare, RenamePattern};
 
 const ARRIVAL_COUNT: usize = 100_000;
 const FIRST_NEW_NUMBER: u64 = 1 << 30;
@@ -222,10 +222,13 @@ fn every_operation_succeeds_even_without_initial_files() {
 }
 
 #[test]
-fn hot_directories_are_placed_on_their_shards() {
+fn hot_sets_are_disjoint_and_placed_on_their_shards() {
     let config = LoadConfig {
         mix_percent: [(MixOperation::Create, 100.0)].into(),
-        hot_directories: Some(HotDirectories { count: 4, percent: 100.0, shards: vec![1, 3] }),
+        hot_directories: HotSets(vec![
+            HotDirectories { count: 4, percent: 70.0, shards: vec![1, 3] },
+            HotDirectories { count: 2, percent: 30.0, shards: vec![0, 1] },
+        ]),
         ..LoadConfig::default()
     };
     let mut parents = BTreeSet::new();
@@ -233,7 +236,7 @@ fn hot_directories_are_placed_on_their_shards() {
         let Operation::Create { parent, .. } = executed.operation else { panic!("not a create") };
         parents.insert(parent);
     }
-    assert!(parents.iter().map(|parent| parent.shard().0).eq([1, 1, 3, 3]));
+    assert!(parents.iter().map(|parent| parent.shard().0).eq([0, 1, 1, 1, 3, 3]));
 }
 
 /// Returns the arrivals at which `pattern` was issued, rather than its preparation.
