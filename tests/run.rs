@@ -441,3 +441,18 @@ fn every_operation_of_an_overload_gets_a_result_or_a_refusal() {
     assert!(report.operations.checked + report.operations.refused >= report.operations.offered);
     assert!(report.overload.is_some());
 }
+
+#[test]
+fn recorded_servers_are_reexecuted_exactly() {
+    let mut run = TestRun::start(Some(SHORT_CAMPAIGN), "--record-inputs");
+    run.wait_for_exit(0);
+    let replay = |options: &str, code| {
+        run_command(&mut run.build_command(&format!("replay {options}")), code)
+    };
+    let output = replay("--replica all", 0);
+    assert!(output.contains("re-executed 9 of 9 replicas"), "{output}");
+    assert!(output.matches(": 1 processes").count() <= 6, "{output}");
+    let output = replay("--replica s0r1 --until 30 --trace", 0);
+    assert!(output.contains("input 30 at") && !output.contains("input 31 at"), "{output}");
+    replay("--replica s9r9", 2);
+}

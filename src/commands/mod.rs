@@ -22,6 +22,7 @@ mod minimize;
 mod mount;
 mod mutants;
 mod replay;
+mod replay_replica;
 mod run;
 mod scenario;
 mod server;

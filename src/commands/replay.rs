@@ -8,15 +8,16 @@ use flushline_history::RunDirectory;
 use rayon::prelude::*;
 use serde::Deserialize;
 
+use super::replay_replica::ReplicaArguments;
 use crate::exit::{Exit, reject_input};
 
 /// Rebuild crash images from their records and compare the digests
 ///
 /// Exits with 1 if a record is missing or damaged, or if an image differs from its record or from
-/// report.json.
+/// report.json. With --replica, it exits with 1 if an output differs from the recorded one.
 #[derive(clap::Args)]
 #[command(
-    after_help = "Examples:\n  flushline replay run\n  flushline replay run --crash 7 --image crashed.img"
+    after_help = "Examples:\n  flushline replay run\n  flushline replay run --crash 7 --image crashed.img\n  flushline replay run --replica s0r1"
 )]
 pub struct Arguments {
     /// The output directory of `run`, `sim` or `disk serve`
@@ -28,6 +29,8 @@ pub struct Arguments {
     /// Write the crashed disk as a sparse raw image
     #[arg(long, value_name = "FILE", requires = "crash")]
     image: Option<PathBuf>,
+    #[command(flatten)]
+    replica: ReplicaArguments,
 }
 
 #[derive(Deserialize)]
@@ -45,11 +48,19 @@ type ReplayResult = Result<CrashSummary, String>;
 
 impl Arguments {
     pub fn for_all_crashes(directory: &Path) -> Self {
-        Self { directory: directory.into(), crash: None, image: None }
+        Self {
+            directory: directory.into(),
+            crash: None,
+            image: None,
+            replica: ReplicaArguments::default(),
+        }
     }
 
     pub fn run(self) -> anyhow::Result<Exit> {
         let run_directory = RunDirectory::new(&self.directory);
+        if let Some(name) = &self.replica.replica {
+            return self.replica.run(name, &run_directory);
+        }
         let (directory, report_path) =
             (run_directory.crash_directory(), run_directory.report_path());
         if !directory.is_dir() && !report_path.is_file() {

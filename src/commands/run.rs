@@ -42,6 +42,10 @@ pub struct Arguments {
     #[arg(long)]
     continue_after_violation: bool,
 
+    /// Record every input of each server, so that `replay --replica` can re-execute it
+    #[arg(long)]
+    record_inputs: bool,
+
     /// End the run if one step makes no progress for this long
     #[arg(long, value_name = "N", default_value_t = 300)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
@@ -69,6 +73,14 @@ impl Arguments {
         if let Some(path) = &self.inventory {
             command += &format!(" --inventory {}", shlex::try_quote(&path.to_string_lossy())?);
         }
+        if self.record_inputs {
+            if campaign.schedule.external_faults {
+                return Err(reject_input(
+                    "--record-inputs conflicts with schedule.external_faults = true",
+                ));
+            }
+            command += " --record-inputs";
+        }
         if self.continue_after_violation {
             command += " --continue-after-violation";
         }
@@ -88,6 +100,7 @@ impl Arguments {
             inventory,
             mutant: self.campaign.mutant,
             continues_after_violation: self.continue_after_violation,
+            records_inputs: self.record_inputs,
             limits,
             is_interrupted: install_signal_handler()?,
         };

@@ -5,10 +5,12 @@ use flushline_agent::{announce_ready, exit_with_parent};
 use flushline_device::{AsyncDevice, AsyncFileDevice, FileDevice};
 use flushline_drive::DiskLink;
 use flushline_faults::Mutant;
-use flushline_history::{Event, RunDirectory, Source, StreamWriter};
-use flushline_protocol::{ReplicaId, ReplicaIndex, ServerEvent, ShardId, Timestamp};
+use flushline_history::{Event, RunDirectory, Source, StreamError, StreamWriter};
+use flushline_protocol::{ClusterMap, ReplicaId, ReplicaIndex, ServerEvent, ShardId, Timestamp};
+use flushline_replica::{Output, ReplicaConfig, ServerInput};
 use flushline_server::{EventSink, Server, ServerConfig, ServerError};
 use flushline_transport::FileError;
+use flushline_triage::reexecution::InputRecorder;
 
 use crate::exit::{Exit, reject_input};
 
@@ -36,6 +38,8 @@ pub struct Arguments {
     drive_socket: Option<PathBuf>,
     #[arg(long, hide = true, requires = "allow_faults")]
     record_history: bool,
+    #[arg(long, hide = true, requires = "record_history")]
+    record_inputs: bool,
     #[arg(long, hide = true, requires = "allow_faults")]
     initial_faults: Option<String>,
     #[arg(long, hide = true)]
@@ -60,14 +64,20 @@ impl Arguments {
         let is_simulated = self.drive_socket.is_some();
         let path = self.drive_socket.unwrap_or(directory.disk_path(replica));
         let open = || open_disk(&path, is_simulated).map_err(|error| FileError::new(&path, error));
-        let mut server = Server::open(config, open).map_err(|error| match error {
+        let open_sink = || -> Result<Box<dyn EventSink>, StreamError> {
+            let history = StreamWriter::open(&directory, Source::Server(replica))?;
+            let open_inputs = || InputRecorder::open(&directory, replica, self.mutant);
+            Ok(Box::new(RunSink {
+                history,
+                inputs: self.record_inputs.then(open_inputs).transpose()?,
+            }))
+        };
+        let open_sink =
+            || self.record_history.then(open_sink).transpose().map_err(io::Error::other);
+        let server = Server::open(config, open, open_sink).map_err(|error| match error {
             ServerError::File(_) | ServerError::UnknownReplica(_) => reject_input(error),
             _ => error.into(),
         })?;
-        if self.record_history {
-            let stream = StreamWriter::open(&directory, Source::Server(replica))?;
-            server.attach_event_sink(Box::new(HistorySink(stream)))?;
-        }
         announce_ready(format_args!("{replica} is listening"));
         match server.run()? {}
     }
@@ -80,14 +90,40 @@ fn open_disk(path: &Path, is_simulated: bool) -> io::Result<Box<dyn AsyncDevice>
     Ok(Box::new(AsyncFileDevice::start(FileDevice::open(path)?)?))
 }
 
-struct HistorySink(StreamWriter);
+struct RunSink {
+    history: StreamWriter,
+    inputs: Option<InputRecorder>,
+}
 
-impl EventSink for HistorySink {
+impl EventSink for RunSink {
+    fn record_start(
+        &mut self,
+        time: Timestamp,
+        config: ReplicaConfig,
+        map: &ClusterMap,
+    ) -> io::Result<()> {
+        self.inputs
+            .iter_mut()
+            .try_for_each(|it| it.record_start(time, config, map))
+            .map_err(io::Error::other)
+    }
+
+    fn record_input(&mut self, time: Timestamp, input: &ServerInput) -> io::Result<()> {
+        self.inputs
+            .iter_mut()
+            .try_for_each(|it| it.record_input(time, input))
+            .map_err(io::Error::other)
+    }
+
+    fn record_output(&mut self, output: &Output) {
+        self.inputs.iter_mut().for_each(|inputs| inputs.record_output(output));
+    }
+
     fn record_event(&mut self, time: Timestamp, event: ServerEvent) -> io::Result<()> {
-        self.0.append(time, &Event::Server(event)).map_err(io::Error::other)
+        self.history.append(time, &Event::Server(event)).map_err(io::Error::other)
     }
 
     fn advance_watermark(&mut self, now: Timestamp) {
-        self.0.advance_watermark(now);
+        self.history.advance_watermark(now);
     }
 }

@@ -150,7 +150,8 @@ fn agents_report_the_progress_of_a_bulk_load_and_of_a_scan() {
     let inventory = Inventory::read_file(&agents.inventory_path()).unwrap();
     let campaign = Campaign::parse_text("", "cluster = { shards = 1, replicas = 1 }", &[]).unwrap();
     let directory = RunDirectory::new(directory.path());
-    let testbed = Testbed::create(&directory, &campaign, None, Some(&inventory)).unwrap();
+    let config = flushline_testbed::TestConfig::from_campaign(&campaign);
+    let testbed = Testbed::create(&directory, &campaign, &config, Some(&inventory)).unwrap();
     testbed.start_servers().unwrap();
     let operator = Operator { deployment: &testbed, timeout: TIMEOUT };
     wait_until("the bulk load is reported", || testbed.take_progress());

@@ -5,7 +5,7 @@ use std::time::Duration;
 use flushline_protocol::{ClusterId, ReplicaIndex, ShardId};
 use flushline_store::{DiskIdentity, StoreConfig};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct NodeConfig {
     pub cluster: ClusterId,
     pub shard: ShardId,
@@ -46,7 +46,7 @@ impl NodeConfig {
 }
 
 /// No timeout affects safety.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Timeouts {
     /// The interval of heartbeats and of retransmissions. At most a quarter of `election`.
     pub heartbeat: Duration,

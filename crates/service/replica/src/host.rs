@@ -16,7 +16,7 @@ const MAX_GROWTH_RESERVE_PERCENT: u64 = 10;
 /// The same for reply records, which failed calls have too.
 const MAX_REPLY_RESERVE_PERCENT: u64 = 45;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct ReplicaConfig {
     pub shard: ShardId,
     pub shard_count: u16,

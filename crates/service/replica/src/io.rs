@@ -28,7 +28,7 @@ pub enum Input {
 }
 
 /// The driver must act on outputs in order. It drops those for connections that have closed.
-#[derive(Debug)]
+#[derive(Debug, serde::Serialize)]
 pub enum Output {
     Client {
         connection: ConnectionId,
@@ -46,5 +46,5 @@ pub enum Output {
     /// An event for the history. Only emitted with [`ReplicaConfig::is_test`](crate::ReplicaConfig).
     Event(ServerEvent),
     /// The replica cannot continue. The driver exits, and a new process recovers from the disk.
-    Fatal(flushline_consensus::NodeError),
+    Fatal(#[serde(skip)] flushline_consensus::NodeError),
 }

@@ -3,6 +3,7 @@
 
 use std::convert::Infallible;
 use std::hash::{BuildHasher, RandomState};
+use std::io;
 use std::time::Duration;
 
 use flushline_consensus::NodeConfig;
@@ -39,10 +40,11 @@ pub struct Server {
 }
 
 impl Server {
-    /// Opens the listener and then the disk. Recovery starts in [`Self::run`].
+    /// Opens the listener, then the disk, then the sink. Recovery starts in [`Self::run`].
     pub fn open(
         config: ServerConfig,
         open_disk: impl FnOnce() -> Result<Box<dyn AsyncDevice>, FileError>,
+        open_event_sink: impl FnOnce() -> io::Result<Option<Box<dyn EventSink>>>,
     ) -> Result<Self, ServerError> {
         let ServerConfig { replica, is_test, .. } = config;
         let cluster = ClusterDirectory::new(&config.cluster_directory);
@@ -51,7 +53,7 @@ impl Server {
             topology.cluster_id.ok_or_else(|| FileError::new(cluster.path(), UPGRADE_REQUIRED))?;
         let (shard_count, replica_count) = (topology.shard_count(), topology.replica_count());
         let batching_delay = RelayConfig::default().get_batching_delay(shard_count);
-        let map = topology.map.clone().into();
+        let map = topology.map.clone();
         let seed = RandomState::new().hash_one(replica);
         // The port is exclusive, so a second process of this replica fails before it has any effect.
         let network = Network::open(replica, topology, &cluster, seed)?;
@@ -69,25 +71,26 @@ impl Server {
         let replica_config =
             ReplicaConfig { shard: replica.shard, shard_count, batching_delay, is_test, node };
         tracing::info!(%replica, pid = std::process::id(), "server started");
-        Ok(Self {
-            core: ServerCore::new(replica_config, map, RelayConfig::default(), read_clock()),
+        let (mut event_sink, now) =
+            (open_event_sink().map_err(ServerError::History)?, read_clock());
+        if let Some(sink) = &mut event_sink {
+            sink.record_start(now, replica_config, &map).map_err(ServerError::History)?;
+        }
+        let mut server = Self {
+            core: ServerCore::new(replica_config, map.into(), RelayConfig::default(), now),
             network,
             disk,
             disk_requests: Vec::new(),
             disk_completions: Vec::new(),
-            event_sink: None,
+            event_sink,
             config,
             iteration_count: 0,
             max_iteration_time: Duration::ZERO,
             logged_role: Default::default(),
             next_log_time: Timestamp(0),
-        })
-    }
-
-    /// Records the start of this process in `sink`, and every later event.
-    pub fn attach_event_sink(&mut self, sink: Box<dyn EventSink>) -> Result<(), ServerError> {
-        self.event_sink = Some(sink);
-        self.dispatch_outputs()
+        };
+        server.dispatch_outputs()?;
+        Ok(server)
     }
 
     /// Serves until an error. There is no orderly shutdown: every reply is safe against a crash.
@@ -125,24 +128,35 @@ impl Server {
         if self.network.endpoint.is_descriptor_ready() {
             self.disk.drain_completions(&mut self.disk_completions)?;
         }
-        self.deliver_disk_completions();
+        self.deliver_disk_completions()?;
         while let Some(input) = self.network.poll_input() {
             self.handle_input(input)?;
-            self.deliver_disk_completions();
+            self.deliver_disk_completions()?;
         }
         self.handle_input(ServerInput::Advance)?;
         if !self.disk_completions.is_empty() {
             // A write that completed at once gets its flush without another poll.
-            self.deliver_disk_completions();
+            self.deliver_disk_completions()?;
             self.handle_input(ServerInput::Advance)?;
         }
         Ok(())
     }
 
-    fn deliver_disk_completions(&mut self) {
-        for completion in self.disk_completions.drain(..) {
-            self.core.handle_input(read_clock(), ServerInput::Local(Input::Disk(completion)));
+    /// The core only queues them, so there are no outputs to dispatch.
+    fn deliver_disk_completions(&mut self) -> Result<(), ServerError> {
+        let mut completions = std::mem::take(&mut self.disk_completions);
+        completions.drain(..).try_for_each(|it| self.deliver_input(Input::Disk(it).into()))?;
+        self.disk_completions = completions;
+        Ok(())
+    }
+
+    fn deliver_input(&mut self, input: ServerInput) -> Result<(), ServerError> {
+        let now = read_clock();
+        if let Some(sink) = &mut self.event_sink {
+            sink.record_input(now, &input).map_err(ServerError::History)?;
         }
+        self.core.handle_input(now, input);
+        Ok(())
     }
 
     fn handle_input(&mut self, input: ServerInput) -> Result<(), ServerError> {
@@ -163,7 +177,7 @@ impl Server {
                 self.network.replace_rules(rules).map_or(Ok(()), |event| self.record_event(event))
             }
             input => {
-                self.core.handle_input(read_clock(), input);
+                self.deliver_input(input)?;
                 self.dispatch_outputs()
             }
         }
@@ -171,6 +185,7 @@ impl Server {
 
     fn dispatch_outputs(&mut self) -> Result<(), ServerError> {
         while let Some(output) = self.core.poll_output() {
+            self.event_sink.iter_mut().for_each(|sink| sink.record_output(&output));
             match output {
                 Output::Client { connection, message } => {
                     self.network.submit_transfer(Transfer::ToClient(connection, message));

@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 
 pub use event_loop::Server;
 use flushline_consensus::NodeError;
-use flushline_protocol::{ReplicaId, ServerEvent, ServerFault, Timestamp};
+use flushline_protocol::{ClusterMap, ReplicaId, ServerEvent, ServerFault, Timestamp};
+use flushline_replica::{Output, ReplicaConfig, ServerInput};
 use flushline_transport::FileError;
 
 /// The file in a cluster directory that holds its [`StoreConfig`](flushline_store::StoreConfig).
@@ -28,8 +29,23 @@ pub struct ServerConfig {
     pub override_restart_rule: bool,
 }
 
-/// Receives the history of a server under test.
+/// Observes a server under test.
 pub trait EventSink {
+    /// Gets the arguments with which the core is created.
+    fn record_start(
+        &mut self,
+        time: Timestamp,
+        config: ReplicaConfig,
+        map: &ClusterMap,
+    ) -> io::Result<()>;
+
+    /// Called before the core gets `input`.
+    fn record_input(&mut self, time: Timestamp, input: &ServerInput) -> io::Result<()>;
+
+    /// Called before `output` takes effect.
+    fn record_output(&mut self, output: &Output);
+
+    /// Gets the history.
     fn record_event(&mut self, time: Timestamp, event: ServerEvent) -> io::Result<()>;
 
     /// No later event has a time before `now`.

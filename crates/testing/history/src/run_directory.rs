@@ -72,7 +72,24 @@ impl RunDirectory {
     }
 
     pub fn list_stream_paths(&self) -> io::Result<Vec<PathBuf>> {
-        let entries = self.history_directory().read_dir()?;
+        Self::list_streams_in(&self.history_directory())
+    }
+
+    pub fn input_directory(&self) -> PathBuf {
+        self.0.join("inputs")
+    }
+
+    /// The inputs of the processes of `replica`, if the run records them.
+    pub fn input_path(&self, replica: ReplicaId) -> PathBuf {
+        self.input_directory().join(replica.to_string()).with_extension(STREAM_EXTENSION)
+    }
+
+    pub fn list_input_paths(&self) -> io::Result<Vec<PathBuf>> {
+        Self::list_streams_in(&self.input_directory())
+    }
+
+    fn list_streams_in(directory: &Path) -> io::Result<Vec<PathBuf>> {
+        let entries = directory.read_dir()?;
         let mut paths = entries.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
         paths.retain(|path| path.extension().is_some_and(|actual| actual == STREAM_EXTENSION));
         paths.sort();

@@ -12,7 +12,7 @@ use flushline_campaign::{Campaign, Driver, Report, RunResults, drive_campaign};
 use flushline_disk::{CrashSummary, list_crash_chains};
 use flushline_faults::Mutant;
 use flushline_history::{HarnessEvent, RunDirectory};
-use flushline_testbed::Testbed;
+use flushline_testbed::{TestConfig, Testbed};
 use flushline_transport::{raise_descriptor_limit, read_clock};
 use rayon::prelude::*;
 
@@ -40,6 +40,9 @@ pub struct RunOptions {
     pub mutant: Option<Mutant>,
     /// Otherwise no fault starts after the checker's first violation.
     pub continues_after_violation: bool,
+    /// Allows `replay --replica`. It is off because of its cost in CPU time and disk space; turn it
+    /// on to debug a failure that only real processes show. See `journal/server-core.md`.
+    pub records_inputs: bool,
     pub limits: RunLimits,
     /// Setting it ends the run early, with the verdict `error`.
     pub is_interrupted: Arc<AtomicBool>,
@@ -78,6 +81,7 @@ pub fn run_script(
         inventory: None,
         mutant,
         continues_after_violation: true,
+        records_inputs: false,
         limits: RunLimits { hang_timeout: Duration::MAX, max_output_bytes: u64::MAX },
         is_interrupted: Arc::default(),
     };
@@ -166,7 +170,9 @@ fn collect_results(
     ));
     std::fs::write(directory.campaign_path(), campaign.to_toml())?;
     let recorder = Recorder::open(directory)?;
-    let deployment = &Arc::new(Testbed::create(directory, campaign, options.mutant, inventory)?);
+    let RunOptions { mutant, records_inputs, .. } = *options;
+    let config = TestConfig { mutant, records_inputs, ..TestConfig::from_campaign(campaign) };
+    let deployment = &Arc::new(Testbed::create(directory, campaign, &config, inventory)?);
     progress.watchdog.set_deployment(deployment);
     start_servers(deployment, options)?;
     drop(start_task);

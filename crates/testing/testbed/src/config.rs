@@ -21,6 +21,8 @@ pub struct TestConfig {
     pub allows_faults: bool,
     /// Requires `allows_faults`.
     pub records_history: bool,
+    /// Requires that the servers record their history.
+    pub records_inputs: bool,
     /// Machines may lose power, so their servers record nothing, and their agents resume them.
     pub has_external_faults: bool,
     pub mutant: Option<Mutant>,
@@ -44,6 +46,7 @@ impl TestConfig {
             has_external_faults: campaign.schedule.external_faults,
             allows_faults: true,
             records_history: true,
+            records_inputs: false,
             mutant: None,
         }
     }

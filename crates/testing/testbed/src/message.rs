@@ -50,6 +50,7 @@ pub enum FileGroup {
     Logs,
     Crashes,
     Images,
+    Inputs,
 }
 
 #[derive(Serialize, Deserialize)]

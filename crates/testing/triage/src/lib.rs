@@ -3,3 +3,4 @@
 pub mod bundle;
 pub mod explore;
 pub mod minimize;
+pub mod reexecution;

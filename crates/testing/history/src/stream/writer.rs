@@ -28,11 +28,16 @@ pub struct StreamWriter {
 impl StreamWriter {
     /// Creates the stream of `source`, or continues after the last record of an earlier process.
     pub fn open(directory: &RunDirectory, source: Source) -> Result<Self, StreamError> {
-        let path = directory.stream_path(source);
-        fs::create_dir_all(directory.history_directory())
+        Self::open_file(&directory.stream_path(source), source)
+    }
+
+    /// Like [`Self::open`], for a stream that is not part of the history.
+    pub fn open_file(path: &Path, source: Source) -> Result<Self, StreamError> {
+        path.parent()
+            .map_or(Ok(()), fs::create_dir_all)
             .map_err(StreamErrorKind::from)
-            .and_then(|()| Self::open_path(&path, source))
-            .map_err(|kind| kind.with_path(&path))
+            .and_then(|()| Self::open_path(path, source))
+            .map_err(|kind| kind.with_path(path))
     }
 
     fn open_path(path: &Path, source: Source) -> Result<Self, StreamErrorKind> {

@@ -54,7 +54,9 @@ impl Testbed {
             let file_count = self.config.namespace.as_ref().map_or(0, |namespace| namespace.files);
             let has_small_images = file_count <= MAX_DOWNLOADED_NAMESPACE_FILES;
             let images = has_small_images.then_some(FileGroup::Images);
-            for group in [FileGroup::Logs, FileGroup::Crashes].into_iter().chain(images) {
+            for group in
+                [FileGroup::Logs, FileGroup::Crashes, FileGroup::Inputs].into_iter().chain(images)
+            {
                 let listings = self.call_all(ListFiles { group })?;
                 // The agents of a shard have identical base images, so any one copy will do.
                 let agent_by_name: BTreeMap<_, _> = listings

@@ -13,7 +13,6 @@ use flushline_agent::{
     ServerObservation,
 };
 use flushline_campaign::{Campaign, Observation, Placement};
-use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
 use flushline_transport::ClusterDirectory;
 use parking_lot::Mutex;
@@ -58,11 +57,10 @@ impl Testbed {
     pub fn create(
         directory: &RunDirectory,
         campaign: &Campaign,
-        mutant: Option<Mutant>,
+        test_config: &TestConfig,
         inventory: Option<&Inventory>,
     ) -> Result<Self, AgentError> {
         let mut config = DeploymentConfig::new(campaign.cluster, campaign.build_store_config());
-        let test_config = TestConfig { mutant, ..TestConfig::from_campaign(campaign) };
         test_config.store_in(&mut config);
         // A base image holds the cluster id, and runs with one namespace share their base images.
         config.cluster_id =

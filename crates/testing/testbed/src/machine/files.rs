@@ -23,6 +23,7 @@ fn get_group_directory(directory: &RunDirectory, group: FileGroup) -> PathBuf {
         FileGroup::Logs => directory.log_directory(),
         FileGroup::Crashes => directory.crash_directory(),
         FileGroup::Images => directory.image_directory(),
+        FileGroup::Inputs => directory.input_directory(),
     }
 }
 
