@@ -74,7 +74,8 @@ fn passing_run_shows_every_promise_chart_and_crash() {
 
 #[test]
 fn run_without_faults_does_not_exercise_reachability_or_barrier() {
-    let (directory, _) = run_simulation("--seed 1 --set schedule.sampled_faults=0", 0);
+    let (directory, _) =
+        run_simulation("--seed 1 --set schedule.sampled_faults=0 --set phases=[{duration_s=1}]", 0);
     for name in ["report.html", "junit.xml"] {
         assert_eq!(read_file(&directory, name).matches("not exercised").count(), 2, "{name}");
     }

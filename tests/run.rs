@@ -167,8 +167,10 @@ fn invalid_campaign_exits_2_before_anything_starts() {
 
 #[test]
 fn missed_requirement_is_inconclusive() {
-    let report =
-        TestRun::start(Some(SHORT_CAMPAIGN), "--set require.failovers=99").wait_for_report(3);
+    let mut run = TestRun::start(Some(SHORT_CAMPAIGN), "--set require.failovers=99");
+    let report = run.wait_for_report(3);
+    run_command(&mut run.build_command("check"), 3);
+    run_command(&mut run.build_command("check --history-only"), 0);
     assert_eq!((report.verdict, report.gaps.len()), (Verdict::Inconclusive, 0));
 }
 
@@ -210,6 +212,25 @@ fn lost_load_process_is_an_error_and_no_violation() {
     let report = run.wait_for_report(4);
     assert!(report.errors[0].contains("load process"), "{:?}", report.errors);
     assert_eq!(report.violations, []);
+}
+
+#[test]
+fn process_that_is_stopped_from_outside_causes_no_violation() {
+    let text = "cluster = { shards = 1, replicas = 1 }
+        load = { clients = 4, ops_per_s = 200, operation_deadline_s = 2 }
+        phases = [{ duration_s = 5 }]";
+    let mut run = TestRun::start(Some(text), "");
+    let stderr_path = run.directory.path().join("stderr");
+    wait_until("the load runs", || {
+        fs::read_to_string(&stderr_path).unwrap().contains("faults left")
+    });
+    let pid = run.wait_for_process("cmdline", "\0server\0");
+    send_signal(pid, Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    send_signal(pid, Signal::CONT);
+    let report = run.wait_for_report(3);
+    assert!(report.gaps.iter().any(|gap| gap.contains("stopped or starved")), "{report}");
+    run_command(&mut run.build_command("check --history-only"), 3);
 }
 
 #[test]
@@ -435,7 +456,7 @@ fn every_operation_of_an_overload_gets_a_result_or_a_refusal() {
         cluster.shards = 1
         load = { clients = 16, connections = "shared", ops_per_s = 200, mix_percent = { readdir = 80, create = 20 } }
         phases = [{ duration_s = 1 }, { duration_s = 2, ops_per_s = 80_000 }, { duration_s = 1 }]
-        require = { max_timeouts = 0, max_server_rss_bytes = 536_870_912 }
+        require = { max_refused_operations = 200_000, max_timeouts = 0, max_server_rss_bytes = 536_870_912 }
     "#;
     let report = TestRun::start(Some(text), "").wait_for_report(0);
     assert!(report.operations.checked + report.operations.refused >= report.operations.offered);

@@ -36,8 +36,9 @@ fn failed_case_keeps_a_run_directory_on_both_drivers() {
         let message = "wrong.scenario:4\n    expected: ENOENT\n    actual:   ok saved kind=file";
         assert!(String::from_utf8_lossy(&output.stdout).contains(message), "{output:?}");
 
+        run_command(build_command("check flushline-runs/1/1-wrong").current_dir(&directory), 1);
         for (subcommand, expected) in
-            [("explain", message), ("check", "pass:"), ("replay", "crash 3")]
+            [("explain", message), ("check --history-only", "pass:"), ("replay", "crash 3")]
         {
             let mut command = build_command(&format!("{subcommand} flushline-runs/1/1-wrong"));
             let output = run_command(command.current_dir(&directory), 0);

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use flushline_campaign::{Campaign, Verdict};
+use flushline_campaign::{Campaign, Verdict, dismiss_starved_violations};
 use flushline_checker::{CheckReport, Checker, SpillConfig};
 use flushline_dataset::Dataset;
 use flushline_history::{Event, HarnessEvent, RunDirectory, Source, StreamError, StreamReader};
@@ -15,7 +15,7 @@ use crate::exit::{Exit, reject_input};
 /// Check the recorded history of a run again
 #[derive(clap::Args)]
 #[command(
-    after_help = "It judges the history alone, not the campaign's [require] section, and changes no file.
+    after_help = "It gives the verdict of the run unless the history or the checker has changed, and changes no file.
 
 Example:
   flushline run --output night-1
@@ -29,14 +29,32 @@ pub struct Arguments {
     /// The number of threads; the result does not depend on it [default: the number of cores]
     #[arg(long, value_name = "N")]
     jobs: Option<NonZeroUsize>,
+
+    /// Leave out what only report.json records: missed requirements, server exits, failed
+    /// recoveries and the expectations of a scenario
+    #[arg(long)]
+    history_only: bool,
 }
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
         let start = Instant::now();
         let thread_count = self.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
-        let CheckReport { violations, gaps, measurements, .. } =
-            check_directory(&RunDirectory::new(self.directory), thread_count.get())?;
+        let directory = RunDirectory::new(self.directory);
+        let mut check = check_directory(&directory, thread_count.get())?;
+        if directory.report_path().exists() {
+            let report = RecordedReport::read_file(&directory)?;
+            if !self.history_only {
+                report.add_harness_findings(&mut check);
+            }
+            let campaign = Campaign::read_file(&directory.campaign_path(), &[])?;
+            check.gaps.extend(dismiss_starved_violations(
+                &campaign,
+                &report.starvation,
+                &mut check.violations,
+            ));
+        }
+        let CheckReport { violations, gaps, measurements, .. } = check;
         let verdict = match (violations.is_empty(), gaps.is_empty()) {
             (false, _) => Verdict::Violation,
             (true, false) => Verdict::Inconclusive,

@@ -3,8 +3,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use flushline_campaign::Verdict;
-use flushline_checker::{Measurements, Violation};
+use flushline_campaign::{RequirementResult, Starvation, Verdict};
+use flushline_checker::{CheckReport, Measurements, Rule, Violation};
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
 
@@ -36,6 +36,13 @@ pub struct RecordedReport {
     pub command: Option<String>,
     violations: Vec<RecordedViolation>,
     pub measurements: Option<Measurements>,
+    #[serde(default)]
+    requirements: Vec<RequirementResult>,
+    #[serde(default)]
+    errors: Vec<String>,
+    abort_reason: Option<String>,
+    #[serde(default)]
+    pub starvation: Vec<Starvation>,
 }
 
 /// The report of several seeds has a command for each violation, and no measurements.
@@ -51,6 +58,22 @@ impl RecordedReport {
         let path = directory.report_path();
         let parse_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
         parse_file().with_context(|| path.display().to_string()).map_err(reject_input)
+    }
+
+    /// Adds the findings that the history does not show, because the harness itself observed them.
+    pub fn add_harness_findings(&self, check: &mut CheckReport) {
+        use Rule::{RecoveryTimeout, ScenarioResult, ScenarioTimeout, ServerExit};
+        let violations =
+            self.violations.iter().filter(|RecordedViolation { violation, command }| {
+                matches!(
+                    violation.rule,
+                    RecoveryTimeout | ServerExit | ScenarioResult | ScenarioTimeout
+                ) && (command.is_none() || *command == self.command)
+            });
+        check.violations.extend(violations.map(|recorded| recorded.violation.clone()));
+        let missed = self.requirements.iter().filter(|result| !result.is_met);
+        check.gaps.extend(missed.map(ToString::to_string));
+        check.gaps.extend(self.errors.iter().chain(&self.abort_reason).cloned());
     }
 
     /// Returns the mutant of the recorded command, or an error if this build lacks it.

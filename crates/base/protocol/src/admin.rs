@@ -156,6 +156,10 @@ pub struct LogStatus {
     pub used_bytes: u64,
     pub compaction_backlog_bytes: u64,
     pub integrity: IntegrityStatus,
+    /// Whether the log has reached the end of its ring, and has begun to overwrite old entries.
+    pub has_wrapped_log: bool,
+    /// Of the snapshot that the replica is receiving.
+    pub installed_chunk_count: u64,
     /// The end of the flushed log.
     pub flushed_position: LogPosition,
     /// As of the last completed change that this replica has applied.

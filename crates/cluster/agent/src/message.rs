@@ -16,6 +16,9 @@ use crate::state::StateDigest;
 use crate::{ClusterState, ProcessStatistics, RebuildBlocker};
 
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A link to an agent that carries nothing for this long is lost. An outage of 15 s must not end a
+/// run, and TCP's exponential backoff can double the silence that it causes.
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(32);
 
 /// Random, so that a controller cannot affect a later deployment on the same agent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

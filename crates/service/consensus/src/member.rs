@@ -27,6 +27,10 @@ impl Member {
         Self { election: Election::new(context, query), leader: None, follower: None }
     }
 
+    pub fn count_installed_chunks(&self) -> u64 {
+        self.follower.as_ref().and_then(|follower| follower.snapshot.get_next_index()).unwrap_or(0)
+    }
+
     pub fn get_role(&self, context: &Context) -> Role {
         // An inclusion counts once it is applied, and an exclusion once it is appended.
         let applied = &context.raft.configurations().applied().membership;

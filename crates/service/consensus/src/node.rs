@@ -362,6 +362,11 @@ impl Node {
             frontier: *self.frontier(),
             awaited_replicas,
             capacity_bytes: self.context.config.store.capacity_bytes,
+            has_wrapped_log: store.is_some_and(Store::has_wrapped_log),
+            installed_chunk_count: match &self.state {
+                State::Joined(member) => member.count_installed_chunks(),
+                _ => 0,
+            },
             used_bytes: store.map_or(0, Store::used_bytes),
             compaction_backlog_bytes: store.map_or(0, Store::compaction_backlog_bytes),
             integrity: self.integrity.get_status(&self.context),

@@ -159,6 +159,11 @@ impl SnapshotReceiver {
         Ok(())
     }
 
+    /// Returns `None` unless a snapshot is being installed.
+    pub fn get_next_index(&self) -> Option<u64> {
+        self.install.as_ref().map(|install| install.next_index)
+    }
+
     pub fn abort_install(&mut self, context: &mut Context) {
         if self.install.take().is_some() {
             context.raft.store_mut().abort_install();
@@ -178,7 +183,7 @@ impl SnapshotReceiver {
             let response = ConsensusMessage::SnapshotResponse {
                 term: context.raft.term(),
                 transfer_number: self.transfer_number,
-                next_index: self.install.as_ref().map(|install| install.next_index),
+                next_index: self.get_next_index(),
             };
             context.send_message(leader, response);
         }

@@ -427,6 +427,10 @@ impl Store {
         self.tree.compaction_backlog_bytes()
     }
 
+    pub fn has_wrapped_log(&self) -> bool {
+        self.log_writer.queued_end_offset() > self.config.log_bytes
+    }
+
     /// The bytes that tables, the manifest and the log occupy.
     pub fn used_bytes(&self) -> u64 {
         let unwritten_bytes =

@@ -14,7 +14,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 const LISTEN_BACKLOG: i32 = 65_535;
 /// Closes a connection to a machine that has stopped acknowledging, so that recovery from a
 /// partition does not wait for TCP's exponential backoff. Retransmissions are then at most 2 s apart.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) const DESCRIPTOR_TABLE_SIZE: u64 = 16_384;
 
@@ -39,7 +39,7 @@ pub struct PortReservation {
 impl PortReservation {
     /// Port 0 selects a free port. Fails if another reservation holds the port.
     pub fn new(address: SocketAddr) -> io::Result<Self> {
-        let socket = create_socket(address)?;
+        let socket = create_socket(address, UNACKNOWLEDGED_TIMEOUT)?;
         net::bind(&socket, &address)?;
         sockopt::set_socket_reuseaddr(&socket, true)?;
         Ok(Self { address: net::getsockname(&socket)?.try_into()?, _socket: socket })
@@ -50,13 +50,13 @@ impl PortReservation {
     }
 }
 
-fn create_socket(address: SocketAddr) -> io::Result<OwnedFd> {
+fn create_socket(address: SocketAddr, unacknowledged_timeout: Duration) -> io::Result<OwnedFd> {
     let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
     let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
     let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
     sockopt::set_tcp_nodelay(&socket, true)?;
     if !address.ip().is_loopback() {
-        sockopt::set_tcp_user_timeout(&socket, UNACKNOWLEDGED_TIMEOUT.as_millis() as u32)?;
+        sockopt::set_tcp_user_timeout(&socket, unacknowledged_timeout.as_millis() as u32)?;
         sockopt::set_socket_keepalive(&socket, true)?;
         sockopt::set_tcp_keepidle(&socket, KEEPALIVE_INTERVAL)?;
         sockopt::set_tcp_keepintvl(&socket, KEEPALIVE_INTERVAL)?;
@@ -73,9 +73,13 @@ fn check_address(address: SocketAddr, has_tls: bool) -> io::Result<()> {
 }
 
 /// Accepted sockets inherit the listener's options.
-pub(crate) fn open_listener(address: SocketAddr, has_tls: bool) -> io::Result<TcpListener> {
+pub(crate) fn open_listener(
+    address: SocketAddr,
+    has_tls: bool,
+    unacknowledged_timeout: Duration,
+) -> io::Result<TcpListener> {
     check_address(address, has_tls)?;
-    let socket = create_socket(address)?;
+    let socket = create_socket(address, unacknowledged_timeout)?;
     sockopt::set_socket_reuseaddr(&socket, true)?;
     // A reset leaves no TIME_WAIT entry, which would prevent reserving the port again.
     sockopt::set_socket_linger(&socket, Some(Duration::ZERO))?;
@@ -86,9 +90,13 @@ pub(crate) fn open_listener(address: SocketAddr, has_tls: bool) -> io::Result<Tc
     Ok(socket.into())
 }
 
-pub(crate) fn open_stream(address: SocketAddr, has_tls: bool) -> io::Result<TcpStream> {
+pub(crate) fn open_stream(
+    address: SocketAddr,
+    has_tls: bool,
+    unacknowledged_timeout: Duration,
+) -> io::Result<TcpStream> {
     check_address(address, has_tls)?;
-    let socket = create_socket(address)?;
+    let socket = create_socket(address, unacknowledged_timeout)?;
     // The first frame carries the last ACK of the TCP handshake.
     sockopt::set_tcp_quickack(&socket, false)?;
     match net::connect(&socket, &address) {
@@ -108,7 +116,7 @@ mod tests {
         {
             assert_eq!(check_address(address.parse().unwrap(), false).is_ok(), is_loopback);
             assert!(check_address(address.parse().unwrap(), true).is_ok());
-            create_socket(address.parse().unwrap()).unwrap();
+            create_socket(address.parse().unwrap(), super::UNACKNOWLEDGED_TIMEOUT).unwrap();
         }
     }
 }

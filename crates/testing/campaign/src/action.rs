@@ -99,6 +99,8 @@ pub enum Action {
         count: u32,
         seed: u64,
     },
+    /// Makes the load ask this shard for inode ids, which it otherwise rarely does.
+    RequestIds(ShardId),
     TransferLeadership {
         leader: ReplicaId,
         to: ReplicaIndex,
@@ -187,6 +189,7 @@ impl Action {
     pub fn to_load_request(&self) -> Option<LoadRequest> {
         match *self {
             Self::KillClients { count, seed } => Some(LoadRequest::KillClients { count, seed }),
+            Self::RequestIds(shard) => Some(LoadRequest::RequestIds(shard)),
             Self::SkewClientClocks { offset_ms } => Some(LoadRequest::SkewClocks { offset_ms }),
             _ => None,
         }
@@ -252,7 +255,10 @@ impl Action {
             Self::SaveDisk { .. } => ActionKind::SaveDisk,
             Self::JumpClock { .. } => ActionKind::JumpClock,
             Self::TransferLeadership { .. } => ActionKind::TransferLeadership,
-            Self::SetNetworkRules(_) | Self::SkewClientClocks { .. } | Self::KillClients { .. } => {
+            Self::SetNetworkRules(_)
+            | Self::SkewClientClocks { .. }
+            | Self::KillClients { .. }
+            | Self::RequestIds(_) => {
                 return None;
             }
         })
@@ -283,9 +289,10 @@ impl Action {
             | Self::SaveDisk(replica)
             | Self::JumpClock { replica, .. }
             | Self::TransferLeadership { leader: replica, .. } => std::slice::from_ref(replica),
-            Self::SetNetworkRules(_) | Self::SkewClientClocks { .. } | Self::KillClients { .. } => {
-                &[]
-            }
+            Self::SetNetworkRules(_)
+            | Self::SkewClientClocks { .. }
+            | Self::KillClients { .. }
+            | Self::RequestIds(_) => &[],
         }
     }
 }
@@ -295,16 +302,23 @@ impl Action {
 #[serde(rename_all = "kebab-case")]
 pub enum Trigger {
     Now,
-    /// As soon as `count` writes are pending, and at `timeout` in any case.
+    /// As soon as `count` writes are pending, or else at `timeout`.
     PendingWrites {
         count: u64,
         timeout: Duration,
+        is_required: bool,
     },
-    /// As soon as the replica is frozen, which it may be already. At `timeout` the power stays on
-    /// and the action is skipped.
+    /// As soon as the replica is frozen, which it may be already.
     Frozen {
         timeout: Duration,
     },
+}
+
+impl Trigger {
+    /// Whether the power stays on at the timeout, so that the action is skipped.
+    pub fn is_required(self) -> bool {
+        matches!(self, Self::PendingWrites { is_required: true, .. } | Self::Frozen { .. })
+    }
 }
 
 /// The disk with which a replica returns.

@@ -12,7 +12,7 @@ use flushline_store::StoreConfig;
 use flushline_workload::{LoadConfig, PhaseConfig, RenamePattern};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::FaultConfig;
+use crate::{CoverageGroup, FaultConfig};
 
 pub(crate) const SECONDS: RangeInclusive<f64> = 0.0..=1_000_000.0;
 pub(crate) const PERCENT: RangeInclusive<f64> = 0.0..=100.0;
@@ -27,6 +27,7 @@ pub struct Campaign {
     #[serde(serialize_with = "serialize_seed", deserialize_with = "deserialize_seed")]
     pub seed: u64,
     pub cluster: ClusterConfig,
+    pub placement: PlacementConfig,
     pub disk: DiskConfig,
     pub store: StoreGeometry,
     pub network: NetworkConfig,
@@ -38,6 +39,16 @@ pub struct Campaign {
     pub require: Requirements,
     /// Maps a dotted key to the values among which each seed chooses; see [`Campaign::resolve`].
     pub vary: BTreeMap<String, Vec<toml::Value>>,
+}
+
+/// The machines and failure domains that faults target in a run without an inventory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PlacementConfig {
+    /// By default, one for each replica.
+    pub machines: Option<usize>,
+    /// By default, one for each replica of a shard.
+    pub domains: Option<usize>,
 }
 
 /// A log-normal distribution, in milliseconds.
@@ -175,6 +186,12 @@ impl Default for ScheduleConfig {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Requirements {
+    pub completed_operations: Option<u64>,
+    pub effective_faults: Option<u64>,
+    /// Of the occurrences that the campaign asks for.
+    pub effective_faults_percent: Option<f64>,
+    /// Each name is that of an item of the group, or a prefix followed by `*`.
+    pub reached: BTreeMap<CoverageGroup, Vec<String>>,
     pub failovers: Option<u64>,
     pub machine_restarts: Option<u64>,
     pub whole_shard_outages: Option<u64>,
@@ -203,6 +220,10 @@ pub struct Requirements {
     pub max_overload_recovery_s: Option<f64>,
     pub max_client_errors: Option<u64>,
     pub max_timeouts: Option<u64>,
+    pub max_refused_operations: Option<u64>,
+    pub max_lost_mutations: Option<u64>,
+    /// From the due time of a timed fault to its start.
+    pub max_fault_delay_s: Option<f64>,
     pub max_frozen_status_gap_ms: Option<u64>,
     pub max_server_thread_growth: Option<u64>,
     pub max_leaked_descriptors: Option<u64>,
@@ -210,6 +231,7 @@ pub struct Requirements {
     pub max_server_rss_bytes: Option<u64>,
     pub max_spurious_elections: Option<u64>,
     pub max_stall_ms: PercentileLimits,
+    pub max_quorum_loss_stall_ms: PercentileLimits,
     pub max_latency_ms: PercentileLimits,
     pub max_healthy_latency_ms: PercentileLimits,
     pub max_healthy_p99_ratio: Option<f64>,
@@ -249,9 +271,20 @@ impl Requirements {
             let message = format!("expected the name of a fault, one of {names:?}");
             return Err(ConfigError { key: format!("require.faults.{name}"), message });
         }
+        for (group, patterns) in &self.reached {
+            if let Some(pattern) =
+                patterns.iter().find(|pattern| group.find_matches(pattern).is_empty())
+            {
+                let message =
+                    format!("`{pattern}` matches none of {}", group.list_items().join(", "));
+                return Err(ConfigError { key: format!("require.reached.{group}"), message });
+            }
+        }
         let check_key = |key: &str, value: Option<f64>, accepted| {
             check_range(format!("require.{key}"), value.unwrap_or_default(), accepted)
         };
+        check_key("effective_faults_percent", self.effective_faults_percent, PERCENT)?;
+        check_key("max_fault_delay_s", self.max_fault_delay_s, SECONDS)?;
         check_key("offered_load_percent", self.offered_load_percent, PERCENT)?;
         check_key("crashes_losing_writes_percent", self.crashes_losing_writes_percent, PERCENT)?;
         check_key("cross_shard_rename_percent", self.cross_shard_rename_percent, PERCENT)?;
@@ -261,6 +294,7 @@ impl Requirements {
         check_key("renames_per_s", self.renames_per_s, 0.0..=1e9)?;
         for (key, limits) in [
             ("max_stall_ms", self.max_stall_ms),
+            ("max_quorum_loss_stall_ms", self.max_quorum_loss_stall_ms),
             ("max_latency_ms", self.max_latency_ms),
             ("max_fsync_recovery_ms", self.max_fsync_recovery_ms),
             ("max_healthy_latency_ms", self.max_healthy_latency_ms),
@@ -326,6 +360,10 @@ impl Campaign {
         check_range("cluster.shards", self.cluster.shards, 1..=MAX_SHARD_COUNT)?;
         check_choice("cluster.replicas", self.cluster.replicas.into(), &[1, 3, 5])?;
         check_choice("disk.atomic_write_bytes", self.disk.atomic_write_bytes, &[512, 4096])?;
+        let server_count = self.cluster.list_replicas().count();
+        let machine_count = self.placement.machines.unwrap_or(server_count);
+        check_range("placement.machines", machine_count, 1..=server_count)?;
+        check_range("placement.domains", self.placement.domains.unwrap_or(1), 1..=machine_count)?;
         self.disk.flush_latency_ms.validate("disk.flush_latency_ms")?;
         check_range("network.dead_links_percent", self.network.dead_links_percent, 0.0..=20.0)?;
         check_range(

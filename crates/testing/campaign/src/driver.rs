@@ -10,6 +10,9 @@ use flushline_workload::{Context, LoadRequest, LoadStatus, RecordedCore};
 
 use crate::{Action, ActionId, ClusterConfig, Observation, RunResults, Scheduler, is_shard_idle};
 
+/// How long a server that should be running may take to report its status.
+pub const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Scripted operations are identified by request id, so their cores can have the load's context.
 pub type Core = RecordedCore<Context>;
 
@@ -44,8 +47,12 @@ pub trait Driver {
     /// Makes [`Self::get_status`] forget the statuses received so far, if the driver caches them.
     fn discard_statuses(&mut self) {}
 
-    /// Asks every replica now, and returns the statuses of those that answer.
-    fn fetch_statuses(&mut self) -> anyhow::Result<BTreeMap<ReplicaId, ReplicaStatus>>;
+    /// Asks `replicas` now, and returns the detailed statuses of those that answer in time.
+    fn fetch_statuses(
+        &mut self,
+        replicas: Vec<ReplicaId>,
+        timeout: Duration,
+    ) -> anyhow::Result<BTreeMap<ReplicaId, ReplicaStatus>>;
 
     fn call_admin(&mut self, replica: ReplicaId, request: AdminRequest) -> Option<AdminReply>;
 
@@ -97,6 +104,6 @@ pub fn find_busy_shard(
         return Ok(Some(shard));
     }
     // A polled status may have been read before the last mutation.
-    let statuses = driver.fetch_statuses()?;
+    let statuses = driver.fetch_statuses(cluster.list_replicas().collect(), STATUS_TIMEOUT)?;
     Ok(find_shard(&|replica| statuses.get(&replica).cloned()))
 }

@@ -29,6 +29,10 @@ pub fn is_shard_idle(statuses: impl Iterator<Item = Option<ReplicaStatus>>) -> b
 pub struct CatchUpTarget(Option<LogPosition>);
 
 impl CatchUpTarget {
+    pub fn is_ahead_of(&self, status: &ReplicaStatus) -> bool {
+        self.0.is_some_and(|target| status.log.frontier < target || status.log.flushed < target.lsn)
+    }
+
     /// Whether the shard has a serving leader with which every replica has caught up. `statuses` is
     /// as for [`is_shard_idle`].
     pub fn is_shard_recovered<'a>(
@@ -45,8 +49,7 @@ impl CatchUpTarget {
                 matches!(status.log.role, Role::Leader | Role::Follower)
                     && !status.is_frozen
                     && status.log.term == term
-                    && status.log.frontier >= target
-                    && status.log.flushed >= target.lsn
+                    && !self.is_ahead_of(status)
             })
         })
     }

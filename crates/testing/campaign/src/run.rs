@@ -1,6 +1,7 @@
 //! The one loop that takes a cluster through a campaign: its start, the load with the faults, and the
 //! final scan.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use anyhow::bail;
@@ -25,10 +26,20 @@ pub fn drive_campaign(
     placement: Option<Placement>,
     driver: &mut impl Driver,
 ) -> anyhow::Result<()> {
+    driver.get_results_mut().is_campaign = true;
     let scheduler = Scheduler::new(campaign, placement, driver.now());
-    let mut run = CampaignRun { campaign, driver, scheduler, abort_time: None };
+    let mut run =
+        CampaignRun { campaign, driver, scheduler, abort_time: None, lock_poll_time: Timestamp(0) };
     let result = run.run_stages();
-    run.driver.get_results_mut().schedule = run.scheduler.get_report().clone();
+    run.driver.get_results_mut().schedule = run.scheduler.into_report();
+    if campaign.phases.is_empty() && !campaign.schedule.external_faults {
+        let schedule = &mut run.driver.get_results_mut().schedule;
+        if schedule.planned_fault_count == 0 {
+            let reason =
+                "the load ended at once, because the campaign has no [[faults]] or [[phases]]";
+            schedule.abort_reason.get_or_insert(reason.to_owned());
+        }
+    }
     result
 }
 
@@ -37,6 +48,7 @@ struct CampaignRun<'a, D> {
     driver: &'a mut D,
     scheduler: Scheduler,
     abort_time: Option<Timestamp>,
+    lock_poll_time: Timestamp,
 }
 
 impl<D: Driver> CampaignRun<'_, D> {
@@ -90,12 +102,34 @@ impl<D: Driver> CampaignRun<'_, D> {
         })
     }
 
+    /// The wait continues past its timeout only while replicas that lag are catching up.
     fn wait_until_idle(&mut self) -> anyhow::Result<()> {
+        let (cluster, mut previous_lag) = (self.campaign.cluster, self.measure_lag());
         self.driver.discard_statuses();
-        let is_idle = self.wait_until(IDLE_TIMEOUT, |run| {
-            Ok(find_busy_shard(run.driver, run.campaign.cluster)?.is_none())
-        })?;
-        if is_idle { Ok(()) } else { self.driver.report_busy_cluster() }
+        while !self
+            .wait_until(IDLE_TIMEOUT, |run| Ok(find_busy_shard(run.driver, cluster)?.is_none()))?
+        {
+            let lag = self.measure_lag();
+            if lag.0 == 0 || lag >= std::mem::replace(&mut previous_lag, lag) {
+                return self.driver.report_busy_cluster();
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the saved entries that replicas have yet to apply, and the snapshot chunks that they
+    /// have installed towards that.
+    fn measure_lag(&self) -> (u64, Reverse<u64>) {
+        let (cluster, mut entry_count, mut chunk_count) = (self.campaign.cluster, 0, 0);
+        for shard in cluster.list_shards() {
+            let statuses =
+                cluster.list_shard_replicas(shard).flat_map(|id| self.driver.get_status(id));
+            let logs: Vec<_> = statuses.map(|status| status.log).collect();
+            let saved = logs.iter().map(|log| log.frontier.lsn.0).max().unwrap_or(0);
+            entry_count += logs.iter().map(|log| saved - log.frontier.lsn.0).sum::<u64>();
+            chunk_count += logs.iter().map(|log| log.installed_chunk_count).sum::<u64>();
+        }
+        (entry_count, Reverse(chunk_count))
     }
 
     /// Returns false at the timeout, or once the run is aborted.
@@ -141,7 +175,13 @@ impl<D: Driver> CampaignRun<'_, D> {
             scheduler.cancel_remaining_faults();
             self.abort_time.get_or_insert(now + VIOLATION_TIMEOUT);
         }
-        scheduler.advance(now);
+        if now >= self.lock_poll_time
+            && let Some(leaders) = scheduler.list_lock_wait_sources()
+        {
+            scheduler.handle_lock_waits(&driver.fetch_statuses(leaders, HEALTHY_POLL_INTERVAL)?);
+            self.lock_poll_time = driver.now() + FAULTED_POLL_INTERVAL;
+        }
+        scheduler.advance(driver.now());
         while let Some(output) = scheduler.poll_output() {
             match output {
                 SchedulerOutput::Record(event) => driver.record_event(event),

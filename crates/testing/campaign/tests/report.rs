@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use flushline_campaign::{
-    Campaign, FaultRecord, Percentiles, Report, ResourceGrowth, RunResults, Verdict,
+    Campaign, FaultRecord, Percentiles, Report, ResourceGrowth, RunResults, Starvation, Verdict,
 };
-use flushline_checker::{FaultCoverage, Latency, TIMELINE_INTERVAL};
-use flushline_protocol::{Errno, OperationKind};
+use flushline_checker::{FaultCoverage, Latency, Rule, TIMELINE_INTERVAL, Violation};
+use flushline_protocol::{Errno, OperationKind, Timestamp};
 use flushline_workload::LoadCounts;
 
 fn build_results() -> RunResults {
@@ -149,4 +149,40 @@ fn results_after_the_load_do_not_count_as_throughput() {
         (0..3).map(|second| (start_time + Duration::from_secs(second), latency)).collect();
     measurements.operations.completed = 300;
     assert_eq!(build_report("", results).operations.per_s, 100.0);
+}
+
+#[test]
+fn starvation_dismisses_only_a_timeout_that_it_overlaps_substantially() {
+    let to_time = |seconds| Timestamp(0) + Duration::from_secs(seconds);
+    for (rule, start_s, end_s, expected) in [
+        (Rule::UnexplainedTimeout, 85, 95, Verdict::Inconclusive),
+        (Rule::UnexplainedTimeout, 90, 91, Verdict::Violation),
+        (Rule::UnexplainedTimeout, 10, 81, Verdict::Violation),
+        (Rule::UnexplainedTimeout, 99, 200, Verdict::Violation),
+        (Rule::RecoveryTimeout, 10, 81, Verdict::Inconclusive),
+        (Rule::EarlyReply, 0, 200, Verdict::Violation),
+        (Rule::ServerExit, 0, 200, Verdict::Violation),
+    ] {
+        let mut results = build_results();
+        for second in (start_s..end_s).rev() {
+            let period = Starvation {
+                start: to_time(second),
+                end: to_time(second + 1),
+                process: "s0r0".into(),
+            };
+            period.merge_into(&mut results.starvation);
+        }
+        assert_eq!(results.starvation.len(), 1);
+        results.check.violations.push(Violation {
+            promise: rule.promise(),
+            rule,
+            message: String::new(),
+            time: to_time(100),
+            shard: None,
+            occurrence_count: 1,
+            evidence: Vec::new(),
+            crash: None,
+        });
+        assert_eq!(build_report("", results).verdict, expected, "{rule} {start_s}..{end_s}");
+    }
 }

@@ -56,7 +56,7 @@ fn run_schedule(
             }
         }
     }
-    scheduler.get_report().clone()
+    scheduler.into_report()
 }
 
 #[test]

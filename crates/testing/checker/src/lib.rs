@@ -33,6 +33,7 @@ mod workers;
 
 pub use audit::find_flushed_positions;
 pub use checker::{Checker, Config};
+pub use measure::WaitGraph;
 pub use partition::{AuditWriter, read_encoded_record};
 pub use report::*;
 pub use rule::Rule;

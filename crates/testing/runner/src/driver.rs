@@ -12,12 +12,12 @@ use anyhow::{Context, bail};
 use flushline_agent::AgentError;
 use flushline_campaign::{
     Action, ActionId, ActionResult, ClusterEvent, Core, Driver, IDLE_TIMEOUT, Observation,
-    RunResults, Scheduler, divide_count,
+    RunResults, STATUS_TIMEOUT, Scheduler, divide_count,
 };
 use flushline_client_core::{Config, ConnectionGroup, Route};
 use flushline_history::HarnessEvent;
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, ReplicaStatus, ShardId, Timestamp};
-use flushline_testbed::{ActionOutcome, Testbed};
+use flushline_testbed::{ActionOutcome, StarvationMonitor, Testbed};
 use flushline_transport::read_clock;
 use flushline_workload::{LoadRequest, LoadStatus};
 
@@ -35,7 +35,6 @@ const MAX_STEP_INTERVAL: Duration = Duration::from_millis(5);
 const SCRIPTED_STEP_INTERVAL: Duration = Duration::from_millis(1);
 /// How long servers may take to close the connections of clients that have left.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 
 pub struct ProcessDriver<'scope, 'run> {
@@ -55,6 +54,7 @@ pub struct ProcessDriver<'scope, 'run> {
     load_monitor: Option<(Sender<()>, ScopedJoinHandle<'scope, anyhow::Result<()>>)>,
     /// Present if the campaign limits their growth.
     idle_resources: Option<ResourceSample>,
+    starvation_monitor: StarvationMonitor,
     has_final_state: bool,
     actions: Vec<RunningAction<'scope>>,
     action_order: ActionOrder,
@@ -80,6 +80,7 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
         results: &'run mut RunResults,
     ) -> anyhow::Result<Self> {
         let (deployment, directory) = (loads.deployment, &run.options.directory);
+        deployment.fetch_starvation();
         let open_clients = || ScriptedClients::open(directory, loads.process_count);
         Ok(Self {
             scope,
@@ -95,6 +96,7 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
                 .then(|| Observer::start(scope, run.campaign, deployment, directory)),
             load_monitor: None,
             idle_resources: None,
+            starvation_monitor: StarvationMonitor::start("the controller", Vec::new)?,
             has_final_state: false,
             actions: Vec::new(),
             action_order: ActionOrder::default(),
@@ -106,6 +108,10 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
 
     /// Ends the history streams that the controller writes for others.
     pub(crate) fn finish(mut self) -> anyhow::Result<()> {
+        self.results.starvation = self.starvation_monitor.list_periods();
+        for period in self.deployment.fetch_starvation() {
+            period.merge_into(&mut self.results.starvation);
+        }
         if self.observer.is_some() && !self.has_final_state {
             let reason = "the run ended early, so some labels may not have been read".to_owned();
             self.record_event(HarnessEvent::RecordsLost { reason });
@@ -253,9 +259,12 @@ impl Driver for ProcessDriver<'_, '_> {
         self.statuses.clear();
     }
 
-    fn fetch_statuses(&mut self) -> anyhow::Result<BTreeMap<ReplicaId, ReplicaStatus>> {
-        let replicas = self.run.campaign.cluster.list_replicas();
-        Ok(self.deployment.fetch_detailed_statuses(replicas, STATUS_TIMEOUT)?)
+    fn fetch_statuses(
+        &mut self,
+        replicas: Vec<ReplicaId>,
+        timeout: Duration,
+    ) -> anyhow::Result<BTreeMap<ReplicaId, ReplicaStatus>> {
+        Ok(self.deployment.fetch_detailed_statuses(replicas, timeout)?)
     }
 
     fn call_admin(&mut self, replica: ReplicaId, request: AdminRequest) -> Option<AdminReply> {
@@ -317,7 +326,8 @@ impl Driver for ProcessDriver<'_, '_> {
         }
 
         progress.print_line("scanning every replica");
-        let (mut statuses, mut used_bytes) = (self.fetch_statuses()?, 0);
+        let replicas = campaign.cluster.list_replicas().collect();
+        let (mut statuses, mut used_bytes) = (self.fetch_statuses(replicas, STATUS_TIMEOUT)?, 0);
         for replica in campaign.cluster.list_replicas() {
             let status = statuses.remove(&replica);
             let status = Box::new(status.with_context(|| format!("no final status of {replica}"))?);
@@ -342,7 +352,7 @@ impl Driver for ProcessDriver<'_, '_> {
 
     fn report_progress(&mut self, scheduler: &Scheduler) {
         self.run.progress.update_counts(|counts| {
-            counts.failover_count = scheduler.get_report().failover_count;
+            counts.failover_count = scheduler.get_failover_count();
             counts.remaining_fault_count = scheduler.remaining_fault_count();
         });
     }

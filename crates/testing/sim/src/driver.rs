@@ -145,9 +145,13 @@ impl Driver for Simulation<'_> {
         self.cluster.get_status(replica, false)
     }
 
-    fn fetch_statuses(&mut self) -> anyhow::Result<BTreeMap<ReplicaId, ReplicaStatus>> {
-        let replicas = self.campaign.cluster.list_replicas();
-        Ok(replicas.filter_map(|replica| Some((replica, self.get_status(replica)?))).collect())
+    fn fetch_statuses(
+        &mut self,
+        replicas: Vec<ReplicaId>,
+        _timeout: Duration,
+    ) -> anyhow::Result<BTreeMap<ReplicaId, ReplicaStatus>> {
+        let fetch_status = |replica| Some((replica, self.cluster.get_status(replica, true)?));
+        Ok(replicas.into_iter().filter_map(fetch_status).collect())
     }
 
     fn call_admin(&mut self, replica: ReplicaId, request: AdminRequest) -> Option<AdminReply> {

@@ -165,17 +165,14 @@ impl SweepReport {
         operations.scheduled += report.operations.scheduled;
         operations.offered += report.operations.offered;
         operations.completed += report.operations.completed;
+        operations.timed_out += report.operations.timed_out;
+        operations.refused += report.operations.refused;
+        operations.lost += report.operations.lost;
         operations.checked += report.operations.checked;
         operations.provisional_lost += report.operations.provisional_lost;
         operations.per_s = divide_count(operations.completed, self.wall_s);
 
-        let coverage = &mut self.coverage;
-        coverage.parked_waiters = coverage.parked_waiters.max(report.coverage.parked_waiters);
-        coverage.lock_chain_depth = coverage.lock_chain_depth.max(report.coverage.lock_chain_depth);
-        coverage.pending_writes = coverage.pending_writes.max(report.coverage.pending_writes);
-        for (point, count) in report.coverage.crash_points {
-            *coverage.crash_points.entry(point).or_default() += count;
-        }
+        self.coverage.merge(report.coverage);
         let digests = [&self.combined_trace_digest, &report.trace_digest.unwrap_or_default()];
         let [combined, added] = digests.map(|digest| u64::from_str_radix(digest, 16).unwrap_or(0));
         self.combined_trace_digest = format!("{:016x}", combined ^ added);
@@ -198,8 +195,9 @@ impl fmt::Display for SweepReport {
         let seeds: String = seeds.collect();
         write_row("elections", format!("{} spurious{seeds}", self.spurious_election_count))?;
         write_row("crashes", format!("{} disks", self.crash_count))?;
-        let Operations { checked, provisional_lost, .. } = self.operations;
-        write_row("operations", format!("{checked} checked, {provisional_lost} provisional lost"))?;
+        write_row("operations", format!("{} checked", self.operations.checked))?;
+        write_row("without result", self.operations.describe_failures())?;
+        self.coverage.describe_groups().try_for_each(|(label, text)| write_row(label, text))?;
         for (seed, problem) in self.failed_seeds.iter().take(MAX_PRINTED_SEEDS) {
             write_row(&format!("seed {seed}"), problem.clone())?;
         }

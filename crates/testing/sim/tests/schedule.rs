@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use flushline_campaign::{Campaign, FaultRecord, Report, Verdict};
+use flushline_campaign::{Campaign, CoverageGroup, FaultRecord, Report, Verdict};
 use flushline_faults::CrashPoint;
 use flushline_history::{DiskEvent, Event, HarnessEvent, HistoryReader, RunDirectory, Source};
 use flushline_protocol::ShardId;
@@ -19,10 +19,20 @@ const COMMON_KEYS: &str = "
     load.mix_percent = { lookup = 20, create = 35, unlink = 15, rename = 25, fsync = 5 }
 ";
 
+/// A line of `keys` that starts with `set` overrides one of [`COMMON_KEYS`].
+fn parse_campaign(keys: &str) -> Campaign {
+    let (overrides, lines): (Vec<_>, Vec<_>) =
+        keys.lines().map(str::trim).partition(|line| line.starts_with("set "));
+    let overrides: Vec<_> =
+        overrides.iter().map(|line| line["set ".len()..].parse().unwrap()).collect();
+    Campaign::parse_text("test.toml", &format!("{COMMON_KEYS}{}", lines.join("\n")), &overrides)
+        .unwrap()
+}
+
 /// Returns the report and the history of a run that must pass.
 #[track_caller]
 fn run_campaign(keys: &str) -> (Report, Vec<(Source, Event)>) {
-    let campaign = Campaign::parse_text("test.toml", &format!("{COMMON_KEYS}{keys}"), &[]).unwrap();
+    let campaign = parse_campaign(keys);
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = RunDirectory::new(temporary_directory.path());
     let options = RunOptions { output_directory: Some(directory.clone()), ..Default::default() };
@@ -61,10 +71,10 @@ fn each_kind_applies_its_actions_and_counts_its_failovers() {
         ("'bit-flip'", "flip-bit kill power-on", 1),
         ("'read-error'", "fail-read kill power-on", 1),
         ("'blocked-read', duration_s = 0.1", "block-reads resume-reads", 0),
-        ("'partition', direction = 'inbound'", "", 1),
-        ("'partition', direction = 'outbound'", "", 1),
-        ("'partition', within_shard = true", "", 1),
-        ("'lossy-network', loss_percent = 100", "", 1),
+        ("'partition', direction = 'inbound'", "isolate reconnect", 1),
+        ("'partition', direction = 'outbound'", "isolate reconnect", 1),
+        ("'partition', within_shard = true", "isolate reconnect", 1),
+        ("'lossy-network', loss_percent = 100", "isolate reconnect", 1),
         ("'clock-jump', target = 'follower'", "jump-clock", 0),
         ("'transfer-leadership'", "transfer-leadership", 0),
         ("'rolling-restart'", "transfer-leadership kill power-on", 0),
@@ -166,4 +176,126 @@ fn corruption_never_reaches_a_majority_of_a_shard() {
             history.into_iter().filter(|it| is_corruption(&it.1)).collect();
         assert_eq!(by_disk.len(), replica_count / 2);
     }
+}
+
+#[test]
+fn run_that_tests_too_little_is_inconclusive_by_default() {
+    let cases = [
+        ("", "no [[faults]] or [[phases]]"),
+        ("phases = [{ duration_s = 1, ops_per_s = 0 }]", "require.completed_operations"),
+        (
+            "cluster.shards = 1
+            schedule.max_attempts = 2
+            faults = [{ kind = 'kill' }, { kind = 'power-loss', crash_point = 'transaction.*' }]",
+            "require.effective_faults_percent: expected at least 100 by default, measured 50",
+        ),
+        (
+            "schedule.max_attempts = 1
+            faults = [{ kind = 'power-loss', pending_writes = 100000, trigger_timeout_s = 0.5 }]",
+            "require.effective_faults:",
+        ),
+        (
+            "cluster.replicas = 1\nfaults = [{ kind = 'transfer-leadership' }]",
+            "require.effective_faults:",
+        ),
+        (
+            "faults = [{ kind = 'pause', shards = [0], duration_s = 6, at_s = 0, every_s = 0.5, count = 3 }]",
+            "require.max_fault_delay_s",
+        ),
+        (
+            "cluster.shards = 1
+            load.operation_deadline_s = 1
+            faults = [{ kind = 'pause', target = 'shard', duration_s = 5 }]
+            require.ops_per_s = 300",
+            "require.ops_per_s",
+        ),
+    ];
+    cases.into_iter().par_bridge().for_each(|(keys, expected)| {
+        let report = run_seed(&parse_campaign(keys), 1, &RunOptions::default()).unwrap();
+        assert_eq!(report.verdict, Verdict::Inconclusive, "{keys}\n{report}");
+        assert!(report.to_string().contains(expected), "{keys}\n{report}");
+    });
+}
+
+#[test]
+fn timed_fault_waits_only_for_timed_faults_that_started_before_it_was_due() {
+    for (others, max_start_s) in [("at_s = 1, every_s = 0.5", 5.0), ("target = 'follower'", 3.5)] {
+        let (report, _) = run_campaign(&format!(
+            "faults = [
+                {{ kind = 'kill', duration_s = 1.5, count = 10, {others} }},
+                {{ name = 'site', kind = 'power-loss', target = 'cluster', at_s = 3 }},
+            ]"
+        ));
+        let site = report.faults.iter().find(|fault| fault.name.is_some()).unwrap();
+        assert!(site.due_s == Some(3.0) && site.start_s < max_start_s, "{site:?}");
+    }
+}
+
+#[test]
+fn replica_that_catches_up_slowly_outlasts_the_recovery_timeout() {
+    let (report, _) = run_campaign(
+        "cluster.shards = 1
+        network.latency_ms = { median = 10, p99 = 10 }
+        schedule.recovery_timeout_s = 1
+        set namespace.files=30000
+        set load.ops_per_s=100
+        faults = [{ kind = 'power-loss', target = 'follower', disk = 'empty' }]",
+    );
+    let fault = &report.faults[0];
+    assert!(fault.rebuild_count == 1 && fault.end_s - fault.repair_times_s[0] > 1.5, "{fault:?}");
+}
+
+#[test]
+fn partition_and_quorum_loss_yield_their_stall_samples() {
+    let (report, _) = run_campaign(
+        "schedule = { power_off_s = 2, max_faulted_shards = 1 }
+        faults = [{ kind = 'partition', count = 2 }, { kind = 'power-loss', target = 'shard' }]
+        require = { max_stall_ms.max = 1500, max_quorum_loss_stall_ms.max = 1500 }",
+    );
+    assert_eq!((report.stall_ms.count, report.quorum_loss_stall_ms.count), (2, 1));
+    let group = &CoverageGroup::RecoveryPaths;
+    assert_eq!(report.coverage.reached[group]["deposed-leader"], 2);
+    assert!(report.coverage.unreached[group].contains(&"snapshot-install".to_owned()));
+}
+
+#[test]
+fn fault_waits_for_its_state_and_counts_at_the_first_attempt() {
+    let cases = [
+        "load.fsync_burst = { clients = 6, interval_s = 3, delay_s = 2 }
+        faults = [{ kind = 'freeze', target = 'shard', shards = [0], at_s = 2.9, flush_stall_s = 0.2, duration_s = 0, wait_for.parked_waiters = 6 }]
+        phases = [{ duration_s = 6, mix_percent = { lookup = 100 } }]
+        require.parked_waiters = 6",
+        "cluster.shards = 6
+        set load.clients=300
+        load.chain_depth = 4
+        load.rename_pattern_percent.ordered_chain = 10
+        faults = [{ name = 'cut', kind = 'power-loss', target = 'shard', shards = [5], flush_stall_s = 0, wait_for.lock_chain_depth = 4, count = 3 }]
+        require.faults.cut = { count = 3, lock_chain_depth = 4 }",
+        "faults = [{ kind = 'power-loss', wait_for.rebuild = true, count = 2 }]
+        require.reached = { crash_points = ['snapshot.chunk-received'], recovery_paths = ['snapshot-install'] }",
+        "faults = [{ kind = 'kill', wait_for.in_doubt = 1 }]
+        require.reached.recovery_paths = ['in-doubt-transaction']",
+        "faults = [{ kind = 'power-loss', crash_point = 'grant.*', each_crash_point = true, at_s = 2 }]
+        phases = [{ duration_s = 2.5, mix_percent = { setattr = 100 } }]
+        require.reached.crash_points = ['grant.*']",
+    ];
+    cases
+        .into_iter()
+        .par_bridge()
+        .for_each(|keys| _ = run_campaign(&format!("schedule.max_attempts = 1\n{keys}")));
+}
+
+#[test]
+fn jitter_varies_due_times_and_placement_groups_replicas() {
+    let (report, _) = run_campaign(
+        "cluster.shards = 4
+        placement.machines = 6
+        faults = [{ kind = 'pause', target = 'machine', duration_s = 0.01, at_s = 0, every_s = 1, jitter_percent = 50, count = 4 }]",
+    );
+    let intervals_s = report.faults.windows(2).map(|pair| pair[1].start_s - pair[0].start_s);
+    let intervals_ms: BTreeSet<_> = intervals_s.map(|seconds| (1000.0 * seconds) as u64).collect();
+    assert_eq!(intervals_ms.range(500..=1500).count(), 3);
+    assert!(
+        report.faults.iter().all(|fault| fault.targets.len() == 2 && list_shards(fault).len() == 2)
+    );
 }

@@ -8,9 +8,11 @@ mod controller;
 mod load;
 mod machine;
 mod message;
+mod starvation;
 
 pub use config::TestConfig;
 pub use controller::{ActionOutcome, Testbed};
 use flushline_workload::{LoadRequest, LoadStatus};
 pub use load::{LoadProcessConfig, run_load_process};
 pub use machine::create_extension;
+pub use starvation::StarvationMonitor;

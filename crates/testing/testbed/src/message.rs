@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use flushline_agent::{AgentRequest, ProcessStatistics, define_requests};
-use flushline_campaign::{Action, ActionResult, Trigger};
+use flushline_campaign::{Action, ActionResult, Starvation, Trigger};
 use flushline_disk::{CrashSummary, Strategy};
 use flushline_history::{Source, StreamCursor};
 use flushline_protocol::{NetworkRule, ReplicaId, Timestamp, codec};
@@ -24,6 +24,8 @@ define_requests! {
     GetNetworkRules {} -> Vec<NetworkRule>;
     StartLoad { config: Box<LoadProcessConfig> } -> ();
     CallLoad { index: u32, request: LoadRequest } -> LoadStatus;
+    /// The first call starts the measurement.
+    ListStarvation {} -> Vec<Starvation>;
     GetLoadStatistics {} -> Vec<ProcessStatistics>;
     /// Records the final scan of every replica.
     ScanReplicas {} -> ();

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use flushline_protocol::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::{LoadCounts, LoadResults};
@@ -25,6 +26,8 @@ pub enum LoadRequest {
         ops_per_s: u32,
         duration: Duration,
     },
+    /// One client asks this shard for a range of inode ids.
+    RequestIds(ShardId),
     /// Ends the arrivals and the renewals of subscriptions. Pending operations continue.
     Stop,
     /// Stops the clients for good, and ends their history.

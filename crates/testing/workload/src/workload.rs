@@ -208,6 +208,18 @@ impl Workload {
                 self.groups[0].schedule.add_load_burst(offset, ops_per_s.into(), duration);
             }
             LoadRequest::SkewClocks { offset_ms } => self.clock_offset_ms = offset_ms,
+            LoadRequest::RequestIds(shard) => {
+                let grant =
+                    Submission::new(Default::default(), Operation::GrantIds { shard, count: 1 });
+                self.submit_operation(
+                    now,
+                    now,
+                    Submitter::default(),
+                    grant,
+                    Durability::Sync,
+                    core,
+                );
+            }
             LoadRequest::Stop | LoadRequest::Finish => {
                 self.stop_load(now);
                 core.stop_renewals();

@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::JoinHandle;
-use std::time::Duration;
 
 use bytes::Bytes;
 use flushline_protocol::{ConnectionId, Timestamp, codec};
@@ -19,12 +18,10 @@ use flushline_transport::{Connector, Endpoint, Event, Waker, read_clock};
 use serde::de::DeserializeOwned;
 
 use crate::message::{
-    AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL, Subscribe,
+    AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT,
+    Subscribe,
 };
 use crate::{AgentError, Request, ServerObservation};
-
-/// An agent that sends nothing for this long, not even a heartbeat, is unreachable.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The result of a call and the time at which it arrived.
 type ReplySender = Sender<Result<(Bytes, Timestamp), AgentError>>;
@@ -69,7 +66,8 @@ pub struct AgentLinks {
 
 impl AgentLinks {
     pub fn start(deployment: DeploymentId) -> io::Result<Self> {
-        let endpoint = Endpoint::new()?;
+        let mut endpoint = Endpoint::new()?;
+        endpoint.set_unacknowledged_timeout(SILENCE_TIMEOUT);
         let (commands, receiver) = mpsc::channel();
         let waker = endpoint.waker();
         let has_progressed = Arc::default();

@@ -39,7 +39,9 @@ pub use self::machine::Machine;
 pub use self::monitor::fetch_status;
 pub use self::rebuild::{Capacity, RebuildBlocker};
 pub use self::server::{ManagedServer, ProcessSlot};
-use crate::message::{AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL};
+use crate::message::{
+    AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT,
+};
 use crate::{AgentError, ServerObservation};
 
 /// Further requests fail.
@@ -140,6 +142,7 @@ impl Agent {
         let directory_lock = lock_directory(&config.directory, File::try_lock)?
             .with_context(|| format!("another agent uses {}", config.directory.display()))?;
         let mut endpoint = Endpoint::new()?;
+        endpoint.set_unacknowledged_timeout(SILENCE_TIMEOUT);
         config.address = endpoint
             .listen(config.address, acceptor.clone())
             .with_context(|| format!("cannot listen on {}", config.address))?;

@@ -74,8 +74,12 @@ impl ProcessSlot {
         Ok(())
     }
 
+    pub fn get_pid(&self) -> Option<u32> {
+        self.process.as_ref().map(ChildProcess::pid)
+    }
+
     pub fn sample_statistics(&mut self) {
-        self.status.pid = self.process.as_ref().map(ChildProcess::pid);
+        self.status.pid = self.get_pid();
         let previous = self.status.statistics;
         let sample = self.status.pid.and_then(|pid| ProcessStatistics::read(pid).ok());
         let sample = sample.unwrap_or_default();

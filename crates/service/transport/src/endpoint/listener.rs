@@ -55,7 +55,11 @@ impl Endpoint {
     /// Accepts connections on `address`, and returns it with port 0 resolved.
     pub fn listen(&mut self, address: SocketAddr, acceptor: Acceptor) -> io::Result<SocketAddr> {
         assert!(self.listener.is_none(), "an endpoint has at most one listener");
-        let socket = socket::open_listener(address, acceptor.get_tls_config().is_some())?;
+        let socket = socket::open_listener(
+            address,
+            acceptor.get_tls_config().is_some(),
+            self.unacknowledged_timeout,
+        )?;
         let address = socket.local_addr()?;
         let mut listener = Listener::new(socket, acceptor, MAX_PENDING_HANDSHAKES);
         if listener.acceptor.get_tls_config().is_some() {

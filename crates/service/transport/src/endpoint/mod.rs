@@ -85,6 +85,7 @@ pub struct Endpoint {
     client_backlog_bytes: usize,
     /// The size of the process's descriptor table, as far as this endpoint's sockets show it.
     descriptor_table_size: u64,
+    unacknowledged_timeout: Duration,
 }
 
 impl Endpoint {
@@ -104,7 +105,14 @@ impl Endpoint {
             queued_events: VecDeque::new(),
             client_backlog_bytes: 0,
             descriptor_table_size: socket::DESCRIPTOR_TABLE_SIZE,
+            unacknowledged_timeout: socket::UNACKNOWLEDGED_TIMEOUT,
         })
+    }
+
+    /// Sets how long the other machine may acknowledge nothing before a connection closes. It applies
+    /// to later calls of [`Self::listen`] and [`Self::connect`].
+    pub fn set_unacknowledged_timeout(&mut self, timeout: Duration) {
+        self.unacknowledged_timeout = timeout;
     }
 
     /// Lets messages wait for a [`Pacer`], except those on admin connections.
@@ -301,7 +309,7 @@ impl Endpoint {
         connector: &Connector,
     ) -> Result<(), CloseReason> {
         let tls = connector.tls.clone().map(TlsSession::start_client).transpose()?;
-        let stream = socket::open_stream(address, tls.is_some())?;
+        let stream = socket::open_stream(address, tls.is_some(), self.unacknowledged_timeout)?;
         let mut connection = Connection::new(stream, tls, Origin::Outgoing);
         connector.append_hello(&mut connection.output);
         queue_write(&mut self.write_queue, id, &mut connection);

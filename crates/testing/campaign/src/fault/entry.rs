@@ -1,12 +1,13 @@
 //! One `[[faults]]` entry of a campaign: a [`Fault`], and where and when it occurs.
 
 use std::fmt;
+use std::time::Duration;
 
 use flushline_dataset::{ConfigError, check_range};
 use flushline_protocol::ShardId;
 use serde::{Deserialize, Serialize};
 
-use super::{Fault, PowerLoss, check_seconds, reject_key};
+use super::{CrashPointPattern, Fault, PowerLoss, check_seconds, reject_key};
 use crate::Campaign;
 use crate::config::PERCENT;
 
@@ -55,6 +56,8 @@ pub struct FaultConfig {
     pub every_s: Option<f64>,
     /// How long the fault lasts; by default `schedule.power_off_s`.
     pub duration_s: Option<f64>,
+    /// `duration_s` and `every_s` vary uniformly by up to this much.
+    pub jitter_percent: Option<f64>,
     /// Other faults may hit the same shards meanwhile.
     pub background: Option<bool>,
     /// The targets complete no flush from this long before the fault.
@@ -64,9 +67,53 @@ pub struct FaultConfig {
     /// The leader is powered off when the targets return.
     pub leader_down: Option<bool>,
     pub killed_clients: Option<u32>,
+    pub wait_for: Option<AwaitedState>,
+    /// How long the fault waits for `wait_for`, a crash point or pending writes.
+    pub trigger_timeout_s: Option<f64>,
+}
+
+/// The minimums that a fault waits for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AwaitedState {
+    /// Requests that wait on one target, for any reason.
+    pub waiters: u64,
+    pub in_doubt: u64,
+    pub lock_chain_depth: u32,
+    /// Clients whose fsync the freeze has parked. The fault waits for them while it is frozen.
+    pub parked_waiters: u64,
+    /// Another replica of the shard is erased, and is in the middle of receiving a snapshot.
+    pub rebuild: bool,
 }
 
 impl FaultConfig {
+    /// Returns one entry for each matching point if `each_crash_point` is set, and else this one.
+    pub(crate) fn expand_crash_points(&self) -> Vec<Self> {
+        let loss = self.get_power_loss();
+        let Some(pattern) =
+            loss.crash_point.as_ref().filter(|_| loss.each_crash_point == Some(true))
+        else {
+            return vec![self.clone()];
+        };
+        let entries = pattern.list_points().into_iter().map(|point| {
+            let crash_point = Some(CrashPointPattern(point.to_string()));
+            let loss = PowerLoss { crash_point, each_crash_point: None, ..loss.clone() };
+            Self { kind: Fault::PowerLoss(loss), ..self.clone() }
+        });
+        entries.collect()
+    }
+
+    /// Adds the steps that precede the fault to its `duration`.
+    pub(crate) fn sum_durations(&self, duration: Duration) -> Duration {
+        let loss = self.get_power_loss();
+        let steps_s = [self.flush_stall_s, loss.kill_s, loss.freeze_s];
+        duration + steps_s.into_iter().flatten().map(Duration::from_secs_f64).sum::<Duration>()
+    }
+
+    pub(crate) fn get_trigger_timeout(&self) -> Option<Duration> {
+        self.trigger_timeout_s.map(Duration::from_secs_f64)
+    }
+
     pub fn occurrence_count(&self) -> u32 {
         self.count.unwrap_or(1)
     }
@@ -141,19 +188,25 @@ impl FaultConfig {
                 | ClockJump { .. }
                 | ClientDeath {}
         );
+        let state = self.wait_for.unwrap_or_default();
+        let keeps_disks = keeps_state
+            || matches!(kind, PowerLoss(_) | Kill {} | Freeze { .. })
+                && loss.disk.is_none()
+                && loss.crash_point.is_none()
+                && self.leader_down.is_none();
+        let has_no_preparation =
+            is_sequence || is_instant || matches!(kind, BitFlip {} | ReadError {});
         let other_kind = &*format!("another kind than \"{kind}\"");
         // Each row has a key, whether it is invalid here, and what it needs.
         let rules = [
+            ("wait_for", self.wait_for.is_some() && has_no_preparation, other_kind),
+            ("wait_for.parked_waiters", state.parked_waiters > 0 && !is_freeze, "a freeze"),
+            ("wait_for.rebuild", state.rebuild && !keeps_disks, "a fault that damages no disk"),
             ("every_s", self.every_s.is_some() && self.at_s.is_none(), "at_s"),
             ("duration_s", self.duration_s.is_some() && is_instant, other_kind),
             ("background", self.background.is_some() && !keeps_state, other_kind),
             ("killed_clients", self.killed_clients.is_some() && is_sequence, other_kind),
-            (
-                "flush_stall_s",
-                self.flush_stall_s.is_some()
-                    && (is_sequence || is_instant || matches!(kind, BitFlip {} | ReadError {})),
-                other_kind,
-            ),
+            ("flush_stall_s", self.flush_stall_s.is_some() && has_no_preparation, other_kind),
             (
                 "stall_peers",
                 self.stall_peers.is_some() && !(is_freeze && self.flush_stall_s.is_some()),
@@ -199,6 +252,8 @@ impl FaultConfig {
             return reject_key("servers_percent", "expected if and only if target is \"servers\"");
         }
         check_range("servers_percent", self.servers_percent.unwrap_or(0.0), PERCENT)?;
+        check_range("jitter_percent", self.jitter_percent.unwrap_or(0.0), PERCENT)?;
+        check_seconds("trigger_timeout_s", self.trigger_timeout_s)?;
         check_seconds("at_s", self.at_s)?;
         check_seconds("every_s", self.every_s)?;
         check_seconds("duration_s", self.duration_s)?;

@@ -19,12 +19,12 @@ use flushline_protocol::{NetworkRule, ReplicaId, ShardId};
 use serde::{Deserialize, Serialize};
 use strum::{IntoEnumIterator, VariantNames};
 
-pub use self::entry::{FaultConfig, Target};
+pub use self::entry::{AwaitedState, FaultConfig, Target};
 pub use self::network::*;
 use crate::config::SECONDS;
 use crate::{Action, ClusterConfig, DiskContent, Trigger};
 
-const PENDING_WRITES_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const PENDING_WRITES_TIMEOUT: Duration = Duration::from_secs(10);
 
 // Variants without parameters have braces, because serde rejects unknown keys only for those.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Subcommand, strum::Display)]
@@ -139,6 +139,9 @@ pub struct PowerLoss {
     pub freeze_s: Option<f64>,
     #[arg(skip)]
     pub crash_point: Option<CrashPointPattern>,
+    /// The entry stands for one entry per point that `crash_point` matches.
+    #[arg(skip)]
+    pub each_crash_point: Option<bool>,
     #[arg(skip)]
     pub disk: Option<DiskContent>,
 }
@@ -217,7 +220,11 @@ impl Fault {
         match *self {
             Self::PowerLoss(ref loss) => vec![Action::PowerOff {
                 replicas: scope.targets.to_vec(),
-                trigger: loss.get_write_trigger().unwrap_or(Trigger::Now),
+                trigger: loss.pending_writes.map_or(Trigger::Now, |count| Trigger::PendingWrites {
+                    count,
+                    timeout: PENDING_WRITES_TIMEOUT,
+                    is_required: false,
+                }),
                 strategy: loss.strategy,
                 seed: loss.seed.unwrap_or(scope.seed),
             }],
@@ -304,13 +311,6 @@ impl Fault {
 }
 
 impl PowerLoss {
-    pub(crate) fn get_write_trigger(&self) -> Option<Trigger> {
-        Some(Trigger::PendingWrites {
-            count: self.pending_writes?,
-            timeout: PENDING_WRITES_TIMEOUT,
-        })
-    }
-
     fn validate(&self) -> Result<(), ConfigError> {
         let crash_point = ("crash_point", self.crash_point.is_some());
         check_exclusive(&[
@@ -319,6 +319,9 @@ impl PowerLoss {
             ("freeze_s", self.freeze_s.is_some()),
         ])?;
         check_exclusive(&[crash_point, ("disk", self.disk.is_some())])?;
+        if self.each_crash_point.is_some() && self.crash_point.is_none() {
+            return reject_key("each_crash_point", "expected only together with crash_point");
+        }
         check_seconds("freeze_s", self.freeze_s)?;
         check_seconds("kill_s", self.kill_s)
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::builder::PossibleValuesParser;
 use flushline_dataset::{ConfigError, check_range};
 use flushline_protocol::{
-    EndpointSet, LinkSample, MessageRef, NetworkRule, ReplicaId, ReplicaIndex, ShardId,
+    Endpoint, EndpointSet, LinkSample, MessageRef, NetworkRule, ReplicaId, ReplicaIndex, ShardId,
 };
 use flushline_random::derive_seed;
 use serde::{Deserialize, Serialize};
@@ -347,4 +347,24 @@ pub(super) fn names_replica(rule: &NetworkRule, replicas: &[ReplicaId]) -> bool 
     [&rule.from, &rule.to].into_iter().any(|set| {
         matches!(set, EndpointSet::Replicas(listed) if listed.iter().any(|id| replicas.contains(id)))
     })
+}
+
+/// Whether `rules` leave `replica` with working links to less than a majority of `members`.
+pub(crate) fn is_isolated(
+    replica: ReplicaId,
+    members: &[ReplicaId],
+    rules: &[NetworkRule],
+) -> bool {
+    let is_cut = |from, to| {
+        rules.iter().any(|rule| {
+            rule.loss_percent == 100
+                && rule.message_type.is_none()
+                && rule.link_sample.is_none()
+                && rule.from.contains(Endpoint::Replica(from))
+                && rule.to.contains(Endpoint::Replica(to))
+        })
+    };
+    let is_linked =
+        |&&peer: &&ReplicaId| peer == replica || !(is_cut(replica, peer) || is_cut(peer, replica));
+    2 * members.iter().filter(is_linked).count() <= members.len()
 }

@@ -1,10 +1,11 @@
 //! The result of a run, as `report.json` stores it. `docs/campaigns.md` describes the fields.
 
+mod coverage;
 mod overload;
 mod requirements;
+mod starvation;
 mod summary;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -12,12 +13,13 @@ use flushline_checker::{CheckReport, Latency, Measurements, Violation};
 use flushline_disk::CrashSummary;
 use flushline_history::RunDirectory;
 use flushline_protocol::Timestamp;
-use flushline_workload::{LoadCounts, RenamePattern};
+use flushline_workload::LoadCounts;
 use serde::{Deserialize, Serialize};
-use strum::IntoEnumIterator;
 
+pub use self::coverage::{Coverage, CoverageGroup, RecoveryPath};
 pub use self::overload::Overload;
 pub use self::requirements::RequirementResult;
+pub use self::starvation::{Starvation, dismiss_starved_violations};
 use crate::{Campaign, FaultRecord, ScheduleReport};
 
 pub const REPORT_VERSION: u32 = 2;
@@ -40,6 +42,8 @@ pub enum Verdict {
 /// What a driver collects during a run.
 #[derive(Clone, Debug, Default)]
 pub struct RunResults {
+    /// False for a scenario, which states its own expectations instead of the default requirements.
+    pub is_campaign: bool,
     /// Repeats the run.
     pub command: String,
     /// From command to verdict.
@@ -57,6 +61,7 @@ pub struct RunResults {
     pub cpu_s: CpuSeconds,
     pub storage: Storage,
     pub trace_digest: Option<String>,
+    pub starvation: Vec<Starvation>,
     /// Failures of the harness or the machine.
     pub errors: Vec<String>,
 }
@@ -76,13 +81,21 @@ pub struct Report {
     pub shard_count: u16,
     pub violations: Vec<Violation>,
     pub requirements: Vec<RequirementResult>,
-    /// Why the history is incomplete.
+    /// Why the run does not prove the promises, such as an incomplete history.
     pub gaps: Vec<String>,
+    /// Why the run ended before it had tested what the campaign describes. It is one of `gaps`.
+    #[serde(default)]
+    pub abort_reason: Option<String>,
+    #[serde(default)]
+    pub starvation: Vec<Starvation>,
     pub errors: Vec<String>,
     pub failover_count: u64,
     pub spurious_election_count: u64,
     pub operations: Operations,
     pub stall_ms: Percentiles,
+    /// From the return of the replicas, for the stalls in which a shard had lost its quorum.
+    #[serde(default)]
+    pub quorum_loss_stall_ms: Percentiles,
     pub latency_ms: Percentiles,
     pub healthy_latency_ms: HealthyLatency,
     /// Present if a phase has a higher rate than the first one.
@@ -96,6 +109,9 @@ pub struct Report {
     pub replayed_crash_count: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trace_digest: Option<String>,
+    /// The occurrences that the campaign asks for. Each has one or more attempts in `faults`.
+    #[serde(default)]
+    pub planned_fault_count: u64,
     pub faults: Vec<FaultRecord>,
     pub crashes: Vec<CrashSummary>,
     /// Everything that the checker measured.
@@ -109,6 +125,11 @@ pub struct Operations {
     /// Those of `offered` that a client rejected without sending them.
     pub refused: u64,
     pub completed: u64,
+    #[serde(default)]
+    pub timed_out: u64,
+    /// Mutations that were reported as not executed, after a provisional reply or not.
+    #[serde(default)]
+    pub lost: u64,
     pub checked: u64,
     pub provisional_lost: u64,
     pub per_s: f64,
@@ -128,42 +149,6 @@ pub struct HealthyLatency {
     #[serde(flatten)]
     pub percentiles: Percentiles,
     pub fraction: f64,
-}
-
-/// Measured maxima, and the number of times that each crash point and rename pattern occurred.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Coverage {
-    pub parked_waiters: u64,
-    pub server_threads: u64,
-    pub lock_chain_depth: u64,
-    pub pending_writes: u64,
-    pub pending_overwrites: u64,
-    pub crash_points: BTreeMap<String, u64>,
-    /// Counted only with external faults.
-    pub machine_restarts: u64,
-    pub whole_shard_outages: u64,
-    pub rename_patterns: BTreeMap<RenamePattern, u64>,
-}
-
-impl Coverage {
-    fn new(results: &RunResults) -> Self {
-        let measurements = &results.check.measurements;
-        let parked_waiters = results.schedule.faults.iter().map(|fault| fault.parked_waiters);
-        let pending_writes = results.crashes.iter().map(|crash| crash.pending_write_count);
-        let overwrites = measurements.crashes.iter().map(|crash| crash.overwrite_count);
-        let crash_points = results.check.fired_crash_points.iter();
-        Self {
-            parked_waiters: parked_waiters.max().unwrap_or(0),
-            machine_restarts: results.schedule.machine_restart_count,
-            whole_shard_outages: results.schedule.whole_shard_outage_count,
-            server_threads: results.max_server_thread_count,
-            lock_chain_depth: measurements.lock_chain_depth.into(),
-            pending_writes: pending_writes.max().unwrap_or(0),
-            pending_overwrites: overwrites.max().unwrap_or(0),
-            crash_points: crash_points.map(|(point, &count)| (point.to_string(), count)).collect(),
-            rename_patterns: RenamePattern::iter().zip(results.load.patterns).collect(),
-        }
-    }
 }
 
 /// The largest increase of any server over its idle values before the load.
@@ -213,8 +198,15 @@ impl Report {
     /// Evaluates the requirements of `campaign` and decides the verdict.
     pub fn new(campaign: &Campaign, results: RunResults) -> Self {
         let coverage = Coverage::new(&results);
-        let CheckReport { mut violations, gaps, measurements, .. } = results.check;
-        violations.extend(results.schedule.violations);
+        let CheckReport { mut violations, mut gaps, measurements, .. } = results.check;
+        let mut harness_violations = results.schedule.violations;
+        let dismiss_violations =
+            |violations| dismiss_starved_violations(campaign, &results.starvation, violations);
+        // The harness ends the run at a violation of its own, even at one that is dismissed here.
+        let abort_reason =
+            dismiss_violations(&mut harness_violations).pop().or(results.schedule.abort_reason);
+        gaps.extend(dismiss_violations(&mut violations).into_iter().chain(abort_reason.clone()));
+        violations.extend(harness_violations);
         violations.sort_by_key(|violation| violation.time);
         let faults = results.schedule.faults;
         let Measurements { operations, latency, healthy_latency, .. } = &measurements;
@@ -233,6 +225,8 @@ impl Report {
             violations,
             requirements: Vec::new(),
             gaps,
+            abort_reason,
+            starvation: results.starvation,
             errors: results.errors,
             failover_count: results.schedule.failover_count,
             spurious_election_count: elections.count() as u64,
@@ -241,11 +235,14 @@ impl Report {
                 offered: results.load.offered,
                 refused: operations.refused,
                 completed: operations.completed,
+                timed_out: operations.timed_out,
+                lost: operations.lost,
                 checked: operations.checked,
                 provisional_lost: operations.provisional_lost,
                 per_s: 0.0,
             },
             stall_ms: stalls.map(|stall| stall.duration).collect(),
+            quorum_loss_stall_ms: Percentiles::default(),
             latency_ms: (*latency).into(),
             healthy_latency_ms: HealthyLatency {
                 percentiles: (*healthy_latency).into(),
@@ -265,12 +262,17 @@ impl Report {
             resource_growth: results.resource_growth,
             replayed_crash_count: results.replayed_crash_count,
             trace_digest: results.trace_digest,
+            planned_fault_count: results.schedule.planned_fault_count,
             faults,
             crashes: results.crashes,
             measurements,
         };
         report.operations.per_s = report.compute_rate(report.operations.completed);
+        report.quorum_loss_stall_ms = report.measure_quorum_loss_stalls();
         report.requirements = campaign.require.evaluate(&report);
+        if results.is_campaign {
+            report.add_default_requirements(campaign);
+        }
         report.verdict = report.decide_verdict();
         report
     }
@@ -292,6 +294,18 @@ impl Report {
         let late = self.measurements.timeline.iter().filter(|(start, _)| *start >= load_end);
         let late_count = late.map(|(_, latency)| latency.operation_count).sum();
         divide_count(result_count.saturating_sub(late_count), self.load_s)
+    }
+
+    /// Leaves out the time for which the fault kept the replicas away, which the campaign decides.
+    fn measure_quorum_loss_stalls(&self) -> Percentiles {
+        let stalls = self.measurements.stalls.iter().filter(|stall| !stall.is_quorum_intact);
+        let durations = stalls.filter_map(|stall| {
+            let fault = self.faults.iter().find(|fault| fault.id == stall.fault_id)?;
+            let end_s = (stall.start + stall.duration - self.load_start_time).as_secs_f64();
+            let repair_s = fault.repair_times_s.iter().rfind(|&&repair_s| repair_s <= end_s)?;
+            Some(Duration::from_secs_f64(end_s - repair_s))
+        });
+        durations.collect()
     }
 
     fn decide_verdict(&self) -> Verdict {

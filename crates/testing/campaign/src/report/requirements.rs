@@ -1,12 +1,13 @@
 //! Compares a report with the `[require]` section.
 
 use std::fmt;
+use std::time::Duration;
 
 use flushline_protocol::OperationKind;
 use serde::{Deserialize, Serialize};
 
 use super::{Report, divide_count};
-use crate::{FaultRecord, FaultRequirements, Requirements};
+use crate::{Campaign, FaultRecord, FaultRequirements, Requirements};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RequirementResult {
@@ -15,6 +16,9 @@ pub struct RequirementResult {
     /// `None` if the run has no sample, which meets no requirement.
     pub measured: Option<f64>,
     pub is_met: bool,
+    /// The campaign does not set the key.
+    #[serde(default)]
+    pub is_default: bool,
 }
 
 impl RequirementResult {
@@ -22,7 +26,7 @@ impl RequirementResult {
         let is_met = measured.is_some_and(|measured| {
             if is_limit(&key) { measured <= required } else { measured >= required }
         });
-        Self { key, required, measured, is_met }
+        Self { key, required, measured, is_met, is_default: false }
     }
 }
 
@@ -33,7 +37,12 @@ fn is_limit(key: &str) -> bool {
 impl fmt::Display for RequirementResult {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let bound = if is_limit(&self.key) { "at most" } else { "at least" };
-        write!(formatter, "require.{}: expected {bound} {}, measured ", self.key, self.required)?;
+        let origin = if self.is_default { " by default" } else { "" };
+        write!(
+            formatter,
+            "require.{}: expected {bound} {}{origin}, measured ",
+            self.key, self.required
+        )?;
         match self.measured {
             Some(measured) => write!(formatter, "{}", (measured * 1000.0).round() / 1000.0),
             None => write!(formatter, "nothing"),
@@ -43,6 +52,53 @@ impl fmt::Display for RequirementResult {
 
 /// A key, its required value if it is set, and its measured value if there is one.
 type Comparison<T> = (String, Option<T>, Option<T>);
+
+impl Report {
+    /// Adds the requirements without which a run could pass that has tested little or nothing.
+    pub(super) fn add_default_requirements(&mut self, campaign: &Campaign) {
+        let Campaign { require, schedule, .. } = campaign;
+        let planned_s = campaign.faults.iter().map(|fault| {
+            let duration =
+                Duration::from_secs_f64(fault.duration_s.unwrap_or(schedule.power_off_s));
+            fault.sum_durations(duration).as_secs_f64()
+        });
+        let outages = self.faults.iter().filter(|fault| fault.is_external());
+        let mut durations_s = planned_s.chain(outages.map(|outage| outage.end_s - outage.start_s));
+        let expects_timeouts =
+            durations_s.any(|duration_s| 2.0 * duration_s > campaign.load.operation_deadline_s);
+        let expects_refusals = require.overload_factor.is_some()
+            || require
+                .refused_operations
+                .or(require.max_refused_operations)
+                .is_some_and(|count| count > 0);
+        let has_faults = self.planned_fault_count > 0;
+        let defaults = Requirements {
+            completed_operations: Some(1),
+            effective_faults: (has_faults || schedule.external_faults).then_some(1),
+            // A sample may pair a fault with a configuration in which it cannot take effect.
+            effective_faults_percent: (has_faults && schedule.sampled_faults.is_none())
+                .then_some(100.0),
+            offered_load_percent: (!expects_refusals).then_some(99.0),
+            max_timeouts: (!expects_timeouts).then_some(0),
+            max_fault_delay_s: self.find_max_fault_delay_s().map(|_| 10.0),
+            ..Requirements::default()
+        };
+        for result in defaults.evaluate(self) {
+            if !self.requirements.iter().any(|explicit| explicit.key == result.key) {
+                self.requirements.push(RequirementResult { is_default: true, ..result });
+            }
+        }
+    }
+
+    /// Returns `None` unless a timed fault has run.
+    pub(super) fn find_max_fault_delay_s(&self) -> Option<f64> {
+        self.faults.iter().filter_map(|fault| Some(fault.start_s - fault.due_s?)).reduce(f64::max)
+    }
+
+    pub(super) fn count_effective_faults(&self) -> u64 {
+        self.faults.iter().filter(|fault| !fault.is_ineffective).count() as u64
+    }
+}
 
 impl Requirements {
     pub(super) fn evaluate(&self, report: &Report) -> Vec<RequirementResult> {
@@ -68,7 +124,11 @@ impl Requirements {
                 && crash.overwrite_count >= self.pending_overwrites.unwrap_or(0)
         });
         let rss_bytes = report.storage.max_server_rss_bytes;
+        // Clients request ids by themselves, even without a load.
+        let completed_count = report.operations.completed.min(report.operations.offered);
         let counts = [
+            ("completed_operations", self.completed_operations, completed_count),
+            ("effective_faults", self.effective_faults, report.count_effective_faults()),
             ("failovers", self.failovers, report.failover_count),
             ("parked_waiters", self.parked_waiters, coverage.parked_waiters),
             ("parked_waiter_freezes", self.parked_waiter_freezes, freezes.count() as u64),
@@ -82,6 +142,12 @@ impl Requirements {
             ("refused_operations", self.refused_operations, measurements.operations.refused),
             ("max_client_errors", self.max_client_errors, measurements.operations.failed),
             ("max_timeouts", self.max_timeouts, measurements.operations.timed_out),
+            (
+                "max_refused_operations",
+                self.max_refused_operations,
+                measurements.operations.refused,
+            ),
+            ("max_lost_mutations", self.max_lost_mutations, measurements.operations.lost),
             ("max_server_threads", self.max_server_threads, coverage.server_threads),
             ("max_server_rss_bytes", self.max_server_rss_bytes, rss_bytes),
             ("max_spurious_elections", self.max_spurious_elections, report.spurious_election_count),
@@ -122,7 +188,14 @@ impl Requirements {
                 occurrences.count() as u64,
             )
         });
-        let comparisons = patterns.chain(errnos).chain(faults);
+        let reached = self.reached.iter().flat_map(|(group, patterns)| {
+            let counts = report.coverage.reached.get(group);
+            patterns.iter().flat_map(|pattern| group.find_matches(pattern)).map(move |item| {
+                let count = counts.and_then(|counts| counts.get(&item).copied());
+                (format!("reached.{group}.{item}"), 1, count.unwrap_or(0))
+            })
+        });
+        let comparisons = reached.chain(patterns).chain(errnos).chain(faults);
         comparisons.map(|(key, required, count)| (key, Some(required), Some(count)))
     }
 
@@ -142,7 +215,10 @@ impl Requirements {
             [measurements.healthy_latency_during_faults, measurements.fault_free_latency];
         let p99_ratio = (faulted.operation_count > 0 && !fault_free.p99.is_zero())
             .then(|| faulted.p99.div_duration_f64(fault_free.p99));
+        let effective = to_percent(report.count_effective_faults(), report.planned_fault_count);
         let ratios = [
+            ("effective_faults_percent", self.effective_faults_percent, effective),
+            ("max_fault_delay_s", self.max_fault_delay_s, report.find_max_fault_delay_s()),
             ("offered_load_percent", self.offered_load_percent, offered),
             ("crashes_losing_writes_percent", self.crashes_losing_writes_percent, losing),
             ("replayed_crashes_percent", self.replayed_crashes_percent, replayed),
@@ -170,6 +246,11 @@ impl Requirements {
         let fsync_recovery = report.measurements.fsync_recovery.into();
         let distributions = [
             ("max_stall_ms", self.max_stall_ms, report.stall_ms),
+            (
+                "max_quorum_loss_stall_ms",
+                self.max_quorum_loss_stall_ms,
+                report.quorum_loss_stall_ms,
+            ),
             ("max_latency_ms", self.max_latency_ms, report.latency_ms),
             ("max_healthy_latency_ms", self.max_healthy_latency_ms, healthy_latency),
             ("max_fsync_recovery_ms", self.max_fsync_recovery_ms, fsync_recovery),

@@ -1,8 +1,9 @@
 //! The terminal summary of a report. It leaves out what the run did not measure.
 
 use std::fmt;
+use std::time::Duration;
 
-use super::{Percentiles, Report, Verdict};
+use super::{Operations, Percentiles, Report, Verdict};
 use crate::FaultRecord;
 
 impl fmt::Display for Percentiles {
@@ -14,6 +15,7 @@ impl fmt::Display for Percentiles {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut rows = self.list_measurements();
+        rows.extend(self.coverage.describe_groups());
         rows.extend(self.list_findings());
         for (label, text) in rows {
             writeln!(formatter, "{label:<16} {text}")?;
@@ -22,21 +24,42 @@ impl fmt::Display for Report {
     }
 }
 
+impl Operations {
+    pub fn describe_failures(&self) -> String {
+        let Self { timed_out, refused, lost, provisional_lost, .. } = self;
+        let dropped_count = self.scheduled - self.offered;
+        format!(
+            "{timed_out} timed out, {refused} refused, {dropped_count} not offered, {lost} mutations \
+             lost ({provisional_lost} after a provisional reply)"
+        )
+    }
+}
+
 impl Report {
-    fn list_measurements(&self) -> Vec<(&'static str, String)> {
-        let Self { operations, coverage, storage, cpu_s, healthy_latency_ms: healthy, .. } = self;
-        let ineffective_count = self.faults.iter().filter(|fault| fault.is_ineffective).count();
-        let campaign = format!("{}, seed {}", self.campaign, self.seed);
-        let faults = if self.faults.iter().any(FaultRecord::is_external) {
-            format!(
+    fn describe_faults(&self) -> String {
+        let Self { faults, coverage, planned_fault_count, .. } = self;
+        if faults.iter().any(FaultRecord::is_external) {
+            return format!(
                 "{} outages observed, {} of a whole shard; {} machine restarts",
-                self.faults.len(),
+                faults.len(),
                 coverage.whole_shard_outages,
                 coverage.machine_restarts
-            )
-        } else {
-            format!("{} injected, {ineffective_count} ineffective", self.faults.len())
-        };
+            );
+        }
+        let effective_count = self.count_effective_faults();
+        let mut text = format!(
+            "{effective_count} of {planned_fault_count} effective, in {} attempts",
+            faults.len()
+        );
+        text.extend(
+            self.find_max_fault_delay_s().map(|delay_s| format!("; at most {delay_s:.1} s late")),
+        );
+        text
+    }
+
+    fn list_measurements(&self) -> Vec<(&'static str, String)> {
+        let Self { operations, coverage, storage, cpu_s, healthy_latency_ms: healthy, .. } = self;
+        let campaign = format!("{}, seed {}", self.campaign, self.seed);
         let failovers = format!(
             "{} verified, {} spurious elections",
             self.failover_count, self.spurious_election_count
@@ -47,12 +70,8 @@ impl Report {
             self.count_crashes_losing_writes()
         );
         let counts = format!(
-            "{} offered, {} completed ({:.0}/s), {} checked, {} provisional lost",
-            operations.offered,
-            operations.completed,
-            operations.per_s,
-            operations.checked,
-            operations.provisional_lost
+            "{} offered, {} completed ({:.0}/s), {} checked",
+            operations.offered, operations.completed, operations.per_s, operations.checked
         );
         let healthy_latency =
             format!("{} ({:.0}% of operations)", healthy.percentiles, 100.0 * healthy.fraction);
@@ -69,20 +88,32 @@ impl Report {
         );
         let cpu = format!("{:.1} s in servers, {:.1} s in total", cpu_s.servers, cpu_s.total);
         let overload = self.overload.map(|overload| overload.to_string()).unwrap_or_default();
+        let starved_time: Duration =
+            self.starvation.iter().map(|period| period.end - period.start).sum();
         let rows = [
             ("campaign", campaign, true),
-            ("faults", faults, true),
+            ("faults", self.describe_faults(), true),
             ("failovers", failovers, true),
             ("crashes", crashes, !self.crashes.is_empty()),
             ("operations", counts, true),
-            ("refused", format!("{} operations", operations.refused), operations.refused > 0),
+            ("without result", operations.describe_failures(), true),
             ("highest rate", overload, self.overload.is_some()),
             ("stall", self.stall_ms.to_string(), self.stall_ms.count > 0),
+            (
+                "no-quorum stall",
+                self.quorum_loss_stall_ms.to_string(),
+                self.quorum_loss_stall_ms.count > 0,
+            ),
             ("latency", self.latency_ms.to_string(), self.latency_ms.count > 0),
             ("healthy latency", healthy_latency, healthy.percentiles.count > 0),
             ("coverage", maxima, true),
             ("storage", files, storage.file_count > 0),
             ("servers", servers, coverage.server_threads > 0),
+            (
+                "starvation",
+                format!("a process could not run for {starved_time:.1?}"),
+                !starved_time.is_zero(),
+            ),
             ("cpu", cpu, cpu_s.total > 0.0),
             (
                 "trace digest",

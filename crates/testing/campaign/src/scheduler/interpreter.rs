@@ -3,17 +3,21 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use flushline_faults::CrashPoint;
+use flushline_faults::{ActionKind, CrashPoint};
+use flushline_history::HarnessEvent;
 use flushline_protocol::{NetworkRule, ReplicaId, ReplicaStatus, ShardId, Term, Timestamp};
 use flushline_random::Random;
 
 use super::monitor::{ClusterMonitor, ShardMonitor};
 use super::plan::{Step, plan_cancellation};
-use super::{FaultRecord, QueuedFault, SchedulerOutput};
-use crate::{Action, ActionId, ActionResult, Trigger};
+use super::queue::QueuedFault;
+use super::trigger::Condition;
+use super::{FaultRecord, SchedulerOutput};
+use crate::{Action, ActionId, ActionResult, RecoveryPath, Trigger, is_isolated};
 
 /// How long a fault waits for a successor, or for the load to cause a mutation or a flush.
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
+const CONDITION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The state that all running faults share.
 pub(super) struct Context {
@@ -23,9 +27,14 @@ pub(super) struct Context {
     /// By fault id.
     pub network_rules: BTreeMap<u32, Vec<NetworkRule>>,
     pub action_count: u64,
+    pub recovery_paths: BTreeMap<RecoveryPath, u64>,
 }
 
 impl Context {
+    pub fn count_recovery_path(&mut self, path: RecoveryPath) {
+        *self.recovery_paths.entry(path).or_default() += 1;
+    }
+
     pub fn emit_action(&mut self, fault_id: u32, action: Action) -> ActionId {
         // These flags must be set before any consequence of the action can be observed.
         for &replica in action.replicas() {
@@ -65,6 +74,10 @@ enum Wait {
     FlushFailures {
         deadline: Timestamp,
     },
+    Condition {
+        condition: Condition,
+        deadline: Timestamp,
+    },
     Recovery {
         start: Timestamp,
     },
@@ -77,6 +90,14 @@ pub(super) struct RunningFault {
     pub terms: BTreeMap<ShardId, Term>,
     pub expected_failover_count: u64,
     pub has_missed_trigger: bool,
+    pub has_applied_action: bool,
+    /// Of the deepest chain through the fault's shards, while the fault waits for one.
+    pub lock_chain_depth: u32,
+    start_time: Timestamp,
+    /// When all shards were first healthy in the current recovery.
+    healthy_time: Option<Timestamp>,
+    /// Those that the fault's network rules separate from a majority of their shard.
+    isolated_replicas: BTreeSet<ReplicaId>,
     /// Started by this fault, and not yet seen to have installed a snapshot.
     restarted_replicas: BTreeSet<ReplicaId>,
     steps: VecDeque<Step>,
@@ -88,6 +109,7 @@ pub(super) struct RunningFault {
 
 impl RunningFault {
     pub fn new(
+        start_time: Timestamp,
         queued: QueuedFault,
         record: FaultRecord,
         steps: VecDeque<Step>,
@@ -109,6 +131,11 @@ impl RunningFault {
             terms,
             expected_failover_count,
             has_missed_trigger: false,
+            has_applied_action: false,
+            lock_chain_depth: 0,
+            start_time,
+            healthy_time: None,
+            isolated_replicas: BTreeSet::new(),
             restarted_replicas: BTreeSet::new(),
             steps,
             outstanding_actions: BTreeMap::new(),
@@ -150,15 +177,24 @@ impl RunningFault {
 
     /// Ignores the results of other faults' actions.
     pub fn handle_result(&mut self, id: ActionId, result: ActionResult, context: &mut Context) {
-        let action = self.outstanding_actions.remove(&id);
-        if let Some(Action::PowerOn { replica, .. }) = action {
+        let Some(action) = self.outstanding_actions.remove(&id) else { return };
+        if result == ActionResult::Applied {
+            self.has_applied_action = true;
+            for &replica in action.replicas() {
+                let paths = RecoveryPath::list_caused_by(
+                    &action,
+                    context.monitor.get_replica(replica).status.as_deref(),
+                );
+                paths.into_iter().for_each(|path| context.count_recovery_path(path));
+            }
+        }
+        if let Action::PowerOn { replica, .. } = action {
             self.restarted_replicas.insert(replica);
         }
-        let Some(Action::PowerOff { replicas, trigger, .. }) = action else {
+        let Action::PowerOff { replicas, trigger, .. } = action else {
             return;
         };
-        let is_missed =
-            result == ActionResult::Skipped && matches!(trigger, Trigger::Frozen { .. });
+        let is_missed = result == ActionResult::Skipped && trigger.is_required();
         for &replica in &replicas {
             let monitor = context.monitor.get_replica_mut(replica);
             if is_missed {
@@ -196,8 +232,16 @@ impl RunningFault {
             Wait::Time(deadline)
             | Wait::PreferredLeaders { deadline }
             | Wait::FlushFailures { deadline }
+            | Wait::Condition { deadline, .. }
             | Wait::Successor { deadline, .. } => Some(deadline),
             Wait::Recovery { .. } => None,
+        }
+    }
+
+    pub fn get_condition(&self) -> Option<Condition> {
+        match self.wait? {
+            Wait::Condition { condition, .. } => Some(condition),
+            _ => None,
         }
     }
 
@@ -222,6 +266,15 @@ impl RunningFault {
         let deadline = now + STEP_TIMEOUT;
         match step {
             Step::Apply(actions) => {
+                let is_repair = |action| {
+                    matches!(
+                        action,
+                        &(Action::PowerOn { .. } | Action::Resume(_) | Action::Thaw(_))
+                    )
+                };
+                if actions.iter().any(is_repair) {
+                    self.record_repair(now);
+                }
                 for action in actions {
                     self.track_freeze(now, &action);
                     self.apply_action(action, context);
@@ -230,6 +283,7 @@ impl RunningFault {
             Step::Sleep(duration) => self.wait = Some(Wait::Time(now + duration)),
             Step::SetNetworkRules(mut rules) => {
                 rules.iter_mut().for_each(|rule| rule.id = self.record.id.into());
+                self.record_isolation(now, &rules, context);
                 context.network_rules.insert(self.record.id, rules);
                 context.network_rules.retain(|_, rules| !rules.is_empty());
                 let rules = context.network_rules.values().flatten().cloned().collect();
@@ -267,11 +321,17 @@ impl RunningFault {
                 }
                 self.wait = Some(Wait::PreferredLeaders { deadline });
             }
+            Step::WaitForCondition(condition) => {
+                let deadline =
+                    now + self.queued.config.get_trigger_timeout().unwrap_or(CONDITION_TIMEOUT);
+                self.wait = Some(Wait::Condition { condition, deadline });
+            }
             Step::WaitForFlushFailures => self.wait = Some(Wait::FlushFailures { deadline }),
             Step::WaitForRecovery => {
                 for &shard in self.terms.keys() {
-                    context.monitor.get_shard_mut(shard).discard_statuses(now);
+                    context.monitor.get_shard_mut(shard).start_recovery(now);
                 }
+                self.healthy_time = None;
                 self.wait = Some(Wait::Recovery { start: now });
             }
         }
@@ -281,6 +341,11 @@ impl RunningFault {
     fn poll_wait(&mut self, now: Timestamp, wait: Wait, context: &mut Context) -> bool {
         match wait {
             Wait::Time(deadline) => now >= deadline,
+            Wait::Condition { condition, deadline } => {
+                let is_met = self.is_condition_met(condition, &context.monitor);
+                self.has_missed_trigger |= !is_met && now >= deadline;
+                is_met || now >= deadline
+            }
             Wait::PreferredLeaders { deadline } => {
                 let mut shards = self.terms.keys().map(|&shard| context.monitor.get_shard(shard));
                 now >= deadline
@@ -311,13 +376,52 @@ impl RunningFault {
                 }
                 true
             }
-            Wait::Recovery { .. } => self.terms.iter().all(|(&shard, &term)| {
-                let shard = context.monitor.get_shard(shard);
-                let is_unverified = self.queued.config.can_cause_failover()
-                    && shard.find_successor(term).is_some_and(|(_, it)| !it.has_saved_mutation);
-                shard.is_healthy && (!is_unverified || now - shard.stable_since >= STEP_TIMEOUT)
-            }),
+            Wait::Recovery { .. } => self.poll_recovery(now, &context.monitor),
         }
+    }
+
+    /// A new leader gets [`STEP_TIMEOUT`] to save the mutation that verifies its failover.
+    fn poll_recovery(&mut self, now: Timestamp, monitor: &ClusterMonitor) -> bool {
+        if !self.terms.keys().all(|&shard| monitor.get_shard(shard).is_healthy) {
+            return false;
+        }
+        let mut successors = self
+            .terms
+            .iter()
+            .filter_map(|(&shard, &term)| monitor.get_shard(shard).find_successor(term));
+        !self.queued.config.can_cause_failover()
+            || successors.all(|(_, status)| status.has_saved_mutation)
+            || now - *self.healthy_time.get_or_insert(now) >= STEP_TIMEOUT
+    }
+
+    /// Tells the checker, which measures a stall from the isolation of a leader.
+    fn record_isolation(&mut self, now: Timestamp, rules: &[NetworkRule], context: &mut Context) {
+        let mut isolated = BTreeSet::new();
+        for &shard in self.terms.keys() {
+            let replicas = context.monitor.get_shard(shard).replicas.iter();
+            let members: Vec<_> = replicas.map(|replica| replica.id).collect();
+            isolated
+                .extend(members.iter().filter(|&&replica| is_isolated(replica, &members, rules)));
+        }
+        for &replica in isolated.symmetric_difference(&self.isolated_replicas) {
+            let action = if isolated.contains(&replica) {
+                ActionKind::Isolate
+            } else {
+                ActionKind::Reconnect
+            };
+            let event = HarnessEvent::ActionApplied { fault_id: self.record.id, replica, action };
+            context.outputs.push_back(SchedulerOutput::Record(event));
+        }
+        if !self.isolated_replicas.is_subset(&isolated) {
+            self.record_repair(now);
+        }
+        self.isolated_replicas = isolated;
+    }
+
+    fn record_repair(&mut self, now: Timestamp) {
+        self.record
+            .repair_times_s
+            .push(self.record.start_s + (now - self.start_time).as_secs_f64());
     }
 
     fn apply_action(&mut self, action: Action, context: &mut Context) {

@@ -3,20 +3,22 @@
 //! Invariants:
 //! - A fault starts only on healthy shards and, unless it runs in the background, has them to
 //!   itself until every replica has caught up. So damage from different faults never adds up.
-//! - Every shard either recovers within `recovery_timeout_s` or ends the run with a violation.
+//! - Every shard recovers, or ends the run once it has made no progress for `recovery_timeout_s`.
+//! - A timed fault that is due waits only for faults that have already started.
 
 mod interpreter;
 mod monitor;
 mod outages;
 mod plan;
+mod queue;
+mod recovery;
 mod target;
+mod trigger;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_checker::{Actor, Rule, Step, Violation};
-use flushline_faults::ExitCause;
+use flushline_checker::Violation;
 use flushline_history::HarnessEvent;
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use flushline_random::{Random, derive_seed};
@@ -27,13 +29,12 @@ use self::interpreter::{Context, RunningFault};
 use self::monitor::{ClusterMonitor, ShardMonitor};
 use self::outages::OutageTracker;
 use self::plan::Planner;
+use self::queue::{QueuedFault, build_queue};
 pub use self::target::Placement;
-use self::target::{list_shards, select_fixed_targets, select_targets_by_role};
-use crate::{Action, ActionId, Campaign, ClusterConfig, FaultConfig, Observation, ScheduleConfig};
+use self::target::list_shards;
+use crate::{Action, ActionId, Campaign, ClusterConfig, Observation, RecoveryPath, ScheduleConfig};
 
 const SEED_LABEL: u64 = u64::from_le_bytes(*b"schedule");
-/// The delay before a process that exited after a disk fault is started again.
-const RESTART_DELAY: Duration = Duration::from_millis(200);
 /// The longest time between calls of [`Scheduler::advance`], and so the precision of timeouts.
 const MAX_ADVANCE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -53,7 +54,13 @@ pub struct FaultRecord {
     pub name: Option<String>,
     pub description: String,
     pub targets: Vec<ReplicaId>,
+    /// When a timed fault was due.
+    #[serde(default)]
+    pub due_s: Option<f64>,
     pub start_s: f64,
+    /// Each time at which the fault restarted, resumed or reconnected replicas.
+    #[serde(default)]
+    pub repair_times_s: Vec<f64>,
     pub end_s: f64,
     pub failover_count: u64,
     /// How often a target exited because of a disk fault.
@@ -64,7 +71,7 @@ pub struct FaultRecord {
     pub parked_waiters: u64,
     /// The longest time for which a frozen target reported no status.
     pub frozen_status_gap_ms: Option<u64>,
-    /// The crash point was not reached, or an expected failover did not happen.
+    /// The fault did nothing, missed the state that it waited for, or lacks an expected failover.
     pub is_ineffective: bool,
 }
 
@@ -80,14 +87,11 @@ pub struct ScheduleReport {
     pub faults: Vec<FaultRecord>,
     /// Shards that did not recover and processes that exited without a cause.
     pub violations: Vec<Violation>,
-}
-
-struct QueuedFault {
-    config: Arc<FaultConfig>,
-    fixed_targets: Option<Vec<ReplicaId>>,
-    /// From the start of the load. A timed fault, which has one, ignores the limits of `[schedule]`.
-    due_offset: Option<Duration>,
-    attempt_count: u32,
+    /// Why the schedule ended early, if the service is not known to be at fault.
+    pub abort_reason: Option<String>,
+    /// The occurrences that the campaign asks for.
+    pub planned_fault_count: u64,
+    pub recovery_paths: BTreeMap<RecoveryPath, u64>,
 }
 
 pub struct Scheduler {
@@ -97,6 +101,8 @@ pub struct Scheduler {
     /// The sum of the phases of the load.
     min_load_time: Duration,
     now: Timestamp,
+    /// When a fault last ran, or none was waiting to start.
+    activity_time: Timestamp,
     /// The timed faults by due time, then the others in seeded order.
     queue: VecDeque<QueuedFault>,
     running: Vec<RunningFault>,
@@ -111,7 +117,7 @@ impl Scheduler {
     /// The default placement is [`Placement::new`].
     pub fn new(campaign: &Campaign, placement: Option<Placement>, now: Timestamp) -> Self {
         let cluster = campaign.cluster;
-        let placement = placement.unwrap_or_else(|| Placement::new(cluster));
+        let placement = placement.unwrap_or_else(|| Placement::new(cluster, campaign.placement));
         let mut random = Random::new(derive_seed(campaign.seed, SEED_LABEL));
         let create_monitor = |shard| ShardMonitor::new(cluster.list_shard_replicas(shard), now);
         Self {
@@ -120,7 +126,8 @@ impl Scheduler {
             has_started: false,
             min_load_time: sum_phase_durations(&campaign.phases),
             now,
-            queue: build_queue(campaign, &placement, &mut random).into(),
+            activity_time: now,
+            queue: build_queue(campaign, &placement, &mut random),
             running: Vec::new(),
             started_fault_count: 0,
             outages: OutageTracker::new(&placement),
@@ -130,6 +137,7 @@ impl Scheduler {
                 outputs: VecDeque::new(),
                 network_rules: BTreeMap::new(),
                 action_count: 0,
+                recovery_paths: BTreeMap::new(),
             },
             report: ScheduleReport::default(),
         }
@@ -138,6 +146,7 @@ impl Scheduler {
     /// `now` is the start of the load.
     pub fn start_faults(&mut self, now: Timestamp) {
         (self.has_started, self.report.load_start_time, self.now) = (true, now, now);
+        self.report.planned_fault_count = self.queue.len() as u64;
     }
 
     pub fn has_started(&self) -> bool {
@@ -145,7 +154,7 @@ impl Scheduler {
     }
 
     pub fn has_failed(&self) -> bool {
-        !self.report.violations.is_empty()
+        !self.report.violations.is_empty() || self.report.abort_reason.is_some()
     }
 
     pub fn is_cluster_healthy(&self) -> bool {
@@ -166,29 +175,12 @@ impl Scheduler {
             }
             Observation::Unreachable { replica } => self.handle_unreachable(now, replica),
             Observation::Restarted { replica } => self.handle_restart(now, replica),
-            // A kill is an external fault, after which the agent starts the server again.
-            Observation::Exited { exit, .. }
-                if self.config.external_faults && exit.cause == ExitCause::Killed => {}
             Observation::ActionFinished { id, result } => {
                 for fault in &mut self.running {
                     fault.handle_result(id, result, &mut self.context);
                 }
             }
-            Observation::Exited { replica, exit } => {
-                for record in self.running.iter_mut().map(|fault| &mut fault.record) {
-                    record.exit_count += u64::from(record.targets.contains(&replica));
-                }
-                let monitor = self.context.monitor.get_replica_mut(replica);
-                if monitor.has_reason_to_exit() && exit.cause == ExitCause::Error {
-                    monitor.has_pending_flush_failure = false;
-                    monitor.restart_time = Some(now + RESTART_DELAY);
-                } else {
-                    monitor.status = None;
-                    let message = format!("{replica} exited unexpectedly: {exit}");
-                    self.report_violation(now, replica.shard, Rule::ServerExit, message);
-                }
-                self.context.monitor.get_shard_mut(replica.shard).discard_statuses(now);
-            }
+            Observation::Exited { replica, exit } => self.handle_exit(now, replica, exit),
         }
     }
 
@@ -206,11 +198,12 @@ impl Scheduler {
             let context = &mut self.context;
             let ended = self.running.extract_if(.., |fault| fault.advance(now, context));
             ended.collect::<Vec<_>>().into_iter().for_each(|fault| self.end_fault(fault));
-            if !self.has_started || !self.start_next_fault() {
-                break;
-            }
+            let next_fault = if self.has_started { self.take_next_fault() } else { None };
+            let Some((fault, targets)) = next_fault else { break };
+            self.start_fault(fault, targets);
         }
         self.check_recovery_timeouts();
+        self.check_queue_progress();
     }
 
     pub fn next_deadline(&self) -> Timestamp {
@@ -263,60 +256,16 @@ impl Scheduler {
         (self.min_load_time, self.config.max_attempts) = (Duration::ZERO, 0);
     }
 
-    pub fn get_report(&self) -> &ScheduleReport {
-        &self.report
+    pub fn get_failover_count(&self) -> u64 {
+        self.report.failover_count
+    }
+
+    pub fn into_report(self) -> ScheduleReport {
+        ScheduleReport { recovery_paths: self.context.recovery_paths, ..self.report }
     }
 
     fn get_load_time(&self) -> Duration {
         self.now - self.report.load_start_time
-    }
-
-    /// Starts the first queued fault whose shards are available, and returns whether there was one.
-    fn start_next_fault(&mut self) -> bool {
-        let reserved_count = self.context.monitor.0.iter().filter(|it| it.is_reserved).count();
-        for index in 0..self.queue.len() {
-            let Some(targets) = self.select_targets(index) else { continue };
-            let fault = &self.queue[index];
-            let faulted_count = reserved_count + list_shards(&targets).len();
-            let is_paced = fault.due_offset.is_none() && !fault.config.is_background();
-            if is_paced
-                && reserved_count > 0
-                && faulted_count > self.config.max_faulted_shards.into()
-            {
-                // Letting smaller faults pass would push every larger one to the end of the run.
-                return false;
-            }
-            let fault = self.queue.remove(index).expect("index is below the length of the queue");
-            self.start_fault(fault, targets);
-            return true;
-        }
-        false
-    }
-
-    fn select_targets(&mut self, index: usize) -> Option<Vec<ReplicaId>> {
-        let (fault, load_time) = (&self.queue[index], self.get_load_time());
-        let Context { monitor, random, .. } = &mut self.context;
-        let min_healthy = match fault.due_offset {
-            Some(due_offset) if due_offset > load_time => return None,
-            Some(_) => Duration::ZERO,
-            None => Duration::from_secs_f64(self.config.min_healthy_s),
-        };
-        let is_available = |shard| {
-            let shard = monitor.get_shard(shard);
-            !shard.is_reserved
-                && shard.is_healthy
-                && load_time.min(self.now - shard.stable_since) >= min_healthy
-        };
-        if let Some(targets) = &fault.fixed_targets {
-            return targets
-                .iter()
-                .all(|target| is_available(target.shard))
-                .then(|| targets.clone());
-        }
-        let candidates =
-            self.cluster.list_shards().filter(|&shard| fault.config.is_candidate(shard));
-        let shards = candidates.filter(|&shard| is_available(shard)).collect();
-        select_targets_by_role(&fault.config, shards, monitor, random)
     }
 
     fn start_fault(&mut self, queued: QueuedFault, targets: Vec<ReplicaId>) {
@@ -328,6 +277,10 @@ impl Scheduler {
             name: fault.name.clone(),
             description: fault.to_string(),
             targets: targets.clone(),
+            due_s: queued
+                .due_offset
+                .filter(|_| queued.has_own_due_time)
+                .map(|offset| offset.as_secs_f64()),
             start_s: (now - self.report.load_start_time).as_secs_f64(),
             ..FaultRecord::default()
         };
@@ -341,7 +294,7 @@ impl Scheduler {
         let event = HarnessEvent::FaultStarted { fault_id, description, shards };
         outputs.push_back(SchedulerOutput::Record(event));
 
-        let duration = Duration::from_secs_f64(fault.duration_s.unwrap_or(self.config.power_off_s));
+        let duration = queued.duration;
         let planner = Planner {
             fault,
             cluster: self.cluster,
@@ -356,7 +309,7 @@ impl Scheduler {
         if self.config.restore_leaders && !fault.is_background() {
             steps.push_back(plan::Step::RestoreLeaders);
         }
-        self.running.push(RunningFault::new(queued, record, steps, monitor));
+        self.running.push(RunningFault::new(now, queued, record, steps, monitor));
     }
 
     fn end_fault(&mut self, fault: RunningFault) {
@@ -375,9 +328,11 @@ impl Scheduler {
 
         record.end_s = self.get_load_time().as_secs_f64();
         record.failover_count = if queued.config.can_cause_failover() { failover_count } else { 0 };
-        record.is_ineffective =
-            fault.has_missed_trigger || failover_count < fault.expected_failover_count;
+        record.is_ineffective = fault.has_missed_trigger
+            || !fault.has_applied_action
+            || failover_count < fault.expected_failover_count;
         queued.attempt_count += 1;
+        queued.has_own_due_time = false;
         if record.is_ineffective && queued.attempt_count < self.config.max_attempts {
             let timed_count = self.queue.partition_point(|fault| fault.due_offset.is_some());
             self.queue.insert(timed_count, queued);
@@ -394,70 +349,4 @@ impl Scheduler {
             }
         }
     }
-
-    /// The timeout of a shard runs while no fault is still acting on it.
-    fn check_recovery_timeouts(&mut self) {
-        let timeout_s = self.config.recovery_timeout_s;
-        for shard in self.cluster.list_shards() {
-            let monitor = self.context.monitor.get_shard(shard);
-            if monitor.is_healthy {
-                continue;
-            }
-            let faults = self.running.iter().filter(|fault| fault.terms.contains_key(&shard));
-            let starts = faults.clone().map(|fault| fault.get_recovery_start().unwrap_or(self.now));
-            if (self.now - starts.max().unwrap_or(monitor.stable_since)).as_secs_f64() > timeout_s {
-                let mut message = format!("shard {shard} did not recover within {timeout_s} s");
-                for RunningFault { record, .. } in faults {
-                    message += &format!("; fault {}: {}", record.id, record.description);
-                }
-                self.report_violation(self.now, shard, Rule::RecoveryTimeout, message);
-            }
-        }
-    }
-
-    fn report_violation(&mut self, time: Timestamp, shard: ShardId, rule: Rule, message: String) {
-        if let Some(first) = self.report.violations.iter_mut().find(|it| it.rule == rule) {
-            first.occurrence_count += 1;
-            return;
-        }
-        let evidence = self.context.monitor.get_shard(shard).replicas.iter().map(|replica| Step {
-            time,
-            actor: Actor::Server(replica.id),
-            peer: None,
-            text: replica.describe_status(),
-        });
-        self.report.violations.push(Violation {
-            promise: rule.promise(),
-            rule,
-            message,
-            time,
-            shard: Some(shard),
-            occurrence_count: 1,
-            evidence: evidence.collect(),
-            crash: None,
-        });
-    }
-}
-
-fn build_queue(
-    campaign: &Campaign,
-    placement: &Placement,
-    random: &mut Random,
-) -> Vec<QueuedFault> {
-    let mut queue = Vec::new();
-    for config in campaign.faults.iter().cloned().map(Arc::new) {
-        for occurrence in 0..config.occurrence_count() {
-            let delay_s = f64::from(occurrence) * config.every_s.unwrap_or(0.0);
-            queue.push(QueuedFault {
-                fixed_targets: select_fixed_targets(&config, campaign.cluster, placement, random),
-                due_offset: config.at_s.map(|at_s| Duration::from_secs_f64(at_s + delay_s)),
-                config: config.clone(),
-                attempt_count: 0,
-            });
-        }
-    }
-    random.shuffle(&mut queue);
-    queue.truncate(campaign.schedule.sampled_faults.map_or(usize::MAX, |count| count as usize));
-    queue.sort_by_key(|fault| (fault.due_offset.is_none(), fault.due_offset));
-    queue
 }

@@ -22,6 +22,8 @@ pub(super) struct ReplicaMonitor {
     /// The disk may hold damage that nothing has read yet, so it never again counts as a copy.
     pub is_corrupted: bool,
     pub restart_time: Option<Timestamp>,
+    /// The highest flushed LSN, applied LSN and snapshot chunk in the current recovery.
+    max_progress: [u64; 3],
     /// The last two times at which the count of each crash point was seen to grow, older first.
     point_times: BTreeMap<CrashPoint, [Option<Timestamp>; 2]>,
 }
@@ -34,6 +36,14 @@ impl ReplicaMonitor {
     pub fn is_point_frequent(&self, now: Timestamp, point: CrashPoint) -> bool {
         let older_time = self.point_times.get(&point).and_then(|times| times[0]);
         older_time.is_some_and(|time| now - time <= FREQUENT_POINT_WINDOW)
+    }
+
+    /// Returns whether a counter has a new maximum. A transfer that keeps restarting has none.
+    fn record_progress(&mut self, status: &ReplicaStatus) -> bool {
+        let (previous, log) = (self.max_progress, &status.log);
+        let counters = [log.flushed.0, log.frontier.lsn.0, log.installed_chunk_count];
+        self.max_progress = std::array::from_fn(|index| previous[index].max(counters[index]));
+        self.max_progress != previous
     }
 
     fn set_status(&mut self, now: Timestamp, status: Box<ReplicaStatus>) {
@@ -64,6 +74,8 @@ pub(super) struct ShardMonitor {
     pub is_healthy: bool,
     /// When `is_healthy` last changed or a fault last ended.
     pub stable_since: Timestamp,
+    /// When a replica that lagged last came closer to `catch_up_target`.
+    pub progress_time: Timestamp,
     catch_up_target: CatchUpTarget,
 }
 
@@ -75,6 +87,7 @@ impl ShardMonitor {
             fault_count: 0,
             is_healthy: false,
             stable_since: now,
+            progress_time: now,
             catch_up_target: CatchUpTarget::default(),
         }
     }
@@ -89,8 +102,18 @@ impl ShardMonitor {
         index: ReplicaIndex,
         status: Box<ReplicaStatus>,
     ) {
+        if self.catch_up_target.is_ahead_of(&status)
+            && self.get_replica_mut(index).record_progress(&status)
+        {
+            self.progress_time = now;
+        }
         self.get_replica_mut(index).set_status(now, status);
         self.update_health(now);
+    }
+
+    pub fn start_recovery(&mut self, now: Timestamp) {
+        self.replicas.iter_mut().for_each(|replica| replica.max_progress = [0; 3]);
+        self.discard_statuses(now);
     }
 
     /// Makes the shard unhealthy until every replica has reported again.

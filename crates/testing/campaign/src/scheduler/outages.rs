@@ -101,7 +101,7 @@ impl Scheduler {
 
     fn add_outage_target(&mut self, now: Timestamp, replica: ReplicaId) -> &mut Outage {
         let monitor = self.context.monitor.get_shard_mut(replica.shard);
-        monitor.discard_statuses(now);
+        monitor.start_recovery(now);
         // The recovery timeout runs only while every replica answers.
         monitor.stable_since = now;
         let outage = self.open_outage(now, replica.shard);

@@ -9,13 +9,15 @@ use flushline_random::Random;
 
 use super::monitor::ClusterMonitor;
 use super::target::{list_shards, select_expendable};
+use super::trigger::Condition;
 use crate::{
-    Action, ClusterConfig, Direction, DiskContent, Fault, FaultConfig, FaultScope, Target, Trigger,
-    build_link_rules,
+    Action, ClusterConfig, Direction, DiskContent, Fault, FaultConfig, FaultScope,
+    PENDING_WRITES_TIMEOUT, Target, Trigger, build_link_rules,
 };
 
-/// How long a power loss without a trigger of its own waits for one pending write.
-const FIRST_WRITE_TIMEOUT: Duration = Duration::from_millis(200);
+/// For a power loss without a trigger of its own.
+const FIRST_WRITE_TRIGGER: Trigger =
+    Trigger::PendingWrites { count: 1, timeout: Duration::from_millis(200), is_required: false };
 const FREQUENT_POINT_TIMEOUT: Duration = Duration::from_millis(500);
 const RARE_POINT_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -34,6 +36,8 @@ pub(super) enum Step {
     TransferLeadership(ReplicaId),
     /// Waits until every target has exited because of its failed flush.
     WaitForFlushFailures,
+    /// At its timeout the fault continues, but is ineffective.
+    WaitForCondition(Condition),
     /// Waits until every shard of the fault is healthy.
     WaitForRecovery,
     /// Transfers each shard of the fault to its preferred leader. It must be the last step.
@@ -102,10 +106,11 @@ impl Planner<'_> {
             (self.fault.kind.build_actions(scope), self.fault.kind.build_rules(scope));
         let undo_actions: Vec<_> = actions.iter().map(Action::list_undo_actions).collect();
 
-        self.stall_flushes();
+        let rebuilding_replica = self.prepare_state();
         self.steps.push_back(Step::Apply(actions));
         self.steps.extend(rules.clone().map(Step::SetNetworkRules));
         self.apply_to_stalled_peers(Action::ResumeFlush);
+        self.continue_rebuild(rebuilding_replica);
         if matches!(self.fault.kind, Fault::FlushFailure { .. }) {
             self.steps.push_back(Step::WaitForFlushFailures);
         }
@@ -223,7 +228,7 @@ impl Planner<'_> {
                 self.apply_action(Action::CorruptBlock { replica, seed });
             }
         }
-        self.stall_flushes();
+        let rebuilding_replica = self.prepare_state();
         if let Some(kill_s) = loss.kill_s {
             self.apply_to_targets(Action::Kill);
             self.steps.push_back(Step::PowerOnStopped);
@@ -237,11 +242,16 @@ impl Planner<'_> {
             self.apply_to_stalled_peers(Action::ResumeFlush);
         }
         self.sleep_and_kill_clients(Duration::from_secs_f64(loss.freeze_s.unwrap_or(0.0)));
-        let trigger = loss.get_write_trigger().unwrap_or(match loss.freeze_s.or(loss.kill_s) {
-            Some(_) => Trigger::Now,
-            None => Trigger::PendingWrites { count: 1, timeout: FIRST_WRITE_TIMEOUT },
-        });
+        let timeout = self.fault.get_trigger_timeout().unwrap_or(PENDING_WRITES_TIMEOUT);
+        let trigger = match loss.pending_writes {
+            Some(count) => Trigger::PendingWrites { count, timeout, is_required: true },
+            None if loss.freeze_s.or(loss.kill_s).is_some() || self.fault.wait_for.is_some() => {
+                Trigger::Now
+            }
+            None => FIRST_WRITE_TRIGGER,
+        };
         self.power_off(self.targets.clone(), trigger);
+        self.continue_rebuild(rebuilding_replica);
     }
 
     /// Chooses one of the points that the load reaches often. The rare ones are armed as well,
@@ -268,10 +278,13 @@ impl Planner<'_> {
         }
         self.provoke_crash_point(replicas[0], point, armed, participant);
         self.kill_clients(self.fault.killed_clients);
-        self.power_off(replicas, Trigger::Frozen { timeout });
+        self.power_off(
+            replicas,
+            Trigger::Frozen { timeout: self.fault.get_trigger_timeout().unwrap_or(timeout) },
+        );
     }
 
-    /// Arms `crash_points`, and causes the recovery or the snapshot transfer that `point` needs.
+    /// Arms `crash_points`, and causes the recovery, snapshot transfer or grant that `point` needs.
     fn provoke_crash_point(
         &mut self,
         replica: ReplicaId,
@@ -289,6 +302,9 @@ impl Planner<'_> {
             }
             _ => self.apply_action(Action::ArmCrashPoints { replica, crash_points, participant }),
         }
+        if matches!(point, GrantExecuted | GrantSaved) {
+            self.apply_action(Action::RequestIds(replica.shard));
+        }
         let last_replica = self.monitor.get_shard(replica.shard).rank_replicas().pop();
         if point == SnapshotChunkSent
             && let Some(follower) = last_replica.filter(|&follower| follower != replica)
@@ -305,10 +321,7 @@ impl Planner<'_> {
     ) {
         let is_expendable = !select_expendable(&[replica], self.monitor).is_empty();
         let disk = if is_expendable { disk } else { DiskContent::Same };
-        self.power_off(
-            vec![replica],
-            Trigger::PendingWrites { count: 1, timeout: FIRST_WRITE_TIMEOUT },
-        );
+        self.power_off(vec![replica], FIRST_WRITE_TRIGGER);
         self.apply_action(Action::PowerOn { replica, disk, crash_points });
     }
 
@@ -317,11 +330,33 @@ impl Planner<'_> {
         self.apply_action(Action::PowerOff { replicas, trigger, strategy, seed });
     }
 
-    fn stall_flushes(&mut self) {
+    /// Plans what precedes the fault. Returns the replica that it leaves frozen during its rebuild.
+    fn prepare_state(&mut self) -> Option<ReplicaId> {
+        let state = self.fault.wait_for.unwrap_or_default();
+        let rebuilding_replica = state.rebuild.then(|| {
+            let replicas = self.monitor.get_shard(self.targets[0].shard).rank_replicas();
+            let replica =
+                replicas.into_iter().max_by_key(|replica| !self.targets.contains(replica));
+            let replica = replica.expect("a fault starts on healthy shards");
+            self.cycle_power(replica, DiskContent::Empty, vec![CrashPoint::SnapshotChunkReceived]);
+            self.steps.push_back(Step::WaitForCondition(Condition::Frozen(replica)));
+            replica
+        });
         if let Some(flush_stall_s) = self.fault.flush_stall_s {
             self.apply_to_targets(Action::StallFlush);
             self.apply_to_stalled_peers(Action::StallFlush);
             self.add_sleep(Duration::from_secs_f64(flush_stall_s));
+        }
+        if state.waiters > 0 || state.in_doubt > 0 || state.lock_chain_depth > 0 {
+            self.steps.push_back(Step::WaitForCondition(Condition::Contention(state)));
+        }
+        rebuilding_replica
+    }
+
+    fn continue_rebuild(&mut self, replica: Option<ReplicaId>) {
+        if let Some(replica) = replica {
+            self.apply_action(build_disarming(replica));
+            self.apply_action(Action::Thaw(replica));
         }
     }
 
@@ -336,6 +371,9 @@ impl Planner<'_> {
 
     /// Kills the clients halfway, when their requests are parked.
     fn sleep_and_kill_clients(&mut self, duration: Duration) {
+        if let Some(count @ 1..) = self.fault.wait_for.map(|state| state.parked_waiters) {
+            self.steps.push_back(Step::WaitForCondition(Condition::ParkedWaiters(count)));
+        }
         self.add_sleep(duration / 2);
         self.kill_clients(self.fault.killed_clients);
         self.add_sleep(duration / 2);
@@ -367,12 +405,15 @@ impl Planner<'_> {
 
 /// The steps that replace the rest of a plan when no armed crash point was reached.
 pub(super) fn plan_cancellation(targets: &[ReplicaId]) -> VecDeque<Step> {
-    let disarm =
-        |replica| Action::ArmCrashPoints { replica, crash_points: Vec::new(), participant: None };
     // The thaw covers a point that is reached between the timeout and the disarming.
-    let actions: [fn(ReplicaId) -> Action; 3] = [disarm, Action::Thaw, Action::ResumeFlush];
+    let actions: [fn(ReplicaId) -> Action; 3] =
+        [build_disarming, Action::Thaw, Action::ResumeFlush];
     let steps = actions.map(|action| Step::Apply(targets.iter().copied().map(action).collect()));
     steps.into_iter().chain([Step::PowerOnStopped, Step::WaitForRecovery]).collect()
+}
+
+fn build_disarming(replica: ReplicaId) -> Action {
+    Action::ArmCrashPoints { replica, crash_points: Vec::new(), participant: None }
 }
 
 fn is_decision(point: CrashPoint) -> bool {

@@ -4,7 +4,7 @@ use flushline_protocol::{ReplicaId, ShardId};
 use flushline_random::Random;
 
 use super::monitor::ClusterMonitor;
-use crate::{ClusterConfig, FaultConfig, Target};
+use crate::{ClusterConfig, FaultConfig, PlacementConfig, Target};
 
 /// The replicas of each machine and of each failure domain. No group is empty.
 #[derive(Clone, Debug)]
@@ -14,14 +14,17 @@ pub struct Placement {
 }
 
 impl Placement {
-    /// Gives each replica its own machine, and each replica index its own domain.
-    pub fn new(cluster: ClusterConfig) -> Self {
-        let list_domain =
-            |index| cluster.list_replicas().filter(|id| id.index.0 == index).collect();
-        Self {
-            machines: cluster.list_replicas().map(|replica| vec![replica]).collect(),
-            domains: (0..cluster.replicas).map(list_domain).collect(),
+    /// Assigns the replicas to machines in turn, and the machines to domains in turn.
+    pub fn new(cluster: ClusterConfig, config: PlacementConfig) -> Self {
+        let machine_count = config.machines.unwrap_or(cluster.list_replicas().count());
+        let domain_count = config.domains.unwrap_or(machine_count.min(cluster.replicas.into()));
+        let (mut machines, mut domains) =
+            (vec![Vec::new(); machine_count], vec![Vec::new(); domain_count]);
+        for (machine, replica) in (0..machine_count).cycle().zip(cluster.list_replicas()) {
+            machines[machine].push(replica);
+            domains[machine % domain_count].push(replica);
         }
+        Self { machines, domains }
     }
 }
 

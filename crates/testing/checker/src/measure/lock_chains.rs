@@ -11,7 +11,7 @@ const MAX_PATH_LENGTH: usize = 256;
 const VISITS_PER_EDGE: i64 = 16;
 
 #[derive(Default)]
-pub(crate) struct WaitGraph {
+pub struct WaitGraph {
     /// The blocker of each waiter, and where it waits.
     edges: FxHashMap<RequestId, (RequestId, ReplicaId)>,
     visit_budget: i64,

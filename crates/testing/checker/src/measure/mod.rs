@@ -6,4 +6,4 @@ mod lock_chains;
 
 pub(crate) use self::failovers::FailoverTracker;
 pub(crate) use self::latency::LatencyRecorder;
-pub(crate) use self::lock_chains::WaitGraph;
+pub use self::lock_chains::WaitGraph;

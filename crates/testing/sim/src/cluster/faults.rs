@@ -72,9 +72,10 @@ impl<T> Cluster<T> {
         };
         let PendingPowerLoss { fault_id, action, trigger, .. } =
             self.pending_power_losses.remove(index);
-        match trigger {
-            Trigger::Frozen { .. } => self.finish_action(id, ActionResult::Skipped),
-            _ => self.execute_action(id, fault_id, action),
+        if trigger.is_required() {
+            self.finish_action(id, ActionResult::Skipped);
+        } else {
+            self.execute_action(id, fault_id, action);
         }
     }
 

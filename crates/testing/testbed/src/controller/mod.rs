@@ -12,12 +12,12 @@ use flushline_agent::{
     AgentError, AgentRole, Deployment, DeploymentConfig, Inventory, ProcessStatistics,
     ServerObservation,
 };
-use flushline_campaign::{Campaign, Observation, Placement};
+use flushline_campaign::{Campaign, Observation, Placement, Starvation};
 use flushline_history::RunDirectory;
 use flushline_transport::ClusterDirectory;
 use parking_lot::Mutex;
 
-use crate::message::{CallLoad, GetLoadStatistics, ScanReplicas, StartLoad};
+use crate::message::{CallLoad, GetLoadStatistics, ListStarvation, ScanReplicas, StartLoad};
 use crate::{LoadProcessConfig, LoadRequest, LoadStatus, TestConfig};
 
 /// A [`Deployment`], to which it dereferences, with the requests of the harness.
@@ -167,6 +167,21 @@ impl Testbed {
     /// Records the final scan of every replica, each on its own machine.
     pub fn scan_replicas(&self) -> Result<(), AgentError> {
         self.call_each(ScanReplicas {}).into_iter().collect()
+    }
+
+    /// Returns the periods since the first call, on the controller's clock and in no order. An agent
+    /// that does not answer contributes none.
+    pub fn fetch_starvation(&self) -> Vec<Starvation> {
+        let replies = self.call_each(ListStarvation {}).into_iter().enumerate();
+        let periods = replies.flat_map(|(agent, reply)| {
+            let clock = self.get_clock(agent);
+            reply.unwrap_or_default().into_iter().map(move |period| Starvation {
+                start: clock.to_local_time(period.start),
+                end: clock.to_local_time(period.end),
+                ..period
+            })
+        });
+        periods.collect()
     }
 
     pub fn fetch_load_statistics(&self) -> Result<Vec<ProcessStatistics>, AgentError> {

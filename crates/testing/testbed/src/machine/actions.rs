@@ -185,11 +185,12 @@ impl FaultTarget<'_> {
     fn wait_for_trigger(&self, trigger: Trigger) -> anyhow::Result<bool> {
         match trigger {
             Trigger::Now => {}
-            Trigger::PendingWrites { count, timeout } => {
-                if self.withhold_completions(count)? {
-                    self.extension
-                        .get_drive(self.server.replica)?
-                        .wait_until_withholding(timeout)?;
+            Trigger::PendingWrites { count, timeout, is_required } => {
+                let is_powered = self.withhold_completions(count)?;
+                let drive = self.extension.get_drive(self.server.replica)?;
+                if is_powered && !drive.wait_until_withholding(timeout)? && is_required {
+                    drive.apply_fault(DriveFault::ReleaseCompletions)?;
+                    return Ok(false);
                 }
             }
             Trigger::Frozen { timeout } => {

@@ -16,8 +16,9 @@ use anyhow::ensure;
 use bytes::Bytes;
 use flushline_agent::{
     DeploymentConfig, Extension, Machine, ManagedServer, NoExtension, ProcessStatistics, Request,
-    reject_request,
+    ServerState, reject_request,
 };
+use flushline_campaign::Starvation;
 use flushline_checker::AuditWriter;
 use flushline_dataset::{Dataset, NamespaceConfig};
 use flushline_disk::BlockDevice;
@@ -31,7 +32,7 @@ use rustix::process::{Pid, Signal, kill_process};
 pub(crate) use self::files::get_file_path;
 use crate::load::LoadProcess;
 use crate::message::{CallLoad, HistoryChunk, ReadHistory, TestRequest};
-use crate::{LoadProcessConfig, LoadStatus, TestConfig};
+use crate::{LoadProcessConfig, LoadStatus, StarvationMonitor, TestConfig};
 
 struct ManagedLoad {
     pid: u32,
@@ -46,7 +47,8 @@ struct TestExtension {
     network_rules: Mutex<Vec<NetworkRule>>,
     /// Armed in the next process of each replica.
     initial_crash_points: Mutex<BTreeMap<ReplicaId, Vec<CrashPoint>>>,
-    load_processes: Mutex<BTreeMap<u32, Arc<ManagedLoad>>>,
+    load_processes: Arc<Mutex<BTreeMap<u32, Arc<ManagedLoad>>>>,
+    starvation_monitor: Mutex<Option<StarvationMonitor>>,
     audits: Mutex<Vec<AuditWriter>>,
 }
 
@@ -73,7 +75,8 @@ pub fn create_extension(
         drives: RwLock::default(),
         network_rules: Mutex::default(),
         initial_crash_points: Mutex::default(),
-        load_processes: Mutex::default(),
+        load_processes: Arc::default(),
+        starvation_monitor: Mutex::default(),
         audits: Mutex::default(),
     }))
 }
@@ -167,6 +170,9 @@ impl Extension for TestExtension {
                 let loads = self.load_processes.lock();
                 loads.values().map(|load| Ok(ProcessStatistics::read(load.pid)?)).collect()
             }),
+            TestRequest::ListStarvation(call) => {
+                call.answer_with(|_| self.list_starvation(machine))
+            }
             TestRequest::ScanReplicas(call) => call.answer_with(|_| self.scan_replicas(machine)),
             TestRequest::StartAudits(call) => call.answer_with(|call| {
                 let open_audit = |(replica, _)| AuditWriter::open(directory, replica, &call.config);
@@ -210,6 +216,33 @@ impl TestExtension {
         let load = ManagedLoad { pid: process.pid(), process: Mutex::new(process) };
         load_processes.insert(config.share.index, Arc::new(load));
         Ok(())
+    }
+
+    fn list_starvation(&self, machine: &Machine) -> anyhow::Result<Vec<Starvation>> {
+        let mut monitor = self.starvation_monitor.lock();
+        if let Some(monitor) = &*monitor {
+            return Ok(monitor.list_periods());
+        }
+        let mut servers: Vec<_> =
+            machine.list_servers().iter().map(|server| (Arc::downgrade(server), None)).collect();
+        let loads = self.load_processes.clone();
+        let list_processes = move || {
+            for (server, process) in &mut servers {
+                // An action holds the lock for as long as it waits for a starved server.
+                if let Some(server) = server.upgrade()
+                    && let Some(slot) = server.slot.try_lock()
+                {
+                    let pid = slot.get_pid().filter(|_| slot.status.state == ServerState::Running);
+                    *process = pid.map(|pid| (pid, server.replica.to_string()));
+                }
+            }
+            let loads = loads.lock();
+            let loads =
+                loads.iter().map(|(index, load)| (load.pid, format!("load process {index}")));
+            servers.iter().filter_map(|(_, process)| process.clone()).chain(loads).collect()
+        };
+        *monitor = Some(StarvationMonitor::start("an agent", list_processes)?);
+        Ok(Vec::new())
     }
 
     fn call_load(&self, CallLoad { index, request }: CallLoad) -> anyhow::Result<LoadStatus> {

@@ -229,6 +229,7 @@ fn translate_action(action: &Action) -> Option<String> {
         | Action::CorruptBlock { .. } => <&str>::from(action).into(),
         Action::SetNetworkRules(_)
         | Action::SkewClientClocks { .. }
+        | Action::RequestIds(_)
         | Action::KillClients { .. } => return None,
     })
 }

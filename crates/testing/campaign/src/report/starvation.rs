@@ -1,0 +1,76 @@
+//! Keeps a machine that did not run a process from being taken for a service that did not answer.
+//!
+//! Only rules that rest on a timeout are affected. A safety violation stands whatever the scheduling.
+
+use std::time::Duration;
+
+use flushline_checker::{Rule, Violation};
+use flushline_protocol::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::{Campaign, IDLE_TIMEOUT};
+
+/// A timeout proves nothing if processes were starved for more than this fraction of it.
+const MAX_STARVED_FRACTION: f64 = 0.125;
+
+/// A period in which a process was stopped from outside, or spent most of its time waiting for a core.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Starvation {
+    pub start: Timestamp,
+    pub end: Timestamp,
+    /// The first of the affected processes.
+    pub process: String,
+}
+
+impl Starvation {
+    /// `periods` is ordered by time, and has no overlaps before or after the call.
+    pub fn merge_into(mut self, periods: &mut Vec<Self>) {
+        let first = periods.partition_point(|period| period.end < self.start);
+        let end = periods.partition_point(|period| period.start <= self.end);
+        for mut other in periods.drain(first..end) {
+            if other.start < self.start {
+                std::mem::swap(&mut self, &mut other);
+            }
+            self.end = self.end.max(other.end);
+        }
+        periods.insert(first, self);
+    }
+}
+
+/// Removes those of `violations` that `periods` of starvation may have caused, and returns the reason
+/// for each.
+pub fn dismiss_starved_violations(
+    campaign: &Campaign,
+    periods: &[Starvation],
+    violations: &mut Vec<Violation>,
+) -> Vec<String> {
+    let mut reasons = Vec::new();
+    violations.retain(|violation| {
+        let timeout = match violation.rule {
+            Rule::UnexplainedTimeout | Rule::NoResult => {
+                Duration::from_secs_f64(campaign.load.operation_deadline_s)
+            }
+            Rule::RecoveryTimeout | Rule::ScenarioTimeout => {
+                Duration::from_secs_f64(campaign.schedule.recovery_timeout_s)
+            }
+            Rule::NotIdle => IDLE_TIMEOUT,
+            _ => return true,
+        };
+        let get_overlap = |period: &Starvation| {
+            (violation.time - period.start).min(timeout).saturating_sub(violation.time - period.end)
+        };
+        let starved_time: Duration = periods.iter().map(get_overlap).sum();
+        let longest = periods.iter().max_by_key(|period| get_overlap(period));
+        let Some(period) = longest.filter(|_| starved_time > timeout.mul_f64(MAX_STARVED_FRACTION))
+        else {
+            return true;
+        };
+        reasons.push(format!(
+            "{} cannot be judged, because processes such as {} were stopped or starved of CPU time \
+             for {starved_time:.1?} of the preceding {timeout:?}: {}",
+            violation.rule, period.process, violation.message
+        ));
+        false
+    });
+    reasons
+}

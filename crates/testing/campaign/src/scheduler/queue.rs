@@ -1,0 +1,153 @@
+//! The occurrences of faults that have not started, and the choice of the next one.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use flushline_protocol::{ReplicaId, ShardId};
+use flushline_random::Random;
+
+use super::interpreter::Context;
+use super::target::{list_shards, select_fixed_targets, select_targets_by_role};
+use super::{Placement, Scheduler};
+use crate::{Campaign, ClusterConfig, FaultConfig};
+
+pub(super) struct QueuedFault {
+    pub config: Arc<FaultConfig>,
+    fixed_targets: Option<Vec<ReplicaId>>,
+    /// From the start of the load. A timed fault, which has one, ignores the limits of `[schedule]`.
+    pub due_offset: Option<Duration>,
+    /// False for a repeated attempt, and for an occurrence that shares its due time with another.
+    pub has_own_due_time: bool,
+    pub duration: Duration,
+    pub attempt_count: u32,
+}
+
+impl QueuedFault {
+    fn list_candidate_shards(&self, cluster: ClusterConfig) -> Vec<ShardId> {
+        match &self.fixed_targets {
+            Some(targets) => list_shards(targets),
+            None => {
+                cluster.list_shards().filter(|&shard| self.config.is_candidate(shard)).collect()
+            }
+        }
+    }
+}
+
+/// Returns the timed faults by due time, then the others in seeded order.
+pub(super) fn build_queue(
+    campaign: &Campaign,
+    placement: &Placement,
+    random: &mut Random,
+) -> VecDeque<QueuedFault> {
+    let mut queue = Vec::new();
+    for config in campaign.faults.iter().flat_map(FaultConfig::expand_crash_points).map(Arc::new) {
+        let apply_jitter = |seconds: f64, random: &mut Random| {
+            let deviation = config
+                .jitter_percent
+                .map(|percent| percent * (2.0 * random.sample_fraction() - 1.0));
+            Duration::from_secs_f64(seconds * (1.0 + deviation.unwrap_or(0.0) / 100.0))
+        };
+        let mut due_offset = config.at_s.map(Duration::from_secs_f64);
+        for occurrence in 0..config.occurrence_count() {
+            queue.push(QueuedFault {
+                fixed_targets: select_fixed_targets(&config, campaign.cluster, placement, random),
+                due_offset,
+                has_own_due_time: occurrence == 0 || config.every_s.is_some(),
+                duration: apply_jitter(
+                    config.duration_s.unwrap_or(campaign.schedule.power_off_s),
+                    random,
+                ),
+                config: config.clone(),
+                attempt_count: 0,
+            });
+            due_offset = due_offset
+                .map(|offset| offset + apply_jitter(config.every_s.unwrap_or(0.0), random));
+        }
+    }
+    random.shuffle(&mut queue);
+    queue.truncate(campaign.schedule.sampled_faults.map_or(usize::MAX, |count| count as usize));
+    queue.sort_by_key(|fault| {
+        (fault.due_offset.is_none(), fault.due_offset, !fault.has_own_due_time)
+    });
+    queue.into()
+}
+
+impl Scheduler {
+    /// Removes the first queued fault that may start now, and returns it with its targets.
+    pub(super) fn take_next_fault(&mut self) -> Option<(QueuedFault, Vec<ReplicaId>)> {
+        let reserved_count =
+            self.context.monitor.0.iter().filter(|shard| shard.is_reserved).count();
+        // The shards for which a due fault waits. Later faults would otherwise keep them busy.
+        let mut awaited_shards = BTreeSet::new();
+        for index in 0..self.queue.len() {
+            if self.queue[index].due_offset > Some(self.get_load_time()) {
+                continue;
+            }
+            let targets = self.select_targets(index, &awaited_shards);
+            let fault = &self.queue[index];
+            let Some(targets) = targets else {
+                if fault.due_offset.is_some() {
+                    awaited_shards.extend(fault.list_candidate_shards(self.cluster));
+                }
+                continue;
+            };
+            if fault.due_offset.is_none() && !fault.config.is_background() {
+                let shards = list_shards(&targets);
+                if reserved_count > 0
+                    && reserved_count + shards.len() > self.config.max_faulted_shards.into()
+                {
+                    // Letting smaller faults pass would push every larger one to the end of the run.
+                    return None;
+                }
+                if self.would_delay_timed_fault(fault, &shards) {
+                    continue;
+                }
+            }
+            return Some((self.queue.remove(index)?, targets));
+        }
+        None
+    }
+
+    /// Whether a timed fault that cannot avoid `shards` becomes due while `fault` would last.
+    fn would_delay_timed_fault(&self, fault: &QueuedFault, shards: &[ShardId]) -> bool {
+        let end_offset = self.get_load_time() + fault.config.sum_durations(fault.duration);
+        let is_due =
+            |timed: &&QueuedFault| timed.due_offset.is_some_and(|offset| offset < end_offset);
+        self.queue.iter().take_while(is_due).any(|timed| {
+            let mut candidates = timed.list_candidate_shards(self.cluster).into_iter();
+            match timed.fixed_targets {
+                Some(_) => candidates.any(|shard| shards.contains(&shard)),
+                None => candidates.all(|shard| shards.contains(&shard)),
+            }
+        })
+    }
+
+    fn select_targets(
+        &mut self,
+        index: usize,
+        awaited_shards: &BTreeSet<ShardId>,
+    ) -> Option<Vec<ReplicaId>> {
+        let (fault, load_time) = (&self.queue[index], self.get_load_time());
+        let Context { monitor, random, .. } = &mut self.context;
+        let min_healthy_s =
+            if fault.due_offset.is_some() { 0.0 } else { self.config.min_healthy_s };
+        let min_healthy = Duration::from_secs_f64(min_healthy_s);
+        let is_available = |id| {
+            let shard = monitor.get_shard(id);
+            !shard.is_reserved
+                && shard.is_healthy
+                && load_time.min(self.now - shard.stable_since) >= min_healthy
+                && !awaited_shards.contains(&id)
+        };
+        if let Some(targets) = &fault.fixed_targets {
+            return targets
+                .iter()
+                .all(|target| is_available(target.shard))
+                .then(|| targets.clone());
+        }
+        let mut shards = fault.list_candidate_shards(self.cluster);
+        shards.retain(|&shard| is_available(shard));
+        select_targets_by_role(&fault.config, shards, monitor, random)
+    }
+}
