@@ -20,3 +20,6 @@ empty entries until it has passed what its peers know.
 
 A deposed leader can get an answer that covers its successor's entries. A rollback is therefore reported only once the
 entry that records it is saved.
+
+Transactions alone missed a shard that had only created local files, and so reused their ids. Each grant is therefore
+reported to the next shard too. The grant does not wait for that, since it would make one shard depend on another.

@@ -88,6 +88,32 @@ fn shard_waits_for_an_operator_after_losing_a_majority_of_its_disk_files() {
 }
 
 #[test]
+fn restored_shard_serves_only_after_the_loss_is_accepted() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1");
+    let [disk, backup] = ["disks/s1r0.disk", "backup"].map(|name| cluster.path().join(name));
+    let copy_disk = |source, target| {
+        cluster.run("cluster down");
+        let status =
+            std::process::Command::new("cp").arg("--sparse=always").args([source, target]).status();
+        assert!(status.unwrap().success());
+    };
+    copy_disk(&disk, &backup);
+    cluster.run("cluster up");
+    cluster.run("fs mkdir --shard 1 /lost");
+    copy_disk(&backup, &disk);
+    // It fails, unless it sees the shard serve before its peer has answered.
+    cluster.build_command("cluster --timeout 2 up").output().unwrap();
+    wait_until("the status names the restore", || {
+        cluster.run("cluster status").contains("restored from an older copy")
+    });
+    cluster.run("cluster accept-rollback --shard 1 --accept-data-loss");
+    cluster.run("fs mkdir --shard 1 /new");
+    cluster.assert_fails("fs stat /lost", 1, "ENOENT");
+    cluster.run("fs rmdir /lost");
+    cluster.run("fsck");
+}
+
+#[test]
 fn zeroed_superblock_never_yields_an_empty_shard() {
     for (replica_count, zeroed_count) in [(1, 1), (3, 1), (3, 2), (3, 3)] {
         let cluster = TestCluster::start(&format!("--shards 1 --replicas {replica_count}"));

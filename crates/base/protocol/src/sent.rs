@@ -122,6 +122,7 @@ impl Sent {
             TransactionMessage::Fetch { .. }
             | TransactionMessage::Fetched { .. }
             | TransactionMessage::Begin(..)
+            | TransactionMessage::GrantSaved(_)
             | TransactionMessage::QueryKnownLsn
             | TransactionMessage::KnownLsn(_)
             | TransactionMessage::QueryResolved => Self::Advisory,

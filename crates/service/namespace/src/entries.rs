@@ -173,7 +173,11 @@ impl<V: View> Context<'_, V> {
 
     /// Accounts for the removal of an entry that refers to `child`.
     pub fn release_link(&mut self, child: Child) -> Step<(), V> {
-        let mut inode = self.read_whole_inode(child.id, Exclusive)?;
+        let mut inode = match self.read_whole_inode(child.id, Exclusive) {
+            // Its shard was restored from an older copy. The entry must stay removable.
+            Err(Stop::Failed(Errno::ENOENT)) => return Ok(()),
+            result => result?,
+        };
         let attributes = &mut inode.attributes;
         if child.kind == FileKind::Directory {
             require(attributes.size == 0, Errno::ENOTEMPTY)?;

@@ -245,6 +245,7 @@ impl Leader {
                     .and_then(|()| participant.load_transactions(cursor))
                     .map(|()| self.is_loaded = true)
             }
+            Task::StorePeerLsn(from) => self.as_participant(host).store_peer_lsn(*from),
             Task::FinishPeerCheck(peer, lsn) => {
                 self.as_participant(host).finish_peer_check(*peer, *lsn)
             }

@@ -14,6 +14,8 @@ use super::locks::Lateness;
 use super::origin::handle_fetched;
 use super::participant::Participant;
 use super::requests::build_reply_lock;
+use super::rollback::get_grant_witness;
+use super::router::Exchange;
 use super::tasks::{Task, TaskResult, Wait};
 use super::transactions::list_participants;
 use crate::gate::{Dependency, Message};
@@ -57,7 +59,14 @@ impl Leader {
                 let answer = TransactionMessage::KnownLsn(detector.get_peer_lsn(from.shard)).into();
                 host.gate.send_when_saved(Dependency::None, Message::Transaction(from, answer));
             }
+            TransactionMessage::GrantSaved(lsn) => {
+                detector.record_peer_lsn(from.shard, lsn);
+                self.scheduler.spawn_task(Task::StorePeerLsn(from))
+            }
             TransactionMessage::KnownLsn(lsn) => {
+                if from.shard == get_grant_witness(host) && Some(lsn) >= detector.last_grant {
+                    self.router.end_exchange(Exchange::GrantReport);
+                }
                 self.scheduler.spawn_task(Task::FinishPeerCheck(from.shard, lsn))
             }
             TransactionMessage::Fetch { request, objects } => {

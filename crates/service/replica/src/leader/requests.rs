@@ -238,6 +238,8 @@ impl Origin<'_> {
         self.host.gate.send_when_saved(dependency, task.build_reply(*position, outcome));
         if is_grant {
             self.host.reach_crash_point(Dependency::None, CrashPoint::GrantExecuted, scope);
+            self.state.rollback_detector.last_grant = Some(position.lsn);
+            self.state.rollback_detector.report_last_grant(self.host, self.router);
         }
         Ok(())
     }

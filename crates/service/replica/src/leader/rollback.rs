@@ -13,16 +13,18 @@ use std::time::Duration;
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_namespace::value::decode_counter;
 use flushline_protocol::{
-    Effect, EntryLabel, Lsn, MAX_GRANT_IDS, Rollback, ShardId, Timestamp, TransactionMessage, codec,
+    Effect, EntryLabel, Lsn, MAX_GRANT_IDS, ReplicaId, Rollback, ShardId, Timestamp,
+    TransactionMessage, codec,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::entry::DraftEntry;
 use super::participant::Participant;
-use super::router::Exchange;
+use super::router::{Exchange, Router};
 use super::tasks::{Stop, TaskResult, Wait};
-use crate::gate::Dependency;
+use crate::gate::{Dependency, Message};
+use crate::host::Host;
 
 /// Id grants wait only this long for the checks, so that an absent peer does not stop this shard.
 const GRANT_DELAY: Duration = Duration::from_secs(1);
@@ -46,6 +48,7 @@ pub struct RollbackDetector {
     /// The rollback that is known to be saved. A deposed leader may find one that is not real.
     pub saved_rollback: Option<Rollback>,
     last_check_lsn: Lsn,
+    pub last_grant: Option<Lsn>,
     /// `None` until the stored records are loaded.
     grant_time: Option<Timestamp>,
 }
@@ -54,7 +57,24 @@ fn build_key(table: Table, peer: ShardId) -> Key {
     Key::new(table).with_integer(peer.0.into())
 }
 
+/// Returns the shard that hears of every id grant of this one, even if they share no transaction.
+pub fn get_grant_witness(host: &Host) -> ShardId {
+    ShardId((host.config.shard.0 + 1) % host.config.shard_count)
+}
+
 impl RollbackDetector {
+    pub fn report_last_grant(&self, host: &mut Host, router: &mut Router) {
+        let peer = get_grant_witness(host);
+        if let Some(lsn) = self.last_grant
+            && peer != host.config.shard
+            && self.is_checked(peer)
+        {
+            let (dependency, report) =
+                (Dependency::Entry(lsn), TransactionMessage::GrantSaved(lsn));
+            router.send_until_answered(host, Exchange::GrantReport, peer, dependency, report);
+        }
+    }
+
     pub fn get_peer_lsn(&self, peer: ShardId) -> Lsn {
         self.peer_lsns.get(&peer).copied().unwrap_or_default()
     }
@@ -143,6 +163,17 @@ impl Participant<'_> {
         Ok(records)
     }
 
+    pub fn store_peer_lsn(&mut self, from: ReplicaId) -> TaskResult {
+        if !self.state.rollback_detector.unwritten_peers.is_empty() {
+            let draft = self.state.draft_entry(self.host, &[])?;
+            self.state.append_entry(self.host, &EntryLabel::Internal, draft);
+        }
+        let answer =
+            TransactionMessage::KnownLsn(self.state.rollback_detector.get_peer_lsn(from.shard));
+        self.host.send_when_all_saved(Message::Transaction(from, answer.into()));
+        Ok(())
+    }
+
     /// `known_lsn` is the last LSN of this shard that `peer` has seen.
     pub fn finish_peer_check(&mut self, peer: ShardId, known_lsn: Lsn) -> TaskResult {
         let Some(&PeerCheck::Pending(restart_lsn)) = self.state.rollback_detector.checks.get(&peer)
@@ -163,6 +194,7 @@ impl Participant<'_> {
         self.state.rollback_detector.last_check_lsn =
             self.state.append_entry(self.host, &EntryLabel::Internal, draft).lsn;
         self.router.end_exchange(Exchange::PeerCheck(peer));
+        self.state.rollback_detector.report_last_grant(self.host, self.router);
         self.scheduler.wake_waiters(Wait::PeerCheck);
         Ok(())
     }

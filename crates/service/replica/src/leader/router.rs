@@ -25,6 +25,8 @@ pub enum Exchange {
     Request(RequestId),
     Vote(TransactionId),
     PeerCheck(ShardId),
+    /// Only the latest one is repeated.
+    GrantReport,
 }
 
 struct Unanswered {

@@ -58,6 +58,7 @@ pub enum Task {
     },
     FinishPeerCheck(ShardId, Lsn),
     AcceptRollback(Option<ConnectionId>),
+    StorePeerLsn(ReplicaId),
 }
 
 /// What a parked task waits for. Waking a task early is always harmless.

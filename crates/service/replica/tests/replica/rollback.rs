@@ -48,6 +48,10 @@ fn a_restored_shard_stops_until_the_operator_accepts_the_loss() {
         }
         assert_eq!(cluster.call_admin(shard, AdminRequest::AcceptRollback), Some(AdminReply::Done));
         assert!(create_directory(&mut cluster, 3) > lost_id);
+        if shard == 1 {
+            let rmdir = Operation::Rmdir { parent: InodeId::ROOT, name: build_name("1") };
+            assert_succeeded(&cluster.call(build_request(4, 1, rmdir)));
+        }
     }
 }
 
@@ -74,4 +78,15 @@ fn a_restart_on_current_disks_is_no_rollback() {
         assert_eq!(cluster.get_status(shard).rollback, None);
     }
     create_directory(&mut cluster, 3);
+}
+
+#[test]
+fn a_lost_grant_is_detected_without_any_transaction() {
+    let mut cluster = Cluster::start(3);
+    let backup = cluster.copy_disk(1);
+    assert_succeeded(&cluster.call(build_request(1, 1, GRANT)));
+    cluster.restart_shard(2);
+    cluster.restore_disk(1, backup);
+    cluster.run_for(Duration::from_secs(1));
+    assert_eq!(cluster.call(build_request(2, 1, GRANT)), [Err(Refusal::Interrupted)]);
 }
