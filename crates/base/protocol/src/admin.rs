@@ -166,6 +166,8 @@ pub struct LogStatus {
     pub membership: Membership,
     /// On a leader, every other member.
     pub followers: Vec<FollowerStatus>,
+    /// This replica is much slower than a peer, or has recently handed over for its health.
+    pub is_unfit_to_lead: bool,
 }
 
 /// What a leader knows about another member.

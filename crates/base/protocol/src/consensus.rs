@@ -3,11 +3,12 @@
 //! `docs/replication.md` gives the rules that connect them.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, IntegrityMessage, LogPosition, Lsn, ReplicaIndex, Term};
+use crate::{Configuration, IntegrityMessage, LogPosition, Lsn, ReplicaIndex, Term, Timestamp};
 
 /// Names one process of a member. Of two processes, only the one with the greater id counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,6 +83,30 @@ pub enum ConsensusMessage {
     Superseded,
     /// The shard has committed the removal of the receiver.
     Removed,
+    HealthReport(Box<HealthReport>),
+}
+
+/// What every member tells every other about ten times a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HealthReport {
+    /// On the sender's clock.
+    pub sent_time: Timestamp,
+    /// The `sent_time` of the receiver's last report, plus the time since that report arrived.
+    pub echoed_time: Option<Timestamp>,
+    pub latencies: Latencies,
+    /// Whether the sender considers itself fit to lead.
+    pub is_fit: bool,
+}
+
+/// Each is `None` without enough recent samples.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Latencies {
+    /// The round trip to the slowest voter of the nearest quorum.
+    pub quorum: Option<Duration>,
+    /// How late the process runs its timers.
+    pub scheduling: Option<Duration>,
+    pub flush: Option<Duration>,
+    pub read: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,6 +204,7 @@ impl ConsensusMessage {
             | Self::VoteResponse(_)
             | Self::RestartQuery { .. }
             | Self::Integrity(_)
+            | Self::HealthReport(_)
             | Self::Superseded
             | Self::Removed
             | Self::SnapshotRequest { .. }

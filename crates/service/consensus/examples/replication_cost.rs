@@ -53,7 +53,7 @@ impl Shard {
             match output {
                 NodeOutput::Disk(request) => {
                     let result = image.execute_command(request.command);
-                    node.handle_io(IoCompletion { id: request.id, result });
+                    node.handle_io(Timestamp(0), IoCompletion { id: request.id, result });
                 }
                 NodeOutput::Message { to, message, processes } => {
                     self.message_count += 1;

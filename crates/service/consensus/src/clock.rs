@@ -53,6 +53,11 @@ impl Clock {
         self.longest_gap
     }
 
+    /// Includes pauses, so it serves to measure latencies.
+    pub fn driver_time(&self) -> Timestamp {
+        self.driver_time
+    }
+
     /// The running time, in which all deadlines of this crate are expressed.
     pub fn now(&self) -> Timestamp {
         self.running_time

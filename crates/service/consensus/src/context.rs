@@ -11,6 +11,7 @@ use flushline_random::{Random, derive_seed};
 
 use crate::adapter::RaftAdapter;
 use crate::clock::Clock;
+use crate::health::Health;
 use crate::processes::ProcessTable;
 use crate::read_rounds::ReadRounds;
 use crate::{NodeConfig, NodeOutput};
@@ -39,6 +40,7 @@ pub struct Context {
     pub has_data: bool,
     /// What this process erased for space as a voter, until it rejoins.
     pub erased_state: Option<ErasedState>,
+    pub health: Health,
     pub processes: ProcessTable,
     /// A vote or an acknowledgement counts only if it echoes this.
     pub nonce: Nonce,
@@ -53,6 +55,7 @@ impl Context {
         Self {
             config,
             clock: Clock::new(now, config.timeouts.heartbeat),
+            health: Health::default(),
             processes: ProcessTable::new(config.index, now, &mut random),
             nonce: Nonce(random.next_u64()),
             reported_configuration: LogPosition::default(),
@@ -93,12 +96,17 @@ impl Context {
         members.filter(|&index| index != self.config.index).collect()
     }
 
-    /// Returns the order in which voters with equal logs campaign, from 0.
+    /// Returns the order in which voters with equal logs campaign, from 0. Unfit ones come last.
     pub fn get_rank(&self, index: ReplicaIndex) -> u32 {
-        let get_distance =
-            |index: &ReplicaIndex| index.0.wrapping_sub(self.config.preferred_leader.0);
+        let get_key = |index: ReplicaIndex| {
+            let is_fit = match index == self.config.index {
+                true => self.health.is_fit(self.clock.driver_time()),
+                false => self.health.is_peer_fit(index) != Some(false),
+            };
+            (!is_fit, index.0.wrapping_sub(self.config.preferred_leader.0))
+        };
         let voters = self.membership().voters.iter();
-        voters.filter(|voter| get_distance(voter) < get_distance(&index)).count() as u32
+        voters.filter(|&&voter| get_key(voter) < get_key(index)).count() as u32
     }
 
     /// Must precede any output that relies on a new configuration.
@@ -118,6 +126,7 @@ impl Context {
             ConsensusMessage::RestartQuery { .. }
             | ConsensusMessage::RestartResponse(_)
             | ConsensusMessage::Integrity(_)
+            | ConsensusMessage::HealthReport(_)
             | ConsensusMessage::Superseded
             | ConsensusMessage::Removed => true,
             ConsensusMessage::VoteResponse(_) => Mutant::UnflushedVote.is_active(),

@@ -9,6 +9,7 @@ mod config;
 mod context;
 mod election;
 mod follower;
+mod health;
 mod integrity;
 mod leader;
 mod member;

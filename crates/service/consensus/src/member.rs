@@ -115,6 +115,7 @@ impl Member {
             }
             ConsensusMessage::RestartQuery { .. }
             | ConsensusMessage::Integrity(_)
+            | ConsensusMessage::HealthReport(_)
             | ConsensusMessage::Superseded
             | ConsensusMessage::Removed => {}
         }

@@ -15,6 +15,7 @@ use flushline_protocol::{
 use flushline_store::{CacheMiss, Store, StoreError, StoreOutput, WriteBatch, WriteBatchBuilder};
 
 use crate::context::{Context, ErasedState};
+use crate::health::{HandoverReason, Health};
 use crate::integrity::{Integrity, ScrubNumber, VerificationQuery};
 use crate::leader::Leader;
 use crate::member::Member;
@@ -87,6 +88,9 @@ impl Node {
         }
         match (&mut self.state, message) {
             (_, ConsensusMessage::RestartQuery { nonce }) => self.answer_restart_query(from, nonce),
+            (_, ConsensusMessage::HealthReport(report)) => {
+                self.context.health.handle_report(now, from, *report)
+            }
             (_, ConsensusMessage::Integrity(message)) => {
                 self.handle_integrity_message(from, *message)
             }
@@ -137,7 +141,9 @@ impl Node {
         }
     }
 
-    pub fn handle_io(&mut self, completion: IoCompletion) {
+    pub fn handle_io(&mut self, now: Timestamp, completion: IoCompletion) {
+        self.context.clock.advance_to(now);
+        self.context.health.record_disk_completion(self.context.clock.driver_time(), completion.id);
         self.store_mut().handle_completion(completion);
         self.drain_store();
     }
@@ -161,6 +167,9 @@ impl Node {
         {
             self.report_fatal_error(error);
         }
+        if matches!(self.state, State::Joined(_)) {
+            Health::send_due_reports(&mut self.context);
+        }
         self.advance_integrity();
         self.store_mut().advance();
         self.drain_store();
@@ -175,7 +184,7 @@ impl Node {
         if let Some(leader) = self.state.as_serving_leader()
             && self.integrity.poll_transfer(&self.context)
         {
-            leader.transfer_to_most_advanced_peer(&mut self.context);
+            leader.transfer_to_best_peer(&mut self.context);
         }
     }
 
@@ -219,7 +228,11 @@ impl Node {
             State::Damaged(query) | State::Restarting(query) => Some(query.next_deadline()),
             State::Joined(member) => member.next_deadline(&self.context),
         };
-        self.context.clock.to_driver_deadline(deadline)
+        let deadline = self.context.clock.to_driver_deadline(deadline);
+        match self.state {
+            State::Joined(_) => deadline.min(self.context.health.report_deadline()),
+            _ => deadline,
+        }
     }
 
     pub fn poll_output(&mut self) -> Option<NodeOutput> {
@@ -289,6 +302,15 @@ impl Node {
             return Ok(());
         }
         leader.start_transfer(&mut self.context, to)
+    }
+
+    /// Hands over, because this leader's messages reach no client or no other shard. The caller
+    /// repeats the call while that holds.
+    pub fn report_unreachable(&mut self, now: Timestamp) {
+        self.context.clock.advance_to(now);
+        if let Some(leader) = self.state.as_serving_leader() {
+            leader.hand_over(&mut self.context, HandoverReason::Unreachable);
+        }
     }
 
     /// On success, `MembershipChanged` or `StoppedServing` follows.
@@ -372,6 +394,7 @@ impl Node {
             integrity: self.integrity.get_status(&self.context),
             flushed_position: store.map(|store| store.flushed_state().last).unwrap_or_default(),
             membership: self.context.raft.configurations().applied().membership.clone(),
+            is_unfit_to_lead: !self.context.health.is_fit(self.context.clock.driver_time()),
             followers: self
                 .state
                 .as_leader()
@@ -413,6 +436,9 @@ impl Node {
         {
             match output {
                 StoreOutput::Io(request) => {
+                    self.context
+                        .health
+                        .record_disk_request(self.context.clock.driver_time(), &request);
                     self.context.outputs.push_back(NodeOutput::Disk(request))
                 }
                 StoreOutput::CrashPoint(point) => self.context.report_crash_point(point),

@@ -60,7 +60,7 @@ pub enum NodeError {
 pub enum TransferError {
     #[error("this replica is not the serving leader")]
     NotServing,
-    #[error("the shard has no voter {0}")]
+    #[error("the shard has no replica {0}")]
     UnknownReplica(ReplicaIndex),
     #[error("replica {0} is unreachable or still catching up")]
     TargetNotReady(ReplicaIndex),

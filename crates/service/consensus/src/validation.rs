@@ -27,6 +27,7 @@ pub fn is_well_formed(message: &ConsensusMessage) -> bool {
         | ConsensusMessage::SnapshotResponse { term, .. } => is_valid_term(*term),
         ConsensusMessage::RestartQuery { .. }
         | ConsensusMessage::Integrity(_)
+        | ConsensusMessage::HealthReport(_)
         | ConsensusMessage::Superseded
         | ConsensusMessage::Removed => true,
         ConsensusMessage::RestartResponse(response) => {

@@ -103,10 +103,7 @@ impl Replica {
     pub(crate) fn report_unreachable(&mut self, now: Timestamp) {
         self.advance_clock(now);
         if self.is_serving() {
-            let NodeConfig { index, replica_count, .. } = self.host.config.node;
-            let successor = flushline_protocol::ReplicaIndex((index.0 + 1) % replica_count);
-            let result = self.host.node.transfer_leadership(self.host.now, successor);
-            tracing::warn!(?result, "handing over, because messages do not arrive");
+            self.host.node.report_unreachable(self.host.now);
             self.drain_node();
         }
     }
@@ -243,7 +240,7 @@ impl Replica {
                 }
             }
             Input::Disk(completion) => {
-                host.node.handle_io(completion);
+                host.node.handle_io(host.now, completion);
                 self.drain_node();
             }
         }

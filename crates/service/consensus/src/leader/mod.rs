@@ -1,6 +1,7 @@
 //! The state of a replica that leads one term.
 
 mod flush_stall;
+mod handover;
 mod peer;
 mod reconfiguration;
 
@@ -14,9 +15,10 @@ use flushline_store::ReadToken;
 use self::flush_stall::{FlushStallDetector, StallAction};
 use self::peer::Peer;
 use self::reconfiguration::Reconfiguration;
+use crate::NodeOutput;
 use crate::context::Context;
+use crate::health::HandoverReason;
 use crate::snapshot::SnapshotSender;
-use crate::{NodeOutput, TransferError};
 
 /// The number of proposed but unapplied entries at which `has_capacity` becomes false.
 const MAX_UNAPPLIED_ENTRIES: u64 = 1 << 16;
@@ -27,6 +29,7 @@ const SNAPSHOT_TIMEOUT_FACTOR: u32 = 20;
 
 pub struct Leader {
     pub term: Term,
+    election_time: Timestamp,
     phase: Phase,
     peers: Vec<Peer>,
     /// The position of the configuration whose members `peers` holds.
@@ -62,15 +65,11 @@ pub enum StepDownReason {
     TransferTimedOut,
 }
 
-/// Whether `index` is a voter once the change in progress, if any, has completed.
-fn can_lead(context: &Context, index: ReplicaIndex) -> bool {
-    context.configuration().next.as_ref().unwrap_or(context.membership()).voters.contains(&index)
-}
-
 impl Leader {
     pub fn new(context: &mut Context) -> Self {
         let mut leader = Self {
             term: context.raft.term(),
+            election_time: context.now(),
             phase: Phase::Starting,
             peers: Vec::new(),
             peers_position: None,
@@ -235,31 +234,14 @@ impl Leader {
         }
     }
 
-    /// Requires `is_serving`. The node does not serve again in this term.
-    pub fn start_transfer(
-        &mut self,
-        context: &mut Context,
-        target: ReplicaIndex,
-    ) -> Result<(), TransferError> {
-        let peer = self
-            .find_peer(target)
-            .filter(|_| can_lead(context, target))
-            .ok_or(TransferError::UnknownReplica(target))?;
-        let timeout = context.config.timeouts.election;
-        if !peer.has_responded_within(context, timeout) || !peer.is_within_log(context) {
-            return Err(TransferError::TargetNotReady(target));
-        }
-        tracing::info!(term = self.term.0, target = target.0, "transferring the leadership");
-        self.phase = Phase::Transferring { target, deadline: context.now() + timeout };
-        self.heartbeat_deadline = context.now();
-        context.outputs.push_back(NodeOutput::StoppedServing);
-        Ok(())
-    }
-
     pub fn advance(&mut self, context: &mut Context) -> Result<(), StepDownReason> {
         self.check_quorum(context)?;
         self.check_own_disk(context);
         let is_heartbeat = context.now() >= self.heartbeat_deadline;
+        if is_heartbeat && self.is_serving() && context.health.is_slow(context.clock.driver_time())
+        {
+            self.hand_over(context, HandoverReason::Slow);
+        }
         self.advance_reconfiguration(context, is_heartbeat);
         self.append_proposals(context);
         self.advance_snapshots(context);
@@ -297,18 +279,9 @@ impl Leader {
         match self.stall_detector.poll_action(context) {
             Some(StallAction::AppendProbe) => self.queue_proposal(Bytes::new()),
             Some(StallAction::TransferLeadership) if self.is_serving() => {
-                self.transfer_to_most_advanced_peer(context)
+                self.transfer_to_best_peer(context)
             }
             _ => {}
-        }
-    }
-
-    /// Requires `is_serving`. Does nothing if that peer is not ready, so the caller must try again.
-    pub fn transfer_to_most_advanced_peer(&mut self, context: &mut Context) {
-        let peers =
-            self.peers.iter().map(|peer| peer.index).filter(|&peer| can_lead(context, peer));
-        if let Some(target) = peers.max_by_key(|&peer| context.raft.get_acknowledged_lsn(peer)) {
-            let _ = self.start_transfer(context, target);
         }
     }
 

@@ -53,7 +53,7 @@ impl Leader {
         match &context.configuration().next {
             // The successor completes a change that removes this replica.
             Some(next) if !next.voters.contains(&context.config.index) => {
-                self.transfer_to_most_advanced_peer(context)
+                self.transfer_to_best_peer(context)
             }
             Some(next) => self.propose_configuration(context, next, None),
             None if is_heartbeat => {

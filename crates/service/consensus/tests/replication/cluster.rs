@@ -43,6 +43,8 @@ pub struct Network {
     pub loss_probability: f64,
     pub duplicate_probability: f64,
     pub blocked_links: BTreeSet<(usize, usize)>,
+    /// By sender: added to the latency.
+    pub send_delays: BTreeMap<usize, Duration>,
     pub sent_counts: BTreeMap<&'static str, u64>,
     /// By arrival time and a tie-breaker.
     in_flight: BTreeMap<(Timestamp, u64), Packet>,
@@ -94,6 +96,7 @@ impl Cluster {
                 loss_probability: 0.0,
                 duplicate_probability: 0.0,
                 blocked_links: BTreeSet::new(),
+                send_delays: BTreeMap::new(),
                 sent_counts: BTreeMap::new(),
                 in_flight: BTreeMap::new(),
                 message_count: 0,
@@ -410,7 +413,8 @@ impl Cluster {
             network.schedule_arrival(self.now + delay, (from, to, message.clone()));
         }
         if !self.random.sample_bool(network.loss_probability) {
-            let delay = network.latency.sample_duration(&mut self.random);
+            let delay = network.latency.sample_duration(&mut self.random)
+                + network.send_delays.get(&from).copied().unwrap_or_default();
             network.schedule_arrival(self.now + delay, (from, to, message));
         }
     }
@@ -422,7 +426,7 @@ impl Replica {
         self.drive.advance(now);
         while self.drive.poll_event().is_some() {}
         while let Some(completion) = self.drive.poll_completion() {
-            node.handle_io(completion);
+            node.handle_io(now, completion);
         }
         node.advance(now);
     }

@@ -156,7 +156,11 @@ fn read_round_asks_one_follower_and_falls_back_to_the_other() {
             cluster.run_for(millis(1));
         }
         cluster.network.sent_counts.remove("integrity");
-        assert!(cluster.network.sent_counts.values().sum::<u64>() <= 2100);
+        assert!(
+            cluster.network.sent_counts.values().sum::<u64>()
+                - cluster.get_sent_count("health-report")
+                <= 2100
+        );
 
         cluster.power_off(failed_follower);
         cluster.submit_read(0);

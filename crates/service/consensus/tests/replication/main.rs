@@ -2,6 +2,7 @@
 
 mod cluster;
 mod failover;
+mod health;
 mod integrity;
 mod malformed_input;
 mod membership;

@@ -1,0 +1,231 @@
+//! Decides whether this replica is fit to lead, by comparing its latencies with those of its peers.
+//!
+//! All members exchange reports. Each echoes the time of the last one received, which measures every
+//! link's round trip, including the time that messages wait for a CPU. A slow machine is slow on all
+//! its links, whereas its peers still have a fast link to each other.
+//!
+//! Nothing moves when all replicas are slow, because only a much faster peer counts. A replica that
+//! is slow only while it leads may just be busy, and its successor would be as slow. So a replica
+//! that has handed over stays unfit for a *hold-down* time, which doubles with each handover.
+//!
+//! All times here are the driver's, so that pauses count as latency.
+
+mod window;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flushline_device::{IoCommand, IoId, IoRequest};
+use flushline_protocol::{
+    ConsensusMessage, HealthReport, Latencies, Membership, ReplicaIndex, Timestamp,
+};
+
+use self::window::LatencyWindow;
+use crate::context::Context;
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+/// A replica compares its medians with this percentile of its peers, so that noise moves nothing.
+const REPORTED_PERCENTILE: usize = 85;
+/// A latency is much worse than another if it exceeds this multiple of it by the margin.
+const SLOWNESS_FACTOR: u32 = 4;
+const SLOWNESS_MARGIN: Duration = Duration::from_millis(25);
+/// How long a replica must be slow without interruption to become unfit.
+const MIN_SLOW_TIME: Duration = Duration::from_millis(800);
+/// How long it must then be fast to become fit. One that is still slow this long after a handover
+/// was not just busy, and needs no hold-down.
+const RECOVERY_TIME: Duration = Duration::from_secs(3);
+const MIN_HOLD_DOWN: Duration = Duration::from_secs(60);
+const MAX_HOLD_DOWN: Duration = Duration::from_secs(3600);
+
+/// The indexes in `Health::disk_latencies`.
+const FLUSH: usize = 0;
+const READ: usize = 1;
+
+#[derive(Default)]
+pub struct Health {
+    peers: BTreeMap<ReplicaIndex, PeerHealth>,
+    scheduling_delays: LatencyWindow,
+    disk_latencies: [DiskLatency; 2],
+    /// The medians, as of the last report.
+    latencies: Latencies,
+    report_deadline: Timestamp,
+    slow_since: Option<Timestamp>,
+    unfit_until: Timestamp,
+    hold_down: Option<HoldDown>,
+}
+
+struct PeerHealth {
+    report: HealthReport,
+    arrival_time: Timestamp,
+    round_trips: LatencyWindow,
+}
+
+/// Times one command of a kind at a time.
+#[derive(Default)]
+struct DiskLatency {
+    command: Option<(IoId, Timestamp)>,
+    window: LatencyWindow,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HandoverReason {
+    Slow,
+    /// The leader's messages reach no client or no other shard.
+    Unreachable,
+}
+
+#[derive(Clone, Copy)]
+struct HoldDown {
+    reason: HandoverReason,
+    start_time: Timestamp,
+    duration: Duration,
+}
+
+/// Whether any of the latencies that both have measured is much worse in `first`.
+fn has_worse_latency(first: Latencies, second: Latencies) -> bool {
+    let to_array =
+        |Latencies { quorum, scheduling, flush, read }| [quorum, scheduling, flush, read];
+    let mut pairs = to_array(first).into_iter().zip(to_array(second)).filter_map(|(a, b)| a.zip(b));
+    pairs.any(|(first, second)| {
+        first.saturating_sub(SLOWNESS_MARGIN) > second.saturating_mul(SLOWNESS_FACTOR)
+    })
+}
+
+fn is_much_slower(first: Latencies, second: Latencies) -> bool {
+    has_worse_latency(first, second) && !has_worse_latency(second, first)
+}
+
+impl Health {
+    pub fn record_disk_request(&mut self, now: Timestamp, request: &IoRequest) {
+        let kind = match request.command {
+            IoCommand::Flush => FLUSH,
+            IoCommand::Read { .. } => READ,
+            _ => return,
+        };
+        self.disk_latencies[kind].command.get_or_insert((request.id, now));
+    }
+
+    pub fn record_disk_completion(&mut self, now: Timestamp, id: IoId) {
+        for DiskLatency { command, window } in &mut self.disk_latencies {
+            if let Some((_, start_time)) = command.take_if(|(timed, _)| *timed == id) {
+                window.add_sample(now, now - start_time);
+            }
+        }
+    }
+
+    pub fn handle_report(&mut self, now: Timestamp, from: ReplicaIndex, report: HealthReport) {
+        let previous = self.peers.get_mut(&from);
+        if previous.as_ref().is_some_and(|peer| peer.report.sent_time >= report.sent_time) {
+            return;
+        }
+        let mut round_trips =
+            previous.map(|peer| std::mem::take(&mut peer.round_trips)).unwrap_or_default();
+        if let Some(echoed_time) = report.echoed_time {
+            round_trips.add_sample(now, now - echoed_time);
+        }
+        let peer = PeerHealth { report, arrival_time: now, round_trips };
+        self.peers.insert(from, peer);
+    }
+
+    /// The next process of `peer` has another clock.
+    pub fn forget_peer(&mut self, peer: ReplicaIndex) {
+        self.peers.remove(&peer);
+    }
+
+    pub fn send_due_reports(context: &mut Context) {
+        let now = context.clock.driver_time();
+        if now < context.health.report_deadline {
+            return;
+        }
+        // The jitter keeps the samples from locking onto a periodic delay.
+        let interval = REPORT_INTERVAL.mul_f64(0.5 + context.random.sample_fraction());
+        let deadline = std::mem::replace(&mut context.health.report_deadline, now + interval);
+        context.health.scheduling_delays.add_sample(now, now - deadline);
+        context.health.update_fitness(now, &context.raft.configurations().latest().membership);
+        let estimate = |window: &LatencyWindow| window.compute_percentile(REPORTED_PERCENTILE);
+        let latencies = context.health.estimate_latencies(context.membership(), estimate);
+        let is_fit = context.health.is_fit(now);
+        for index in context.list_peers() {
+            let peer = context.health.peers.get(&index);
+            let echoed_time = peer.map(|peer| {
+                let held_ns = (now - peer.arrival_time).as_nanos() as u64;
+                Timestamp(peer.report.sent_time.0.saturating_add(held_ns))
+            });
+            let report = HealthReport { sent_time: now, echoed_time, latencies, is_fit };
+            context.send_message(index, ConsensusMessage::HealthReport(Box::new(report)));
+        }
+    }
+
+    fn update_fitness(&mut self, now: Timestamp, membership: &Membership) {
+        self.peers.retain(|_, peer| now - peer.arrival_time < REPORT_LIFETIME);
+        self.disk_latencies.iter_mut().for_each(|disk| disk.window.expire_samples(now));
+        self.latencies =
+            self.estimate_latencies(membership, |window| window.compute_percentile(50));
+        let mut voters = membership.voters.iter().filter_map(|voter| self.peers.get(voter));
+        let is_slow = voters.any(|peer| is_much_slower(self.latencies, peer.report.latencies));
+        self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
+        if self.is_slow(now) {
+            self.unfit_until = now + RECOVERY_TIME;
+            self.hold_down.take_if(|hold_down| {
+                hold_down.reason == HandoverReason::Slow
+                    && (RECOVERY_TIME..2 * RECOVERY_TIME).contains(&(now - hold_down.start_time))
+            });
+        }
+    }
+
+    fn estimate_latencies(
+        &self,
+        membership: &Membership,
+        estimate: fn(&LatencyWindow) -> Option<Duration>,
+    ) -> Latencies {
+        let voters = membership.voters.iter().filter_map(|voter| self.peers.get(voter));
+        let mut round_trips: Vec<_> =
+            voters.filter_map(|peer| estimate(&peer.round_trips)).collect();
+        round_trips.sort_unstable();
+        let quorum = round_trips.get(membership.quorum_size().saturating_sub(2)).copied();
+        let [flush, read] = [FLUSH, READ].map(|kind| estimate(&self.disk_latencies[kind].window));
+        Latencies { quorum, scheduling: estimate(&self.scheduling_delays), flush, read }
+    }
+
+    pub fn report_deadline(&self) -> Timestamp {
+        self.report_deadline
+    }
+
+    pub fn quorum_latency(&self) -> Duration {
+        self.latencies.quorum.unwrap_or_default()
+    }
+
+    pub fn is_slow(&self, now: Timestamp) -> bool {
+        self.slow_since.is_some_and(|time| now - time >= MIN_SLOW_TIME)
+    }
+
+    pub fn is_fit(&self, now: Timestamp) -> bool {
+        now >= self.unfit_until
+            && self.hold_down.is_none_or(|it| now - it.start_time >= it.duration)
+    }
+
+    /// `None` without a recent report.
+    pub fn is_peer_fit(&self, peer: ReplicaIndex) -> Option<bool> {
+        self.peers.get(&peer).map(|peer| peer.report.is_fit)
+    }
+
+    /// The latest samples must agree, so that a slowness which has just ended moves nothing.
+    pub fn is_much_slower_than(&self, membership: &Membership, peer: ReplicaIndex) -> bool {
+        let latest = self.estimate_latencies(membership, LatencyWindow::get_latest);
+        self.peers.get(&peer).map(|peer| peer.report.latencies).is_some_and(|other| {
+            other.quorum.is_some()
+                && is_much_slower(self.latencies, other)
+                && has_worse_latency(latest, other)
+        })
+    }
+
+    pub fn start_hold_down(&mut self, now: Timestamp, reason: HandoverReason) {
+        let recent = self.hold_down.filter(|it| now - it.start_time < it.duration + MAX_HOLD_DOWN);
+        let duration = recent.map_or(MIN_HOLD_DOWN, |it| (2 * it.duration).min(MAX_HOLD_DOWN));
+        tracing::warn!(?reason, latencies = ?self.latencies, hold_down = ?duration, "handing over");
+        self.hold_down = Some(HoldDown { reason, start_time: now, duration });
+        // The successor must know it before it can hand back.
+        self.report_deadline = now;
+    }
+}

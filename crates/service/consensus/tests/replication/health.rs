@@ -1,0 +1,107 @@
+//! The leadership follows health. All durations are virtual time.
+
+use std::time::Duration;
+
+use flushline_drive::DriveFault;
+
+use crate::cluster::{Cluster, millis};
+
+/// Slows `targets` down for the next 100 ms.
+type Slowdown = fn(&mut Cluster, targets: &[usize]);
+
+const SLOWDOWNS: [(&str, Slowdown); 3] = [
+    ("network", |cluster, targets| {
+        cluster.network.send_delays = targets.iter().map(|&index| (index, millis(100))).collect();
+        cluster.run_for(millis(100));
+    }),
+    ("disk", |cluster, targets| {
+        for (fault, duration) in [(DriveFault::StallFlushes, 99), (DriveFault::ResumeFlushes, 1)] {
+            targets.iter().for_each(|&index| cluster.apply_disk_fault(index, fault));
+            cluster.run_for(millis(duration));
+        }
+    }),
+    ("CPU", |cluster, targets| {
+        for &index in targets {
+            cluster.replicas[index].paused_until = cluster.now + millis(95);
+        }
+        cluster.run_for(millis(100));
+    }),
+];
+
+/// Returns the number of new leaders.
+fn run_steps(cluster: &mut Cluster, duration_s: u64, mut step: impl FnMut(&mut Cluster)) -> usize {
+    let term_count = cluster.oracle.serving_terms.len();
+    (0..duration_s * 10).for_each(|_| step(cluster));
+    cluster.oracle.serving_terms.len() - term_count
+}
+
+#[test]
+fn slow_leader_hands_over_within_three_seconds_and_is_unfit_until_it_recovers() {
+    for (name, slow_down) in SLOWDOWNS {
+        let mut longest = Duration::ZERO;
+        for (seed, replica_count) in (0..10).zip([3, 5].into_iter().cycle()) {
+            let mut cluster = Cluster::start_serving(seed, replica_count);
+            cluster.run_for(millis(2000));
+            let start_time = cluster.now;
+            while cluster.find_leader().is_none_or(|leader| leader == 0) {
+                slow_down(&mut cluster, &[0]);
+                longest = longest.max(cluster.now - start_time);
+                assert!(longest <= millis(3000), "{name}, seed {seed}");
+            }
+            assert_eq!(run_steps(&mut cluster, 10, |cluster| slow_down(cluster, &[0])), 0);
+            assert!(cluster.get_node(0).get_status().is_unfit_to_lead, "{name}, seed {seed}");
+            assert_eq!(run_steps(&mut cluster, 5, |cluster| slow_down(cluster, &[])), 0);
+            assert!(!cluster.get_node(0).get_status().is_unfit_to_lead, "{name}, seed {seed}");
+        }
+        println!("{name}: at most {longest:?}");
+    }
+}
+
+#[test]
+fn leader_stays_if_no_quorum_is_faster() {
+    for (name, slow_down) in SLOWDOWNS {
+        for targets in [&[0, 1, 2][..], &[1], &[1, 2]] {
+            let mut cluster = Cluster::start_serving(1, 3);
+            let count = run_steps(&mut cluster, 30, |cluster| slow_down(cluster, targets));
+            assert_eq!(count, 0, "{name} of {targets:?}");
+        }
+    }
+}
+
+#[test]
+fn slowness_that_moves_with_the_leadership_causes_ever_fewer_handovers() {
+    let mut cluster = Cluster::start_serving(2, 3);
+    cluster.load_interval = None;
+    let counts = [50, 400, 400].map(|duration_s| {
+        run_steps(&mut cluster, duration_s, |cluster| {
+            let leader = cluster.find_leader();
+            SLOWDOWNS[0].1(cluster, leader.as_slice())
+        })
+    });
+    println!("handovers: {counts:?}");
+    // Each replica tries again after 60, 120 and 240 s.
+    assert!(counts[0] == 2 && counts[1] + counts[2] <= 9, "{counts:?}");
+}
+
+#[test]
+fn unreachable_leaders_hand_over_until_each_has_tried() {
+    let mut cluster = Cluster::start_serving(3, 3);
+    let count = run_steps(&mut cluster, 25, |cluster| {
+        let now = cluster.now;
+        (0..3).for_each(|index| cluster.get_node(index).report_unreachable(now));
+        cluster.run_for(millis(100));
+    });
+    assert_eq!(count, 2);
+}
+
+#[test]
+fn unfit_replica_loses_an_election_among_equal_logs() {
+    let mut cluster = Cluster::start_serving(4, 3);
+    let now = cluster.now;
+    cluster.get_node(0).report_unreachable(now);
+    cluster.load_interval = None;
+    cluster.run_for(millis(500));
+    let leader = cluster.wait_for_leader();
+    cluster.power_off(leader);
+    assert_eq!(cluster.wait_for_leader(), 3 - leader);
+}
