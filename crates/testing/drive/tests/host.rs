@@ -95,7 +95,8 @@ fn cache_survives_a_kill_but_not_a_power_loss() {
     let mut history = HistoryReader::open(&RunDirectory::new(directory)).unwrap();
     let events: Vec<_> =
         std::iter::from_fn(|| Some(history.read_record().unwrap()?.1.event)).collect();
-    assert_eq!(events.len(), 9);
+    let read = DiskEvent::ReadCompleted { sector: 0, checksums: vec![crc32c::crc32c(&[1; 512])] };
+    assert_eq!(events[9..], [Event::Disk(read)]);
     assert!(matches!(events[8], Event::Disk(DiskEvent::PowerLost { crash_id: 7, .. })));
 }
 

@@ -6,6 +6,7 @@ use flushline_triage::explore::{Exploration, ExploreOptions, Violation, explore_
 
 const CAPACITY_BYTES: u64 = 8 << 20;
 const FLUSHED_ENTRY_COUNT: u64 = 20;
+const IDENTITY_COPY_BYTES: u64 = 4096;
 const LOG_OFFSET: u64 = 4096;
 
 /// Returns a disk with flushed entries and `pending_count` more, each in its own unflushed write.
@@ -110,7 +111,8 @@ fn pending_write_that_destroys_flushed_frames_is_a_violation() {
 fn pending_superblock_with_a_damaged_table_is_a_violation() {
     let mut disk = build_disk(0);
     let data = disk.execute_command(IoCommand::Read { offset: 0, length: 512 }).unwrap();
-    for offset in [0, LOG_OFFSET + StoreConfig::tiny(CAPACITY_BYTES, 512).log_bytes] {
+    let log_end_offset = LOG_OFFSET + StoreConfig::tiny(CAPACITY_BYTES, 512).log_bytes;
+    for offset in [0, log_end_offset + IDENTITY_COPY_BYTES] {
         disk.execute_command(IoCommand::Write { offset, data: data.clone(), fua: false }).unwrap();
     }
     let violation = explore_disk(&disk).1.first_violation.unwrap().violation;

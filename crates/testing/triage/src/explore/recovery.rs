@@ -55,8 +55,8 @@ pub type Recovered = BlockingStore<RecordingDisk>;
 
 pub fn recover_image(image: Image, unit: AtomicUnit) -> Result<Recovered, StoreError> {
     // The result does not depend on the geometry. This checkpoint size selects 64 KiB reads.
-    let production = StoreConfig::new(image.capacity_bytes(), unit.bytes() as u32);
-    let config = StoreConfig { checkpoint_bytes: 256 << 10, cache_bytes: 1 << 20, ..production };
+    let smallest = StoreConfig::tiny(image.capacity_bytes(), unit.bytes() as u32);
+    let config = StoreConfig { checkpoint_bytes: 256 << 10, cache_bytes: 1 << 20, ..smallest };
     let disk = RecordingDisk { disk: DiskModel::new(image, unit), interrupted_disks: Vec::new() };
     BlockingStore::open(disk, config)
 }
