@@ -109,6 +109,19 @@ fn clients_follow_a_cluster_onto_entirely_new_machines() {
 }
 
 #[test]
+fn rebalancing_gives_a_new_machine_its_share() {
+    let mut agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 4 --disk simulated");
+    cluster.run(&format!("cluster add-machine {}", agents.start_agent()));
+    run_under_load(&cluster, || {
+        assert_eq!(cluster.run("cluster rebalance"), "3 replicas were moved\n")
+    });
+    let status = cluster.get_status();
+    assert!(agents.addresses.iter().all(|address| count_replicas(&status, address) == 3));
+    assert_fully_replicated(&cluster, 4);
+}
+
+#[test]
 fn machines_change_their_addresses_under_load() {
     let mut agents = TestAgents::start(3);
     let cluster = agents.start_cluster("--shards 1");
@@ -116,10 +129,12 @@ fn machines_change_their_addresses_under_load() {
         for index in 0..3 {
             let address = agents.addresses[index].clone();
             let new_address = address.replace(':', "0:");
+            let command = format!("cluster change-address {address} {new_address}");
+            cluster.assert_fails(&command, 4, "refused");
             agents.kill_agent(index);
             agents.addresses[index] = new_address.clone();
             agents.restart_agent(index);
-            cluster.run(&format!("cluster change-address {address} {new_address}"));
+            cluster.run(&command);
             cluster.wait_until_healthy(0);
         }
     });

@@ -30,6 +30,8 @@ pub enum Command {
         #[arg(value_name = "NEW_HOST:PORT", value_parser = parse_address)]
         new_address: SocketAddr,
     },
+    /// Move replicas from the machines that have the most to those that have the fewest
+    Rebalance,
     /// Show or change when lost replicas are rebuilt
     Configure(RebuildOptions),
 }
@@ -93,6 +95,7 @@ impl Command {
                 operator.change_address(address, new_address)?;
                 format!("{address} is now {new_address}")
             }
+            Self::Rebalance => format!("{} replicas were moved", operator.rebalance_replicas()?),
             Self::Configure(options) => {
                 let settings = operator.change_settings(|settings| options.apply_to(settings))?;
                 format!(

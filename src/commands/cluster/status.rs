@@ -98,7 +98,13 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
             peers.collect::<Vec<_>>().join(" and ")
         ));
     } else if replica.role == Some(Role::Learner) {
-        details.push("has an old, empty or corrupt disk, and catches up without a vote".to_owned());
+        details.push(
+            "is new, was absent or has an old disk, and catches up without a vote".to_owned(),
+        );
+    } else if replica.role == Some(Role::Foreign) {
+        details.push(
+            "has a disk that is not its own, and leaves it untouched; see its log".to_owned(),
+        );
     }
     if let count @ 1.. = replica.integrity.damaged_count {
         details.push(format!("has {count} damaged key ranges or structures that await repair"));

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use flushline_faults::ProcessExit;
 use flushline_protocol::{ReplicaId, ReplicaStatus, ShardId, Timestamp, codec};
 use flushline_store::upgrade::DiskSummary;
-use flushline_transport::{Credentials, FileError, Rotation, Secrets};
+use flushline_transport::{
+    BlockingConnection, Credentials, FileError, Rotation, Secrets, read_clock,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,8 @@ use crate::service::Capacity;
 use crate::state::StateDigest;
 use crate::{ClusterState, ProcessStatistics, RebuildBlocker};
 
+/// A machine that is lost must not delay a command, a scrape or a rebuild for long.
+pub(crate) const BRIEF_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A link to an agent that carries nothing for this long is lost. An outage of 15 s must not end a
 /// run, and TCP's exponential backoff can double the silence that it causes.
@@ -23,6 +27,25 @@ pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(32);
 /// Random, so that a controller cannot affect a later deployment on the same agent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DeploymentId(pub u64);
+
+impl DeploymentId {
+    /// For a request that takes less than [`BRIEF_TIMEOUT`].
+    pub fn call_agent<R: Request>(
+        self,
+        connection: &mut BlockingConnection,
+        request: R,
+    ) -> anyhow::Result<R::Reply> {
+        let deadline = read_clock() + BRIEF_TIMEOUT;
+        let call = AgentCall { call_id: 0, deployment: self, request: request.into() };
+        connection.send_request(&call);
+        loop {
+            let message = connection.receive_reply(deadline - read_clock())?;
+            if let AgentMessage::Reply { result, .. } = message {
+                return Ok(codec::decode(&result?)?);
+            }
+        }
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AgentCall {

@@ -40,6 +40,9 @@ pub struct MachineRecord {
     pub agent: AgentEntry,
     /// Every member that was ever placed here. The map says which of them are removed.
     pub replicas: BTreeSet<ReplicaId>,
+    /// Members elsewhere that an operator wants replaced by one here. It only grows.
+    #[serde(default)]
+    pub requested_replicas: BTreeSet<ReplicaId>,
 }
 
 #[derive(
@@ -92,7 +95,13 @@ impl ClusterSettings {
 
 impl MachineRecord {
     pub fn new(agent: AgentEntry) -> Self {
-        Self { version: 0, status: MachineStatus::Active, agent, replicas: BTreeSet::new() }
+        Self {
+            version: 0,
+            status: MachineStatus::Active,
+            agent,
+            replicas: BTreeSet::new(),
+            requested_replicas: BTreeSet::new(),
+        }
     }
 
     /// Whether the machine runs servers or could, and so holds a copy of the state.
@@ -106,6 +115,7 @@ impl MachineRecord {
                 (other.version, other.status, other.agent.clone());
         }
         self.replicas.extend(&other.replicas);
+        self.requested_replicas.extend(&other.requested_replicas);
     }
 }
 
@@ -136,6 +146,29 @@ impl ClusterState {
 
     pub fn find_host(&self, replica: ReplicaId) -> Option<usize> {
         self.machines.iter().position(|machine| machine.replicas.contains(&replica))
+    }
+
+    /// Lists the machines that may hold the successor of `replaced`: those that are active and
+    /// outside the failure domains of the shard's other members.
+    pub fn list_eligible_machines(&self, replaced: ReplicaId) -> impl Iterator<Item = usize> {
+        let get_domain = |machine: usize| self.machines[machine].agent.get_domain();
+        let remaining = self.topology.list_members(replaced.shard).filter(|&id| id != replaced);
+        let used_domains: BTreeSet<_> =
+            remaining.filter_map(|member| self.find_host(member)).map(get_domain).collect();
+        let previous_host = self.find_host(replaced);
+        self.list_server_machines().filter(move |&machine| {
+            self.machines[machine].status == MachineStatus::Active
+                && Some(machine) != previous_host
+                && !used_domains.contains(&get_domain(machine))
+        })
+    }
+
+    /// Whether an operator has asked for `replica` to be replaced.
+    pub fn is_leaving(&self, replica: ReplicaId) -> bool {
+        self.machines.iter().any(|machine| match machine.status {
+            MachineStatus::Active => machine.requested_replicas.contains(&replica),
+            MachineStatus::Draining | MachineStatus::Removed => machine.replicas.contains(&replica),
+        })
     }
 
     pub fn find_machine(&self, address: SocketAddr) -> Result<usize, AgentError> {

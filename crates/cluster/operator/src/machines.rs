@@ -8,7 +8,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use flushline_agent::{AgentEntry, AgentError, ClusterState, MachineStatus, RebuildBlocker};
+use flushline_agent::{
+    AgentEntry, AgentError, AgentStatus, ClusterState, MachineStatus, RebuildBlocker,
+};
 
 use crate::Operator;
 
@@ -19,6 +21,11 @@ impl Operator<'_> {
     pub fn add_machine(&self, entry: AgentEntry) -> Result<(), AgentError> {
         let state = self.get_inventory_state()?;
         let Ok(machine) = state.find_machine(entry.address) else {
+            if self.deployment.directory().load_rotation()?.is_some() {
+                let message =
+                    "a rotation is under way; run `cluster rotate-secrets --finish` first";
+                return Err(AgentError::InvalidRequest(message.into()));
+            }
             return self.deployment.add_agent(entry);
         };
         let known = &state.machines[machine].agent;
@@ -37,19 +44,45 @@ impl Operator<'_> {
     pub fn drain_machine(&self, address: SocketAddr) -> Result<(), AgentError> {
         let machine = self.get_inventory_state()?.find_machine(address)?;
         self.set_machine_status(machine, MachineStatus::Draining)?;
-        let start = Instant::now();
+        self.wait_for_moves(|state| state.list_hosted_replicas(machine).count())
+    }
+
+    /// Moves replicas until none could go to a machine that has at least two fewer. Returns the
+    /// number of moves.
+    pub fn rebalance_replicas(&self) -> Result<usize, AgentError> {
+        let mut move_count = 0;
         loop {
-            let remaining_count =
-                self.deployment.refresh_state()?.list_hosted_replicas(machine).count();
-            if remaining_count == 0 {
-                return Ok(());
+            self.wait_for_moves(|state| {
+                state.topology.list_replicas().filter(|&(id, _)| state.is_leaving(id)).count()
+            })?;
+            let mut statuses = self.deployment.get_each_status();
+            statuses.retain(|_, status| status.is_ok());
+            let reachable = statuses.into_keys().collect();
+            match self.deployment.change_state(|state| Ok(request_moves(state, &reachable)))? {
+                0 => return Ok(move_count),
+                count => move_count += count,
             }
-            if start.elapsed() >= self.timeout {
-                return Err(AgentError::Failed(format!(
-                    "{address} still has {remaining_count} replicas after {:?}. The draining \
-                     continues; `cluster status` shows it, and `cluster add-machine` ends it",
-                    self.timeout
-                )));
+        }
+    }
+
+    /// The timeout starts again whenever the number of remaining replicas falls.
+    fn wait_for_moves(
+        &self,
+        count_remaining: impl Fn(&ClusterState) -> usize,
+    ) -> Result<(), AgentError> {
+        let (mut min_count, mut progress_time) = (usize::MAX, Instant::now());
+        loop {
+            match count_remaining(&*self.deployment.refresh_state()?) {
+                0 => return Ok(()),
+                count if count < min_count => (min_count, progress_time) = (count, Instant::now()),
+                count if progress_time.elapsed() >= self.timeout => {
+                    return Err(AgentError::Failed(format!(
+                        "{count} replicas have not moved after {:?}. The agents continue; see \
+                         `cluster status`, and repeat this command to wait again",
+                        self.timeout
+                    )));
+                }
+                _ => {}
             }
             std::thread::sleep(POLL_INTERVAL);
         }
@@ -72,6 +105,13 @@ impl Operator<'_> {
         new_address: SocketAddr,
     ) -> Result<(), AgentError> {
         let machine = self.get_inventory_state()?.find_machine(address)?;
+        let get_process = |status: Option<AgentStatus>| status.map(|it| (it.pid, it.start_time));
+        let new_process = get_process(self.deployment.probe_agent(new_address)?);
+        let old_process = get_process(self.deployment.probe_agent(address).unwrap_or(None));
+        if old_process.is_some() && old_process != new_process {
+            let message = format!("another agent still runs at {address}; stop it or drain it");
+            return Err(AgentError::InvalidRequest(message));
+        }
         self.deployment.change_state(|state| {
             if state.find_machine(new_address).is_ok() {
                 let message = format!("the cluster already has an agent at {new_address}");
@@ -123,4 +163,26 @@ fn check_domain_count(state: &ClusterState, drained: usize) -> Result<(), AgentE
         return Err(AgentError::InvalidRequest(message));
     }
     Ok(())
+}
+
+/// Requests at most one move per shard, because each changes the domains that the shard may use.
+fn request_moves(state: &mut ClusterState, reachable: &BTreeSet<usize>) -> usize {
+    let machines = 0..state.machines.len();
+    let mut counts = Vec::from_iter(machines.map(|it| state.list_hosted_replicas(it).count()));
+    let mut move_count = 0;
+    for shard in state.topology.config().list_shards() {
+        let moves = state.topology.list_members(shard).filter_map(|replica| {
+            let source = state.find_host(replica)?;
+            let targets = state.list_eligible_machines(replica).filter(|it| reachable.contains(it));
+            let target = targets.min_by_key(|&target| counts[target])?;
+            Some((counts[source].checked_sub(counts[target] + 2)?, replica, source, target))
+        });
+        if let Some((_, replica, source, target)) = moves.max() {
+            state.machines[target].requested_replicas.insert(replica);
+            counts[source] -= 1;
+            counts[target] += 1;
+            move_count += 1;
+        }
+    }
+    move_count
 }

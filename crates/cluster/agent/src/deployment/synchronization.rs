@@ -1,19 +1,21 @@
 //! The controller's copy of the cluster state, and its connections to the agents that it names.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_transport::{ClusterDirectory, Identity, Rotation, Secrets, read_clock};
+use flushline_transport::{
+    BlockingConnection, ClusterDirectory, Identity, Rotation, Secrets, read_clock,
+};
 
 use super::Deployment;
 use crate::message::{
-    Close, FinishRotation, GetState, GetStatus, MergeState, RestartAgent, StoreRotation,
+    BRIEF_TIMEOUT, Close, FinishRotation, GetState, GetStatus, MergeState, RestartAgent,
+    StoreRotation,
 };
-use crate::{AgentError, ClusterState, MachineStatus, Request};
+use crate::{AgentError, AgentStatus, ClusterState, MachineStatus, Request};
 
-/// A machine that is lost must not delay a command or a scrape for long.
-const BRIEF_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Deployment {
@@ -47,6 +49,21 @@ impl Deployment {
         self.merge_state(&state)?;
         self.call_briefly(MergeState { state });
         Ok(output)
+    }
+
+    /// Returns `None` if the agent at `address` has the cluster's secrets but does not run it.
+    pub fn probe_agent(&self, address: SocketAddr) -> Result<Option<AgentStatus>, AgentError> {
+        let mut connection =
+            BlockingConnection::new(address, &self.connector).map_err(AgentError::from_failure)?;
+        match self
+            .manifest
+            .id
+            .call_agent(&mut connection, GetStatus {})
+            .map_err(AgentError::from_failure)
+        {
+            Err(AgentError::NotRunning) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// Ends the deployment on `agent`, if it answers.

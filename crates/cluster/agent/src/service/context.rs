@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::{Extension, Notifier};
 use crate::message::DeploymentId;
-use crate::{ClusterState, DeploymentConfig};
+use crate::{ClusterState, DeploymentConfig, MachineStatus};
 
 pub struct MachineContext {
     pub directory: ClusterDirectory,
@@ -26,6 +26,7 @@ pub struct MachineContext {
     /// Held during each update. False until the servers start, because a cluster whose creation
     /// fails must leave no state behind.
     pub(super) stores_state: Mutex<bool>,
+    pub(super) has_unstored_state: AtomicBool,
     pub is_detached: AtomicBool,
     /// Once set, no process starts.
     pub is_ending: AtomicBool,
@@ -50,26 +51,33 @@ impl MachineContext {
             && self.get_state().machines[self.machine_index].is_server()
     }
 
-    /// The result is durable before any task sees it.
-    pub(super) fn update_state(
-        &self,
-        update: impl FnOnce(&mut ClusterState),
-    ) -> anyhow::Result<Arc<ClusterState>> {
+    pub(super) fn is_removed(&self) -> bool {
+        self.get_state().machines[self.machine_index].status == MachineStatus::Removed
+    }
+
+    /// If the result cannot be stored it is used anyway: a full disk must not stop a rebuild, and
+    /// the other agents have it.
+    pub(super) fn update_state(&self, update: impl FnOnce(&mut ClusterState)) -> Arc<ClusterState> {
         let stores_state = self.stores_state.lock();
         let mut state = (*self.get_state()).clone();
         update(&mut state);
         if state != *self.get_state() {
-            if *stores_state {
-                state.store(&self.directory)?;
+            if *stores_state && let Err(error) = state.store(&self.directory) {
+                tracing::error!(%error, "cannot store the cluster state");
+                self.has_unstored_state.store(true, Ordering::Relaxed);
             }
             *self.state.write() = Arc::new(state);
         }
-        Ok(self.get_state())
+        self.get_state()
     }
 
-    pub(super) fn start_storing_state(&self) -> anyhow::Result<()> {
-        *self.stores_state.lock() = true;
-        Ok(self.get_state().store(&self.directory)?)
+    /// Stores the current state and every later one.
+    pub(super) fn store_state(&self) -> anyhow::Result<()> {
+        let mut stores_state = self.stores_state.lock();
+        *stores_state = true;
+        self.get_state().store(&self.directory)?;
+        self.has_unstored_state.store(false, Ordering::Relaxed);
+        Ok(())
     }
 
     pub(super) fn create_connection(&self, address: SocketAddr) -> io::Result<BlockingConnection> {

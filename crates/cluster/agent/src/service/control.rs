@@ -148,6 +148,7 @@ impl Agent {
             notifier: self.notifier.clone(),
             state: Arc::new(state).into(),
             stores_state: false.into(),
+            has_unstored_state: false.into(),
             is_detached: false.into(),
             is_ending: false.into(),
             has_progressed: false.into(),

@@ -7,18 +7,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_protocol::{Timestamp, codec};
+use flushline_protocol::Timestamp;
 use flushline_random::Random;
-use flushline_transport::{BlockingConnection, read_clock};
+use flushline_transport::read_clock;
 
 use super::MachineContext;
-use crate::message::{AgentCall, AgentMessage, GetState, MergeState};
+use crate::ClusterState;
+use crate::message::{GetState, MergeState};
 use crate::state::StateDigest;
-use crate::{ClusterState, Request};
 
 const GOSSIP_INTERVAL: Duration = Duration::from_secs(1);
 const CHANGE_FANOUT: usize = 4;
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Gossip {
     random: Random,
@@ -64,27 +63,13 @@ impl MachineContext {
     fn exchange_state(&self, address: SocketAddr) -> anyhow::Result<()> {
         let mut connection = self.create_connection(address)?;
         let request = GetState { known_digest: self.get_state().compute_digest() };
-        let Some(remote) = self.call_agent(&mut connection, request)? else { return Ok(()) };
-        let state = self.update_state(|state| _ = state.merge(&remote))?;
+        let Some(remote) = self.deployment.call_agent(&mut connection, request)? else {
+            return Ok(());
+        };
+        let state = self.update_state(|state| _ = state.merge(&remote));
         if *state != remote {
-            self.call_agent(&mut connection, MergeState { state: (*state).clone() })?;
+            self.deployment.call_agent(&mut connection, MergeState { state: (*state).clone() })?;
         }
         Ok(())
-    }
-
-    pub(super) fn call_agent<R: Request>(
-        &self,
-        connection: &mut BlockingConnection,
-        request: R,
-    ) -> anyhow::Result<R::Reply> {
-        let deadline = read_clock() + CALL_TIMEOUT;
-        let call = AgentCall { call_id: 0, deployment: self.deployment, request: request.into() };
-        connection.send_request(&call);
-        loop {
-            let message = connection.receive_reply(deadline - read_clock())?;
-            if let AgentMessage::Reply { result, .. } = message {
-                return Ok(codec::decode(&result?)?);
-            }
-        }
     }
 }

@@ -83,7 +83,10 @@ impl Machine {
             WorkRequest::ReservePorts(call) => {
                 call.answer_with(|call| self.reserve_ports(&call.state))
             }
-            WorkRequest::MergeState(call) => call.answer_with(|call| self.merge_state(&call.state)),
+            WorkRequest::MergeState(call) => call.answer_with(|call| {
+                self.merge_state(&call.state);
+                Ok(())
+            }),
             WorkRequest::MeasureCapacity(call) => call.answer_with(|_| {
                 anyhow::ensure!(self.context.is_self_managed(), AgentError::NotRunning);
                 self.measure_capacity()
@@ -132,14 +135,14 @@ impl Machine {
         Ok(())
     }
 
-    fn merge_state(&self, other: &ClusterState) -> anyhow::Result<()> {
-        self.context.update_state(|state| _ = state.merge(other)).map(drop)
+    fn merge_state(&self, other: &ClusterState) {
+        self.context.update_state(|state| _ = state.merge(other));
     }
 
     /// A server gets another port only if it cannot listen on its own.
     fn reserve_ports(&self, state: &ClusterState) -> anyhow::Result<ServerAddresses> {
         let _guard = self.change_lock.lock();
-        self.merge_state(state)?;
+        self.merge_state(state);
         for (replica, address) in self.list_placed_replicas() {
             let can_listen = match self.get_server(replica) {
                 Ok(server) if server.is_running() || server.has_reserved_port() => true,
@@ -148,9 +151,8 @@ impl Machine {
             };
             if !can_listen {
                 let port = self.context.reserve_free_port()?;
-                self.context.update_state(|state| {
-                    state.topology.map.set_address(replica, port.address())
-                })?;
+                self.context
+                    .update_state(|state| state.topology.map.set_address(replica, port.address()));
                 self.get_server(replica)?.set_port(port);
             }
         }
@@ -159,8 +161,8 @@ impl Machine {
 
     fn start_servers(&self, state: &ClusterState) -> anyhow::Result<()> {
         let _guard = self.change_lock.lock();
-        self.merge_state(state)?;
-        self.context.start_storing_state()?;
+        self.merge_state(state);
+        self.context.store_state()?;
         write_toml(
             &get_store_config_path(self.context.directory.path()),
             &self.context.config.store,

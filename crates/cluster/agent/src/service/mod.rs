@@ -187,7 +187,9 @@ impl Agent {
                 heartbeat_time = now + HEARTBEAT_INTERVAL;
                 self.send_heartbeats();
                 if self.deployment.as_ref().is_some_and(|active| {
-                    active.awaits_controller() && now - active.disconnect_time > CONTROLLER_TIMEOUT
+                    active.machine.context.is_removed()
+                        || active.awaits_controller()
+                            && now - active.disconnect_time > CONTROLLER_TIMEOUT
                 }) {
                     self.end_deployment();
                 }

@@ -1,8 +1,8 @@
 //! One thread per server that reports its status and its exit, and restarts it if no controller will.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaStatus, Role, Timestamp};
@@ -29,7 +29,7 @@ pub fn start_monitor(server: &Arc<ManagedServer>) -> io::Result<()> {
         restart_time: Timestamp(0),
         restart_delay: Duration::ZERO,
         status_time: Timestamp(0),
-        delivered_state: server.context.get_state(),
+        delivered_state: Weak::new(),
     };
     let server = Arc::downgrade(server);
     std::thread::Builder::new().name("monitor".into()).spawn(move || {
@@ -58,8 +58,8 @@ struct Monitor {
     restart_time: Timestamp,
     restart_delay: Duration,
     status_time: Timestamp,
-    /// The server has its map. A new process reads the current one from its file.
-    delivered_state: Arc<ClusterState>,
+    /// The state whose map the current process has.
+    delivered_state: Weak<ClusterState>,
 }
 
 impl Monitor {
@@ -90,6 +90,7 @@ impl Monitor {
             && let Ok(connection) = server.create_connection()
         {
             (self.connection, self.start_count) = (connection, slot.status.start_count);
+            self.delivered_state = Weak::new();
         }
         let is_detached = context.is_detached.load(Ordering::Relaxed);
         match slot.status.state {
@@ -117,10 +118,10 @@ impl Monitor {
 
     fn manage_server(&mut self, now: Timestamp, server: &ManagedServer) {
         let state = server.context.get_state();
-        if !Arc::ptr_eq(&state, &self.delivered_state) {
+        if Arc::as_ptr(&state) != self.delivered_state.as_ptr() {
             let request = AdminRequest::MergeClusterMap(state.topology.map.clone());
             if let Ok(AdminReply::Done) = self.connection.call(&request, STATUS_TIMEOUT) {
-                self.delivered_state = state;
+                self.delivered_state = Arc::downgrade(&state);
             }
         }
         if now < self.status_time {

@@ -4,6 +4,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use super::gossip::Gossip;
@@ -65,6 +66,9 @@ impl Machine {
                 Ok(server) => move_server(&server, address),
                 Err(_) => self.start_new_server(&*self.open_server(replica, address)?),
             });
+        }
+        if self.context.has_unstored_state.load(Ordering::Relaxed) {
+            self.context.store_state()?;
         }
         result
     }

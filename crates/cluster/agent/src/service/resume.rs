@@ -90,7 +90,7 @@ impl Agent {
         for (replica, address) in machine.list_placed_replicas() {
             machine.open_server(replica, address)?.slot.lock().set_state(ServerState::Exited);
         }
-        machine.context.start_storing_state()?;
+        machine.context.store_state()?;
         machine.context.is_detached.store(true, Ordering::Relaxed);
         if self.config.is_private {
             // Any later start comes from `cluster up`, which may bring another configuration.

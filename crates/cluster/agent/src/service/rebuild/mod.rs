@@ -34,12 +34,16 @@ const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// Each attempt asks every machine, so a larger cluster retries less often.
 const RETRY_DELAY_PER_MACHINE: Duration = Duration::from_millis(30);
+/// Each rebuild uses up a member index, so the delay before it grows with each cancelled one.
+const MAX_REPEAT_DELAY: Duration = Duration::from_secs(6 * 3600);
 const MAX_SURVEY_THREADS: usize = 64;
 
 #[derive(Default)]
 pub struct Rebuilder {
     /// The step that each shard needs, and when to attempt it.
     pending_steps: BTreeMap<ShardId, (Step, Timestamp)>,
+    /// The rebuilds that were cancelled since each shard last needed none.
+    cancellation_counts: BTreeMap<ShardId, u32>,
 }
 
 impl Rebuilder {
@@ -52,12 +56,17 @@ impl Rebuilder {
                 continue;
             };
             let shard = server.replica.shard;
-            let is_map_current =
-                publish_removals(&machine.context, state, shard, &status.log)? == 0;
-            if let Some(step) = plan_step(state, shard, &status.log).filter(|_| is_map_current) {
+            if publish_removals(&machine.context, state, shard, &status.log)? > 0 {
+                self.pending_steps = previous_steps;
+                return Ok(());
+            }
+            if let Some(step) = plan_step(state, shard, &status.log) {
                 let previous = previous_steps.get(&shard).filter(|previous| previous.0 == step);
-                self.pending_steps
-                    .insert(shard, *previous.unwrap_or(&(step, now + CONFIRMATION_DELAY)));
+                let time =
+                    previous.map_or(now + self.get_delay(shard, step), |previous| previous.1);
+                self.pending_steps.insert(shard, (step, time));
+            } else if status.log.membership.learners.is_empty() {
+                self.cancellation_counts.remove(&shard);
             }
             leaders.insert(shard, (server, status));
         }
@@ -70,7 +79,9 @@ impl Rebuilder {
         let (leader, status) = &leaders[&shard];
         let (replaced, is_requested) = match *step {
             Step::Cancel { learner } => {
-                return change_membership(leader, MembershipChange::Remove(learner));
+                change_membership(leader, MembershipChange::Remove(learner))?;
+                *self.cancellation_counts.entry(shard).or_default() += 1;
+                return Ok(());
             }
             Step::Replace { member, is_requested } => {
                 (ReplicaId { shard, index: member }, is_requested)
@@ -87,6 +98,12 @@ impl Rebuilder {
         }
         Ok(())
     }
+
+    fn get_delay(&self, shard: ShardId, step: Step) -> Duration {
+        let count =
+            self.cancellation_counts.get(&shard).filter(|_| matches!(step, Step::Replace { .. }));
+        MAX_REPEAT_DELAY.min(CONFIRMATION_DELAY * 4u32.saturating_pow(*count.unwrap_or(&0)))
+    }
 }
 
 /// Returns the number of members that the map still had, although the shard has removed them.
@@ -99,7 +116,7 @@ fn publish_removals(
     let mut removed: Vec<_> = state.topology.list_members(shard).collect();
     removed.retain(|member| log.membership.is_removed(member.index));
     for &member in &removed {
-        context.update_state(|state| state.topology.map.remove_member(member))?;
+        context.update_state(|state| state.topology.map.remove_member(member));
     }
     Ok(removed.len())
 }
@@ -122,8 +139,9 @@ fn start_rebuild(
     let required_bytes = log.used_bytes + log.used_bytes / 4 + context.config.store.log_bytes;
     let target = select_machine(state, replaced, &capacities, required_bytes)?;
     let mut connection = context.create_connection(state.machines[target].agent.address)?;
-    let address =
-        context.call_agent(&mut connection, ReserveReplica { replica, required_bytes })??;
+    let address = context
+        .deployment
+        .call_agent(&mut connection, ReserveReplica { replica, required_bytes })??;
     change_membership(
         leader,
         MembershipChange::AddLearner { member: index, replaces: Some(replaced.index) },
@@ -131,7 +149,7 @@ fn start_rebuild(
     let state = context.update_state(|state| {
         state.machines[target].replicas.insert(replica);
         state.topology.map.set_address(replica, address);
-    })?;
+    });
     let members = state.topology.list_members(replica.shard);
     for host in BTreeSet::from_iter(members.filter_map(|member| state.find_host(member))) {
         context.start_exchange(state.machines[host].agent.address);
@@ -147,7 +165,7 @@ fn survey_machines(
     let fetch_capacity = |&machine: &usize| {
         let mut connection =
             context.create_connection(state.machines[machine].agent.address).ok()?;
-        Some((machine, context.call_agent(&mut connection, MeasureCapacity {}).ok()?))
+        Some((machine, context.deployment.call_agent(&mut connection, MeasureCapacity {}).ok()?))
     };
     let machines: Vec<_> = state.list_server_machines().collect();
     let groups = run_in_parallel(0..machines.len().min(MAX_SURVEY_THREADS), |offset| {

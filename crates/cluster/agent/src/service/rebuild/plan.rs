@@ -1,12 +1,12 @@
 //! Decides whether a shard needs a new member and where it goes. Nothing here does I/O.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_protocol::{LogStatus, ReplicaId, ReplicaIndex, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterState, MachineStatus};
+use crate::{ClusterState, MachineRecord, MachineStatus};
 
 /// A member that its leader has heard within this time is present.
 const PRESENCE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -69,10 +69,7 @@ pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Optio
         let follower = log.followers.iter().find(|follower| follower.index == index);
         Duration::from_millis(follower.map_or(0, |follower| follower.silence_ms))
     };
-    let is_leaving = |index| {
-        let host = state.find_host(ReplicaId { shard, index });
-        host.is_some_and(|host| state.machines[host].status != MachineStatus::Active)
-    };
+    let is_leaving = |index| state.is_leaving(ReplicaId { shard, index });
     let (membership, delay) = (&log.membership, state.settings.rebuild_delay());
     if let Some((&learner, &replaced)) = membership.learners.first_key_value() {
         // The agent that added a learner may have failed before it could publish its address.
@@ -122,21 +119,20 @@ pub fn select_machine(
     capacities: &BTreeMap<usize, Capacity>,
     required_bytes: u64,
 ) -> Result<usize, RebuildBlocker> {
-    let get_domain = |machine: usize| state.machines[machine].agent.get_domain();
-    let remaining = state.topology.list_members(replaced.shard).filter(|&id| id != replaced);
-    let used_domains: BTreeSet<_> =
-        remaining.filter_map(|member| state.find_host(member)).map(get_domain).collect();
-    let previous_host = state.find_host(replaced);
-    let mut candidates: Vec<_> = capacities.iter().collect();
-    candidates.retain(|&(&machine, _)| {
-        state.machines[machine].status == MachineStatus::Active
-            && Some(machine) != previous_host
-            && !used_domains.contains(&get_domain(machine))
-    });
+    let machines = state.list_eligible_machines(replaced);
+    let mut candidates: Vec<_> = machines.filter_map(|it| capacities.get_key_value(&it)).collect();
     // Rotating by shard spreads the rebuilds that several agents plan at the same moment.
     let offset = usize::from(replaced.shard.0) % candidates.len().max(1);
     candidates.rotate_left(offset);
-    candidates.sort_by_key(|(_, capacity)| capacity.replica_count);
+    let newest_member = state.topology.list_members(replaced.shard).last();
+    candidates.sort_by_key(|&(&machine, capacity)| {
+        let MachineRecord { replicas, requested_replicas, .. } = &state.machines[machine];
+        // A machine on which a rebuild of this shard was cancelled may be unable to run servers.
+        let is_cancelled =
+            |&&id: &&ReplicaId| id.shard == replaced.shard && Some(id) > newest_member;
+        let cancelled_count = replicas.iter().filter(is_cancelled).count();
+        (!requested_replicas.contains(&replaced), cancelled_count, capacity.replica_count)
+    });
     let results = candidates
         .into_iter()
         .map(|(&machine, capacity)| capacity.check_room(state, required_bytes).map(|()| machine));
@@ -149,7 +145,7 @@ mod tests {
     use flushline_transport::Topology;
 
     use super::*;
-    use crate::{AgentEntry, ClusterSettings, MachineRecord};
+    use crate::{AgentEntry, ClusterSettings};
 
     const SHARD: ShardId = ShardId(0);
 
@@ -239,6 +235,14 @@ mod tests {
         assert_eq!(select(&state, &capacities, 100), Err(RebuildBlocker::ConcurrencyLimit));
         capacities.remove(&4);
         assert_eq!(select(&state, &capacities, 100), Err(RebuildBlocker::NoFailureDomain));
+    }
+
+    #[test]
+    fn cancelled_rebuild_is_repeated_on_another_machine() {
+        let (mut state, capacities) = (create_state("abcde"), create_capacities(0..5));
+        assert_eq!(select_machine(&state, get_replica(2), &capacities, 0), Ok(3));
+        state.machines[3].replicas.insert(get_replica(3));
+        assert_eq!(select_machine(&state, get_replica(2), &capacities, 0), Ok(4));
     }
 
     #[test]
