@@ -20,7 +20,11 @@ pub enum PeerMessage {
     Leader(LeaderHint),
     Relay(Box<Envelope>),
     /// How many transaction messages the sender's process has had from the receiver.
-    Receipt(u64),
+    Receipt {
+        received_count: u64,
+        is_answer: bool,
+    },
+    QueryReceipt,
 }
 
 #[derive(

@@ -102,7 +102,8 @@ impl Sent {
             PeerMessage::FindLeader
             | PeerMessage::Leader(_)
             | PeerMessage::Relay(_)
-            | PeerMessage::Receipt(_) => Self::Advisory,
+            | PeerMessage::Receipt { .. }
+            | PeerMessage::QueryReceipt => Self::Advisory,
         }
     }
 

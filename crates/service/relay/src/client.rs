@@ -6,7 +6,6 @@ use flushline_protocol::{
     ClientEnvelope, ClientId, ClientMessage, ClusterMap, RelayPath, RelayPayload, ReplicaId,
     ServerMessage, Timestamp,
 };
-use flushline_random::derive_seed;
 
 use crate::RelayConfig;
 use crate::layout::Layout;
@@ -27,7 +26,8 @@ pub struct ClientRelay {
 impl ClientRelay {
     /// `client` selects the relays of a large cluster.
     pub fn new(map: Arc<ClusterMap>, config: RelayConfig, client: ClientId) -> Self {
-        let slot = derive_seed(client.0, 0) as u16;
+        // Consecutive ids spread evenly, and random ones as well as a hash would.
+        let slot = client.0 as u16;
         Self { selector: PathSelector::new(Layout::new(map, config, None, slot)) }
     }
 

@@ -80,7 +80,7 @@ impl Layout {
             let previous = previous_relays.get(group).copied().filter(|&relay| {
                 !self.map.is_removed(relay) && self.get_group(relay.shard) == group
             });
-            self.relays[group] = previous.unwrap_or_else(|| self.select_relay(group, self.slot));
+            self.relays[group] = previous.unwrap_or_else(|| self.select_relay(group, 0));
         }
     }
 
@@ -90,7 +90,7 @@ impl Layout {
 
     pub fn get_preferred_path(&self, destination: ReplicaId) -> RelayPath {
         let relay = self.relays.get(self.get_group(destination.shard));
-        relay.map_or(RelayPath::Direct, |&relay| self.build_path(relay, destination))
+        relay.map_or(RelayPath::Direct, |&relay| self.build_path(&[relay], destination))
     }
 
     /// A leader has enough packets of its own, so a relay that was elected is replaced.
@@ -104,39 +104,74 @@ impl Layout {
     /// Lists the paths that round `round` of a search tries. Round 0 has few, because most searches
     /// are for a destination that is down.
     pub fn list_candidates(&self, destination: ReplicaId, round: u32) -> Vec<RelayPath> {
-        let siblings = self.map.list_members(destination.shard).filter(|&it| it != destination);
         let mut paths = vec![self.get_preferred_path(destination)];
-        let mut relays: Vec<_> = if self.relays.is_empty() {
-            siblings.clone().collect()
+        if self.relays.is_empty() {
+            self.append_mesh_candidates(&mut paths, destination, round);
         } else {
-            let group = self.get_group(destination.shard);
-            (1..=BACKUP_RELAY_COUNT)
-                .map(|step| self.select_relay(group, self.slot + step))
-                .collect()
-        };
-        if round > 0 || relays.is_empty() {
-            relays.extend(siblings.clone());
-            relays
-                .extend(self.sender.iter().flat_map(|sender| self.map.list_members(sender.shard)));
-            relays.extend((0..RANDOM_RELAY_COUNT).filter_map(|index| {
-                let seed = derive_seed(self.slot, u64::from(round) * RANDOM_RELAY_COUNT + index);
-                let shard = ShardId((seed % u64::from(self.map.shard_count())) as u16);
-                self.map.list_members(shard).cycle().nth((seed >> 60) as usize)
-            }));
-            paths.push(RelayPath::Direct);
-            for first in siblings.clone() {
-                let seconds = siblings.clone().filter(|&second| second != first);
-                let second = seconds.cycle().nth(round as usize % 12);
-                paths.extend(second.map(|second| RelayPath::Two(first, second)));
-            }
+            self.append_group_candidates(&mut paths, destination, round);
         }
-        paths.extend(relays.into_iter().map(|relay| self.build_path(relay, destination)));
         paths
     }
 
-    fn build_path(&self, relay: ReplicaId, destination: ReplicaId) -> RelayPath {
-        let is_end = relay == destination || Some(relay) == self.sender;
-        if is_end { RelayPath::Direct } else { RelayPath::One(relay) }
+    fn append_mesh_candidates(
+        &self,
+        paths: &mut Vec<RelayPath>,
+        destination: ReplicaId,
+        round: u32,
+    ) {
+        let siblings = self.iter_siblings(Some(destination));
+        paths.extend(siblings.clone().map(RelayPath::One));
+        if round == 0 && siblings.clone().next().is_some() {
+            return;
+        }
+        let random_relays = (0..RANDOM_RELAY_COUNT).filter_map(|index| {
+            let seed = derive_seed(self.slot, u64::from(round) * RANDOM_RELAY_COUNT + index);
+            let shard = ShardId((seed % u64::from(self.map.shard_count())) as u16);
+            self.map.list_members(shard).cycle().nth((seed >> 60) as usize)
+        });
+        let relays = self.iter_siblings(self.sender).chain(random_relays);
+        paths.extend(relays.map(|relay| self.build_path(&[relay], destination)));
+        for first in siblings.clone() {
+            let seconds = siblings.clone().filter(|&second| second != first);
+            let second = seconds.cycle().nth(usize::from(round as u8));
+            paths.extend(second.map(|second| RelayPath::Two(first, second)));
+        }
+    }
+
+    /// Every candidate passes a relay of the destination's group. If all senders tried other links to
+    /// a destination that is merely congested, their packets would keep it congested.
+    fn append_group_candidates(
+        &self,
+        paths: &mut Vec<RelayPath>,
+        destination: ReplicaId,
+        round: u32,
+    ) {
+        let group = self.get_group(destination.shard);
+        let first_step = 1 + u64::from(round) * BACKUP_RELAY_COUNT;
+        for step in first_step..first_step + BACKUP_RELAY_COUNT {
+            paths.push(self.build_path(&[self.select_relay(group, step)], destination));
+        }
+        if round > 0 {
+            let relay = self.relays[group];
+            let entries = self.iter_siblings(Some(destination)).map(|sibling| [relay, sibling]);
+            let exits = self.iter_siblings(self.sender).map(|sibling| [sibling, relay]);
+            paths.extend(entries.chain(exits).map(|relays| self.build_path(&relays, destination)));
+        }
+    }
+
+    fn iter_siblings(&self, server: Option<ReplicaId>) -> impl Iterator<Item = ReplicaId> + Clone {
+        let members = server.into_iter().flat_map(|server| self.map.list_members(server.shard));
+        members.filter(move |&member| Some(member) != server)
+    }
+
+    /// Omits a relay that is an end of the path.
+    fn build_path(&self, relays: &[ReplicaId], destination: ReplicaId) -> RelayPath {
+        let mut relays =
+            relays.iter().copied().filter(|&it| it != destination && Some(it) != self.sender);
+        match (relays.next(), relays.next()) {
+            (Some(first), Some(second)) if first != second => RelayPath::Two(first, second),
+            (first, _) => RelayPath::from_relay(first),
+        }
     }
 
     fn get_group(&self, shard: ShardId) -> usize {
@@ -150,13 +185,16 @@ impl Layout {
         get_start(group)..get_start(group + 1)
     }
 
-    /// Takes the member that campaigns last, which is the one before the preferred leader.
-    fn select_relay(&self, group: usize, slot: u64) -> ReplicaId {
+    /// Returns the sender's relay for `step` 0, and the rest of the group for later steps. Within a
+    /// shard it starts with the member that campaigns last: the one before the preferred leader.
+    fn select_relay(&self, group: usize, step: u64) -> ReplicaId {
         let shards = self.list_group_shards(group);
-        let shard = ShardId((shards.start + slot % (shards.end - shards.start)) as u16);
+        let shard_count = shards.end - shards.start;
+        let shard = ShardId((shards.start + (self.slot + step) % shard_count) as u16);
         let leader = self.map.get_preferred_leader(shard);
         let members = self.map.list_members(shard);
-        members.max_by_key(|&member| (member < leader, member)).unwrap_or(leader)
+        let first = members.max_by_key(|&member| (member < leader, member)).unwrap_or(leader);
+        (0..(step / shard_count) as u8).fold(first, |member, _| self.map.get_next_member(member))
     }
 }
 

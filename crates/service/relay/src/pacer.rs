@@ -12,6 +12,9 @@ use flushline_protocol::Timestamp;
 /// With the packets that it receives and TCP's acknowledgements, a machine then stays below the
 /// 4,000 packets per second at which the slowest measured ones saturate.
 const WRITE_INTERVAL: Duration = Duration::from_micros(700);
+/// A client has a third of a relay's links. At a server's rate it would write each of them three times
+/// as often, and the relay would have to receive all those packets.
+const CLIENT_WRITE_INTERVAL: Duration = Duration::from_micros(1700);
 /// How far writes may run ahead of the rate. It exceeds the granularity of a driver's timers.
 const MAX_BURST_TIME: Duration = Duration::from_millis(4);
 /// After this long a link is written whatever the rate.
@@ -23,17 +26,17 @@ const MAX_REPLICATION_DELAY: Duration = Duration::from_millis(4);
 pub struct Pacer<K> {
     /// Links with the time of their first unsent message: those within the shard, and the others.
     queues: [VecDeque<(Timestamp, K)>; 2],
+    write_interval: Duration,
     /// When the writes so far would have ended at the fixed rate.
     scheduled_time: Timestamp,
 }
 
-impl<K> Default for Pacer<K> {
-    fn default() -> Self {
-        Self { queues: Default::default(), scheduled_time: Timestamp(0) }
-    }
-}
-
 impl<K> Pacer<K> {
+    pub fn new(is_client: bool) -> Self {
+        let write_interval = if is_client { CLIENT_WRITE_INTERVAL } else { WRITE_INTERVAL };
+        Self { queues: Default::default(), write_interval, scheduled_time: Timestamp(0) }
+    }
+
     /// Call it when `link` gets its first unsent message.
     pub fn schedule_write(&mut self, now: Timestamp, link: K, is_replication: bool) {
         self.queues[usize::from(!is_replication)].push_back((now, link));
@@ -46,7 +49,7 @@ impl<K> Pacer<K> {
         let (_, _, index) = due.min()?;
         // Writes beyond the rate leave no debt, so the delays end with the load.
         let latest = now + MAX_BURST_TIME + MAX_REPLICATION_DELAY;
-        self.scheduled_time = self.scheduled_time.clamp(now, latest) + WRITE_INTERVAL;
+        self.scheduled_time = self.scheduled_time.clamp(now, latest) + self.write_interval;
         self.queues[index].pop_front().map(|(_, link)| link)
     }
 
@@ -71,7 +74,7 @@ mod tests {
     /// Sends on 33 links in turn for one second; link 0 replicates. Returns the number of writes and
     /// the longest delays of link 0 and of the others.
     fn simulate_load(messages_per_s: u64) -> (u32, [Duration; 2]) {
-        let (mut pacer, mut first_times) = (Pacer::default(), [None; 33]);
+        let (mut pacer, mut first_times) = (Pacer::new(false), [None; 33]);
         let (mut write_count, mut max_delays) = (0, [Duration::ZERO; 2]);
         for index in 0..messages_per_s {
             let (now, link) =

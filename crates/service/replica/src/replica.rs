@@ -265,7 +265,10 @@ impl Replica {
                 leader.handle_leader_hint(host, from.shard, hint)
             }
             (PeerMessage::Leader(_), None)
-            | (PeerMessage::Relay(_) | PeerMessage::Receipt(_), _) => {}
+            | (
+                PeerMessage::Relay(_) | PeerMessage::Receipt { .. } | PeerMessage::QueryReceipt,
+                _,
+            ) => {}
             (PeerMessage::FindLeader | PeerMessage::Transaction(_), _) => {
                 self.announcer.peers.insert(from);
                 host.gate.send_hint_to_peer(from, host.leader_hint())

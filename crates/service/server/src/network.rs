@@ -72,12 +72,12 @@ impl Network {
         let address = topology.get_address(replica).ok_or(ServerError::UnknownReplica(replica))?;
         let mut endpoint = Endpoint::new()?;
         let is_grouped = RelayConfig::default().is_grouped(topology.shard_count());
-        if is_grouped {
-            endpoint.enable_pacing();
-        }
         endpoint
             .listen(address, directory.load_acceptor()?.with_destination(&topology, replica))
             .map_err(|error| ServerError::Listen { address, error })?;
+        if is_grouped {
+            endpoint.enable_pacing();
+        }
         Ok(Self {
             endpoint,
             filter: NetworkFilter::new(seed),

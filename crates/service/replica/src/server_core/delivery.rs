@@ -9,17 +9,19 @@ use std::time::Duration;
 use flushline_protocol::{Operation, Outcome, ReplicaId, Reply, Request, RequestId, Timestamp};
 
 /// Fewer transaction messages may have been lost by chance.
-const MIN_UNCONFIRMED_MESSAGES: u64 = 3;
+const MIN_LOST_MESSAGES: u64 = 2;
 /// For how long everything must be lost. It lets the other side find a detour first.
 const MIN_LOSS_TIME: Duration = Duration::from_millis(1500);
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A message that was sent more recently may still be in flight.
 const TRANSIT_TIME: Duration = Duration::from_millis(200);
 /// A client without a reply first retransmits within this time.
 const FIRST_RETRANSMISSION_TIME: Duration = Duration::from_millis(900);
 /// The same for later retransmissions.
 const RETRANSMISSION_TIME: Duration = Duration::from_millis(2500);
-const MAX_SAMPLES: usize = 16;
+const MAX_SAMPLES: usize = 24;
+/// A retransmission cannot prove a delivery, so it is sampled only if there are this few samples.
+const MIN_SAMPLES: usize = 4;
 
 struct Sample {
     id: RequestId,
@@ -58,6 +60,15 @@ struct PeerCounts {
     report_time: Timestamp,
     /// The messages sent since `reported_count` last changed.
     unconfirmed: Losses,
+    /// The count of `unconfirmed` when the peer first answered a query.
+    count_at_answer: Option<u64>,
+}
+
+pub enum PeerDelivery {
+    Normal,
+    /// Query the peer. The query follows the messages on their path, so it cannot overtake them.
+    Doubtful,
+    Lost,
 }
 
 #[derive(Default)]
@@ -82,8 +93,11 @@ impl DeliveryMonitor {
         }
         let is_first_attempt = Duration::from_millis(request.age_ms) < TRANSIT_TIME;
         let is_fsync = matches!(request.call.operation, Operation::Fsync { .. });
-        if now >= self.next_sample_time && !is_fsync {
-            self.expire_samples(now);
+        if now < self.next_sample_time || is_fsync {
+            return false;
+        }
+        self.expire_samples(now);
+        if is_first_attempt || self.samples.len() < MIN_SAMPLES {
             self.next_sample_time = now + SAMPLE_INTERVAL;
             if self.samples.len() == MAX_SAMPLES {
                 self.samples.remove(0);
@@ -118,8 +132,13 @@ impl DeliveryMonitor {
         self.peers.get(&from).map_or(0, |counts| counts.received_count)
     }
 
-    /// Returns whether the count that `from` reports shows that no transaction message reaches it.
-    pub fn handle_receipt(&mut self, now: Timestamp, from: ReplicaId, received_count: u64) -> bool {
+    pub fn handle_receipt(
+        &mut self,
+        now: Timestamp,
+        from: ReplicaId,
+        received_count: u64,
+        is_answer: bool,
+    ) -> PeerDelivery {
         let counts = self.peers.entry(from).or_default();
         // Messages sent while the peer was silent may have met a process that was down.
         let was_silent =
@@ -127,11 +146,24 @@ impl DeliveryMonitor {
         if std::mem::replace(&mut counts.reported_count, received_count) != received_count
             || was_silent
         {
-            counts.unconfirmed = Losses::default();
+            (counts.unconfirmed, counts.count_at_answer) = Default::default();
         }
-        counts.unconfirmed.count >= MIN_UNCONFIRMED_MESSAGES
-            && counts.unconfirmed.is_persistent()
-            && now - counts.unconfirmed.last_time < RETRANSMISSION_TIME
+        let sent_count = counts.unconfirmed.count;
+        if !is_answer {
+            return if sent_count < MIN_LOST_MESSAGES {
+                PeerDelivery::Normal
+            } else {
+                PeerDelivery::Doubtful
+            };
+        }
+        // Until a query has arrived, the cause may be a dead or slow path.
+        let lost_count =
+            sent_count.saturating_sub(*counts.count_at_answer.get_or_insert(sent_count));
+        if lost_count >= MIN_LOST_MESSAGES && counts.unconfirmed.is_persistent() {
+            PeerDelivery::Lost
+        } else {
+            PeerDelivery::Normal
+        }
     }
 
     fn expire_samples(&mut self, now: Timestamp) {

@@ -7,6 +7,7 @@ use flushline_protocol::{
 use flushline_relay::{RelayAction, ServerRelay};
 
 use super::ServerCore;
+use super::delivery::PeerDelivery;
 use crate::{Input, Output};
 
 impl ServerCore {
@@ -88,12 +89,12 @@ impl ServerCore {
                     PeerMessage::FindLeader | PeerMessage::Leader(_)
                         if self.replica.is_serving() =>
                     {
-                        let receipt = PeerMessage::Receipt(self.delivery.get_received_count(to));
-                        self.send_peer_message(now, to, receipt);
+                        self.send_receipt(now, to, false);
                     }
                     _ => {}
                 }
-                self.send_peer_message(now, to, message);
+                let (to, message) = self.relay.route_peer_message(now, to, message);
+                self.recorder.push_output(Output::Peer { to, message });
             }
             Output::Admin { connection, reply: AdminReply::Status(mut status) } => {
                 status.bad_links = self.relay.list_bad_links();
@@ -104,19 +105,26 @@ impl ServerCore {
         }
     }
 
-    fn send_peer_message(&mut self, now: Timestamp, to: ReplicaId, message: PeerMessage) {
+    fn send_receipt(&mut self, now: Timestamp, to: ReplicaId, is_answer: bool) {
+        let received_count = self.delivery.get_received_count(to);
+        self.send_probe(now, to, PeerMessage::Receipt { received_count, is_answer });
+    }
+
+    fn send_probe(&mut self, now: Timestamp, to: ReplicaId, message: PeerMessage) {
         let (to, message) = self.relay.route_peer_message(now, to, message);
-        self.recorder.push_output(Output::Peer { to, message });
+        self.recorder.push_relay_output(Output::Peer { to, message });
     }
 
     fn admit_peer_message(&mut self, now: Timestamp, from: ReplicaId, message: PeerMessage) {
         match message {
-            PeerMessage::Receipt(received_count) => {
-                if self.delivery.handle_receipt(now, from, received_count) {
-                    self.replica.report_unreachable(now);
-                }
-                return;
+            PeerMessage::Receipt { received_count, is_answer } => {
+                return match self.delivery.handle_receipt(now, from, received_count, is_answer) {
+                    PeerDelivery::Normal => {}
+                    PeerDelivery::Doubtful => self.send_probe(now, from, PeerMessage::QueryReceipt),
+                    PeerDelivery::Lost => self.replica.report_unreachable(now),
+                };
             }
+            PeerMessage::QueryReceipt => return self.send_receipt(now, from, true),
             PeerMessage::Transaction(_) => self.delivery.count_received_message(from),
             _ => {}
         }

@@ -115,9 +115,10 @@ impl Endpoint {
         self.unacknowledged_timeout = timeout;
     }
 
-    /// Lets messages wait for a [`Pacer`], except those on admin connections.
+    /// Lets messages wait for a [`Pacer`], except those on admin connections. A server calls it
+    /// after [`Self::listen`].
     pub fn enable_pacing(&mut self) {
-        self.pacer.get_or_insert_default();
+        self.pacer = Some(Pacer::new(self.listener.is_none()));
     }
 
     pub fn waker(&self) -> Waker {

@@ -204,7 +204,9 @@ impl Network {
             None => self.write_link(queue, from, link),
             Some(pacers) => {
                 let is_replication = matches!(link, Link::Peer(from, to) if from.shard == to.shard);
-                let (pacer, timer) = pacers.entry(from).or_default();
+                let (pacer, timer) = pacers.entry(from).or_insert_with(|| {
+                    (Pacer::new(matches!(from, Endpoint::Client(_))), Timer::default())
+                });
                 pacer.schedule_write(queue.now(), link, is_replication);
                 arm_pacer_timer(queue, from, pacer, timer);
             }
@@ -215,8 +217,11 @@ impl Network {
         let now = queue.now();
         match event {
             NetworkEvent::PacerTimer(machine) => {
-                let (pacer, timer) =
-                    self.pacers.as_mut().expect("machines are paced").entry(machine).or_default();
+                let (pacer, timer) = self
+                    .pacers
+                    .as_mut()
+                    .and_then(|it| it.get_mut(&machine))
+                    .expect("the timer has a pacer");
                 if timer.take_expiry(now) {
                     let links: Vec<_> = std::iter::from_fn(|| pacer.pop_due(now)).collect();
                     arm_pacer_timer(queue, machine, pacer, timer);
