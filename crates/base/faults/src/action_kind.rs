@@ -28,6 +28,7 @@ pub enum ActionKind {
     SaveDisk,
     JumpClock,
     TransferLeadership,
+    ReplaceMember,
     /// A partition separated the replica from a majority of its shard.
     Isolate,
     /// The partition of [`Self::Isolate`] ended.

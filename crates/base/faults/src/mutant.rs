@@ -150,7 +150,12 @@ impl Mutant {
 
     /// Whether it takes a longer outage than a simulated campaign has, so only a scenario detects it.
     pub fn needs_scenario(self) -> bool {
-        matches!(self, Self::FsyncForgetsTimeout | Self::ReleasedCopyExecutes)
+        matches!(
+            self,
+            Self::UncommittedExclusionCounts
+                | Self::FsyncForgetsTimeout
+                | Self::ReleasedCopyExecutes
+        )
     }
 
     /// The promise that the checker must report as violated.

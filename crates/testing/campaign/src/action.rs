@@ -105,6 +105,9 @@ pub enum Action {
         leader: ReplicaId,
         to: ReplicaIndex,
     },
+    /// Starts a new member with the next index of the shard, which takes over once it has caught up.
+    /// Only the simulator implements it.
+    ReplaceMember(ReplicaId),
 }
 
 /// What an action needs to know of a replica's machine.
@@ -132,7 +135,7 @@ impl Action {
             Self::Pause(_) => state == Running,
             Self::Resume(_) => state == Paused,
             // These concern the medium, which needs no power.
-            Self::SaveDisk(_) => true,
+            Self::SaveDisk(_) | Self::ReplaceMember(_) => true,
             _ if self.damages_sector() => true,
             _ if self.to_admin_request().is_some() => state == Running,
             _ => state != PoweredOff,
@@ -252,6 +255,7 @@ impl Action {
             Self::FailRead { .. } => ActionKind::FailRead,
             Self::BlockReads { .. } => ActionKind::BlockReads,
             Self::ResumeReads { .. } => ActionKind::ResumeReads,
+            Self::ReplaceMember { .. } => ActionKind::ReplaceMember,
             Self::SaveDisk { .. } => ActionKind::SaveDisk,
             Self::JumpClock { .. } => ActionKind::JumpClock,
             Self::TransferLeadership { .. } => ActionKind::TransferLeadership,
@@ -287,6 +291,7 @@ impl Action {
             | Self::BlockReads(replica)
             | Self::ResumeReads(replica)
             | Self::SaveDisk(replica)
+            | Self::ReplaceMember(replica)
             | Self::JumpClock { replica, .. }
             | Self::TransferLeadership { leader: replica, .. } => std::slice::from_ref(replica),
             Self::SetNetworkRules(_)
@@ -330,6 +335,14 @@ pub enum DiskContent {
     Empty,
     /// The image at the last `save-disk`, or else the initial one
     Old,
+    /// A copy of the disk of another replica, if possible of another shard
+    Foreign,
+}
+
+/// Chooses among `candidates` whose disk `replica` gets for [`DiskContent::Foreign`].
+pub fn select_foreign_disk(replica: ReplicaId, candidates: Vec<ReplicaId>) -> Option<ReplicaId> {
+    let others = candidates.into_iter().filter(|&other| other != replica);
+    others.max_by_key(|other| (other.shard != replica.shard, other.index == replica.index))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -47,6 +47,11 @@ pub trait Driver {
     /// Makes [`Self::get_status`] forget the statuses received so far, if the driver caches them.
     fn discard_statuses(&mut self) {}
 
+    /// Returns the current members of `shard`, which a driver that replaces none takes from `cluster`.
+    fn list_members(&self, cluster: ClusterConfig, shard: ShardId) -> Vec<ReplicaId> {
+        cluster.list_shard_replicas(shard).collect()
+    }
+
     /// Asks `replicas` now, and returns the detailed statuses of those that answer in time.
     fn fetch_statuses(
         &mut self,
@@ -96,14 +101,18 @@ pub fn find_busy_shard(
     driver: &mut impl Driver,
     cluster: ClusterConfig,
 ) -> anyhow::Result<Option<ShardId>> {
+    let members: Vec<_> =
+        cluster.list_shards().map(|it| driver.list_members(cluster, it)).collect();
     let find_shard = |get_status: &dyn Fn(ReplicaId) -> Option<ReplicaStatus>| {
         let mut shards = cluster.list_shards();
-        shards.find(|&shard| !is_shard_idle(cluster.list_shard_replicas(shard).map(get_status)))
+        shards.find(|&shard| {
+            !is_shard_idle(members[usize::from(shard.0)].iter().copied().map(get_status))
+        })
     };
     if let Some(shard) = find_shard(&|replica| driver.get_status(replica)) {
         return Ok(Some(shard));
     }
     // A polled status may have been read before the last mutation.
-    let statuses = driver.fetch_statuses(cluster.list_replicas().collect(), STATUS_TIMEOUT)?;
+    let statuses = driver.fetch_statuses(members.concat(), STATUS_TIMEOUT)?;
     Ok(find_shard(&|replica| statuses.get(&replica).cloned()))
 }

@@ -122,8 +122,11 @@ impl<D: Driver> CampaignRun<'_, D> {
     fn measure_lag(&self) -> (u64, Reverse<u64>) {
         let (cluster, mut entry_count, mut chunk_count) = (self.campaign.cluster, 0, 0);
         for shard in cluster.list_shards() {
-            let statuses =
-                cluster.list_shard_replicas(shard).flat_map(|id| self.driver.get_status(id));
+            let statuses = self
+                .driver
+                .list_members(cluster, shard)
+                .into_iter()
+                .flat_map(|id| self.driver.get_status(id));
             let logs: Vec<_> = statuses.map(|status| status.log).collect();
             let saved = logs.iter().map(|log| log.frontier.lsn.0).max().unwrap_or(0);
             entry_count += logs.iter().map(|log| saved - log.frontier.lsn.0).sum::<u64>();

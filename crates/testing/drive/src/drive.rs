@@ -429,7 +429,8 @@ impl Drive {
         Ok(data)
     }
 
-    fn replace_image(&mut self, image: Image) {
+    /// Swaps the medium for one with the content `image`.
+    pub fn replace_image(&mut self, image: Image) {
         self.fence_process();
         self.power_on_image = image.clone();
         self.model.replace_image(image);

@@ -99,6 +99,15 @@ impl DriveHost {
         self.update_state(|state| state.drive.apply_fault(fault))
     }
 
+    /// Swaps the medium for a copy of the durable content of `other`.
+    pub fn copy_image_from(&self, other: &Self) -> io::Result<()> {
+        let image = other.update_state(|state| Ok(state.drive.model().durable_image().clone()))?;
+        self.update_state(|state| {
+            state.drive.replace_image(image);
+            Ok(())
+        })
+    }
+
     /// Blocks until the trigger of [`DriveFault::WithholdCompletions`] fires. Returns false if
     /// `timeout` passes first; the trigger then stays armed.
     pub fn wait_until_withholding(&self, timeout: Duration) -> io::Result<bool> {

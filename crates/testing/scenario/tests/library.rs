@@ -30,6 +30,8 @@ fn scenario_fails_with_the_mutant_of_its_bug() {
     use flushline_faults::Mutant::*;
     for (name, mutant) in [
         ("bugs/id-range-granted-after-barrier", EarlyIdGrant),
+        ("membership/uncommitted-exclusion", UncommittedExclusionCounts),
+        ("membership/foreign-disk", ForeignDiskAccepted),
         ("bugs/id-range-from-failed-store", FailedFlushCounts),
         ("bugs/success-while-frozen", SuccessWhileFrozen),
         ("bugs/unattributable-crash-state", ReorderedOverwrite),

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_campaign::{
-    Action, ActionId, ActionResult, Campaign, ClusterEvent, Core, Driver, Observation, RunResults,
+    Action, ActionId, ActionResult, Campaign, ClusterConfig, ClusterEvent, Core, Driver,
+    Observation, RunResults,
 };
 use flushline_client_core::Config;
 use flushline_dataset::Dataset;
@@ -57,12 +58,10 @@ impl Simulation<'_> {
     fn poll_statuses(&mut self, events: &mut Vec<ClusterEvent>) {
         for (&shard, interval) in &self.poll_intervals {
             if self.next_poll_time.0.is_multiple_of(interval.as_nanos() as u64) {
-                events.extend(self.campaign.cluster.list_shard_replicas(shard).filter_map(
-                    |replica| {
-                        let status = Box::new(self.get_status(replica)?);
-                        Some(ClusterEvent::Observation(Observation::Status { replica, status }))
-                    },
-                ));
+                events.extend(self.cluster.list_members(shard).into_iter().filter_map(|replica| {
+                    let status = Box::new(self.get_status(replica)?);
+                    Some(ClusterEvent::Observation(Observation::Status { replica, status }))
+                }));
             }
         }
         self.schedule_next_poll();
@@ -143,6 +142,10 @@ impl Driver for Simulation<'_> {
 
     fn get_status(&self, replica: ReplicaId) -> Option<ReplicaStatus> {
         self.cluster.get_status(replica, false)
+    }
+
+    fn list_members(&self, _: ClusterConfig, shard: ShardId) -> Vec<ReplicaId> {
+        self.cluster.list_members(shard)
     }
 
     fn fetch_statuses(

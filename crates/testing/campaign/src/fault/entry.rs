@@ -66,6 +66,8 @@ pub struct FaultConfig {
     pub stall_peers: Option<bool>,
     /// The leader is powered off when the targets return.
     pub leader_down: Option<bool>,
+    /// The replacement of a random member of each shard starts shortly before the fault.
+    pub replaces_member: Option<bool>,
     pub killed_clients: Option<u32>,
     pub wait_for: Option<AwaitedState>,
     /// How long the fault waits for `wait_for`, a crash point or pending writes.
@@ -211,6 +213,11 @@ impl FaultConfig {
                 "stall_peers",
                 self.stall_peers.is_some() && !(is_freeze && self.flush_stall_s.is_some()),
                 "flush_stall_s before a freeze",
+            ),
+            (
+                "replaces_member",
+                self.replaces_member.is_some() && self.is_background(),
+                "a fault that is not in the background",
             ),
             ("leader_down", self.leader_down.is_some() && !cuts_power, other_kind),
             (

@@ -51,6 +51,9 @@ impl Context {
                 _ => {}
             }
         }
+        if let Action::ReplaceMember(replica) = action {
+            self.monitor.get_shard_mut(replica.shard).add_successor(replica);
+        }
         self.action_count += 1;
         let id = ActionId(self.action_count);
         self.outputs.push_back(SchedulerOutput::Apply { id, fault_id, action });

@@ -342,7 +342,8 @@ impl Scheduler {
     }
 
     fn restart_exited_replicas(&mut self) {
-        for replica in self.cluster.list_replicas() {
+        let replicas = self.context.monitor.0.iter().flat_map(|shard| &shard.replicas);
+        for replica in Vec::from_iter(replicas.map(|replica| replica.id)) {
             let monitor = self.context.monitor.get_replica(replica);
             if monitor.restart_time.is_some_and(|time| time <= self.now) && !monitor.is_held_down {
                 self.context.emit_action(0, Action::build_restart(replica));

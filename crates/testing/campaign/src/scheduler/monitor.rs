@@ -21,6 +21,8 @@ pub(super) struct ReplicaMonitor {
     pub has_pending_flush_failure: bool,
     /// The disk may hold damage that nothing has read yet, so it never again counts as a copy.
     pub is_corrupted: bool,
+    /// The member that replaces this one.
+    successor: Option<ReplicaId>,
     pub restart_time: Option<Timestamp>,
     /// The highest flushed LSN, applied LSN and snapshot chunk in the current recovery.
     max_progress: [u64; 3],
@@ -66,6 +68,8 @@ impl ReplicaMonitor {
 #[derive(Debug)]
 pub(super) struct ShardMonitor {
     pub replicas: Vec<ReplicaMonitor>,
+    /// A running fault may still act on these.
+    removed_replicas: Vec<ReplicaMonitor>,
     /// Whether a fault has exclusive use of the shard.
     pub is_reserved: bool,
     /// The running faults that involve the shard, background ones included.
@@ -83,6 +87,7 @@ impl ShardMonitor {
     pub fn new(replicas: impl Iterator<Item = ReplicaId>, now: Timestamp) -> Self {
         Self {
             replicas: replicas.map(|id| ReplicaMonitor { id, ..Default::default() }).collect(),
+            removed_replicas: Vec::new(),
             is_reserved: false,
             fault_count: 0,
             is_healthy: false,
@@ -93,7 +98,15 @@ impl ShardMonitor {
     }
 
     pub fn get_replica_mut(&mut self, index: ReplicaIndex) -> &mut ReplicaMonitor {
-        &mut self.replicas[usize::from(index.0)]
+        let mut replicas = self.replicas.iter_mut().chain(&mut self.removed_replicas);
+        replicas.find(|replica| replica.id.index == index).expect("the replica is or was a member")
+    }
+
+    pub fn add_successor(&mut self, replaced: ReplicaId) {
+        let index = ReplicaIndex((self.replicas.len() + self.removed_replicas.len()) as u8);
+        let id = ReplicaId { index, ..replaced };
+        self.get_replica_mut(replaced.index).successor = Some(id);
+        self.replicas.push(ReplicaMonitor { id, ..Default::default() });
     }
 
     pub fn handle_status(
@@ -107,6 +120,9 @@ impl ShardMonitor {
         {
             self.progress_time = now;
         }
+        let removed =
+            self.replicas.extract_if(.., |it| status.log.membership.is_removed(it.id.index));
+        self.removed_replicas.extend(removed);
         self.get_replica_mut(index).set_status(now, status);
         self.update_health(now);
     }
@@ -138,7 +154,8 @@ impl ShardMonitor {
     /// Returns the transfer to the preferred leader, if another replica leads.
     pub fn plan_leader_return(&self) -> Option<Action> {
         let (leader, _) = self.find_leader()?;
-        let to = leader.shard.get_preferred_leader(self.replicas.len() as u8);
+        let rank = leader.shard.get_preferred_leader(self.replicas.len() as u8);
+        let to = self.replicas[usize::from(rank.0)].id.index;
         (to != leader.index).then_some(Action::TransferLeadership { leader, to })
     }
 
@@ -153,7 +170,8 @@ impl ShardMonitor {
 
     fn update_health(&mut self, now: Timestamp) {
         let statuses = self.replicas.iter().map(|replica| replica.status.as_deref());
-        let is_healthy = self.catch_up_target.is_shard_recovered(statuses);
+        let is_healthy = self.catch_up_target.is_shard_recovered(statuses)
+            && self.replicas.iter().all(|replica| replica.successor.is_none());
         if is_healthy != self.is_healthy {
             (self.is_healthy, self.stable_since) = (is_healthy, now);
         }
@@ -174,7 +192,14 @@ impl ClusterMonitor {
     }
 
     pub fn get_replica(&self, replica: ReplicaId) -> &ReplicaMonitor {
-        &self.get_shard(replica.shard).replicas[usize::from(replica.index.0)]
+        let shard = self.get_shard(replica.shard);
+        let mut replicas = shard.replicas.iter().chain(&shard.removed_replicas);
+        replicas.find(|other| other.id == replica).expect("the replica is or was a member")
+    }
+
+    /// Returns `replica`, or the member that has taken its place.
+    pub fn find_current_member(&self, replica: ReplicaId) -> ReplicaId {
+        self.get_replica(replica).successor.map_or(replica, |next| self.find_current_member(next))
     }
 
     pub fn get_replica_mut(&mut self, replica: ReplicaId) -> &mut ReplicaMonitor {

@@ -19,6 +19,7 @@ use crate::{
 const FIRST_WRITE_TRIGGER: Trigger =
     Trigger::PendingWrites { count: 1, timeout: Duration::from_millis(200), is_required: false };
 const FREQUENT_POINT_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_REPLACEMENT_LEAD_TIME: Duration = Duration::from_millis(400);
 const RARE_POINT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
@@ -57,6 +58,9 @@ pub(super) struct Planner<'a> {
 
 impl Planner<'_> {
     pub fn plan_fault(mut self) -> VecDeque<Step> {
+        if self.fault.replaces_member == Some(true) {
+            self.plan_replacements();
+        }
         match self.fault.kind {
             Fault::PowerLoss(_) | Fault::CorruptBlock {} => self.plan_power_loss(),
             Fault::BitFlip {} | Fault::ReadError {} => self.plan_latent_damage(),
@@ -70,8 +74,29 @@ impl Planner<'_> {
             Fault::RollingRestart {} | Fault::ReplaceReplica {} => self.plan_restarts(),
             _ => self.plan_interval(),
         }
+        if self.fault.get_power_loss().disk == Some(DiskContent::Foreign) {
+            self.add_sleep(self.duration);
+            for replica in self.select_damaged() {
+                self.apply_action(Action::Kill(replica));
+                let (disk, crash_points) = (DiskContent::Empty, Vec::new());
+                self.apply_action(Action::PowerOn { replica, disk, crash_points });
+            }
+        }
         self.steps.push_back(Step::WaitForRecovery);
         self.steps
+    }
+
+    /// The delay is log-uniform, so that the fault meets every step of a replacement.
+    fn plan_replacements(&mut self) {
+        for shard in list_shards(&self.targets) {
+            let shard = self.monitor.get_shard(shard);
+            if shard.find_leader().is_some_and(|(_, it)| it.log.membership.next_index().is_some()) {
+                let replica = shard.replicas[self.random.sample_index(shard.replicas.len())].id;
+                self.apply_action(Action::ReplaceMember(replica));
+            }
+        }
+        let delay = MAX_REPLACEMENT_LEAD_TIME.div_f64(200f64.powf(self.random.sample_fraction()));
+        self.add_sleep(delay);
     }
 
     fn plan_restarts(&mut self) {
@@ -208,9 +233,22 @@ impl Planner<'_> {
         self.restart_after(self.duration);
     }
 
-    /// Powers the targets on, and destroys the data of as many as the replication tolerates.
+    /// Returns as many targets as may return with another disk. An old one must be the only damage.
+    fn select_damaged(&self) -> Vec<ReplicaId> {
+        let mut damaged = select_expendable(&self.targets, self.monitor);
+        if self.fault.get_power_loss().disk == Some(DiskContent::Old) {
+            let mut shards = std::collections::BTreeSet::new();
+            damaged.retain(|&target| {
+                let mut replicas = self.monitor.get_shard(target.shard).replicas.iter();
+                replicas.all(|it| it.id == target || !it.is_corrupted)
+                    && shards.insert(target.shard)
+            });
+        }
+        damaged
+    }
+
     fn plan_damaged_return(&mut self) {
-        let expendable = select_expendable(&self.targets, self.monitor);
+        let expendable = self.select_damaged();
         let damaged_disk = self.fault.get_power_loss().disk;
         self.apply_to_targets(|replica| {
             let disk = damaged_disk.filter(|_| expendable.contains(&replica)).unwrap_or_default();

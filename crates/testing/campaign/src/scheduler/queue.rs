@@ -141,10 +141,9 @@ impl Scheduler {
                 && !awaited_shards.contains(&id)
         };
         if let Some(targets) = &fault.fixed_targets {
-            return targets
-                .iter()
-                .all(|target| is_available(target.shard))
-                .then(|| targets.clone());
+            return targets.iter().all(|target| is_available(target.shard)).then(|| {
+                targets.iter().map(|&target| monitor.find_current_member(target)).collect()
+            });
         }
         let mut shards = fault.list_candidate_shards(self.cluster);
         shards.retain(|&shard| is_available(shard));

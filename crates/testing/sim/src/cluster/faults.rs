@@ -2,6 +2,7 @@
 
 use flushline_campaign::{
     Action, ActionId, ActionResult, DiskContent, Observation, ProcessState, Trigger,
+    select_foreign_disk,
 };
 use flushline_disk::Strategy;
 use flushline_drive::DriveFault;
@@ -128,6 +129,7 @@ impl<T> Cluster<T> {
                 self.power_on(replica, disk);
                 self.start_process(replica, crash_points);
             }
+            Action::ReplaceMember(replica) => self.start_replacement(replica),
             Action::Kill(replica) => self.kill_process(replica),
             Action::Pause(replica) => self.change_process(replica, |it| it.is_paused = true),
             Action::Resume(replica) => self.resume_process(replica),
@@ -169,6 +171,12 @@ impl<T> Cluster<T> {
         match disk {
             DiskContent::Same => {}
             DiskContent::Empty => self.inject_drive_fault(replica, DriveFault::Erase),
+            DiskContent::Foreign => {
+                if let Some(owner) = select_foreign_disk(replica, self.list_replicas()) {
+                    let image = self.get_machine(owner).drive.model().durable_image().clone();
+                    self.get_machine_mut(replica).drive.replace_image(image);
+                }
+            }
             DiskContent::Old => self.inject_drive_fault(replica, DriveFault::RestoreSavedImage),
         }
     }
@@ -193,7 +201,7 @@ impl<T> Cluster<T> {
         for connection in self.network.list_open_connections(|it| it.route.replica == replica) {
             self.send_packet(Packet::ClientReset(connection));
         }
-        for to in self.config.list_shard_replicas(replica.shard).filter(|&peer| peer != replica) {
+        for to in self.list_members(replica.shard).into_iter().filter(|&peer| peer != replica) {
             self.send_packet(Packet::PeerReset { from: replica, to });
         }
     }

@@ -31,12 +31,14 @@ impl<T> Cluster<T> {
 
     /// Call after [`Self::stop_clients`], once the cluster has had time to become idle.
     pub fn record_final_state(&mut self) {
-        for replica in self.config.list_replicas() {
+        for replica in self.list_replicas() {
             if let Some(status) = self.get_status(replica, true).map(Box::new) {
                 self.record_harness_event(HarnessEvent::FinalStatus { replica, status });
             }
         }
-        for (replica, events) in self.config.list_replicas().zip(self.scan_unchanged_replicas()) {
+        for (replica, events) in
+            self.list_replicas().into_iter().zip(self.scan_unchanged_replicas())
+        {
             for event in events.into_iter().flatten() {
                 self.recorder.record_event(self.now(), Source::Scan(replica), Event::Scan(event));
             }
@@ -46,13 +48,17 @@ impl<T> Cluster<T> {
     /// Repeats the scans until all succeed while no log grows, or the attempts are used up.
     fn scan_unchanged_replicas(&mut self) -> Vec<Option<Vec<ScanEvent>>> {
         let list_log_ends = |cluster: &Self| -> Vec<_> {
-            let replicas = cluster.config.list_replicas();
+            let replicas = cluster.list_replicas().into_iter();
             replicas.map(|replica| Some(cluster.get_status(replica, false)?.log.appended)).collect()
         };
         let mut scans = Vec::new();
         for _ in 0..MAX_SCAN_ATTEMPTS {
             let log_ends = list_log_ends(self);
-            scans = self.config.list_replicas().map(|replica| self.scan_replica(replica)).collect();
+            scans = self
+                .list_replicas()
+                .into_iter()
+                .map(|replica| self.scan_replica(replica))
+                .collect();
             let is_complete = scans.iter().all(Option::is_some) && log_ends == list_log_ends(self);
             if is_complete || !self.wait_until_idle() {
                 break;
@@ -72,7 +78,7 @@ impl<T> Cluster<T> {
     }
 
     fn is_shard_idle(&self, shard: ShardId) -> bool {
-        let replicas = self.config.list_shard_replicas(shard);
+        let replicas = self.map.list_members(shard);
         is_shard_idle(replicas.map(|replica| self.get_status(replica, false)))
     }
 

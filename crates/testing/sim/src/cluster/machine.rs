@@ -126,7 +126,8 @@ impl<T> Cluster<T> {
             }
             self.fire_triggers(replica);
         }
-        let machine = &mut self.machines[self.config.to_flat_index(replica)];
+        let machine =
+            &mut self.machines[usize::from(replica.shard.0)][usize::from(replica.index.0)];
         let process_deadline = machine.process.as_ref().and_then(|process| process.next_deadline());
         if let Some(deadline) =
             process_deadline.into_iter().chain(machine.drive.next_deadline()).min()

@@ -7,6 +7,7 @@ mod fabric;
 mod faults;
 mod final_state;
 mod machine;
+mod members;
 mod network;
 
 use std::collections::VecDeque;
@@ -21,7 +22,7 @@ use flushline_consensus::NodeConfig;
 use flushline_dataset::Dataset;
 use flushline_dataset::load_shard;
 use flushline_disk::{AtomicUnit, Image};
-use flushline_drive::{Drive, DriveConfig, Latency};
+use flushline_drive::{DriveConfig, Latency};
 use flushline_history::{Event as HistoryEvent, HarnessEvent, RunDirectory, Source};
 use flushline_protocol::{
     AdminReply, AdminRequest, ClusterMap, ConnectionId, ReplicaId, ReplicaStatus, Timestamp,
@@ -54,6 +55,7 @@ enum Event {
     MachineTimer(ReplicaId),
     ClientTimer(usize),
     TriggerTimeout(ActionId),
+    ReplacementTimer(members::Replacement),
 }
 
 /// `T` is the context that the caller attaches to each operation.
@@ -64,7 +66,9 @@ pub struct Cluster<T> {
     queue: EventQueue<Event>,
     random: Random,
     network: Network,
-    machines: Vec<Machine>,
+    /// By shard and member index, including removed members.
+    machines: Vec<Vec<Machine>>,
+    drive_config: DriveConfig,
     /// Each core stands for a client process, with its own knowledge of the leaders.
     client_cores: Vec<(RecordedCore<T>, Timer)>,
     are_clients_stopped: bool,
@@ -93,7 +97,8 @@ impl<T> Cluster<T> {
             map: Arc::new(ClusterMap::without_addresses(campaign.cluster)),
             queue: EventQueue::new(),
             network: Network::new(campaign, &mut random),
-            machines: build_machines(campaign, &dataset, &mut random)?,
+            machines: campaign.cluster.list_shards().map(|_| Vec::new()).collect(),
+            drive_config: build_drive_config(campaign),
             random,
             client_cores: Vec::new(),
             are_clients_stopped: false,
@@ -104,6 +109,7 @@ impl<T> Cluster<T> {
             dataset,
             events: VecDeque::new(),
         };
+        cluster.add_initial_machines(campaign)?;
         campaign.cluster.list_replicas().for_each(|id| cluster.start_process(id, Vec::new()));
         Ok(cluster)
     }
@@ -207,11 +213,11 @@ impl<T> Cluster<T> {
     }
 
     fn get_machine(&self, replica: ReplicaId) -> &Machine {
-        &self.machines[self.config.to_flat_index(replica)]
+        &self.machines[usize::from(replica.shard.0)][usize::from(replica.index.0)]
     }
 
     fn get_machine_mut(&mut self, replica: ReplicaId) -> &mut Machine {
-        &mut self.machines[self.config.to_flat_index(replica)]
+        &mut self.machines[usize::from(replica.shard.0)][usize::from(replica.index.0)]
     }
 
     fn get_process_mut(&mut self, replica: ReplicaId) -> Option<&mut Process> {
@@ -257,6 +263,7 @@ impl<T> Cluster<T> {
                     self.call_client_core(core_index, |now, core| core.advance(now));
                 }
             }
+            Event::ReplacementTimer(replacement) => self.advance_replacement(replacement),
             Event::TriggerTimeout(id) => self.handle_trigger_timeout(id),
         }
         true
@@ -322,44 +329,33 @@ fn to_latency(config: LatencyConfig) -> Latency {
     Latency::from_millis(config.median, config.p99)
 }
 
-fn build_machines(
-    campaign: &Campaign,
-    dataset: &Dataset,
-    random: &mut Random,
-) -> Result<Vec<Machine>, SimulationError> {
-    let ClusterConfig { shards: shard_count, replicas: replica_count } = campaign.cluster;
-    let store = campaign.build_store_config();
-    let mut machines = Vec::new();
-    for shard in campaign.cluster.list_shards() {
-        let mut image = Image::new(store.capacity_bytes);
-        load_shard(dataset, shard, &mut image, store, Default::default())?;
-        let preferred_leader = shard.get_preferred_leader(replica_count);
-        for replica in campaign.cluster.list_shard_replicas(shard) {
-            let drive = DriveConfig {
-                atomic_unit: AtomicUnit::try_from(u64::from(store.sector_bytes))
-                    .expect("the campaign is valid"),
-                flush_latency: to_latency(campaign.disk.flush_latency_ms),
-                transfer_latency: TRANSFER_LATENCY,
-                seed: random.next_u64(),
-            };
-            let node = NodeConfig {
-                preferred_leader,
-                ..NodeConfig::new(replica.index, replica_count, 0, store)
-            };
-            machines.push(Machine {
-                drive: Drive::new(drive, image.clone()),
-                config: ReplicaConfig {
-                    shard,
-                    shard_count,
-                    batching_delay: Duration::ZERO,
-                    is_test: true,
-                    node,
-                },
-                process: None,
-                process_number: 0,
-                timer: Timer::default(),
-            });
+impl<T> Cluster<T> {
+    fn add_initial_machines(&mut self, campaign: &Campaign) -> Result<(), SimulationError> {
+        let ClusterConfig { shards: shard_count, replicas: replica_count } = campaign.cluster;
+        let store = campaign.build_store_config();
+        for shard in campaign.cluster.list_shards() {
+            let mut image = Image::new(store.capacity_bytes);
+            load_shard(&self.dataset, shard, &mut image, store, Default::default())?;
+            for replica in campaign.cluster.list_shard_replicas(shard) {
+                let node = NodeConfig {
+                    preferred_leader: shard.get_preferred_leader(replica_count),
+                    ..NodeConfig::new(replica.index, replica_count, 0, store)
+                };
+                let (batching_delay, is_test) = (Duration::ZERO, true);
+                let config = ReplicaConfig { shard, shard_count, batching_delay, is_test, node };
+                self.add_machine(config, image.clone());
+            }
         }
+        Ok(())
     }
-    Ok(machines)
+}
+
+fn build_drive_config(campaign: &Campaign) -> DriveConfig {
+    DriveConfig {
+        atomic_unit: AtomicUnit::try_from(u64::from(campaign.build_store_config().sector_bytes))
+            .expect("the campaign is valid"),
+        flush_latency: to_latency(campaign.disk.flush_latency_ms),
+        transfer_latency: TRANSFER_LATENCY,
+        seed: 0,
+    }
 }

@@ -127,6 +127,19 @@ impl FaultTarget<'_> {
                         .get_drive(replica)?
                         .apply_fault(DriveFault::RestoreSavedImage)?;
                 }
+                if disk == DiskContent::Foreign {
+                    let drive = self.extension.get_drive(replica)?;
+                    let replicas =
+                        Vec::from_iter(self.extension.drives.read_recursive().keys().copied());
+                    let owner = flushline_campaign::select_foreign_disk(replica, replicas)
+                        .ok_or_else(|| {
+                            flushline_agent::reject_request(
+                                "a foreign disk needs a second replica on the machine",
+                            )
+                        })?;
+                    slot.kill_process()?;
+                    drive.copy_image_from(&*self.extension.get_drive(owner)?)?;
+                }
                 self.extension.initial_crash_points.lock().insert(replica, crash_points);
                 let is_empty = disk == DiskContent::Empty;
                 let mode = if is_empty { RestartMode::EraseDisk } else { RestartMode::KeepDisk };

@@ -1,6 +1,7 @@
 //! Translates the inputs of a simulated run into the steps of a scenario.
 //!
-//! Credentials, client clocks, attribute values and page limits are not translated.
+//! Credentials, client clocks, attribute values, page limits, replacements of members and the faults
+//! of new members are not translated.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ type NetworkFault = (Vec<ReplicaId>, String);
 
 #[derive(Default)]
 struct Transcriber {
+    replica_count: u8,
     steps: Vec<Step>,
     /// Since the last step.
     delay_us: u64,
@@ -29,7 +31,8 @@ struct Transcriber {
 
 /// `campaign` is resolved for the seed that produced `inputs`.
 pub fn transcribe_inputs(campaign: &Campaign, inputs: InputTrace, end_time: Timestamp) -> Script {
-    let mut transcriber = Transcriber::default();
+    let mut transcriber =
+        Transcriber { replica_count: campaign.cluster.replicas, ..Default::default() };
     transcriber.add_initial_namespace(campaign);
     let mut previous_time_us = None;
     for (time, input) in inputs.0.into_iter().take_while(|(time, _)| *time <= end_time) {
@@ -62,7 +65,11 @@ impl Transcriber {
     }
 
     fn add_fault(&mut self, replicas: &[ReplicaId], text: &str) {
-        replicas.iter().for_each(|&replica| self.add_step(Command::Fault(replica, text.into())));
+        for &replica in replicas {
+            if replica.index.0 < self.replica_count {
+                self.add_step(Command::Fault(replica, text.into()));
+            }
+        }
     }
 
     /// As steps, the initial namespace is reduced too, and no longer depends on the seed.
@@ -196,6 +203,7 @@ fn translate_action(action: &Action) -> Option<String> {
             let disk_option = match disk {
                 DiskContent::Same => "",
                 DiskContent::Empty => " --empty-disk",
+                DiskContent::Foreign => " --disk foreign",
                 DiskContent::Old => " --old-disk",
             };
             format!("power-on{disk_option}{}", format_option("freeze-at", crash_points.first()))
@@ -210,6 +218,7 @@ fn translate_action(action: &Action) -> Option<String> {
         Action::SetDiskFull { is_full: true, .. } => "fill-disk".into(),
         Action::SetDiskFull { is_full: false, .. } => "free-disk".into(),
         Action::JumpClock { forward, .. } => format!("jump-clock {}", forward.as_millis()),
+        Action::ReplaceMember(_) => return None,
         Action::TransferLeadership { .. } => "lead".into(),
         Action::Kill(_)
         | Action::Pause(_)
