@@ -105,3 +105,20 @@ first entry is committed. Its appends carry that commit; a follower applies it w
 then drops all overwritten frames. So a ring fills only if leaders that never commit overwrite each other's inherited
 tails about four times. With three replicas, two hold those tails and can still flush, so they form a quorum. With
 five, the other three could fill in theory.
+
+## A full host
+
+A write to a hole of the sparse file can fail at any fill level, in the log as well, and it ended the process.
+
+| Option | Result |
+|---|---|
+| Repeat the failed write | Built, as the last resort. Reads continue, but a removal needs a log write too, so nothing can free space. |
+| Allocate the whole capacity at creation | Not built: 16 GiB for each replica of an empty cluster. |
+| Write a probe sector ahead and let the device allocate the prefix | Not built. It would add writes to every crash trace, and must not overlap a table's write. |
+| A `Reserve` command for the log and a headroom; a refusal lowers the capacity | Built. The existing thresholds then apply unchanged, and removals make room again. |
+
+On a tmpfs of 420 MiB with three replicas and 5,000 symlinks of 4 KB, another file took all free space. The shard then
+accepted 4,820 more symlinks, answered 2,180 with `ENOSPC`, and listed all 9,820.
+
+A new process does not know what its predecessor reserved, so it bisects. Stopping within one table of the truth left the
+shard low on space after removals that should have sufficed; it now bisects to 4 KiB.
