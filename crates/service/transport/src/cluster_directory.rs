@@ -119,5 +119,26 @@ pub(crate) fn write_text(path: &Path, text: &str) -> Result<(), FileError> {
         file.persist(&path)?;
         fs::File::open(directory)?.sync_all()
     };
-    replace_file().map_err(|error| FileError::new(path, error))
+    let result = replace_file().or_else(|error| match error.kind() {
+        std::io::ErrorKind::StorageFull
+            if overwrite_sector(path, text.as_bytes()).unwrap_or(false) =>
+        {
+            Ok(())
+        }
+        _ => Err(error),
+    });
+    result.map_err(|error| FileError::new(path, error))
+}
+
+/// Writes `data` in place if that changes at most one sector, which is atomic and needs no space. A
+/// restart changes only a port number, so it works on a full filesystem. Returns whether it wrote.
+fn overwrite_sector(path: &Path, data: &[u8]) -> std::io::Result<bool> {
+    let previous = fs::read(path)?;
+    let changed = previous.chunks(512).zip(data.chunks(512)).filter(|(old, new)| old != new);
+    if previous.len() != data.len() || changed.count() > 1 {
+        return Ok(false);
+    }
+    let mut file = fs::File::options().write(true).open(path)?;
+    file.write_all(data)?;
+    file.sync_all().map(|()| true)
 }
