@@ -256,7 +256,7 @@ impl Leader {
                     }
                 })
             }
-            Task::Fetch { from, request, objects } => {
+            Task::Fetch { from, request, objects, .. } => {
                 self.as_participant(host).run_fetch(*from, *request, objects)
             }
             Task::Participate(proposal) => {

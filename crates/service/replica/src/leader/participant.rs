@@ -320,7 +320,8 @@ impl Participant<'_> {
     }
 
     pub fn load_transactions(&mut self, cursor: &mut Key) -> TaskResult {
-        let (mut result, end) = (Ok(()), [Table::ResolvedBelow as u8 + 1]);
+        const MAX_STEP_RECORDS: usize = 1024;
+        let (mut result, mut record_count, end) = (Ok(()), 0, [Table::ResolvedBelow as u8 + 1]);
         self.host.node.store_mut().scan(&cursor.clone(), Some(&end), |key, value| {
             let task_id = self.scheduler.allocate_id();
             result = self.transactions.load_record(key, value, task_id, self.host.now);
@@ -328,9 +329,14 @@ impl Participant<'_> {
                 return ControlFlow::Break(());
             }
             *cursor = Key::from(key).into_successor();
-            ControlFlow::Continue(())
+            record_count += 1;
+            let is_step_full = record_count == MAX_STEP_RECORDS;
+            if is_step_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
         result?;
+        if record_count == MAX_STEP_RECORDS {
+            return Err(self.host.node.store_mut().request_next_round().into());
+        }
         if Mutant::PrepareLostAtTruncation.is_active() {
             let truncated = self.host.node.store().log().base_position().lsn;
             self.transactions

@@ -69,9 +69,9 @@ impl Leader {
                 }
                 self.scheduler.spawn_task(Task::FinishPeerCheck(from.shard, lsn))
             }
-            TransactionMessage::Fetch { request, objects } => {
-                self.scheduler.spawn_task(Task::Fetch { from, request, objects })
-            }
+            TransactionMessage::Fetch { request, objects } => self
+                .scheduler
+                .spawn_task(Task::Fetch { from, request, objects, arrival_time: host.now }),
             TransactionMessage::Fetched { request, facts, .. } => {
                 handle_fetched(&mut self.scheduler, &mut self.router, request, facts)
             }

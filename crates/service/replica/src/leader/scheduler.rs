@@ -104,6 +104,9 @@ impl Scheduler {
                 !self.parked_requests.contains_key(&proposal.request.id)
                     && repeated_at.is_none_or(|time| host.now - *time >= BEGIN_TIMEOUT)
             }
+            // An origin that still waits has repeated its fetch by then.
+            Task::Fetch { arrival_time, .. } => host.now - *arrival_time >= BEGIN_TIMEOUT,
+            Task::Evict(connection, _) => is_closed(*connection),
             _ => false,
         };
 

@@ -42,6 +42,7 @@ pub enum Task {
         from: ReplicaId,
         request: RequestId,
         objects: Vec<Object>,
+        arrival_time: flushline_protocol::Timestamp,
     },
     /// Prepares the transaction, or decides it on its last participant.
     Participate(Proposal),
