@@ -96,6 +96,10 @@ impl Compactor {
         is_due
     }
 
+    pub fn has_writes_since_tick(&self) -> bool {
+        self.tick_write_count > 0
+    }
+
     pub fn handle_runs_changed(&mut self) {
         self.is_compacted = false;
     }

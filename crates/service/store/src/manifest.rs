@@ -96,6 +96,8 @@ pub struct Manifest {
     /// See the fields of `Tree`.
     pub dropped_blocks: BlockSet,
     pub delete_count: u64,
+    /// Replaces `log_start` if the log that is retained only for followers is damaged.
+    pub fallback_log_start: Option<LogStart>,
 }
 
 impl Manifest {

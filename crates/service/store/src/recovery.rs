@@ -5,6 +5,8 @@
 //! | no intact frame follows | the end of the log |
 //! | intact frames follow that were written before the gap was flushed | a power loss; ignored |
 //! | a following frame or the manifest states that the gap was flushed | corruption |
+//!
+//! After corruption it reads the log once more, from the checkpoint on.
 
 use std::sync::Arc;
 
@@ -100,6 +102,41 @@ impl Recovery {
         io: &mut IoQueue,
         result: Result<Bytes, IoError>,
     ) -> Result<bool, StoreError> {
+        let result = self.consume_read(config, io, result);
+        if matches!((&result, &self.stage), (Err(StoreError::Corrupt { .. }), Stage::Log))
+            && let Some(log_start) = self.manifest.fallback_log_start.take()
+        {
+            let manifest = Manifest { log_start, ..std::mem::take(&mut self.manifest) };
+            self.start_replay(io, manifest);
+            return self.replay_log(config, io);
+        }
+        result
+    }
+
+    fn start_replay(&mut self, io: &IoQueue, manifest: Manifest) {
+        let start = &manifest.log_start;
+        *self = Self {
+            stage: Stage::Log,
+            owner: self.owner,
+            log: Log::new(start.base, start.hard_state),
+            index: FrameIndex::new(start.link, start.base.lsn),
+            last: start.base,
+            flushed_offset: start.min_end_offset,
+            buffer: LogBuffer {
+                offset: io.round_down_to_sector(start.link.offset),
+                data: Vec::new(),
+            },
+            manifest,
+            ..Self::from_superblock(self.superblock.clone())
+        };
+    }
+
+    fn consume_read(
+        &mut self,
+        config: &StoreConfig,
+        io: &mut IoQueue,
+        result: Result<Bytes, IoError>,
+    ) -> Result<bool, StoreError> {
         // An unreadable structure counts as a damaged one.
         let data = &match self.stage {
             Stage::Superblock | Stage::Manifest => result.unwrap_or_default(),
@@ -141,12 +178,7 @@ impl Recovery {
                 return Err(if is_zeroed(data) { StoreError::Unformatted } else { UNKNOWN_DISK });
             }
             (Stage::Manifest, Some(extent)) => {
-                self.manifest = Manifest::decode(data, extent)?;
-                let start = &self.manifest.log_start;
-                self.log = Log::new(start.base, start.hard_state);
-                self.index = FrameIndex::new(start.link, start.base.lsn);
-                (self.last, self.flushed_offset) = (start.base, start.min_end_offset);
-                self.buffer.offset = io.round_down_to_sector(start.link.offset);
+                self.start_replay(io, Manifest::decode(data, extent)?)
             }
             _ => self.buffer.data.extend_from_slice(data),
         }

@@ -165,7 +165,12 @@ impl Store {
         self.retry_damaged_blocks();
         self.replace_damaged_structures();
         self.tree.empty_ranges.handle_tick();
-        if self.compactor.handle_tick(&self.tree) {
+        // Peers can repair a table but not a log frame, so an idle store moves its writes to a table.
+        let manifest_bytes =
+            self.committer.superblock.manifest.as_ref().map_or(0, |extent| extent.length);
+        let is_checkpoint_due = !self.compactor.has_writes_since_tick()
+            && self.tree.memtable.size_bytes > manifest_bytes.into();
+        if self.compactor.handle_tick(&self.tree) || is_checkpoint_due {
             self.rotate_memtable();
         }
     }

@@ -70,10 +70,10 @@ fn disk_is_not_erased_while_its_peers_lack_a_good_copy() {
     };
     invert_copies(&mut cluster);
     cluster.kill_process(2);
-    let (damage, first_log_sector) = (SectorDamage::Unreadable, Some(8));
+    let (damage, superblock_sector) = (SectorDamage::Unreadable, Some(0));
     cluster.apply_disk_fault(
         2,
-        DriveFault::DamageSector { damage, sector: first_log_sector, seed: 0 },
+        DriveFault::DamageSector { damage, sector: superblock_sector, seed: 0 },
     );
     let compute_digest = |cluster: &Cluster| {
         cluster.replicas[2].drive.model().durable_image().compute_digest().unwrap()

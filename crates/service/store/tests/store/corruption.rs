@@ -6,10 +6,10 @@ use flushline_store::{BlockingStore, DiskIdentity, ForeignContent, Store, StoreE
 
 use crate::fixture::{build_config, edit_sector, list_keys, load_store, put_record};
 
-/// Returns a disk with the keys `0..300`, of which the last 200 went through the log.
+/// Returns a disk with the keys `0..308`, of which the last 208 went through the log.
 fn build_used_image() -> Image {
     let mut store = load_store(100);
-    for key in 100..300 {
+    for key in 100..308 {
         put_record(&mut store.store, key);
         store.run_until_idle().unwrap();
     }
@@ -21,9 +21,13 @@ fn flipped_bit_in_any_sector_is_reported_or_harmless() {
     let image = build_used_image();
     let read_content = |image: Image| {
         let mut store = BlockingStore::open(image, build_config())?;
-        Ok((list_keys(&mut store)?, Vec::from_iter(store.store.log().iter().cloned())))
+        Ok((
+            list_keys(&mut store)?,
+            store.store.log().base_position(),
+            Vec::from_iter(store.store.log().iter().cloned()),
+        ))
     };
-    let (expected_keys, expected_entries) = read_content(image.clone()).unwrap();
+    let (expected_keys, _, expected_entries) = read_content(image.clone()).unwrap();
     let first_table_sector = 8 + build_config().log_bytes / 512;
     let mut structures = std::collections::BTreeSet::new();
     for sector in (0..128).chain(first_table_sector..first_table_sector + 512) {
@@ -31,9 +35,13 @@ fn flipped_bit_in_any_sector_is_reported_or_harmless() {
             let mut image = image.clone();
             edit_sector(&mut image, sector, |data| data[byte_index] ^= 4);
             match read_content(image) {
-                Ok((keys, entries)) => {
+                Ok((keys, base, entries)) => {
                     assert_eq!(keys, expected_keys);
                     // Damage to the last frame is indistinguishable from a torn write.
+                    // Damage before the checkpoint costs only the entries before that.
+                    let skipped_count =
+                        expected_entries.partition_point(|entry| entry.position <= base);
+                    let expected_entries = &expected_entries[skipped_count..];
                     assert!(expected_entries.starts_with(&entries));
                     assert!(entries.len() + 1 >= expected_entries.len(), "sector {sector}");
                 }

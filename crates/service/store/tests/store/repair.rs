@@ -191,15 +191,34 @@ fn each_repair_mutant_gives_a_wrong_read() {
     }
 }
 
-#[test]
-fn scrub_replaces_a_damaged_superblock_manifest_or_log_frame() {
+fn log_records(record_count: u64) -> BlockingStore<Image> {
     let mut store = load_store(0);
-    for key in 0..60 {
+    for key in 0..record_count {
         put_record(&mut store.store, key);
         store.run_until_idle().unwrap();
     }
+    store
+}
+
+#[test]
+fn store_that_was_idle_opens_whole_with_damage_anywhere_in_its_log() {
+    let mut store = log_records(64);
+    (0..2).for_each(|_| store.store.handle_tick());
+    store.run_until_idle().unwrap();
+    for offset in (4096..20 << 10).step_by(100) {
+        let mut image = store.device.clone();
+        flip_bit(&mut image, offset);
+        let mut reopened = BlockingStore::open(image, build_config()).unwrap();
+        assert_eq!(reopened.store.log().last_position(), store.store.log().last_position());
+        assert_eq!(list_keys(&mut reopened), Ok(Vec::from_iter(0..64)));
+    }
+}
+
+#[test]
+fn scrub_replaces_a_damaged_superblock_manifest_or_log_frame() {
+    let store = log_records(64);
     let table_offset = 4096 + build_config().log_bytes;
-    let offsets = (9..16 << 10).step_by(512).chain((table_offset + 9..).step_by(4096).take(8));
+    let offsets = (9..24 << 10).step_by(512).chain((table_offset + 9..).step_by(4096).take(8));
     let mut replaced_count = 0;
     for offset in offsets {
         let mut running = BlockingStore::open(store.device.clone(), build_config()).unwrap();
@@ -215,11 +234,11 @@ fn scrub_replaces_a_damaged_superblock_manifest_or_log_frame() {
             running.run_until_idle().unwrap();
             assert_eq!(running.store.get_integrity_status().repaired_count, 1, "offset {offset}");
             let mut reopened = BlockingStore::open(running.device, build_config()).unwrap();
-            assert_eq!(list_keys(&mut reopened), Ok(Vec::from_iter(0..60)));
+            assert_eq!(list_keys(&mut reopened), Ok(Vec::from_iter(0..64)));
             replaced_count += 1;
         }
     }
-    assert!(replaced_count > 10, "only {replaced_count} flips were fatal");
+    assert!(replaced_count > 4, "only {replaced_count} flips were fatal");
 }
 
 #[test]
