@@ -11,7 +11,7 @@ copy. A read error ended the process at every start.
 | Fetch the same block from a peer | Not built. Replicas checkpoint and compact independently, so no peer has that block. |
 | Hold the peer's range in memory and rewrite the tables that overlap it | Not built. One block of a small run can span the whole key space, which is 12 GB at full size. |
 | Stream the range into a new run, with stored holes in all older runs and a stored position before which it is not served | Not built. Every read and compaction would have to honor the holes, and the range needs its space twice. |
-| Compare the peer's range with the local tree without the block, and write only the differences | Built. The differences are at most the content of the lost block, and the manifest needs only a list of dropped blocks. |
+| Compare the peer's range with the local tree without the block, and write only the differences | Built. The differences are at most the content of the lost block, and the manifest needs only two short lists. |
 
 Three flipped bits in 3,000 symlinks, one on each replica, are repaired by one `fsck`. In a test on files, the repair of
 one block took 3 ms from its detection.
@@ -24,6 +24,9 @@ one block took 3 ms from its detection.
   unreadable, the comparison sees no difference. Dropping the newer one revives the record as soon as the older one
   reads again. Blocks with overlapping ranges are dropped together.
 - For the same reason, new damage aborts the running compaction, which may hold the block's records in its builder.
+- The first version dropped a block only after a checkpoint of its corrections. On a full disk that checkpoint needs a
+  compaction, which the damaged block prevents. The block is now dropped at once, and the manifest marks its range until
+  the checkpoint.
 - The running comparison repairs a divergence, and so would hide a bug from the final scan. It records an event, which
   the checker treats as a violation. That is also how most seeds detect the repair mutants.
 

@@ -30,6 +30,9 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
             Some(extent) => Manifest::decode(&read_bytes(extent.offset, extent.length)?, &extent)?,
             None => Manifest::default(),
         };
+        if !manifest.suspect_ranges.is_empty() {
+            return Err(StoreError::Corrupt { structure: "record", offset: 0 });
+        }
         Ok(Self { execute_read, sector_bytes, manifest })
     }
 

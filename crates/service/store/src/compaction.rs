@@ -135,7 +135,11 @@ impl Compactor {
             && let Some(output_index) = self.select_compaction(config, tree, volume)
         {
             (JobKind::Compaction { output_index }, tree.get_input_range(output_index))
-        } else if fitting_count > 0 || is_checkpoint_blocked && !tree.is_pinned() {
+        } else if fitting_count > 0
+            || is_checkpoint_blocked
+                && !tree.is_pinned()
+                && count_intact_runs(tree, volume) == tree.runs.len()
+        {
             // With nothing left to compact, only the removals in a memtable can free any space.
             (JobKind::Checkpoint { memtable_count: fitting_count.max(1) }, 0..0)
         } else {

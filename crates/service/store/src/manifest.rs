@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use flushline_protocol::{Configuration, LogPosition};
+use flushline_protocol::{Configuration, KeyRange, LogPosition};
 use flushline_random::derive_seed;
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +98,8 @@ pub struct Manifest {
     pub delete_count: u64,
     /// Replaces `log_start` if the log that is retained only for followers is damaged.
     pub fallback_log_start: Option<LogStart>,
+    /// These must be repaired before they are read.
+    pub suspect_ranges: Vec<KeyRange>,
 }
 
 impl Manifest {

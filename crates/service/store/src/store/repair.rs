@@ -8,11 +8,11 @@
 //! 2. Once the store has applied the page's position, the page holds the current value of every
 //!    other key. The repair compares it with the tree *without* the damaged blocks, and writes a
 //!    put or a delete to the memtable for each difference.
-//! 3. After the last page and a checkpoint, the tree drops the damaged blocks. One manifest thus
-//!    holds the corrections, the dropped blocks and a position at or above that of every page.
+//! 3. After the last page, the tree drops the damaged blocks. Until a checkpoint holds the
+//!    corrections, every manifest lists the range as suspect, so after a crash it is repaired again
+//!    before it is read. Waiting for that checkpoint instead could deadlock on a full disk.
 //!
-//! A crash before that manifest leaves the blocks damaged, and corrections that are true of their
-//! checkpoint. Blocks with overlapping ranges are repaired and dropped together: dropping only a
+//! Blocks with overlapping ranges are repaired and dropped together: dropping only a
 //! newer one could expose an outdated record if the older one became readable again.
 
 use std::collections::VecDeque;
@@ -43,8 +43,11 @@ pub struct Repairs {
     /// Disjoint. `fetch` belongs to the first.
     ranges: VecDeque<DamagedRange>,
     fetch: Option<Fetch>,
-    /// `Tree::checkpointed_count` once all corrections so far are in tables, or all but those in the
-    /// active memtable. Waiting for it bounds their memory.
+    /// Repaired ranges, each with the `Tree::checkpointed_count` that covers its corrections.
+    unsaved_ranges: Vec<(KeyRange, u64)>,
+    /// The corrections since the last checkpoint that a repair requested.
+    correction_bytes: u64,
+    /// Comparisons wait for this `Tree::checkpointed_count`, which bounds their memory.
     awaited_checkpoint: u64,
     awaited_read: Option<ReadToken>,
     /// The hashes of the malformed records for which a repair was started.
@@ -57,16 +60,8 @@ struct DamagedRange {
     blocks: Vec<BlockReport>,
     /// Records with valid checksums may be wrong, so every read of `keys` waits.
     is_suspect: bool,
-    progress: Progress,
-}
-
-#[derive(PartialEq, Eq)]
-enum Progress {
-    Comparing {
-        next_key: Vec<u8>,
-    },
-    /// Waits for `Tree::checkpointed_count` to reach this number.
-    Checkpointing(u64),
+    /// The keys below this one are compared.
+    next_key: Vec<u8>,
 }
 
 struct Fetch {
@@ -94,6 +89,16 @@ impl Repairs {
 
     pub fn iter_ranges(&self) -> impl Iterator<Item = &KeyRange> {
         self.ranges.iter().map(|range| &range.keys)
+    }
+
+    /// Returns the ranges in which the tree's runs may have wrong records behind valid checksums.
+    pub fn list_suspect_ranges(&self) -> Vec<KeyRange> {
+        let suspect = self.ranges.iter().filter(|range| range.is_suspect).map(|range| &range.keys);
+        suspect.chain(self.unsaved_ranges.iter().map(|(keys, _)| keys)).cloned().collect()
+    }
+
+    pub fn count_unsaved(&self) -> usize {
+        self.unsaved_ranges.len()
     }
 
     /// Fails if `is_read` selects a range whose records must not be read.
@@ -125,8 +130,8 @@ impl Repairs {
             blocks.extend(other.blocks);
             is_suspect |= other.is_suspect;
         }
-        let progress = Progress::Comparing { next_key: keys.start.clone() };
-        self.ranges.push_back(DamagedRange { keys, blocks, is_suspect, progress });
+        let next_key = keys.start.clone();
+        self.ranges.push_back(DamagedRange { keys, blocks, is_suspect, next_key });
     }
 
     fn remove_range(&mut self, index: usize) -> DamagedRange {
@@ -173,9 +178,7 @@ impl Store {
 
     /// Whether [`Self::create_range_request`] has a request that replaces no unanswered one.
     pub fn is_range_request_due(&self) -> bool {
-        let is_comparing =
-            |range: &DamagedRange| matches!(range.progress, Progress::Comparing { .. });
-        self.repairs.fetch.is_none() && self.repairs.ranges.iter().any(is_comparing)
+        self.repairs.fetch.is_none() && !self.repairs.ranges.is_empty()
     }
 
     /// Returns what to ask the peers for, if anything. It replaces an unanswered request, preferably
@@ -189,13 +192,9 @@ impl Store {
         } else if fetch.is_some() {
             return None;
         }
-        let (index, start) = ranges.iter().enumerate().find_map(|(index, range)| {
-            let Progress::Comparing { next_key } = &range.progress else { return None };
-            Some((index, next_key.clone()))
-        })?;
-        ranges.rotate_left(index);
-        let request =
-            RangeRequest { keys: KeyRange { start, end: ranges[0].keys.end.clone() }, min_lsn };
+        let keys =
+            KeyRange { start: ranges.front()?.next_key.clone(), end: ranges[0].keys.end.clone() };
+        let request = RangeRequest { keys, min_lsn };
         let written_keys = FxHashSet::default();
         Some(fetch.insert(Fetch { request, written_keys, page: None }).request.clone())
     }
@@ -269,12 +268,7 @@ impl Store {
             self.repairs.awaited_read = result.err().map(|CacheMiss(token)| token);
         }
         let checkpointed_count = self.tree.checkpointed_count;
-        while let Some(index) = self.repairs.ranges.iter().position(|range| {
-            matches!(range.progress, Progress::Checkpointing(count) if count <= checkpointed_count)
-        }) {
-            let range = self.repairs.remove_range(index);
-            self.drop_blocks(&range.blocks);
-        }
+        self.repairs.unsaved_ranges.retain(|(_, count)| *count > checkpointed_count);
     }
 
     fn locate_block(&mut self, block: BlockReport) -> Result<(), CacheMiss> {
@@ -351,9 +345,10 @@ impl Store {
             records.iter().for_each(|(missing, value)| correct_record(missing, Some(value)));
             end.clone()
         });
+        self.repairs.correction_bytes += corrections.as_bytes().len() as u64;
         self.tree.apply_batch(self.applied_position(), &corrections.finish());
-        if self.tree.memtable.size_bytes >= self.config.checkpoint_bytes {
-            self.checkpoint_corrections();
+        if self.repairs.correction_bytes >= self.config.log_bytes / 8 {
+            self.repairs.awaited_checkpoint = self.checkpoint_corrections();
         }
         if let Some(page_end) = page_end {
             self.finish_page(page_end);
@@ -363,20 +358,24 @@ impl Store {
 
     fn finish_page(&mut self, page_end: KeyBound) {
         self.repairs.fetch = None;
-        self.repairs.ranges[0].progress = match page_end {
+        match page_end {
             KeyBound::Before(next_key) if self.repairs.ranges[0].keys.end.is_above(&next_key) => {
-                Progress::Comparing { next_key }
+                self.repairs.ranges[0].next_key = next_key;
             }
-            _ => Progress::Checkpointing(self.checkpoint_corrections()),
-        };
+            _ => {
+                let DamagedRange { keys, blocks, .. } = self.repairs.remove_range(0);
+                let checkpointed_count = self.checkpoint_corrections();
+                self.repairs.unsaved_ranges.push((keys, checkpointed_count));
+                self.drop_blocks(&blocks);
+            }
+        }
     }
 
-    /// Returns the new `Repairs::awaited_checkpoint`.
+    /// Returns the `Tree::checkpointed_count` that covers all corrections so far.
     fn checkpoint_corrections(&mut self) -> u64 {
+        self.repairs.correction_bytes = 0;
         self.rotate_memtable();
-        self.repairs.awaited_checkpoint =
-            self.tree.checkpointed_count + self.tree.immutable_memtables.len() as u64;
-        self.repairs.awaited_checkpoint
+        self.tree.checkpointed_count + self.tree.immutable_memtables.len() as u64
     }
 
     fn drop_blocks(&mut self, blocks: &[BlockReport]) {

@@ -115,7 +115,8 @@ impl Store {
     pub fn get_integrity_status(&self) -> IntegrityStatus {
         let has_damaged_structure = self.scrubber.min_log_start.is_some();
         IntegrityStatus {
-            damaged_count: self.repairs.count_damaged() as u64 + u64::from(has_damaged_structure),
+            damaged_count: (self.repairs.count_damaged() + self.repairs.count_unsaved()) as u64
+                + u64::from(has_damaged_structure),
             repaired_count: self.repairs.repaired_count,
             ..IntegrityStatus::default()
         }

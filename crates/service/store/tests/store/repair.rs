@@ -191,6 +191,17 @@ fn each_repair_mutant_gives_a_wrong_read() {
     }
 }
 
+fn open_and_replay(image: Image) -> BlockingStore<Image> {
+    let mut blocking = BlockingStore::open(image, build_config()).unwrap();
+    let store = &mut blocking.store;
+    for LogEntry { position, payload } in Vec::from_iter(store.log().iter().cloned()) {
+        if position > store.applied_position() {
+            store.apply(position, &WriteBatch::decode(payload).unwrap());
+        }
+    }
+    blocking
+}
+
 fn log_records(record_count: u64) -> BlockingStore<Image> {
     let mut store = load_store(0);
     for key in 0..record_count {
@@ -221,24 +232,20 @@ fn scrub_replaces_a_damaged_superblock_manifest_or_log_frame() {
     let offsets = (9..24 << 10).step_by(512).chain((table_offset + 9..).step_by(4096).take(8));
     let mut replaced_count = 0;
     for offset in offsets {
-        let mut running = BlockingStore::open(store.device.clone(), build_config()).unwrap();
-        let entries = Vec::from_iter(running.store.log().iter().cloned());
-        for LogEntry { position, payload } in entries {
-            if position > running.store.applied_position() {
-                running.store.apply(position, &WriteBatch::decode(payload).unwrap());
-            }
-        }
+        let mut running = open_and_replay(store.device.clone());
         flip_bit(&mut running.device, offset);
-        if BlockingStore::open(running.device.clone(), build_config()).is_err() {
-            run_scrub(&mut running);
-            running.run_until_idle().unwrap();
-            assert_eq!(running.store.get_integrity_status().repaired_count, 1, "offset {offset}");
-            let mut reopened = BlockingStore::open(running.device, build_config()).unwrap();
+        let is_fatal = BlockingStore::open(running.device.clone(), build_config()).is_err();
+        run_scrub(&mut running);
+        running.run_until_idle().unwrap();
+        let is_replaced = running.store.get_integrity_status().repaired_count == 1;
+        assert!(is_replaced || !is_fatal, "offset {offset}");
+        if is_replaced {
+            let mut reopened = open_and_replay(running.device);
             assert_eq!(list_keys(&mut reopened), Ok(Vec::from_iter(0..64)));
             replaced_count += 1;
         }
     }
-    assert!(replaced_count > 4, "only {replaced_count} flips were fatal");
+    assert!(replaced_count > 15, "only {replaced_count} flips were repaired");
 }
 
 #[test]
