@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use flushline_agent::{Agent, AgentConfig, announce_ready};
+use flushline_agent::{Agent, AgentConfig, announce_ready, format_wire_versions};
 use flushline_testbed::create_extension;
 use flushline_transport::ClusterDirectory;
 
@@ -24,11 +24,17 @@ pub struct Arguments {
     listen: SocketAddr,
     #[arg(long, hide = true)]
     private: bool,
+    #[arg(long, hide = true)]
+    print_wire_versions: bool,
 }
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
-        let Self { directory, listen: address, private: is_private } = self;
+        let Self { directory, listen: address, private: is_private, print_wire_versions } = self;
+        if print_wire_versions {
+            println!("{}", format_wire_versions());
+            return Ok(Exit::Success);
+        }
         if let Err(error) = ClusterDirectory::new(&directory).load_secrets() {
             return Err(reject_input(format!("{error}; see `flushline cluster create-secrets`")));
         }

@@ -1,5 +1,6 @@
 use std::io::{Write, stdout};
 
+use flushline_agent::Deployment;
 use flushline_operator::fsck::{ClusterError, check_cluster};
 use flushline_transport::{ClusterDirectory, Identity};
 
@@ -22,7 +23,11 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
         let directory = ClusterDirectory::new(self.options.get_cluster_directory()?);
-        let topology = directory.load_topology().map_err(reject_input)?;
+        let mut topology = directory.load_topology().map_err(reject_input)?;
+        // Members may have been replaced since the file was written. It may be all that there is.
+        if let Ok(deployment) = Deployment::observe(&directory) {
+            topology.map.merge(&deployment.get_state().topology);
+        }
         let connector = directory.load_connector(Identity::Admin).map_err(reject_input)?;
         let report = match check_cluster(&topology, &connector, self.options.timeout) {
             Err(error @ ClusterError::Changing(_)) => {

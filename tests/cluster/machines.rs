@@ -35,6 +35,8 @@ fn lost_machines_are_replaced_without_a_command() {
     let mut agents = TestAgents::start_with_keys(&domains.each_ref().map(String::as_str));
     let cluster = agents.start_cluster("--shards 2 --rebuild-delay 1");
     cluster.run("fs mkdir /a --shard 1");
+    let stale_directory =
+        cluster.copy_files(&["deployment.toml", "topology.toml", "admin.token", "tls.crt"]);
     run_under_load(&cluster, || {
         for index in [0, 1, 5] {
             agents.kill_agent(index);
@@ -46,7 +48,7 @@ fn lost_machines_are_replaced_without_a_command() {
         cluster.run("fs rmdir /a");
     });
     assert_fully_replicated(&cluster, 2);
-    cluster.run("fsck");
+    run_command(build_command("fsck --cluster").arg(stale_directory.path()), 0);
 
     agents.restart_agent(0);
     let deployment = agents.get_deployment_path(0);

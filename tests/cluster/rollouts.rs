@@ -61,7 +61,22 @@ fn upgrade_runs_the_replaced_executable_in_every_process() {
     assert_eq!(inodes, [path.metadata().unwrap().ino(); 4]);
     fs::remove_file(&path).unwrap();
     cluster.assert_fails("cluster upgrade", 4, "does not run");
+    let script_path = directory.path().join("script");
+    fs::write(&script_path, "#!/bin/sh\necho '{\"sent\":99,\"accepted\":[99]}'").unwrap();
+    run_command(Command::new("install").args([&script_path, &path]), 0);
+    cluster.assert_fails("cluster upgrade", 4, "sends wire version 99");
     cluster.run("fs mkdir /a");
+}
+
+#[test]
+fn upgrade_restarts_one_machine_at_a_time() {
+    let agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 2");
+    let previous_pids = list_processes(agents.path());
+    run_under_load(&cluster, || _ = cluster.run("cluster upgrade"));
+    let pids = list_processes(agents.path());
+    // An agent keeps its process id, so its service manager sees no exit.
+    assert_eq!((pids.len(), pids.iter().filter(|pid| previous_pids.contains(pid)).count()), (9, 3));
 }
 
 #[test]

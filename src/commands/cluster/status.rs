@@ -110,6 +110,9 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
         details.push(format!("has {count} damaged key ranges or structures that await repair"));
     }
     details.extend(replica.rollback.iter().map(ToString::to_string));
+    if replica.is_unfit_to_lead {
+        details.push("is much slower than its peers or hard to reach, so it avoids leading".into());
+    }
     details.extend(replica.last_exit.iter().map(|reason| format!("last exit: {reason}")));
     let in_doubt = replica.in_doubt.iter().map(|transaction| {
         format!(

@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 /// than a new last variant needs a new version.
 pub const WIRE_VERSION: u16 = 1;
 
+/// What a listener accepts. Two releases can be mixed in a cluster if each accepts the other's
+/// [`WIRE_VERSION`], so a new version is first accepted by one release and then sent by the next.
+pub const ACCEPTED_WIRE_VERSIONS: &[u16] = &[WIRE_VERSION];
+
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
     #[error("malformed encoding: {0}")]

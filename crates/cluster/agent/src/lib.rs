@@ -5,6 +5,7 @@
 //! agents. It ends with its controller unless it is detached. The test harness adds its simulated
 //! drives, faults and load through an [`Extension`].
 
+mod compatibility;
 mod config;
 mod deployment;
 mod inventory;
@@ -13,6 +14,7 @@ mod process;
 mod service;
 mod state;
 
+pub use compatibility::format_wire_versions;
 pub use config::DeploymentConfig;
 pub use deployment::{Deployment, PendingReply};
 pub use inventory::{AgentEntry, AgentRole, Inventory, resolve_address};

@@ -3,7 +3,7 @@
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
-use flushline_protocol::codec::{self, WIRE_VERSION};
+use flushline_protocol::codec::{self, ACCEPTED_WIRE_VERSIONS, WIRE_VERSION};
 use flushline_protocol::{ClusterId, ReplicaId};
 use serde::{Deserialize, Serialize};
 
@@ -145,7 +145,7 @@ impl Acceptor {
         let fields = payload.strip_prefix(&MAGIC).and_then(<[u8]>::split_first_chunk);
         let (version, fields) = fields.ok_or(HandshakeError::Malformed)?;
         let version = u16::from_le_bytes(*version);
-        if version != WIRE_VERSION {
+        if !ACCEPTED_WIRE_VERSIONS.contains(&version) {
             return Err(HandshakeError::UnsupportedVersion(version));
         }
         let (identity, token, destination): (Identity, Token, Option<Destination>) =

@@ -40,7 +40,10 @@ impl LeaderBalancer {
     /// Returns the leader, if it is time to take over from it.
     fn check_status(&mut self, log: &LogStatus) -> Option<ReplicaIndex> {
         let (term, appended) = std::mem::replace(&mut self.previous, (log.term, log.appended));
-        let is_stable = log.role == Role::Follower && log.term == term && log.flushed >= appended;
+        let is_stable = log.role == Role::Follower
+            && log.term == term
+            && log.flushed >= appended
+            && !log.is_unfit_to_lead;
         self.passed_check_count = if is_stable { self.passed_check_count + 1 } else { 0 };
         if self.passed_check_count < REQUIRED_CHECK_COUNT {
             return None;
@@ -80,6 +83,7 @@ mod tests {
         };
         assert_eq!(count_requests(|_| ()), 3);
         assert_eq!(count_requests(|log| log.flushed = Lsn(0)), 0);
+        assert_eq!(count_requests(|log| log.is_unfit_to_lead = true), 0);
         assert_eq!(count_requests(|log| log.role = Role::Learner), 0);
         assert_eq!(count_requests(|log| log.term = Term(log.appended.0 / 20)), 0);
     }

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use flushline_protocol::ConnectionId;
 use flushline_transport::{ClusterDirectory, FileError, Identity, read_clock};
 
 use super::{ActiveDeployment, Agent, Machine, MachineContext, reject_request};
+use crate::compatibility::check_installed_executable;
 use crate::message::{ControlRequest, DeploymentId, Open};
 use crate::state::StateDigest;
-use crate::{AgentError, AgentRole, ClusterState, DeploymentConfig, Request, build_command};
+use crate::{AgentError, AgentRole, ClusterState, DeploymentConfig, Request};
 
 impl Agent {
     pub(super) fn execute_control_request(
@@ -175,8 +176,8 @@ impl Agent {
                 "simulated disks would end with the agent; use `cluster down`",
             ));
         }
-        let is_runnable = build_command("--version").output().is_ok_and(|it| it.status.success());
-        ensure!(is_runnable, "the executable that is installed at {} does not run", self.address());
+        check_installed_executable()
+            .with_context(|| format!("cannot upgrade {}", self.address()))?;
         self.is_restart_requested = true;
         Ok(())
     }

@@ -94,6 +94,7 @@ impl Monitor {
         }
         let is_detached = context.is_detached.load(Ordering::Relaxed);
         match slot.status.state {
+            ServerState::Exited if context.get_state().topology.is_removed(replica) => {}
             ServerState::Exited if is_detached && now >= self.restart_time => {
                 if let Err(error) = server.start_process(&mut slot, RestartMode::KeepDisk) {
                     self.record_exit(&mut slot, format!("{error:#}"));
