@@ -76,3 +76,21 @@ where that is impossible. Both need a ring full of uncommitted entries, and `cra
   Such a checkpoint now replaces the log, as a snapshot does.
 
 After the fixes, seeds 0 to 21,999 passed, with 146,000 power losses.
+
+## Cold reads
+
+Four read threads limited a disk file to four concurrent reads. On a simulated disk, the host read each page-cache miss
+by itself, and completed no other command meanwhile. Both now use a pool that starts up to 64 threads on demand, and a
+lookup that misses starts the reads of all runs at once. The changes were measured only together, and only on a file.
+
+A shim added 5 ms to each table read of a sole replica with 20,000 symlinks. After a restart, 64 clients ran 3,200 random
+`stat` calls while another repeated one cached `stat`. The builds alternated on 32 cores with a load average near 90. The
+new one was not a release build.
+
+| Build | Cold calls per second | Median of the cached call, ms |
+|---|---|---|
+| 0.1.0 | 893, 874, 872 | 0.23, 0.23, 0.24 |
+| With the pool | 3,916, 4,427, 5,647 | 1.54, 2.62, 0.99 |
+
+The cached call stays below one disk read, but it became slower. Competition for the CPU from clients that now run five
+times as often is the likely cause; that was not shown.
