@@ -57,6 +57,8 @@ impl Operator<'_> {
                 format!("{replica} is the only copy of its shard, so nothing can rebuild it");
             return Err(AgentError::InvalidRequest(message));
         }
+        self.wait_for_followers(replica.shard, |other| other != replica)?;
+        self.verify_peers(replica)?;
         self.restart_replica(replica, RestartMode::EraseDisk)
     }
 
