@@ -85,6 +85,26 @@ fn rebuild_waits_for_a_failure_domain_and_says_so() {
 }
 
 #[test]
+fn rebuild_is_cancelled_when_its_member_returns() {
+    let mut agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 1 --rebuild-delay 1");
+    cluster.run(&format!("cluster add-machine {}", agents.start_agent()));
+    // With a directory at this path, the new member's disk file cannot be created.
+    fs::create_dir_all(agents.get_deployment_path(3).join("disks/s0r3.new")).unwrap();
+    agents.kill_agent(2);
+    wait_until("the rebuild starts", || {
+        cluster.run("cluster status").contains("s0r3: is being built")
+    });
+    assert!(cluster.run("cluster metrics").contains(r#"rebuild_progress_ratio{shard="0"} 0"#));
+    agents.restart_agent(2);
+    wait_until("the rebuild ends", || {
+        count_replicas(&cluster.get_status(), &agents.addresses[3]) == 0
+    });
+    assert_eq!(count_replicas(&cluster.get_status(), &agents.addresses[2]), 1);
+    assert_fully_replicated(&cluster, 1);
+}
+
+#[test]
 fn clients_follow_a_cluster_onto_entirely_new_machines() {
     for replica_count in [1, 3] {
         let mut agents = TestAgents::start(replica_count);
