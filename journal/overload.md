@@ -75,3 +75,15 @@ replies fill the subscriber's socket. Three runs of a dev build on a shared 32-c
 | After | 1.62, 1.37, 1.49 | 9.5, 10.2, 9.9 | 26, 86, 101 |
 
 The maxima are probably the first create, which waits while the server executes the subscriber's 400 listings.
+
+## The backlog of a long outage
+
+With 2,000 clients at 8,000 operations/s on one shard, a 10 s outage leaves about 79,000 operations pending. That is above
+both the 8,192 that counted as an ordinary backlog and the limit of 32,768, so the first refusal cut the client process to
+512, and every arrival was refused until the whole backlog had drained: 52,923 refusals, 70% of the load offered.
+
+A fixed threshold cannot tell a long outage from an overload. The client now remembers how many operations were pending
+when service returned, plus a margin for the reconnections, and leaves them out of both limits. That allowance only
+shrinks, so a load that the shard cannot sustain still exceeds it, and it ends after half of the operation timeout. The
+same campaign then had no refusal and no timeout, and the backlog drained in under 3 s (one run each, dev build, busy
+32-core machine).

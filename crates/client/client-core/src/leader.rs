@@ -33,6 +33,8 @@ const OVERLOAD_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_OVERLOADED_OPERATIONS: usize = 512;
 /// The most pending operations on a shard that count as the backlog of an ordinary outage.
 const MAX_BACKLOG_OPERATIONS: usize = 8192;
+/// A silence of this length is an outage even if the leader stays the same.
+const MIN_OUTAGE_TIME: Duration = Duration::from_secs(1);
 /// While a shard refuses requests, retries may exceed its results by this many. Unlimited, those of
 /// many clients occupy the leader with refusals, and an overload outlasts its cause.
 const MAX_EXCESS_RETRIES: u32 = 16;
@@ -47,6 +49,16 @@ struct ProbeState {
     is_subscribed: bool,
 }
 
+/// The operations that an outage left pending. They are no evidence that arrivals exceed the shard's
+/// capacity, so they do not count towards the limits of load shedding while they drain.
+#[derive(Clone, Copy, Default)]
+struct OutageBacklog {
+    /// Never grows. New operations are admitted only as fast as older ones complete.
+    operation_count: usize,
+    /// A backlog that has not drained by then would make operations time out.
+    expiry: Timestamp,
+}
+
 #[derive(Default)]
 pub(crate) struct LeaderTracker {
     /// The latest replica that claimed to lead.
@@ -59,6 +71,8 @@ pub(crate) struct LeaderTracker {
     last_refusal: Option<Timestamp>,
     excess_retry_count: u32,
     last_leader_change: Option<Timestamp>,
+    outage_backlog: OutageBacklog,
+    operation_timeout: Duration,
     silent_since: Timestamp,
     batching_delay: Duration,
     /// A saved LSN, and a time at which the frontier was not above it. The time is the driver's,
@@ -80,7 +94,11 @@ pub(crate) enum Confirmation {
 
 impl LeaderTracker {
     pub(crate) fn new(config: &Config) -> Self {
-        let mut tracker = Self { batching_delay: config.batching_delay, ..Self::default() };
+        let mut tracker = Self {
+            batching_delay: config.batching_delay,
+            operation_timeout: config.operation_timeout,
+            ..Self::default()
+        };
         (0..config.replica_count).for_each(|index| tracker.add_member(ReplicaIndex(index)));
         tracker
     }
@@ -146,6 +164,29 @@ impl LeaderTracker {
 
     pub(crate) fn remove_operation(&mut self) {
         self.pending_count -= 1;
+        let backlog_count = self.outage_backlog.operation_count.min(self.add_backlog_margin());
+        self.outage_backlog.operation_count = backlog_count;
+    }
+
+    /// The pending count still rises for a while after an outage, as sessions connect again.
+    fn add_backlog_margin(&self) -> usize {
+        self.pending_count + self.pending_count.min(MAX_BACKLOG_OPERATIONS)
+    }
+
+    fn end_outage(&mut self, now: Timestamp) {
+        let expiry = now + self.operation_timeout / 2;
+        // With a margin, each election during an overload would double the limit.
+        let was_overloaded =
+            self.last_overload.is_some_and(|time| self.silent_since - time < OVERLOAD_INTERVAL);
+        let operation_count =
+            if was_overloaded { self.pending_count } else { self.add_backlog_margin() };
+        self.outage_backlog = OutageBacklog { operation_count, expiry };
+    }
+
+    /// Counts the pending operations that no outage explains.
+    fn count_excess_operations(&self, now: Timestamp) -> usize {
+        let OutageBacklog { operation_count, expiry } = self.outage_backlog;
+        self.pending_count.saturating_sub(if now < expiry { operation_count } else { 0 })
     }
 
     /// All sessions connect to a new leader and send their backlog, so it may refuse some requests
@@ -154,7 +195,7 @@ impl LeaderTracker {
         self.last_refusal = Some(now);
         let is_recent = |time: Timestamp| now - time < MAX_RESUME_TIME;
         let is_resuming = self.last_leader_change.is_some_and(is_recent)
-            && self.pending_count <= MAX_BACKLOG_OPERATIONS;
+            && self.count_excess_operations(now) <= MAX_BACKLOG_OPERATIONS;
         if !is_resuming || self.last_overload.is_some_and(is_recent) {
             self.last_overload = Some(now);
         }
@@ -162,12 +203,14 @@ impl LeaderTracker {
 
     /// After an overload the limit doubles in each interval, so the load returns gradually.
     pub(crate) fn can_admit_operation(&self, now: Timestamp) -> bool {
-        if self.is_confirmed && self.pending_count >= MAX_SHARD_OPERATIONS {
+        let excess_count = self.count_excess_operations(now);
+        let is_serving = self.is_confirmed && now - self.silent_since < MIN_OUTAGE_TIME;
+        if is_serving && excess_count >= MAX_SHARD_OPERATIONS {
             return false;
         }
         let Some(time) = self.last_overload else { return true };
         let interval_count = (now - time).as_nanos() / OVERLOAD_INTERVAL.as_nanos();
-        self.pending_count >> interval_count.min(31) < MAX_OVERLOADED_OPERATIONS
+        excess_count >> interval_count.min(31) < MAX_OVERLOADED_OPERATIONS
     }
 
     /// Returns whether a request may be sent to the same leader again, and then counts that retry.
@@ -182,6 +225,9 @@ impl LeaderTracker {
 
     /// A provisional reply does not count: a leader without a quorum still sends those.
     pub(crate) fn handle_saved_result(&mut self, now: Timestamp) {
+        if now - self.silent_since >= MIN_OUTAGE_TIME {
+            self.end_outage(now);
+        }
         self.silent_since = now;
         self.excess_retry_count = self.excess_retry_count.saturating_sub(1);
     }
@@ -213,6 +259,9 @@ impl LeaderTracker {
         }
         if !is_known {
             self.last_leader_change = Some(now);
+            if self.is_in_use() {
+                self.end_outage(now);
+            }
         }
         self.claim = hint;
         self.is_confirmed = true;

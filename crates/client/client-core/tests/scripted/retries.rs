@@ -280,9 +280,11 @@ fn overload_limits_new_operations_on_its_shard_and_the_limit_then_doubles() {
 fn refusal_of_an_ordinary_backlog_after_a_failover_does_not_limit_new_operations() {
     for case @ (was_overloaded, delay_ms, backlog_count, expected_admission_count) in [
         (false, 1500, 1000, 2000),
-        (false, 1500, 8192, 0),
-        (false, 2500, 1000, 0),
-        (true, 1500, 0, 511),
+        (false, 2500, 40_000, 2000),
+        // Past the backlog and its margin, or half of the operation timeout, the usual limit applies.
+        (false, 2500, 1000, 1001 + 512),
+        (false, 16_000, 1000, 0),
+        (true, 1500, 100, 512),
     ] {
         let mut fixture = Fixture::new();
         fixture.submit_sync(build_read(0));
