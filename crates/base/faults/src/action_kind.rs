@@ -18,6 +18,7 @@ pub enum ActionKind {
     StallFlush,
     ResumeFlush,
     FailFlush,
+    CancelFlushFailure,
     SetDiskFull,
     FillHost,
     CorruptBlock,

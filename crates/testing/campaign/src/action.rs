@@ -56,6 +56,8 @@ pub enum Action {
     FailFlush(ReplicaId),
     /// The next flush fails, and no later one covers its writes.
     FailFlushDroppingWrites(ReplicaId),
+    /// Ends either of the two if the replica has not flushed since.
+    CancelFlushFailure(ReplicaId),
     /// While `is_full`, writes fail with `NoSpace`.
     SetDiskFull {
         replica: ReplicaId,
@@ -151,6 +153,7 @@ impl Action {
         Some(match *self {
             Self::StallFlush(_) => DriveFault::StallFlushes,
             Self::ResumeFlush(_) => DriveFault::ResumeFlushes,
+            Self::CancelFlushFailure(_) => DriveFault::CancelFlushFailure,
             Self::FailFlush(_) => DriveFault::FailNextFlush,
             Self::FailFlushDroppingWrites(_) => DriveFault::FailNextFlushDroppingWrites,
             Self::SetDiskFull { is_full, .. } => DriveFault::SetFull(is_full),
@@ -213,6 +216,9 @@ impl Action {
                     Self::Thaw(replica),
                 ]
             }
+            Self::FailFlush(replica) | Self::FailFlushDroppingWrites(replica) => {
+                vec![Self::CancelFlushFailure(replica)]
+            }
             Self::Pause(replica) => vec![Self::Resume(replica)],
             Self::Freeze(replica) => vec![Self::Thaw(replica)],
             Self::BlockReads(replica) => vec![Self::ResumeReads(replica)],
@@ -248,6 +254,7 @@ impl Action {
             Self::StallFlush { .. } => ActionKind::StallFlush,
             Self::ResumeFlush { .. } => ActionKind::ResumeFlush,
             Self::FailFlush(_) | Self::FailFlushDroppingWrites(_) => ActionKind::FailFlush,
+            Self::CancelFlushFailure(_) => ActionKind::CancelFlushFailure,
             Self::SetDiskFull { .. } => ActionKind::SetDiskFull,
             Self::CorruptBlock { .. } => ActionKind::CorruptBlock,
             Self::FillHost { .. } => ActionKind::FillHost,
@@ -282,6 +289,7 @@ impl Action {
             | Self::StallFlush(replica)
             | Self::ResumeFlush(replica)
             | Self::FailFlush(replica)
+            | Self::CancelFlushFailure(replica)
             | Self::FailFlushDroppingWrites(replica)
             | Self::SetDiskFull { replica, .. }
             | Self::CorruptBlock { replica, .. }

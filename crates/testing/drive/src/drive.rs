@@ -57,6 +57,7 @@ pub enum DriveFault {
     FailNextFlush,
     /// See [`DiskModel::fail_flush_dropping_writes`].
     FailNextFlushDroppingWrites,
+    CancelFlushFailure,
     /// While true, writes fail with [`IoError::NoSpace`].
     SetFull(bool),
     /// Until `SetFull(false)`, and across power losses, commands fail with [`IoError::NoSpace`] if
@@ -226,6 +227,10 @@ impl Drive {
                 self.faults.withholding_threshold = Some(min_pending_write_count);
             }
             DriveFault::ReleaseCompletions => self.faults.withholding_threshold = None,
+            DriveFault::CancelFlushFailure => {
+                self.faults.fails_next_flush = false;
+                self.faults.drops_writes_of_next_flush = false;
+            }
             DriveFault::FailNextFlush => self.faults.fails_next_flush = true,
             DriveFault::FailNextFlushDroppingWrites => {
                 self.faults.drops_writes_of_next_flush = true

@@ -65,7 +65,7 @@ fn each_kind_applies_its_actions_and_counts_its_failovers() {
         ("'freeze'", "freeze thaw", 1),
         ("'flush-stall'", "stall-flush resume-flush", 0),
         ("'flush-stall', duration_s = 4", "stall-flush resume-flush", 1),
-        ("'flush-failure'", "fail-flush power-on", 1),
+        ("'flush-failure'", "fail-flush power-on cancel-flush-failure", 1),
         ("'disk-full', duration_s = 0.1", "set-disk-full set-disk-full", 0),
         ("'disk-full', duration_s = 3", "set-disk-full set-disk-full", 1),
         ("'bit-flip'", "flip-bit kill power-on", 1),

@@ -239,6 +239,7 @@ fn translate_action(action: &Action) -> Option<String> {
         Action::SetNetworkRules(_)
         | Action::SkewClientClocks { .. }
         | Action::RequestIds(_)
+        | Action::CancelFlushFailure(_)
         | Action::KillClients { .. } => return None,
     })
 }
