@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
-use flushline_campaign::Report;
+use flushline_campaign::{CoverageGroup, Report};
 use flushline_history::RunDirectory;
 use flushline_protocol::ReplicaStatus;
 use maud::{Markup, html};
@@ -38,11 +38,13 @@ pub fn render_coverage(report: &Report) -> Markup {
         ("pending overwrites", &coverage.pending_overwrites),
         ("server threads", &coverage.server_threads),
     ];
+    let list_reached = |group| coverage.reached.get(&group).into_iter().flatten();
     let outcomes = [
         ("completed", &operations.completed),
         ("cross-shard", &operations.cross_shard),
         ("provisional and lost", &operations.provisional_lost),
         ("timed out", &operations.timed_out),
+        ("refused", &operations.refused),
     ];
     html! {
         section #coverage {
@@ -53,6 +55,11 @@ pub fn render_coverage(report: &Report) -> Markup {
                 (render_counts("Checked by kind", &operations.by_kind))
                 (render_counts("Crash points fired", &coverage.crash_points))
                 (render_counts("Rename patterns", &coverage.rename_patterns))
+                (render_counts("Errors", list_reached(CoverageGroup::Errors)))
+                (render_counts("Recovery paths", list_reached(CoverageGroup::RecoveryPaths)))
+            }
+            @for (group, items) in coverage.unreached.iter().filter(|(_, items)| !items.is_empty()) {
+                p { b { "Not reached, " (group.to_string().replace('_', " ")) ": " } (items.join(", ")) }
             }
         }
     }

@@ -48,9 +48,11 @@ pub enum RecoveryPath {
     InDoubtTransaction,
     EmptyDisk,
     OldDisk,
+    ForeignDisk,
     DamagedSector,
     SnapshotInstall,
     IoErrorRestart,
+    MemberExclusion,
     DeadClient,
 }
 
@@ -171,6 +173,7 @@ impl RecoveryPath {
             Action::Kill(_) => Some(Self::VolatileCache),
             Action::PowerOn { disk: DiskContent::Empty, .. } => Some(Self::EmptyDisk),
             Action::PowerOn { disk: DiskContent::Old, .. } => Some(Self::OldDisk),
+            Action::PowerOn { disk: DiskContent::Foreign, .. } => Some(Self::ForeignDisk),
             Action::TransferLeadership { .. } => Some(Self::LeadershipTransfer),
             _ => action.damages_sector().then_some(Self::DamagedSector),
         });

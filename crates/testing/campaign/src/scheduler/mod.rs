@@ -169,6 +169,15 @@ impl Scheduler {
                 for fault in &mut self.running {
                     fault.handle_status(now, replica, &status);
                 }
+                let previous = self.context.monitor.get_replica(replica).status.as_ref();
+                let excluded_count = status.log.membership.excluded.len();
+                if status.is_serving
+                    && previous.is_some_and(|previous| {
+                        previous.log.membership.excluded.len() < excluded_count
+                    })
+                {
+                    self.context.count_recovery_path(RecoveryPath::MemberExclusion);
+                }
                 let shard = self.context.monitor.get_shard_mut(replica.shard);
                 shard.handle_status(now, replica.index, status);
                 self.outages.mark_reachable(replica);
