@@ -56,6 +56,10 @@ pub enum Sent {
         to: ShardId,
         transaction: TransactionId,
     },
+    /// The position of a [`ServerEvent::FactsSent`](crate::ServerEvent::FactsSent).
+    Facts {
+        position: LogPosition,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -369,9 +369,12 @@ impl Cluster {
 
     fn measure_progress(&self, router: &Router) -> Progress {
         let clients = &router.clients;
-        let counts = self.shards.iter().flat_map(|shard| shard.executor.checked_counts.values());
-        let findings =
-            self.shards.iter().flat_map(|shard| [&shard.findings, &shard.executor.findings]);
+        let counts =
+            self.shards.iter().flat_map(|shard| shard.executor.verdicts.checked_counts.values());
+        let findings = self
+            .shards
+            .iter()
+            .flat_map(|shard| [&shard.findings, &shard.executor.verdicts.findings]);
         let findings =
             findings.chain([&router.findings, &clients.findings, &self.transactions.findings]);
         Progress {

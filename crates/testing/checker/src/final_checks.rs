@@ -44,7 +44,7 @@ impl FinalChecks {
         let statuses = &self.router.final_statuses;
         let lacks_entries = |shard: &ShardChecker| {
             shard.log.has_gap()
-                || shard.log.last_lsn < statuses.get_frontier(shard.executor.state.shard)
+                || shard.log.last_lsn < statuses.get_frontier(shard.executor.model.state.shard)
         };
         if let Some(index) = self.shards.iter().position(lacks_entries) {
             self.is_incomplete = true;
@@ -68,9 +68,10 @@ impl FinalChecks {
         // A result after the end of an incomplete log has nothing to be compared with.
         if is_drained && !self.shards.iter().any(lacks_entries) {
             let mut parts = self.workers.map_items(&mut self.shards, |shard| {
-                shard.check_final_state(statuses.list_members(shard.executor.state.shard))
+                shard.check_final_state(statuses.list_members(shard.executor.model.state.shard))
             });
-            let states: Vec<_> = self.shards.iter().map(|shard| &shard.executor.state).collect();
+            let states: Vec<_> =
+                self.shards.iter().map(|shard| &shard.executor.model.state).collect();
             parts.push(check_tree(&states, self.router.now, &self.workers));
             if !self.spill.has_error() {
                 parts.into_iter().for_each(|part| self.findings.merge_findings(part));
@@ -86,8 +87,8 @@ impl FinalChecks {
         let mut measurements = self.router.take_measurements();
         let operations = &mut measurements.operations;
         for shard in &mut self.shards {
-            operations.cross_shard += shard.executor.cross_shard_count;
-            for (&kind, count) in &shard.executor.checked_counts {
+            operations.cross_shard += shard.executor.verdicts.cross_shard_count;
+            for (&kind, count) in &shard.executor.verdicts.checked_counts {
                 *operations.by_kind.entry(kind).or_default() += count;
             }
         }
@@ -97,7 +98,8 @@ impl FinalChecks {
 
     fn take_violations(&mut self) -> Vec<Violation> {
         let shards = self.shards.iter_mut();
-        let parts = shards.flat_map(|shard| [&mut shard.findings, &mut shard.executor.findings]);
+        let parts =
+            shards.flat_map(|shard| [&mut shard.findings, &mut shard.executor.verdicts.findings]);
         for part in
             parts.chain([&mut self.router.clients.findings, &mut self.transactions.findings])
         {

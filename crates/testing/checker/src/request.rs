@@ -44,6 +44,15 @@ pub(crate) fn get_reply_position(completion: &Completion) -> Option<LogPosition>
 }
 
 impl Request {
+    pub fn new(
+        version: HistoryVersion,
+        id: RequestId,
+        call: Call,
+        invoked: Timestamp,
+    ) -> Box<Self> {
+        Box::new(Self { version, id, call, invoked, provisional: None, completion: None })
+    }
+
     /// Returns when the client received a saved result, and its position.
     pub fn get_acknowledgement(&self) -> Option<(Timestamp, LogPosition)> {
         let (time, completion) = self.completion.as_ref()?;

@@ -232,6 +232,12 @@ impl Router {
                 if action.ends_process() {
                     self.waits.remove_waits(|other| other == replica);
                 }
+                route_input(
+                    &mut self.inboxes,
+                    time,
+                    replica.shard,
+                    ShardInput::Action(replica, action),
+                );
                 self.freezes.add_action(time, replica, action);
                 self.faults.add_action(time, fault_id, replica, action);
             }

@@ -79,6 +79,9 @@ pub enum Rule {
     WrongDiskRead,
     IgnoredFreeze,
     WrongRetirement,
+    UnjustifiedLoss,
+    UnjustifiedEviction,
+    LeakedRecord,
 }
 
 impl Rule {
@@ -114,9 +117,8 @@ impl Rule {
             TreeShape | LinkCount => Promise::Namespace,
             ScenarioResult => Promise::Linearizability,
             ScenarioTimeout => Promise::Liveness,
-            UnexplainedTimeout | NoResult | NotIdle | RecoveryTimeout | ServerExit => {
-                Promise::Liveness
-            }
+            UnexplainedTimeout | NoResult | NotIdle | UnjustifiedLoss | UnjustifiedEviction
+            | LeakedRecord | RecoveryTimeout | ServerExit => Promise::Liveness,
         }
     }
 

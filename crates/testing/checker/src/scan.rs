@@ -44,13 +44,13 @@ impl ScanAudit {
     }
 
     pub fn compare_events(&mut self, executor: &Executor) {
-        if executor.is_stopped {
+        if executor.verdicts.is_stopped {
             self.queue.clear();
         }
         if self.queue.is_empty() || !executor.is_drained() {
             return;
         }
-        self.compared_at.get_or_insert(executor.last_change);
+        self.compared_at.get_or_insert(executor.model.last_change);
         for event in std::mem::take(&mut self.queue) {
             match event {
                 ScanEvent::Changed(record) => {
@@ -74,7 +74,8 @@ impl ScanAudit {
     ) {
         let (object, replica) = (to_object(key), self.replica);
         self.reported.insert(object);
-        let expected = executor.state.get_record(key).filter(|_| object.shard() == replica.shard);
+        let expected =
+            executor.model.state.get_record(key).filter(|_| object.shard() == replica.shard);
         let rule = match (expected.as_ref(), actual) {
             (expected, actual) if expected == actual => return,
             (Some(NamespaceRecord::Inode(expected)), Some(NamespaceRecord::Inode(actual)))
@@ -93,7 +94,7 @@ impl ScanAudit {
                 remove_equal_fields(&actual, &expected),
                 remove_equal_fields(&expected, &actual)
             );
-            let mut evidence = executor.explain_writers(&[object]);
+            let mut evidence = executor.model.explain_writers(&[object]);
             let text = format!("scan: {key} is {actual}");
             evidence.push(Step::new(self.time, Actor::Server(replica), text));
             (message, evidence)
@@ -102,7 +103,7 @@ impl ScanAudit {
 
     /// Returns why the scan cannot be compared with the model, if it cannot.
     fn find_gap(&self, executor: &Executor, last_lsn: Lsn) -> Option<String> {
-        let (replica, last_change) = (self.replica, executor.last_change);
+        let (replica, last_change) = (self.replica, executor.model.last_change);
         let Some(applied) = self.finished_at else {
             return Some(format!("{replica} has no final scan"));
         };
@@ -152,12 +153,12 @@ pub(crate) fn finish_scans(
         scan.find_gap(executor, last_lsn).map(|reason| findings.report_gap(reason)).is_none()
     });
     compare_digests(&scans, &mut findings);
-    let initial = executor.state.build_initial_state();
+    let initial = executor.model.state.build_initial_state();
     let is_unreported = |key: &RecordKey| {
         let object = to_object(key);
         scans.iter().any(|scan| !scan.reported.contains(&object))
     };
-    let mut keys: Vec<_> = executor.state.iterate_changed_keys(is_unreported).collect();
+    let mut keys: Vec<_> = executor.model.state.iterate_changed_keys(is_unreported).collect();
     // The first violation must not depend on which records are cold.
     keys.sort_unstable();
     for key in keys {

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use flushline_faults::ActionKind;
 use flushline_history::{Completion, ScanEvent};
 use flushline_protocol::{ClientId, InodeId, Notice, ReplicaId, RequestId, Term, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::audit::{
-    CommittedLog, Entry, ProvisionalSend, ResolutionAudit, Retirement, ShardEvent, TransactionAudit,
+    CommittedLog, Entry, ProvisionalSend, ResolutionAudit, Retirement, SentFacts, ShardEvent,
+    TransactionAudit,
 };
 use crate::execution::{Executor, WatchInterruption};
 use crate::merge::{Batch, merge_batches};
@@ -27,6 +29,7 @@ pub(crate) enum ShardInput {
     Notice(Box<Notice>),
     Watch(ClientId, InodeId, WatchInterruption),
     Replica(ReplicaId, ShardEvent),
+    Action(ReplicaId, ActionKind),
     Scan(ReplicaId, Box<ScanEvent>),
 }
 
@@ -85,6 +88,10 @@ impl ShardChecker {
                 .subscriptions
                 .interrupt_watch(time, client, directory, interruption),
             ShardInput::Replica(replica, event) => self.handle_replica_event(time, replica, event),
+            ShardInput::Action(_, ActionKind::FillHost) => self.executor.model.may_be_full = true,
+            ShardInput::Action(replica, action) => {
+                self.executor.sessions.add_action(time, replica, action)
+            }
             ShardInput::Scan(replica, event) => self
                 .scans
                 .entry(replica)
@@ -105,13 +112,13 @@ impl ShardChecker {
                         self.resolutions.add_entry(&entry);
                         self.transaction_entries.push(entry.clone());
                     }
-                    self.executor.add_entry(entry);
+                    self.executor.log.entries.push_back(entry);
                 });
-                self.executor.is_stopped |= self.log.is_divergent;
+                self.executor.verdicts.is_stopped |= self.log.is_divergent;
             }
             ShardEvent::ProvisionalSent { position, frontier } => {
                 let send = ProvisionalSend { time, replica, frontier };
-                self.executor.add_provisional_send(position, send);
+                self.executor.dependencies.add_provisional_send(position, send);
             }
             ShardEvent::UnverifiedSent(send) => {
                 let find_request = |id| self.executor.find_request(id);
@@ -121,7 +128,7 @@ impl ShardChecker {
                 self.check_leader(time, replica, process_number, term)
             }
             ShardEvent::OutOfSpace(position) => {
-                self.executor.out_of_space_entries.insert(position);
+                self.executor.log.out_of_space.insert(position);
             }
             ShardEvent::PreparesResolved { lsn, position } => {
                 let prepare = self.resolutions.find_first_unresolved(position.lsn);
@@ -142,7 +149,13 @@ impl ShardChecker {
                 }
             }
             ShardEvent::Retired(transaction) => self.retirements.push((transaction, time, replica)),
-            ShardEvent::DiskMayBeFull => self.executor.may_be_full = true,
+            ShardEvent::FactsSent(lsn, facts) => {
+                self.executor.facts.entry(lsn).or_default().push(SentFacts { time, replica, facts })
+            }
+            ShardEvent::EvictionRequested(client) => {
+                _ = self.executor.sessions.requested_evictions.insert(client)
+            }
+            ShardEvent::DiskMayBeFull => self.executor.model.may_be_full = true,
         }
     }
 

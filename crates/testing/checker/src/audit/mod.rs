@@ -2,6 +2,7 @@
 
 mod disk;
 mod elections;
+mod facts;
 mod flushed_log;
 mod freezes;
 mod log;
@@ -13,6 +14,7 @@ mod resolutions;
 mod transactions;
 
 pub(crate) use self::disk::DiskAudit;
+pub(crate) use self::facts::SentFacts;
 pub(crate) use self::freezes::FreezeAudit;
 pub(crate) use self::log::{CommittedLog, Entry};
 pub(crate) use self::output::ProvisionalSend;

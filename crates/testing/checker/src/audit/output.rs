@@ -285,6 +285,7 @@ impl OutputAudit {
                 position
             }
             Sent::PreparesResolved { position, .. }
+            | Sent::Facts { position }
             | Sent::Notice { position, .. }
             | Sent::Vote { position, .. }
             | Sent::Decision { position, .. }
@@ -442,6 +443,7 @@ fn explain_message(replica: ReplicaId, time: Timestamp, sent: Sent) -> Step {
         Sent::ResolvedBelow { position } | Sent::PreparesResolved { position, .. } => {
             (None, format!("a report of the prepares resolved at {position}"))
         }
+        Sent::Facts { position } => (None, format!("the values of records at {position}")),
         Sent::Refusal => (None, "a refusal".into()),
         Sent::Advisory => (None, "a query or a hint".into()),
     };

@@ -4,7 +4,10 @@
 //! on several machines it executes on the replica's agent, and its events form the audit stream.
 
 use flushline_history::{DiskEvent, EntryLabel, ReplyClass, Sent, ServerEvent};
-use flushline_protocol::{LogPosition, Lsn, ReplicaId, Term, Timestamp, TransactionId};
+use flushline_protocol::{
+    ClientId, InodeId, LogPosition, Lsn, Received, RecordKey, ReplicaId, Term, Timestamp,
+    TransactionId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::DiskAudit;
@@ -45,6 +48,8 @@ pub(crate) enum ShardEvent {
         position: LogPosition,
     },
     Retired(TransactionId),
+    FactsSent(Lsn, Vec<(RecordKey, Option<InodeId>)>),
+    EvictionRequested(ClientId),
 }
 
 /// For the router.
@@ -188,6 +193,9 @@ impl ReplicaAudit {
                 let flushed = LogPosition { term, lsn };
                 return output.receive_acknowledgement(time, from, flushed, Default::default());
             }
+            ServerEvent::Received(Received::EvictionRequest(client)) => {
+                return emit_to_shard(ShardEvent::EvictionRequested(client));
+            }
             ServerEvent::Received(input) => return output.receive_input(time, input),
             ServerEvent::ConfigurationAdopted(ref configuration) => {
                 output.adopt_configuration(time, (**configuration).clone(), &mut self.findings);
@@ -197,7 +205,11 @@ impl ReplicaAudit {
                 let is_leading = output.process.is_leading;
                 return emit_to_shard(ShardEvent::Applied { position, label, is_leading });
             }
-            ServerEvent::FactsSent { .. } => return,
+            ServerEvent::FactsSent { position, facts } => {
+                let send = output.check_message(time, Sent::Facts { position }, &mut self.findings);
+                send.map(ShardEvent::UnverifiedSent).into_iter().for_each(&mut emit_to_shard);
+                return emit_to_shard(ShardEvent::FactsSent(position.lsn, facts));
+            }
             ServerEvent::Started => {
                 output.start_process();
                 self.process_count += 1;

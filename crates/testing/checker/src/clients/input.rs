@@ -106,15 +106,7 @@ impl ClientInput {
                 let mut invocation = Invocation::new(id, &call.operation, time, schedule_delay);
                 invocation.version = *version;
                 invocation.is_async = durability == Durability::Async;
-                let request = Request {
-                    version: *version,
-                    id,
-                    call,
-                    invoked: time,
-                    provisional: None,
-                    completion: None,
-                };
-                Self::Invoked { invocation, request: request.into() }
+                Self::Invoked { invocation, request: Request::new(*version, id, call, time) }
             }
             ClientEvent::Provisional { id, position, success } => {
                 let result = ProvisionalResult { time, position, result: Ok(success) };

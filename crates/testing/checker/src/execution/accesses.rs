@@ -96,8 +96,14 @@ impl AccessTable {
     pub fn record_reads(&mut self, access: Access, footprint: &Footprint) {
         for &object in &footprint.reads {
             match (object, &footprint.page) {
-                (Object::Contents(_), Some(page)) => self.pages.push((access, page.clone())),
-                _ => self.objects.entry(object).or_default().read = access,
+                (Object::Contents(_), Some(page)) => {
+                    let index = self.pages.partition_point(|(other, _)| other.lsn <= access.lsn);
+                    self.pages.insert(index, (access, page.clone()));
+                }
+                _ => {
+                    let read = &mut self.objects.entry(object).or_default().read;
+                    *read = access.max(*read);
+                }
             }
         }
     }

@@ -3,22 +3,30 @@
 //! The logs and positions are a witness: they propose an order, and an order that reproduces every
 //! result and respects real time is a linearization, whoever proposed it. An entry executes once its
 //! operation has an outcome and no read can still be placed before it, so the model needs only one
-//! version of the namespace. It lags the history by the duration of the slowest operation.
+//! version of the namespace. An operation that would delay an entry for long is deferred instead: the
+//! model keeps the results that it may return, and continues.
 //!
 //! After a mutation that the model cannot reproduce, its state is no longer that of the servers.
 //! Re-execution then stops, because every later mismatch could be a false one.
 
 mod accesses;
 mod change_log;
+mod deferred_reads;
+mod dependencies;
+mod entry_queue;
 mod executor;
-mod join;
+mod mutations;
 mod notices;
 mod own_writes;
 mod reads;
 mod results;
 mod schedule;
+mod sessions;
+mod shard_model;
 mod subscriptions;
+mod transactions;
+mod verdicts;
 
 pub(crate) use self::executor::Executor;
-pub(crate) use self::join::advance_executors;
+pub(crate) use self::schedule::advance_executors;
 pub(crate) use self::subscriptions::WatchInterruption;

@@ -121,6 +121,10 @@ impl NoticeAudit {
         }
     }
 
+    pub fn discard_observations(&mut self) {
+        self.observations.clear();
+    }
+
     pub fn spill_changes(&mut self) {
         self.changes.spill_changes();
     }

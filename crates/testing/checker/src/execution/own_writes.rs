@@ -30,6 +30,11 @@ impl OwnWriteAudit {
         self.0.entry(id.client).or_default().mutations.push_back((time, id));
     }
 
+    /// Whether `client` got a provisional reply before `time` whose mutation is still to be reached.
+    pub fn has_provisional_before(&self, client: ClientId, time: Timestamp) -> bool {
+        self.0.get(&client).is_some_and(|overtaken| overtaken.mutations[0].0 <= time)
+    }
+
     pub fn add_read(&mut self, read: Box<Request>, objects: &[Object]) {
         if let Some(overtaken) = self.0.get_mut(&read.id.client)
             && overtaken.mutations[0].0 < read.invoked

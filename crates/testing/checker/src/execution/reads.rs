@@ -7,7 +7,11 @@ use flushline_protocol::{LogPosition, Lsn, ReplicaId, RequestId, Timestamp};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use super::deferred_reads::DeferredReads;
+use super::results::Mismatch;
+use super::shard_model::ShardModel;
 use crate::request::Request;
+use crate::{Actor, Rule, Step};
 
 /// An entry that a leader applied. Any read invoked later must observe it: on that leader because
 /// its frontier never recedes, and on another because reads confirm their leadership.
@@ -18,13 +22,38 @@ pub(super) struct LowerBound {
     pub time: Timestamp,
 }
 
+pub(super) struct PendingRead {
+    pub request: Box<Request>,
+    pub bound: LowerBound,
+    pub is_deferred: bool,
+}
+
+impl LowerBound {
+    pub fn check_position(self, request: &Request, position: LogPosition) -> Result<(), Mismatch> {
+        if position.lsn >= self.position.lsn {
+            return Ok(());
+        }
+        let saved = self.position;
+        let predicate = format!(
+            "read the state at {position}, although {saved} was saved before it was invoked"
+        );
+        let step = Step::new(
+            self.time,
+            Actor::Server(self.leader),
+            format!("has saved {saved} as the leader"),
+        );
+        Err(Mismatch::new(Rule::StaleRead, request, predicate).with_steps([step]))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Reads {
     clock_uncertainty: Duration,
     bound: LowerBound,
     /// Bounds that are too recent to precede an invocation for certain.
     uncertain_bounds: VecDeque<LowerBound>,
-    pending: FxHashMap<RequestId, (Box<Request>, LowerBound)>,
+    pending: FxHashMap<RequestId, PendingRead>,
+    pub deferred: DeferredReads,
     /// In invocation order, and so in the order of their bounds. Completed reads leave lazily.
     invocations: VecDeque<RequestId>,
     completed: BTreeMap<Lsn, SmallVec<[Box<Request>; 4]>>,
@@ -52,23 +81,33 @@ impl Reads {
     pub fn invoke_read(&mut self, request: Box<Request>) {
         let bound = self.advance_bound(request.invoked);
         self.invocations.push_back(request.id);
-        self.pending.insert(request.id, (request, bound));
+        self.pending.insert(request.id, PendingRead { request, bound, is_deferred: false });
     }
 
     pub fn find_pending(&self, id: RequestId) -> Option<&Request> {
-        Some(&self.pending.get(&id)?.0)
+        Some(&self.pending.get(&id)?.request)
     }
 
-    pub fn take_pending(&mut self, id: RequestId) -> Option<(Box<Request>, LowerBound)> {
+    pub fn take_pending(&mut self, id: RequestId) -> Option<PendingRead> {
         self.pending.remove(&id)
     }
 
-    /// Returns the lowest position that a pending or future read may have.
-    pub fn find_lowest_position(&mut self, now: Timestamp) -> Lsn {
+    /// Defers the pending reads that may precede `overdue`. Returns the lowest position that any other
+    /// pending or future read may have.
+    pub fn find_lowest_position(
+        &mut self,
+        now: Timestamp,
+        overdue: Lsn,
+        model: &ShardModel,
+    ) -> Lsn {
         let current = self.advance_bound(now);
         while let Some(id) = self.invocations.front() {
-            if let Some((_, bound)) = self.pending.get(id) {
-                return bound.position.lsn;
+            if let Some(read) = self.pending.get_mut(id) {
+                if read.bound.position.lsn >= overdue {
+                    return read.bound.position.lsn;
+                }
+                read.is_deferred = true;
+                self.deferred.add_reader(&read.request, read.bound.position.lsn, model);
             }
             self.invocations.pop_front();
         }

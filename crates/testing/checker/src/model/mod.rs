@@ -97,7 +97,7 @@ impl Effect {
 }
 
 /// The names on which the result of a readdir depends.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct PageRange {
     directory: InodeId,
     after: Option<Name>,

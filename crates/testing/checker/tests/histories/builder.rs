@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_checker::{CheckReport, Checker, Config, Rule, SpillConfig};
+use flushline_faults::ActionKind;
 use flushline_history::{
     ClientEvent, Completion, DiskEvent, EntryLabel, Event, HarnessEvent, LogMark, Record,
     ReplyClass, ScanEvent, SectorState, Sent, ServerEvent, Source,
@@ -15,9 +16,7 @@ use flushline_protocol::{
     Sequence, ShardId, Success, Term, Timestamp, TransactionId,
 };
 
-use crate::namespace::{
-    B, FIRST_FREE_NUMBER, S0, S1, SmallNamespace, TIME, get_initial_attributes,
-};
+use crate::namespace::{B, FIRST_FREE_NUMBER, S0, S1, SmallNamespace, TIME};
 
 /// The time between two records.
 pub const TICK: Duration = Duration::from_micros(1);
@@ -96,6 +95,10 @@ impl History {
 
     pub fn send_message(&mut self, replica: ReplicaId, sent: Sent) {
         self.record_server(replica, ServerEvent::Sent(sent));
+    }
+
+    pub fn apply_action(&mut self, replica: ReplicaId, action: ActionKind) {
+        self.record_harness(HarnessEvent::ActionApplied { fault_id: 1, replica, action });
     }
 
     pub fn receive_input(&mut self, replica: ReplicaId, input: Received) {
@@ -285,8 +288,7 @@ impl History {
     pub fn drain_pipeline(&mut self) -> Timestamp {
         for _ in 0..PIPELINE_WINDOW_COUNT {
             self.advance_time(Duration::from_millis(100));
-            let attributes = Success::Attributes(get_initial_attributes(B));
-            self.run_read(Operation::Getattr { inode: B }, Ok(attributes));
+            self.run_read(Operation::Listxattr { inode: B }, Ok(Success::XattrNames(Vec::new())));
         }
         self.now
     }

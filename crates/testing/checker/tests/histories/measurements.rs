@@ -13,11 +13,7 @@ use crate::builder::{FOLLOWER, History, LEADER, TICK, to_position, to_replica};
 use crate::namespace::*;
 
 fn power_off(history: &mut History, replica: ReplicaId) {
-    history.record_harness(HarnessEvent::ActionApplied {
-        fault_id: 1,
-        replica,
-        action: flushline_faults::ActionKind::PowerOff,
-    });
+    history.apply_action(replica, flushline_faults::ActionKind::PowerOff);
 }
 
 #[test]

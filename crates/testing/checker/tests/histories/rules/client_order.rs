@@ -8,6 +8,7 @@ use crate::namespace::*;
 
 super::define_scenarios! {
     LostOperationExecuted: commit_lost_mutation,
+    UnjustifiedLoss: lose_replay_without_conflict,
     WrongResult: replay_with_other_result,
     EarlyReply: answer_sync_mutation_provisionally,
     WrongFsync: finish_fsync_before_confirmation,
@@ -140,4 +141,13 @@ fn forget_unknown_outcome(history: &mut History, is_faulty: bool) {
         history.record_client(ClientEvent::Resolved { id, completion });
     }
     history.run_fsync(Vec::new());
+}
+
+fn lose_replay_without_conflict(history: &mut History, is_faulty: bool) {
+    let id = lose_unlink(history);
+    let operation = build_unlink(A, if is_faulty { "g" } else { "f" });
+    let other = history.invoke_operation(2, operation, Durability::Sync);
+    history.commit_entry(S0, EntryLabel::Executed(other));
+    history.commit_entry(S0, EntryLabel::Lost(id));
+    history.complete_operation(id, Completion::Lost);
 }

@@ -2,6 +2,7 @@
 
 mod client_order;
 mod consensus;
+mod deferred;
 mod disks;
 mod notices;
 mod output;
@@ -57,6 +58,7 @@ fn every_rule_has_a_scenario() {
     let covered = [
         client_order::RULES,
         consensus::RULES,
+        deferred::RULES,
         disks::RULES,
         notices::RULES,
         output::RULES,

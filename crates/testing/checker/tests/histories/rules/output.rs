@@ -1,7 +1,7 @@
 //! Messages that leave too early, and logs that disagree.
 
 use flushline_faults::ActionKind;
-use flushline_history::{EntryLabel, HarnessEvent, ReplyClass, Sent, ServerEvent};
+use flushline_history::{EntryLabel, ReplyClass, Sent, ServerEvent};
 use flushline_protocol::{
     ClientId, Errno, InodeId, LogPosition, Operation, RequestId, Success, Term,
 };
@@ -168,13 +168,9 @@ fn apply_other_label(history: &mut History, is_faulty: bool) {
     history.record_server(FOLLOWER, ServerEvent::Applied { position, entry });
 }
 
-fn apply_action(history: &mut History, action: ActionKind) {
-    history.record_harness(HarnessEvent::ActionApplied { fault_id: 1, replica: LEADER, action });
-}
-
 fn ignore_freeze(history: &mut History, is_faulty: bool) {
     thaw_without_request(history, false);
-    apply_action(history, ActionKind::Freeze);
+    history.apply_action(LEADER, ActionKind::Freeze);
     history.record_server(
         if is_faulty { FOLLOWER } else { LEADER },
         ServerEvent::Frozen { crash_point: None },
@@ -182,11 +178,11 @@ fn ignore_freeze(history: &mut History, is_faulty: bool) {
 }
 
 fn thaw_without_request(history: &mut History, is_faulty: bool) {
-    apply_action(history, ActionKind::Freeze);
+    history.apply_action(LEADER, ActionKind::Freeze);
     history.record_server(LEADER, ServerEvent::Frozen { crash_point: None });
     if !is_faulty {
-        apply_action(history, ActionKind::Thaw);
+        history.apply_action(LEADER, ActionKind::Thaw);
     }
     history.record_server(LEADER, ServerEvent::Thawed);
-    apply_action(history, ActionKind::PowerOff);
+    history.apply_action(LEADER, ActionKind::PowerOff);
 }

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use flushline_faults::ActionKind;
 use flushline_history::{
     ClientEvent, Completion, EntryLabel, Event, ScanEvent, ServerEvent, Source,
 };
 use flushline_protocol::{
-    Attributes, ClientId, DirectoryEntry, Errno, InodeId, NamespaceRecord, Operation, RecordKey,
-    Success,
+    Attributes, ClientId, DirectoryEntry, Errno, InodeId, NamespaceRecord, Operation, Received,
+    RecordKey, Success,
 };
 
 use crate::builder::{FOLLOWER, History, LEADER, MIN_FULL_SECTOR, to_position};
@@ -37,6 +38,8 @@ super::define_scenarios! {
     WrongScan: report_different_records,
     UnexplainedTimeout: time_out_on_healthy_shard,
     NoResult: leave_live_client_waiting,
+    UnjustifiedEviction: evict_active_client,
+    UnjustifiedEviction: count_pause_as_silence,
     NotIdle: leak_lock,
 }
 
@@ -137,7 +140,7 @@ fn execute_unsent_mutation(history: &mut History, is_faulty: bool) {
 }
 
 fn execute_after_eviction(history: &mut History, is_faulty: bool) {
-    history.commit_entry(S0, EntryLabel::Evicted(ClientId(2 - u64::from(is_faulty))));
+    evict_client(history, ClientId(2 - u64::from(is_faulty)));
     history.run_mutation(build_unlink(A, "f"), REMOVED);
 }
 
@@ -174,7 +177,7 @@ fn reclaim_handle_of_live_client(history: &mut History, is_faulty: bool) {
     history.run_mutation(build_unlink(A, "f"), REMOVED);
     let orphan = Attributes { link_count: 0, ..get_initial_attributes(F) };
     history.run_read(Operation::Getattr { inode: F }, Ok(Success::Attributes(orphan)));
-    history.commit_entry(S0, EntryLabel::Evicted(ClientId(1 + u64::from(is_faulty))));
+    evict_client(history, ClientId(1 + u64::from(is_faulty)));
     history.commit_entry(
         S0,
         EntryLabel::HandleReclaimed { inode: F, client: id.client, handle: id.sequence },
@@ -230,4 +233,34 @@ fn report_different_records(history: &mut History, is_faulty: bool) {
     if is_faulty {
         history.record_server(FOLLOWER, ServerEvent::RecordsDiffer { lsn: to_position(1, 1).lsn });
     }
+}
+
+fn evict_client(history: &mut History, client: ClientId) {
+    history.receive_input(LEADER, Received::EvictionRequest(client));
+    history.receive_input(LEADER, Received::Frontier(to_position(1, 100).lsn));
+    history.commit_entry(S0, EntryLabel::Evicted(client));
+}
+
+/// Evicts a client 70 s after its open. `interrupt` runs halfway.
+fn evict_handle_owner(history: &mut History, interrupt: impl FnOnce(&mut History)) {
+    let (id, position) = history.execute_mutation(Operation::Open { inode: F, access: 4 });
+    history.commit_log(S0);
+    history.send_reply(id, position, Ok(Success::Opened { handle: id.sequence }));
+    history.advance_time(Duration::from_secs(35));
+    interrupt(history);
+    history.advance_time(Duration::from_secs(35));
+    history.apply_action(LEADER, ActionKind::Resume);
+    history.commit_entry(S0, EntryLabel::Evicted(id.client));
+}
+
+fn evict_active_client(history: &mut History, is_faulty: bool) {
+    let directory = if is_faulty { A } else { B };
+    evict_handle_owner(history, |history| {
+        history.run_read(build_lookup(directory, "x"), Err(Errno::ENOENT))
+    });
+}
+
+fn count_pause_as_silence(history: &mut History, is_faulty: bool) {
+    let replica = if is_faulty { LEADER } else { FOLLOWER };
+    evict_handle_owner(history, |history| history.apply_action(replica, ActionKind::Pause));
 }

@@ -1,0 +1,177 @@
+//! The results that slow reads may return, kept so that the model need not wait for their positions.
+//!
+//! A deferred call is evaluated again after each mutation that changes what it observed. Equal calls
+//! share their results, so many waiters on one directory cost as much as one.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use flushline_history::Completion;
+use flushline_protocol::{Credentials, Lsn, Operation, RequestId, Timestamp};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::results::{Mismatch, compare_replies, evaluate_request};
+use super::shard_model::{Execution, ShardModel};
+use crate::Rule;
+use crate::model::{Footprint, Object};
+use crate::request::Request;
+
+/// The mutation with which a version starts.
+#[derive(Clone, Copy, Default)]
+struct Writer {
+    id: RequestId,
+    prepare: Option<Lsn>,
+    provisional: Option<Timestamp>,
+}
+
+struct Version {
+    lsn: Lsn,
+    writer: Writer,
+    expected: Completion,
+    footprint: Footprint,
+}
+
+struct DeferredCall {
+    request: Request,
+    /// The pending reads, each with the lowest LSN that it may return.
+    readers: BTreeSet<(Lsn, RequestId)>,
+    versions: VecDeque<Version>,
+}
+
+/// A call is named by the id of its first reader.
+#[derive(Default)]
+pub(super) struct DeferredReads {
+    ids: FxHashMap<(Credentials, Operation), RequestId>,
+    calls: FxHashMap<RequestId, DeferredCall>,
+    /// The calls that observe each object. `None` stands for the whole shard, which statfs observes.
+    observers: FxHashMap<Option<Object>, FxHashSet<RequestId>>,
+}
+
+fn to_key(request: &Request) -> (Credentials, Operation) {
+    (request.call.caller.clone(), request.call.operation.clone())
+}
+
+impl DeferredCall {
+    fn get_footprint(&self) -> &Footprint {
+        &self.versions.back().expect("a call is evaluated when it is deferred").footprint
+    }
+
+    fn list_observed(&self) -> impl Iterator<Item = Option<Object>> {
+        let reads = &self.get_footprint().reads;
+        reads.iter().copied().map(Some).chain(reads.is_empty().then_some(None))
+    }
+}
+
+impl DeferredReads {
+    /// The model must not be beyond `bound`.
+    pub fn add_reader(&mut self, request: &Request, bound: Lsn, model: &ShardModel) {
+        let id = *self.ids.entry(to_key(request)).or_insert(request.id);
+        let call = self.calls.entry(id).or_insert_with(|| DeferredCall {
+            request: request.clone(),
+            readers: BTreeSet::new(),
+            versions: VecDeque::with_capacity(1),
+        });
+        call.readers.insert((bound, request.id));
+        if id == request.id {
+            self.add_version(id, Lsn(0), Writer::default(), model);
+        }
+    }
+
+    pub fn remove_reader(&mut self, request: &Request, bound: Lsn) {
+        let key = to_key(request);
+        let id = self.ids[&key];
+        let call = self.calls.get_mut(&id).expect("the call has a reader");
+        call.readers.remove(&(bound, request.id));
+        if let Some(&(lowest, _)) = call.readers.first() {
+            call.versions
+                .drain(..call.versions.partition_point(|version| version.lsn <= lowest) - 1);
+        } else {
+            self.remove_observer(id);
+            self.calls.remove(&id);
+            self.ids.remove(&key);
+        }
+    }
+
+    /// Returns the calls whose results the mutation with `footprint` may change.
+    pub fn list_affected_calls(&self, footprint: &Footprint) -> FxHashSet<RequestId> {
+        let objects = footprint.list_writes().map(Some).chain([None]);
+        let observers = objects.take_while(|_| !self.calls.is_empty()).filter_map(|object| {
+            Some(self.observers.get(&object)?.iter().map(move |&id| (object, id)))
+        });
+        let is_affected = |(object, id): &(Option<Object>, RequestId)| match (
+            object,
+            &self.calls[id].get_footprint().page,
+        ) {
+            (Some(Object::Contents(_)), Some(page)) => {
+                footprint.effects.iter().any(|effect| page.is_changed_by(effect))
+            }
+            _ => true,
+        };
+        observers.flatten().filter(is_affected).map(|(_, id)| id).collect()
+    }
+
+    /// `model` includes `execution`.
+    pub fn update_calls(
+        &mut self,
+        ids: FxHashSet<RequestId>,
+        execution: &Execution,
+        model: &ShardModel,
+    ) {
+        let Execution { entry, prepare, request, .. } = execution;
+        for id in ids {
+            let provisional = request.provisional.as_ref().map(|reply| reply.time);
+            let writer = Writer { id: request.id, prepare: *prepare, provisional };
+            self.remove_observer(id);
+            self.add_version(id, entry.position.lsn, writer, model);
+        }
+    }
+
+    fn add_version(&mut self, id: RequestId, lsn: Lsn, writer: Writer, model: &ShardModel) {
+        let call = self.calls.get_mut(&id).expect("the call is deferred");
+        let mut footprint = Footprint::default();
+        // No reply is right for a read that needs another shard.
+        let expected = evaluate_request(&[model], &call.request, false, &mut footprint)
+            .unwrap_or(Completion::Lost);
+        call.versions.push_back(Version { lsn, writer, expected, footprint });
+        for object in call.list_observed() {
+            self.observers.entry(object).or_default().insert(id);
+        }
+    }
+
+    fn remove_observer(&mut self, id: RequestId) {
+        for object in self.calls[&id].list_observed() {
+            if self.observers.get_mut(&object).is_some_and(|ids| ids.remove(&id) && ids.is_empty())
+            {
+                self.observers.remove(&object);
+            }
+        }
+    }
+
+    /// Checks a reader that returned the state at `lsn`, and returns what it observed.
+    pub fn check_reader(&self, request: &Request, lsn: Lsn) -> Result<&Footprint, Mismatch> {
+        let versions = &self.calls[&self.ids[&to_key(request)]].versions;
+        let next_index = versions.partition_point(|version| version.lsn <= lsn);
+        let Version { expected, footprint, .. } = &versions[next_index - 1];
+        compare_replies(request, expected)?;
+        for later in versions.range(next_index..) {
+            let Writer { id, prepare, provisional } = later.writer;
+            if prepare.is_some_and(|prepare| prepare <= lsn) {
+                let predicate =
+                    format!("conflicts with the transaction of {id}, which was in doubt");
+                return Err(Mismatch::new(Rule::InDoubtConflict, request, predicate));
+            }
+            if id.client == request.id.client
+                && provisional.is_some_and(|time| time < request.invoked)
+            {
+                let predicate = format!("does not observe its client's earlier provisional {id}");
+                return Err(Mismatch::new(Rule::ClientOrder, request, predicate));
+            }
+            // The next writer changed what this version observes, which `request` may not have.
+            if (&later.footprint.reads, &later.footprint.page)
+                != (&footprint.reads, &footprint.page)
+            {
+                break;
+            }
+        }
+        Ok(footprint)
+    }
+}

@@ -1,0 +1,70 @@
+//! `dependency`: a provisional reply depends on no unsaved mutation of another client.
+
+use std::collections::BTreeMap;
+
+use flushline_protocol::{LogPosition, Lsn};
+
+use super::accesses::Access;
+use super::results::Mismatch;
+use super::shard_model::ShardModel;
+use super::verdicts::Verdicts;
+use crate::audit::ProvisionalSend;
+use crate::model::Footprint;
+use crate::request::Request;
+use crate::{Actor, Rule, Step};
+
+/// The provisional replies whose entries the model has not reached.
+#[derive(Default)]
+pub(crate) struct DependencyAudit(BTreeMap<LogPosition, ProvisionalSend>);
+
+impl DependencyAudit {
+    pub fn add_provisional_send(&mut self, position: LogPosition, send: ProvisionalSend) {
+        self.0.entry(position).or_insert(send);
+    }
+
+    pub(super) fn get_lowest_frontier(&self) -> Option<Lsn> {
+        Some(self.0.first_key_value()?.1.frontier)
+    }
+
+    /// Judges the provisional reply of the entry at `position`, if one was sent. Returns the last
+    /// write of another client on which the entry depends.
+    pub(super) fn check_dependency(
+        &mut self,
+        model: &ShardModel,
+        position: LogPosition,
+        request: &Request,
+        footprint: &Footprint,
+        verdicts: &mut Verdicts,
+    ) -> Access {
+        let send =
+            self.0.extract_if(..=position, |_, _| true).last().filter(|send| send.0 == position);
+        let Some((source, object)) = model.accesses.find_dependency(request.id.client, footprint)
+        else {
+            return Access::default();
+        };
+        if let Some((_, ProvisionalSend { time, replica, frontier })) = send
+            && source.lsn > frontier
+        {
+            let Access { lsn, request: other, .. } = source;
+            let own = model.accesses.find_last_writer(object).filter(|&writer| writer != other);
+            let path = own.map_or(object.to_string(), |own| format!("{object} and {own}"));
+            let message = format!(
+                "{replica} replied provisionally to {}, which depends through {path} on {other} at \
+                 LSN {lsn}, while a quorum had flushed the log only to LSN {frontier}",
+                request.describe_call()
+            );
+            let text = format!("the provisional reply to {}; saved to LSN {frontier}", request.id);
+            let reply = Step::new(time, Actor::Server(replica), text);
+            let mut evidence = model.explain_execution(other);
+            evidence.extend(own.into_iter().flat_map(|own| model.explain_execution(own)));
+            evidence.push(request.explain_invocation());
+            evidence.push(reply.with_peer(Actor::Client(request.id.client)));
+            verdicts.report_mismatch(Mismatch {
+                rule: Rule::EarlyProvisionalReply,
+                message,
+                evidence,
+            });
+        }
+        source
+    }
+}

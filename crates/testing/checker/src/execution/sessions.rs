@@ -1,0 +1,105 @@
+//! `liveness`: a shard evicts a client only on request, or after the client has held handles in silence.
+
+use std::time::Duration;
+
+use flushline_faults::ActionKind;
+use flushline_protocol::{ClientId, ReplicaId, SESSION_TIMEOUT, Timestamp};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::results::Mismatch;
+use crate::Rule;
+use crate::audit::Entry;
+use crate::request::{HistoryVersion, Request};
+
+/// Covers the skew between clocks, and between the record of an action and its effect.
+const TIMEOUT_TOLERANCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+struct HandleOwner {
+    handle_count: u64,
+    /// The shard has answered a request that was invoked at this time.
+    last_request: Timestamp,
+}
+
+#[derive(Default)]
+pub(crate) struct SessionAudit {
+    /// The first version has no record of requests to evict.
+    version: HistoryVersion,
+    owners: FxHashMap<ClientId, HandleOwner>,
+    /// The actions that stop or advance the timers of a replica.
+    actions: Vec<(Timestamp, ReplicaId, ActionKind)>,
+    pub requested_evictions: FxHashSet<ClientId>,
+    pub evicted_clients: FxHashSet<ClientId>,
+    /// Whether the shard has deleted the reply records of any idle client.
+    pub has_released: bool,
+    /// When a provisional mutation of each client last ended unsaved.
+    pub(super) last_losses: FxHashMap<ClientId, Timestamp>,
+}
+
+impl SessionAudit {
+    pub fn add_action(&mut self, time: Timestamp, replica: ReplicaId, action: ActionKind) {
+        if matches!(action, ActionKind::Pause | ActionKind::Resume | ActionKind::JumpClock) {
+            self.actions.push((time, replica, action));
+        }
+    }
+
+    pub(super) fn add_request(&mut self, request: &Request) {
+        self.version = self.version.max(request.version);
+        if let Some(owner) = self.owners.get_mut(&request.id.client) {
+            owner.last_request = owner.last_request.max(request.invoked);
+        }
+    }
+
+    pub(super) fn update_handles(&mut self, client: ClientId, is_open: bool) {
+        let count = &mut self.owners.entry(client).or_default().handle_count;
+        *count = if is_open { *count + 1 } else { count.saturating_sub(1) };
+        if *count == 0 {
+            self.owners.remove(&client);
+        }
+    }
+
+    /// The leader that appended `entry` has served since `term_start`.
+    pub(super) fn evict_client(
+        &mut self,
+        entry: &Entry,
+        term_start: Timestamp,
+        client: ClientId,
+    ) -> Option<Mismatch> {
+        self.evicted_clients.insert(client);
+        if self.version == HistoryVersion::First || self.requested_evictions.contains(&client) {
+            return None;
+        }
+        let reason = match self.owners.get(&client) {
+            None => "it holds no handle there".to_owned(),
+            Some(owner) => {
+                let silence =
+                    self.measure_running_time(entry, owner.last_request.max(term_start))?;
+                (silence + TIMEOUT_TOLERANCE < SESSION_TIMEOUT).then(|| {
+                    format!("its leader had run for only {silence:.1?} without a request from it")
+                })?
+            }
+        };
+        let message = format!(
+            "s{} evicted c{client}, although nobody asked for that and {reason}",
+            entry.replica.shard
+        );
+        Some(Mismatch { rule: Rule::UnjustifiedEviction, message, evidence: vec![entry.to_step()] })
+    }
+
+    /// Returns how long the replica of `entry` ran since `start`, unless a clock jumped meanwhile.
+    fn measure_running_time(&self, entry: &Entry, start: Timestamp) -> Option<Duration> {
+        let (mut running_time, mut pause) = (entry.time - start, None);
+        for &(time, replica, action) in self.actions.iter().filter(|action| action.0 <= entry.time)
+        {
+            match action {
+                ActionKind::JumpClock if time + TIMEOUT_TOLERANCE >= start => return None,
+                ActionKind::Pause if replica == entry.replica => pause = Some(time.max(start)),
+                ActionKind::Resume if replica == entry.replica => {
+                    running_time = running_time.saturating_sub(time - pause.take().unwrap_or(time));
+                }
+                _ => {}
+            }
+        }
+        Some(running_time)
+    }
+}
