@@ -26,7 +26,7 @@ use crate::{CheckReport, Progress};
 
 /// Windows end at the multiples of this. They depend on nothing else, so neither does the report.
 const WINDOW_NS: u64 = 32_000_000;
-/// Re-execution comes in bursts, since it waits for the slowest operation. The earlier stages can
+/// Re-execution comes in bursts, since it waits briefly for slow operations. The earlier stages can
 /// run this far ahead meanwhile.
 const MAX_QUEUED_WINDOWS: usize = 32;
 /// Per window. A simulated scan takes no time, so a window would otherwise hold all scans at once.
@@ -280,13 +280,17 @@ impl Checker {
         self.pass_window_to_shards(MAX_QUEUED_WINDOWS);
         let (router, shard_batches) =
             (self.router.wait_until_idle(), self.shard_batches.insert(Vec::new()));
-        for Partition { decoder, .. } in &mut self.partitions {
+        for Partition { key, decoder, .. } in &mut self.partitions {
             router.batches.push(take_batch(&mut decoder.outputs.router));
+            if let Source::Clients(index) = *key {
+                router.clients.add_batch(index, take_batch(&mut decoder.outputs.clients));
+            }
             if let Some(replica) = decoder.replica {
                 shard_batches.push((replica.shard, take_batch(&mut decoder.outputs.shard)));
             }
         }
-        self.router.start_task(&self.input_workers, Router::route_window);
+        let workers = self.input_workers.clone();
+        self.router.start_task(&self.input_workers, move |router| router.route_window(&workers));
     }
 
     fn pass_window_to_shards(&mut self, max_queued_count: usize) {
@@ -370,7 +374,7 @@ impl Cluster {
     fn measure_progress(&self, router: &Router) -> Progress {
         let clients = &router.clients;
         let counts =
-            self.shards.iter().flat_map(|shard| shard.executor.verdicts.checked_counts.values());
+            self.shards.iter().flat_map(|shard| shard.executor.verdicts.counts.by_kind.values());
         let findings = self
             .shards
             .iter()
@@ -378,7 +382,7 @@ impl Cluster {
         let findings =
             findings.chain([&router.findings, &clients.findings, &self.transactions.findings]);
         Progress {
-            checked_count: counts.chain(clients.counts.by_kind.values()).sum(),
+            checked_count: counts.sum::<u64>() + clients.count_checked_fsyncs(),
             violation_count: findings.map(Findings::count_occurrences).sum(),
         }
     }

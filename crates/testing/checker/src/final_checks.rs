@@ -11,7 +11,7 @@ use crate::shard::ShardChecker;
 use crate::spill::SpillContext;
 use crate::tree::check_tree;
 use crate::workers::Workers;
-use crate::{Actor, CheckReport, Config, CrashSummary, Measurements, Rule, Violation};
+use crate::{Actor, CheckReport, Config, CrashSummary, Measurements, Rule, Step, Violation};
 
 /// The stages after their last batch.
 pub(crate) struct FinalChecks {
@@ -41,7 +41,7 @@ impl FinalChecks {
     }
 
     fn check_final_state(&mut self) {
-        let statuses = &self.router.final_statuses;
+        let Router { final_statuses: statuses, clients, .. } = &self.router;
         let lacks_entries = |shard: &ShardChecker| {
             shard.log.has_gap()
                 || shard.log.last_lsn < statuses.get_frontier(shard.executor.model.state.shard)
@@ -68,10 +68,12 @@ impl FinalChecks {
         // A result after the end of an incomplete log has nothing to be compared with.
         if is_drained && !self.shards.iter().any(lacks_entries) {
             let mut parts = self.workers.map_items(&mut self.shards, |shard| {
-                shard.check_final_state(statuses.list_members(shard.executor.model.state.shard))
+                let id = shard.executor.model.state.shard;
+                shard.check_final_state(statuses.list_members(id), clients.get_max_reply_count(id))
             });
             let states: Vec<_> =
                 self.shards.iter().map(|shard| &shard.executor.model.state).collect();
+            parts.push(self.check_evictions());
             parts.push(check_tree(&states, self.router.now, &self.workers));
             if !self.spill.has_error() {
                 parts.into_iter().for_each(|part| self.findings.merge_findings(part));
@@ -83,16 +85,32 @@ impl FinalChecks {
         }
     }
 
-    fn take_measurements(&mut self) -> Measurements {
-        let mut measurements = self.router.take_measurements();
-        let operations = &mut measurements.operations;
-        for shard in &mut self.shards {
-            operations.cross_shard += shard.executor.verdicts.cross_shard_count;
-            for (&kind, count) in &shard.executor.verdicts.checked_counts {
-                *operations.by_kind.entry(kind).or_default() += count;
+    /// A live client keeps its session, unless an operator or an outage ends it.
+    fn check_evictions(&self) -> Findings {
+        let mut findings = Findings::default();
+        for (client, eviction) in &self.router.clients.evictions {
+            let is_justified =
+                self.shards.iter().map(|shard| &shard.executor.sessions).any(|sessions| {
+                    let has_ended =
+                        sessions.has_released || sessions.evicted_clients.contains(client);
+                    sessions.requested_evictions.contains(client)
+                        || has_ended && eviction.was_disturbed
+                });
+            if !is_justified {
+                let step = Step::new(eviction.time, Actor::Client(*client), "reports its eviction");
+                let reason =
+                    "although nobody asked for it and no shard ended the session after a fault";
+                findings.report_step(Rule::UnjustifiedEviction, None, step, reason, []);
             }
         }
-        operations.checked = operations.by_kind.values().sum();
+        findings
+    }
+
+    fn take_measurements(&mut self) -> Measurements {
+        let mut measurements = self.router.take_measurements();
+        for shard in &self.shards {
+            measurements.operations.add_counts(&shard.executor.verdicts.counts);
+        }
         measurements
     }
 

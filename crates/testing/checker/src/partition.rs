@@ -92,6 +92,7 @@ pub(crate) struct Decoder {
 #[derive(Default)]
 pub(crate) struct Outputs {
     pub router: Batch<RouterInput>,
+    pub clients: Batch<ClientInput>,
     /// For the shard of the partition's replica.
     pub shard: Batch<ShardInput>,
     /// The learners that the replica has heard of, whose streams a live check must follow too.
@@ -169,10 +170,8 @@ impl Decoder {
                 return audit.handle_disk_event(time, event, emit);
             }
             (Source::Clients(_), _, _, Event::Client(event)) => {
-                outputs.router.extend(
-                    ClientInput::new(time, event, &mut self.version)
-                        .map(|input| (time, RouterInput::Client(input))),
-                );
+                let input = ClientInput::new(time, event, &mut self.version);
+                outputs.clients.extend(input.map(|input| (time, input)));
             }
             (Source::Scan(_), Some(replica), _, Event::Scan(event)) => {
                 outputs.shard.push((time, ShardInput::Scan(replica, Box::new(event))));

@@ -131,7 +131,8 @@ pub struct Measurements {
     pub fsync_recovery: Latency,
     /// By fault id.
     pub fault_coverage: BTreeMap<u32, FaultCoverage>,
-    /// `latency` for each [`TIMELINE_INTERVAL`] in which a result arrived, by its start.
+    /// `latency` for each [`TIMELINE_INTERVAL`] in which an operation ended, by its start. Its
+    /// `operation_count` leaves out the operations that ended without a result.
     pub timeline: Vec<(Timestamp, Latency)>,
     pub stalls: Vec<Stall>,
     /// Every leader after the first of its shard.
@@ -169,6 +170,7 @@ pub struct Latency {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OperationCounts {
     pub invoked: u64,
+    /// Operations with a final result, which may be an errno.
     pub completed: u64,
     /// Operations whose definite outcome was compared with the model.
     pub checked: u64,
@@ -176,7 +178,7 @@ pub struct OperationCounts {
     /// Those of `lost` that had a provisional reply.
     pub provisional_lost: u64,
     pub timed_out: u64,
-    /// Rejected by the client without being sent. They do not count as `completed`.
+    /// Rejected by the client without being sent.
     pub refused: u64,
     /// Operations that ended without a result, in any way.
     pub failed: u64,
@@ -187,6 +189,30 @@ pub struct OperationCounts {
     pub errnos: BTreeMap<OperationKind, BTreeMap<Errno, u64>>,
     /// Divides `checked`.
     pub by_kind: BTreeMap<OperationKind, u64>,
+}
+
+impl OperationCounts {
+    pub(crate) fn add_counts(&mut self, other: &Self) {
+        self.invoked += other.invoked;
+        self.completed += other.completed;
+        self.lost += other.lost;
+        self.provisional_lost += other.provisional_lost;
+        self.timed_out += other.timed_out;
+        self.refused += other.refused;
+        self.failed += other.failed;
+        self.dead_clients += other.dead_clients;
+        self.cross_shard += other.cross_shard;
+        self.cross_shard_renames += other.cross_shard_renames;
+        for (&kind, errnos) in &other.errnos {
+            for (&errno, count) in errnos {
+                *self.errnos.entry(kind).or_default().entry(errno).or_default() += count;
+            }
+        }
+        for (&kind, count) in &other.by_kind {
+            *self.by_kind.entry(kind).or_default() += count;
+            self.checked += count;
+        }
+    }
 }
 
 /// From the action that stopped a shard's leader until a client received the sync reply of a

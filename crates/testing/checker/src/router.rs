@@ -1,4 +1,4 @@
-//! The sequential stage: follows clients and faults, and passes each operation on to its shard.
+//! The sequential stage: follows faults, leaders and lock waits, and drives the clients' lanes.
 
 use std::collections::BTreeMap;
 
@@ -8,19 +8,20 @@ use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::audit::{AuditSummary, ClusterEvent, FreezeAudit};
-use crate::clients::{ClientInput, Clients};
+use crate::clients::Clients;
 use crate::faults::FaultTimeline;
 use crate::final_status::FinalStatuses;
 use crate::measure::{FailoverTracker, WaitGraph};
 use crate::merge::{Batch, merge_batches, take_batch};
+use crate::partition::END_OF_TIME;
 use crate::rule::Findings;
 use crate::shard::ShardInput;
+use crate::workers::Workers;
 use crate::{Config, CrashSummary, FaultCoverage, Measurements};
 
 type Inbox = Batch<ShardInput>;
 
 pub(crate) enum RouterInput {
-    Client(ClientInput),
     /// The replica is within the topology.
     Replica(ReplicaId, Box<ClusterEvent>),
     Harness(Box<HarnessEvent>),
@@ -53,13 +54,6 @@ pub(crate) struct Router {
     pub freezes: FreezeAudit,
 }
 
-/// Drops the input if an operation names a shard that does not exist. No server can execute it.
-fn route_input(inboxes: &mut [Inbox], time: Timestamp, shard: ShardId, input: ShardInput) {
-    if let Some(inbox) = inboxes.get_mut(usize::from(shard.0)) {
-        inbox.push((time, input));
-    }
-}
-
 impl Router {
     pub fn new(config: &Config) -> Self {
         let shards = 0..config.shard_count;
@@ -73,7 +67,7 @@ impl Router {
             now: Timestamp(0),
             stream_ends: FxHashMap::default(),
             inboxes: shards.clone().map(|_| Inbox::new()).collect(),
-            clients: Clients::new(config.hop_time),
+            clients: Clients::new(config),
             faults: FaultTimeline::new(config.shard_count),
             final_statuses: FinalStatuses::new(config.replica_count),
             failovers: shards.map(|_| FailoverTracker::new(config.replica_count)).collect(),
@@ -82,27 +76,35 @@ impl Router {
         }
     }
 
-    pub fn route_window(&mut self) {
-        let mut batches = std::mem::take(&mut self.batches);
-        merge_batches(&mut batches, |time, input| self.handle_input(time, input));
+    pub fn route_window(&mut self, workers: &Workers) {
+        self.clients.start_window(self.now, workers);
+        merge_batches(&mut std::mem::take(&mut self.batches), |time, input| {
+            if matches!(input, RouterInput::Harness(_)) {
+                self.advance_clients(time, workers);
+            }
+            self.handle_input(time, input);
+        });
+        self.advance_clients(END_OF_TIME, workers);
+    }
+
+    fn advance_clients(&mut self, end: Timestamp, workers: &Workers) {
+        self.clients.advance_to(end, &self.faults, workers, |time, shard, term| {
+            self.failovers[usize::from(shard.0)].acknowledge_mutation(time, term);
+        });
     }
 
     pub fn take_inboxes(&mut self) -> impl Iterator<Item = (ShardId, Inbox)> {
-        self.inboxes.iter_mut().zip(0..).map(|(inbox, shard)| (ShardId(shard), take_batch(inbox)))
+        let own = self
+            .inboxes
+            .iter_mut()
+            .zip(0..)
+            .map(|(inbox, shard)| (ShardId(shard), take_batch(inbox)));
+        own.chain(self.clients.take_outboxes()).filter(|(_, inbox)| !inbox.is_empty())
     }
 
     fn handle_input(&mut self, time: Timestamp, input: RouterInput) {
         self.now = self.now.max(time);
         match input {
-            RouterInput::Client(event) => {
-                let route = |shard, input| route_input(&mut self.inboxes, time, shard, input);
-                let acknowledged = self.clients.handle_event(time, event, &self.faults, route);
-                if let Some((shard, term)) = acknowledged
-                    && let Some(failovers) = self.failovers.get_mut(usize::from(shard.0))
-                {
-                    failovers.acknowledge_mutation(time, term);
-                }
-            }
             RouterInput::Replica(replica, event) => match *event {
                 ClusterEvent::Server(event) => {
                     // An audit stream may be cut off before its first summary.
@@ -224,6 +226,8 @@ impl Router {
             HarnessEvent::ActionApplied { fault_id, replica, action } => {
                 if let Some(failovers) = self.failovers.get_mut(usize::from(replica.shard.0)) {
                     failovers.apply_action(time, fault_id, replica, action);
+                    self.inboxes[usize::from(replica.shard.0)]
+                        .push((time, ShardInput::Action(replica, action)));
                 }
                 let is_on_shard = |id| self.clients.is_pending_on(id, replica.shard);
                 let depth = self.waits.measure_current_depth(is_on_shard);
@@ -232,12 +236,6 @@ impl Router {
                 if action.ends_process() {
                     self.waits.remove_waits(|other| other == replica);
                 }
-                route_input(
-                    &mut self.inboxes,
-                    time,
-                    replica.shard,
-                    ShardInput::Action(replica, action),
-                );
                 self.freezes.add_action(time, replica, action);
                 self.faults.add_action(time, fault_id, replica, action);
             }
@@ -251,23 +249,19 @@ impl Router {
     }
 
     pub fn abandon_operations(&mut self) {
-        let route = |shard, input| route_input(&mut self.inboxes, self.now, shard, input);
         // Scans take time during which the clients are no longer running.
         let load_end = self.final_statuses.get_load_end().unwrap_or_default();
-        self.clients.abandon_operations(load_end, &self.faults, route);
+        self.clients.abandon_operations(self.now, load_end, &self.faults);
     }
 
     pub fn take_measurements(&mut self) -> Measurements {
         let mut measurements = Measurements {
             record_count: self.record_count,
             freeze_count: self.freeze_count,
-            operations: std::mem::take(&mut self.clients.counts),
-            fault_coverage: std::mem::take(&mut self.clients.fault_coverage),
             crashes: std::mem::take(&mut self.crashes),
             lock_chain_depth: self.waits.measure_max_depth(),
-            ..Measurements::default()
+            ..self.clients.take_measurements()
         };
-        std::mem::take(&mut self.clients.latency).fill_measurements(&mut measurements);
         for failovers in &mut self.failovers {
             measurements.stalls.append(&mut failovers.stalls);
             measurements.leader_changes.append(&mut failovers.leader_changes);

@@ -183,7 +183,7 @@ impl Findings {
     pub fn report_step(
         &mut self,
         rule: Rule,
-        shard: ShardId,
+        shard: impl Into<Option<ShardId>>,
         step: Step,
         reason: &str,
         earlier_steps: impl IntoIterator<Item = Step>,

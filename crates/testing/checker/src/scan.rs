@@ -1,7 +1,9 @@
 //! Compares the final scan of one replica with the model.
 
 use flushline_history::ScanEvent;
-use flushline_protocol::{Lsn, NamespaceRecord, RecordKey, ReplicaId, Timestamp};
+use flushline_protocol::{
+    InternalRecordCounts, Lsn, NamespaceRecord, RecordKey, ReplicaId, Timestamp,
+};
 use rustc_hash::FxHashSet;
 
 use crate::describe::{describe_key, describe_record, remove_equal_fields};
@@ -21,6 +23,7 @@ pub(crate) struct ScanAudit {
     compared_at: Option<Lsn>,
     finished_at: Option<Lsn>,
     internal_digest: Option<(Lsn, u64)>,
+    internal_counts: Option<InternalRecordCounts>,
     /// These count only if the replica turns out to have been idle and up to date.
     findings: Findings,
 }
@@ -60,7 +63,7 @@ impl ScanAudit {
                 ScanEvent::InternalDigest { applied, digest } => {
                     self.internal_digest = Some((applied, digest))
                 }
-                ScanEvent::InternalCounts(_) => {}
+                ScanEvent::InternalCounts(counts) => self.internal_counts = Some(counts),
                 ScanEvent::Finished { applied, .. } => self.finished_at = Some(applied),
             }
         }
@@ -99,6 +102,29 @@ impl ScanAudit {
             evidence.push(Step::new(self.time, Actor::Server(replica), text));
             (message, evidence)
         });
+    }
+
+    /// `liveness`: an idle replica keeps no record of a finished transaction or a closed handle.
+    fn check_counts(&mut self, executor: &Executor, max_reply_count: u64) {
+        let Some(counts) = self.internal_counts else { return };
+        let handle_count = executor.model.state.handles.len() as u64;
+        for (rule, name, count, allowed) in [
+            (Rule::NotIdle, "prepares", counts.prepare_count, 0..=0),
+            (Rule::NotIdle, "decisions", counts.decision_count, 0..=0),
+            (Rule::LeakedRecord, "handles", counts.handle_count, handle_count..=handle_count),
+            (Rule::LeakedRecord, "reply records", counts.reply_count, 0..=max_reply_count),
+        ] {
+            if !allowed.contains(&count) {
+                let step = Step::new(
+                    self.time,
+                    Actor::Server(self.replica),
+                    format!("ends with {count} {name}"),
+                );
+                let reason = format!("but the clients' calls account for {}", allowed.end());
+                let rule = if count > *allowed.end() { rule } else { Rule::WrongScan };
+                self.findings.report_step(rule, self.replica.shard, step, &reason, []);
+            }
+        }
     }
 
     /// Returns why the scan cannot be compared with the model, if it cannot.
@@ -146,6 +172,7 @@ pub(crate) fn finish_scans(
     mut scans: Vec<ScanAudit>,
     executor: &Executor,
     last_lsn: Lsn,
+    max_reply_count: u64,
 ) -> Findings {
     let mut findings = Findings::default();
     scans.retain_mut(|scan| {
@@ -153,6 +180,7 @@ pub(crate) fn finish_scans(
         scan.find_gap(executor, last_lsn).map(|reason| findings.report_gap(reason)).is_none()
     });
     compare_digests(&scans, &mut findings);
+    scans.iter_mut().for_each(|scan| scan.check_counts(executor, max_reply_count));
     let initial = executor.model.state.build_initial_state();
     let is_unreported = |key: &RecordKey| {
         let object = to_object(key);

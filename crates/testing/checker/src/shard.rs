@@ -125,6 +125,11 @@ impl ShardChecker {
                 send.check_position(time, replica, &self.log, find_request, &mut self.findings);
             }
             ShardEvent::StartedLeading { term, process_number } => {
+                // A replica may record the first entry of its term before it calls itself the leader.
+                let mut entries = self.executor.log.entries.iter();
+                if let Some(first) = entries.find(|entry| entry.position.term == term) {
+                    self.executor.add_read_bound(&Entry { time, replica, ..first.clone() });
+                }
                 self.check_leader(time, replica, process_number, term)
             }
             ShardEvent::OutOfSpace(position) => {
@@ -185,11 +190,21 @@ impl ShardChecker {
 
     /// Runs the checks that need the model to have executed every log to its end. Returns the
     /// findings of the scans.
-    pub fn check_final_state(&mut self, members: impl Iterator<Item = ReplicaId>) -> Findings {
+    pub fn check_final_state(
+        &mut self,
+        members: impl Iterator<Item = ReplicaId>,
+        max_reply_count: u64,
+    ) -> Findings {
         self.executor.check_remainder();
+        // A leader that resolves its predecessor's transaction lacks the client's acknowledgement.
+        let max_reply_count = max_reply_count
+            + match self.leaders.len() as u64 {
+                0 | 1 => 0,
+                leader_count => max_reply_count + leader_count,
+            };
         let scans = members
             .map(|member| self.scans.remove(&member).unwrap_or_else(|| ScanAudit::new(member)))
             .collect();
-        finish_scans(scans, &self.executor, self.log.last_lsn)
+        finish_scans(scans, &self.executor, self.log.last_lsn, max_reply_count)
     }
 }

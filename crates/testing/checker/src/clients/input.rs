@@ -16,6 +16,8 @@ pub(crate) struct Invocation {
     pub kind: OperationKind,
     pub is_mutation: bool,
     pub is_async: bool,
+    /// Its client has yet to assign the id of its new inode.
+    pub lacks_id: bool,
     pub version: HistoryVersion,
     /// The origin. It means nothing for an fsync.
     pub shard: ShardId,
@@ -45,6 +47,7 @@ impl Invocation {
             kind,
             is_mutation,
             is_async: false,
+            lacks_id: false,
             version: Default::default(),
             shard,
             other_shard,
@@ -82,8 +85,8 @@ impl CompletionSummary {
     }
 }
 
-/// A [`ClientEvent`] whose large part is already in the allocation that its shard receives. The
-/// router never reads that allocation, which is in the cache of another core.
+/// A [`ClientEvent`] whose large part is already in the allocation that its shard receives. A
+/// lane never reads that allocation, which is in the cache of another core.
 pub(crate) enum ClientInput {
     Invoked { invocation: Invocation, request: Box<Request> },
     Provisional { id: RequestId, result: Box<ProvisionalResult> },
@@ -102,9 +105,13 @@ impl ClientInput {
     #[inline]
     pub fn new(time: Timestamp, event: ClientEvent, version: &mut HistoryVersion) -> Option<Self> {
         Some(match event {
-            ClientEvent::Invoked { id, call, durability, schedule_delay } => {
+            ClientEvent::Invoked { id, mut call, durability, schedule_delay } => {
                 let mut invocation = Invocation::new(id, &call.operation, time, schedule_delay);
                 invocation.version = *version;
+                invocation.lacks_id = call
+                    .operation
+                    .new_id_mut()
+                    .is_some_and(|id| id.number() == 0 || id.0 == u64::MAX);
                 invocation.is_async = durability == Durability::Async;
                 Self::Invoked { invocation, request: Request::new(*version, id, call, time) }
             }

@@ -19,6 +19,8 @@ pub(super) struct Moment {
 pub(super) struct PendingOperation {
     pub invocation: Invocation,
     pub invoked: Moment,
+    /// Since when it has not waited for an inode id.
+    pub ready: Timestamp,
     pub provisional: Option<Moment>,
     /// Where the order audit keeps the invocation and the provisional reply, if it does.
     pub order_indexes: [Option<usize>; 2],
@@ -34,19 +36,13 @@ impl PendingOperation {
         Self {
             invocation,
             invoked,
+            ready: invocation.scheduled,
             provisional: None,
             order_indexes: [None; 2],
             has_waited_for_lock: false,
             decision: None,
             is_faulted: false,
         }
-    }
-
-    /// Whether it is ordered with other operations of its client.
-    pub fn uses_session(&self) -> bool {
-        self.invocation.is_mutation
-            || self.invocation.kind == OperationKind::Fsync
-            || self.provisional.is_some()
     }
 
     /// `blocked_until` is when the client's last faulted predecessor ended.

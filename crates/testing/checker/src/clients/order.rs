@@ -5,10 +5,11 @@
 
 use std::collections::VecDeque;
 
-use flushline_protocol::{LogPosition, OperationKind};
+use flushline_protocol::LogPosition;
 
 use super::input::CompletionSummary;
 use super::operation::{Moment, PendingOperation};
+use crate::request::HistoryVersion;
 use crate::rule::Findings;
 use crate::{Rule, Step};
 
@@ -28,15 +29,14 @@ pub(super) struct OrderAudit {
     replayed_count: usize,
     /// The replayed provisional mutations that can still constrain an invocation.
     predecessors: Vec<Outcome>,
+    /// A replayed provisional mutation has an unknown outcome, so any later one may be lost with it.
+    has_unknown_outcome: bool,
 }
 
 impl OrderAudit {
     /// Without an unresolved predecessor, real-time order already implies everything.
     pub fn add_invocation(&mut self, operation: &mut PendingOperation) {
-        // A client requests ids by itself, outside the application's order.
-        let is_ordered = operation.invocation.is_mutation
-            && operation.invocation.kind != OperationKind::GrantIds;
-        if is_ordered && !self.events.is_empty() {
+        if operation.invocation.is_mutation && !self.events.is_empty() {
             operation.order_indexes[0] = Some(self.add_event(operation.invoked));
         }
     }
@@ -63,16 +63,47 @@ impl OrderAudit {
             self.events[index - self.replayed_count].1 =
                 Some(Outcome { operation: *operation, completed, position, is_lost });
         }
+        if operation.order_indexes[0].is_none() {
+            self.check_loss(
+                &Outcome { operation: *operation, completed, position, is_lost },
+                &[],
+                findings,
+            );
+        }
         while let Some(&(moment, Some(outcome))) = self.events.front() {
             self.events.pop_front();
             self.replayed_count += 1;
             self.predecessors.retain(|predecessor| predecessor.completed > moment);
             if moment == outcome.operation.invoked {
                 self.predecessors.iter().for_each(|first| check_pair(first, &outcome, findings));
+                self.check_loss(&outcome, &self.predecessors, findings);
             } else if outcome.position.is_some() || outcome.is_lost {
                 self.predecessors.retain(|predecessor| !outcome.implies(predecessor));
                 self.predecessors.push(outcome);
+            } else {
+                self.has_unknown_outcome = true;
             }
+        }
+    }
+
+    /// Re-execution judges the loss of a provisional mutation.
+    fn check_loss(&self, outcome: &Outcome, predecessors: &[Outcome], findings: &mut Findings) {
+        let Outcome { operation, completed, is_lost, .. } = *outcome;
+        let is_justified = operation.provisional.is_some()
+            || operation.invocation.version == HistoryVersion::First
+            || self.has_unknown_outcome
+            || predecessors.iter().any(|predecessor| predecessor.is_lost);
+        if is_lost && !is_justified {
+            findings.report_violation(
+                Rule::UnjustifiedLoss,
+                completed.time,
+                operation.invocation.shard,
+                || {
+                    let message =
+                        format!("{operation} was lost, although it follows no lost mutation");
+                    (message, outcome.explain_events().collect())
+                },
+            );
         }
     }
 }

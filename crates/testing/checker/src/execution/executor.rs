@@ -113,10 +113,8 @@ impl Executor {
         if is_lost {
             self.verdicts.count_operation(request);
         }
-        if request.get_acknowledgement().is_none() && request.provisional.is_some() {
-            self.own_writes.remove_provisional(request, &[]);
-            let last_loss = self.sessions.last_losses.entry(id.client).or_default();
-            *last_loss = if is_lost { time.max(*last_loss) } else { END_OF_TIME };
+        if request.get_acknowledgement().is_none() {
+            self.own_writes.fail_provisional(request, if is_lost { time } else { END_OF_TIME });
         }
         self.mutations.check_deferred(id, None, &self.log, &mut self.verdicts);
     }
@@ -273,12 +271,11 @@ impl Executor {
         id: RequestId,
         footprint: &mut Footprint,
     ) -> Option<Mismatch> {
-        let request = self.mutations.unexecuted.get(&id)?;
-        let is_justified =
-            self.own_writes.has_provisional_before(id.client, request.provisional.as_ref()?.time)
-                || request.version == HistoryVersion::First
-                || self.sessions.last_losses.get(&id.client) >= Some(&request.invoked)
-                || check_result(&[&self.model], request, false, footprint).is_err();
+        let request =
+            self.mutations.unexecuted.get(&id).filter(|request| request.provisional.is_some())?;
+        let is_justified = request.version == HistoryVersion::First
+            || self.own_writes.follows_unsaved_mutation(request)
+            || check_result(&[&self.model], request, false, footprint).is_err();
         let predicate =
             "was lost, although its replay gives the same result and no earlier mutation was lost";
         (!is_justified).then(|| {

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::ops::RangeInclusive;
 
 use flushline_protocol::{ClientId, RequestId, Timestamp};
 use rustc_hash::FxHashMap;
@@ -23,20 +24,39 @@ struct Overtaken {
 }
 
 #[derive(Default)]
-pub(super) struct OwnWriteAudit(FxHashMap<ClientId, Overtaken>);
+pub(super) struct OwnWriteAudit {
+    clients: FxHashMap<ClientId, Overtaken>,
+    failures: FxHashMap<ClientId, Vec<(RequestId, RangeInclusive<Timestamp>)>>,
+}
 
 impl OwnWriteAudit {
     pub fn add_provisional(&mut self, time: Timestamp, id: RequestId) {
-        self.0.entry(id.client).or_default().mutations.push_back((time, id));
+        self.clients.entry(id.client).or_default().mutations.push_back((time, id));
     }
 
-    /// Whether `client` got a provisional reply before `time` whose mutation is still to be reached.
-    pub fn has_provisional_before(&self, client: ClientId, time: Timestamp) -> bool {
-        self.0.get(&client).is_some_and(|overtaken| overtaken.mutations[0].0 <= time)
+    /// `mutation` ended unsaved. Its client's invocations until `end` depend on it.
+    pub fn fail_provisional(&mut self, mutation: &Request, end: Timestamp) {
+        if let Some(reply) = &mutation.provisional {
+            self.remove_provisional(mutation, &[]);
+            self.failures
+                .entry(mutation.id.client)
+                .or_default()
+                .push((mutation.id, reply.time..=end));
+        }
+    }
+
+    /// Whether `request` follows a provisional mutation that has failed, or has yet to execute.
+    pub fn follows_unsaved_mutation(&self, &Request { id, invoked, .. }: &Request) -> bool {
+        let mut failures = self.failures.get(&id.client).into_iter().flatten().rev();
+        failures.any(|(other, period)| *other != id && period.contains(&invoked))
+            || self
+                .clients
+                .get(&id.client)
+                .is_some_and(|overtaken| overtaken.mutations[0].0 <= invoked)
     }
 
     pub fn add_read(&mut self, read: Box<Request>, objects: &[Object]) {
-        if let Some(overtaken) = self.0.get_mut(&read.id.client)
+        if let Some(overtaken) = self.clients.get_mut(&read.id.client)
             && overtaken.mutations[0].0 < read.invoked
         {
             overtaken.reads.push((read, objects.to_vec()));
@@ -50,7 +70,7 @@ impl OwnWriteAudit {
         writes: &[Object],
     ) -> Option<Mismatch> {
         let replied = mutation.provisional.as_ref()?.time;
-        let Entry::Occupied(mut slot) = self.0.entry(mutation.id.client) else { return None };
+        let Entry::Occupied(mut slot) = self.clients.entry(mutation.id.client) else { return None };
         let Overtaken { mutations, reads } = slot.get_mut();
         mutations.remove(mutations.iter().position(|&(_, id)| id == mutation.id)?);
         let missed = reads.iter().find(|(read, objects)| {

@@ -32,8 +32,6 @@ pub(crate) struct SessionAudit {
     pub evicted_clients: FxHashSet<ClientId>,
     /// Whether the shard has deleted the reply records of any idle client.
     pub has_released: bool,
-    /// When a provisional mutation of each client last ended unsaved.
-    pub(super) last_losses: FxHashMap<ClientId, Timestamp>,
 }
 
 impl SessionAudit {

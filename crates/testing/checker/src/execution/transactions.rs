@@ -134,7 +134,7 @@ impl Executor {
         votes.iter().for_each(|vote| self.log.order_after(vote.prepare.latest_invocation));
         self.verdicts.check_real_time(&request, self.log.latest_invocation);
         self.log.order_after((request.invoked, id));
-        self.verdicts.cross_shard_count += u64::from(!votes.is_empty());
+        self.verdicts.counts.cross_shard += u64::from(!votes.is_empty());
         let commits = votes.iter().map(|vote| Commit {
             request: request.clone(),
             expected: expected.clone(),

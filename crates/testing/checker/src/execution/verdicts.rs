@@ -1,15 +1,14 @@
 //! The findings of one shard's re-execution, and the check of its order against real time.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flushline_protocol::{OperationKind, RequestId, ShardId, Timestamp};
+use flushline_protocol::{RequestId, ShardId, Timestamp};
 
 use super::results::Mismatch;
 use crate::request::Request;
 use crate::rule::Findings;
 use crate::spill::SpillContext;
-use crate::{Actor, Rule, Step};
+use crate::{Actor, OperationCounts, Rule, Step};
 
 /// The latest invocation among the operations that precede some point of the witness order. Nothing
 /// after that point can take effect earlier.
@@ -20,23 +19,14 @@ pub(crate) struct Verdicts {
     clock_uncertainty: Duration,
     spill: SpillContext,
     pub findings: Findings,
-    pub checked_counts: BTreeMap<OperationKind, u64>,
-    pub cross_shard_count: u64,
+    pub counts: OperationCounts,
     pub is_stopped: bool,
 }
 
 impl Verdicts {
     pub(super) fn new(shard: ShardId, clock_uncertainty: Duration, spill: SpillContext) -> Self {
-        let (findings, checked_counts, cross_shard_count, is_stopped) = Default::default();
-        Self {
-            shard,
-            clock_uncertainty,
-            spill,
-            findings,
-            checked_counts,
-            cross_shard_count,
-            is_stopped,
-        }
+        let (findings, counts, is_stopped) = Default::default();
+        Self { shard, clock_uncertainty, spill, findings, counts, is_stopped }
     }
 
     pub(super) fn report_mismatch(&mut self, mismatch: impl Into<Option<Mismatch>>) {
@@ -54,7 +44,7 @@ impl Verdicts {
     }
 
     pub(super) fn count_operation(&mut self, request: &Request) {
-        *self.checked_counts.entry(request.call.operation.kind()).or_default() += 1;
+        *self.counts.by_kind.entry(request.call.operation.kind()).or_default() += 1;
     }
 
     /// The last check of an operation with a result.

@@ -1,5 +1,6 @@
 //! Latency from the scheduled time of an operation to its first result.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_protocol::Timestamp;
@@ -12,11 +13,17 @@ use crate::{Latency, Measurements, TIMELINE_INTERVAL};
 struct Distribution {
     histogram: Histogram<u64>,
     max: Duration,
+    /// The operations that ended without a result.
+    failure_count: u64,
 }
 
 impl Default for Distribution {
     fn default() -> Self {
-        Self { histogram: Histogram::new(2).expect("2 digits are valid"), max: Duration::ZERO }
+        Self {
+            histogram: Histogram::new(2).expect("2 digits are valid"),
+            max: Duration::ZERO,
+            failure_count: 0,
+        }
     }
 }
 
@@ -25,6 +32,12 @@ impl Distribution {
         let microseconds = latency.as_micros().try_into().unwrap_or(u32::MAX);
         self.histogram.record(microseconds.into()).expect("the histogram grows as needed");
         self.max = self.max.max(latency);
+    }
+
+    fn add_distribution(&mut self, other: &Self) {
+        self.histogram.add(&other.histogram).expect("the histogram grows as needed");
+        self.max = self.max.max(other.max);
+        self.failure_count += other.failure_count;
     }
 
     fn to_summary(&self) -> Latency {
@@ -36,16 +49,15 @@ impl Distribution {
     }
 }
 
+/// The operations of one lane.
 #[derive(Default)]
 pub(crate) struct LatencyRecorder {
-    all: Distribution,
     healthy: Distribution,
     healthy_during_faults: Distribution,
     fault_free: Distribution,
     fsync_recovery: Distribution,
-    interval: Distribution,
-    interval_start: Timestamp,
-    timeline: Vec<(Timestamp, Latency)>,
+    /// The open intervals, by their starts.
+    intervals: BTreeMap<Timestamp, Distribution>,
 }
 
 impl LatencyRecorder {
@@ -57,11 +69,8 @@ impl LatencyRecorder {
         faults: &FaultTimeline,
     ) {
         const INTERVAL_NS: u64 = TIMELINE_INTERVAL.as_nanos() as u64;
-        if now.0.saturating_sub(self.interval_start.0) >= INTERVAL_NS {
-            self.close_interval();
-            self.interval_start = Timestamp(now.0 - now.0 % INTERVAL_NS);
-        }
-        self.interval.record_latency(now - scheduled);
+        let interval = self.intervals.entry(Timestamp(now.0 - now.0 % INTERVAL_NS)).or_default();
+        interval.record_latency(now - scheduled);
         if is_healthy {
             self.healthy.record_latency(now - scheduled);
             match faults.get_latest_end() {
@@ -80,25 +89,57 @@ impl LatencyRecorder {
         self.fsync_recovery.record_latency(delay);
     }
 
-    fn close_interval(&mut self) {
-        if !self.interval.histogram.is_empty() {
-            self.timeline.push((self.interval_start, self.interval.to_summary()));
-            self.all
-                .histogram
-                .add(&self.interval.histogram)
-                .expect("the histogram grows as needed");
-            self.all.max = self.all.max.max(std::mem::take(&mut self.interval.max));
-            self.interval.histogram.reset();
+    /// Declares that the last `count` operations ended without a result.
+    pub fn count_failures(&mut self, count: u64) {
+        if let Some(mut interval) = self.intervals.last_entry() {
+            interval.get_mut().failure_count += count;
+        }
+    }
+}
+
+/// The closed intervals of all lanes.
+#[derive(Default)]
+pub(crate) struct LatencyTimeline {
+    all: Distribution,
+    intervals: Vec<(Timestamp, Latency)>,
+}
+
+impl LatencyTimeline {
+    pub fn close_intervals<'a>(
+        &mut self,
+        now: Timestamp,
+        recorders: impl Iterator<Item = &'a mut LatencyRecorder>,
+    ) {
+        let mut sums = BTreeMap::<Timestamp, Distribution>::new();
+        for recorder in recorders {
+            for (start, part) in
+                recorder.intervals.extract_if(.., |&start, _| now - start >= TIMELINE_INTERVAL)
+            {
+                sums.entry(start).or_default().add_distribution(&part);
+            }
+        }
+        for (start, sum) in sums {
+            let operation_count = sum.histogram.len() - sum.failure_count;
+            self.intervals.push((start, Latency { operation_count, ..sum.to_summary() }));
+            self.all.add_distribution(&sum);
         }
     }
 
-    pub fn fill_measurements(mut self, measurements: &mut Measurements) {
-        self.close_interval();
-        measurements.latency = self.all.to_summary();
-        measurements.healthy_latency = self.healthy.to_summary();
-        measurements.healthy_latency_during_faults = self.healthy_during_faults.to_summary();
-        measurements.fault_free_latency = self.fault_free.to_summary();
-        measurements.fsync_recovery = self.fsync_recovery.to_summary();
-        measurements.timeline = self.timeline;
+    pub fn into_measurements(mut self, mut recorders: Vec<LatencyRecorder>) -> Measurements {
+        self.close_intervals(crate::partition::END_OF_TIME, recorders.iter_mut());
+        let sum_parts = |select_part: fn(&LatencyRecorder) -> &Distribution| {
+            let mut sum = Distribution::default();
+            recorders.iter().for_each(|recorder| sum.add_distribution(select_part(recorder)));
+            sum.to_summary()
+        };
+        Measurements {
+            latency: self.all.to_summary(),
+            healthy_latency: sum_parts(|recorder| &recorder.healthy),
+            healthy_latency_during_faults: sum_parts(|recorder| &recorder.healthy_during_faults),
+            fault_free_latency: sum_parts(|recorder| &recorder.fault_free),
+            fsync_recovery: sum_parts(|recorder| &recorder.fsync_recovery),
+            timeline: self.intervals,
+            ..Measurements::default()
+        }
     }
 }

@@ -150,9 +150,9 @@ fn timeout_is_a_gap_only_while_older_transactions_are_decided() {
 }
 
 #[test]
-fn slow_hardware_excuses_only_a_lock_waiter_and_only_for_30_hops() {
+fn slow_hardware_excuses_only_30_hops() {
     for (hop_time_ms, has_waited, is_violation) in
-        [(700, true, false), (700, false, true), (600, true, true)]
+        [(700, true, false), (700, false, false), (600, true, true)]
     {
         let mut history = History::new();
         history.hop_time = Duration::from_millis(hop_time_ms);
@@ -183,4 +183,21 @@ fn acknowledgements_are_audited_without_disk_streams() {
     history.apply_log(LEADER.shard);
     history.send_reply(id, position, REMOVED);
     assert_eq!(history.list_broken_rules(), [Rule::EarlyReply]);
+}
+
+#[test]
+fn timeout_after_a_stall_of_the_load_process_is_a_gap_and_no_completed_operation() {
+    let mut history = History::new();
+    let id = history.invoke_sync(build_lookup(A, "f"));
+    history.advance_time(Duration::from_secs(21));
+    history.record_client(flushline_history::ClientEvent::Stalled(Duration::from_secs(21)));
+    history.complete_operation(id, Completion::TimedOut);
+    let report = history.check_history();
+    assert_eq!(report.violations, []);
+    assert!(report.gaps.iter().any(|gap| gap.contains("was stopped")), "{:?}", report.gaps);
+    let measurements = report.measurements;
+    assert_eq!(
+        (measurements.operations.completed, measurements.timeline[0].1.operation_count),
+        (0, 0)
+    );
 }

@@ -9,7 +9,7 @@ use anyhow::Context as _;
 use flushline_client::{Cluster, Driver};
 use flushline_client_core::Output;
 use flushline_dataset::Dataset;
-use flushline_history::{Event, RunDirectory, Source, StreamWriter};
+use flushline_history::{Event, RunDirectory, Source, StreamError, StreamWriter};
 use flushline_protocol::{ClientEvent, FileTime, Timestamp};
 use flushline_transport::{raise_descriptor_limit, read_clock};
 use flushline_workload::{Context, RecordedCore, Workload};
@@ -18,7 +18,7 @@ use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
 
 /// Bounds the delay of a request from the parent, and the lag of the history's watermark.
 const MAX_POLL_TIMEOUT: Duration = Duration::from_millis(10);
-/// An iteration of the event loop that takes this long is recorded as a stall of the process.
+/// This much time without an iteration or an event is recorded as a stall of the process.
 const MIN_STALL: Duration = Duration::from_millis(250);
 
 /// Runs until [`LoadRequest::Finish`], or until standard input closes.
@@ -32,7 +32,7 @@ pub fn run_load_process(directory: &RunDirectory) -> anyhow::Result<()> {
         let request = serde_json::from_str(&line).context("invalid load request")?;
         let status = serde_json::to_string(&runner.handle_request(request))?;
         if request == LoadRequest::Finish {
-            runner.history.finish()?;
+            runner.history.writer.finish()?;
             return Ok(writeln!(io::stdout(), "{status}")?);
         }
         writeln!(io::stdout(), "{status}")?;
@@ -51,8 +51,28 @@ fn spawn_input_reader() -> Receiver<String> {
 struct LoadRunner {
     workload: Workload,
     driver: Driver<Context, RecordedCore<Context>>,
-    history: StreamWriter,
-    iteration_start: Timestamp,
+    history: LoadHistory,
+}
+
+struct LoadHistory {
+    writer: StreamWriter,
+    last_activity: Timestamp,
+}
+
+impl LoadHistory {
+    /// The record of a stall precedes those of the timeouts that it causes.
+    fn record_event(&mut self, now: Timestamp, event: ClientEvent) -> Result<(), StreamError> {
+        self.detect_stall(now)?;
+        self.writer.append(now, &Event::Client(event))
+    }
+
+    fn detect_stall(&mut self, now: Timestamp) -> Result<(), StreamError> {
+        let duration = now - std::mem::replace(&mut self.last_activity, now);
+        if duration >= MIN_STALL {
+            self.writer.append(now, &Event::Client(ClientEvent::Stalled(duration)))?;
+        }
+        Ok(())
+    }
 }
 
 impl LoadRunner {
@@ -67,24 +87,22 @@ impl LoadRunner {
         let client_config = workload.build_client_config(topology.replica_count());
         let mut driver = Driver::with_host(client_config, cluster)?;
         workload.open_sessions(read_clock(), driver.core_mut());
-        let history = StreamWriter::open(directory, Source::Clients(share.index))?;
-        Ok(Self { workload, driver, history, iteration_start: read_clock() })
+        let writer = StreamWriter::open(directory, Source::Clients(share.index))?;
+        let history = LoadHistory { writer, last_activity: read_clock() };
+        Ok(Self { workload, driver, history })
     }
 
     fn run_iteration(&mut self) -> anyhow::Result<()> {
         let now = read_clock();
-        let duration = now - std::mem::replace(&mut self.iteration_start, now);
-        if duration >= MIN_STALL {
-            self.history.append(now, &Event::Client(ClientEvent::Stalled(duration)))?;
-        }
-        self.history.advance_watermark(now);
+        self.history.detect_stall(now)?;
+        self.history.writer.advance_watermark(now);
         self.workload.advance(now, self.driver.core_mut());
         let timeout =
             self.workload.next_deadline().map_or(Duration::MAX, |deadline| deadline - now);
         let mut history_error = None;
         self.driver.poll(Some(timeout.min(MAX_POLL_TIMEOUT)), |_, time, output| match output {
             Output::Record(event) => {
-                let result = self.history.append(time, &Event::Client(event));
+                let result = self.history.record_event(time, event);
                 history_error = history_error.take().or(result.err());
             }
             output => self.workload.handle_output(time, output),

@@ -9,6 +9,7 @@ use crate::namespace::*;
 super::define_scenarios! {
     LostOperationExecuted: commit_lost_mutation,
     UnjustifiedLoss: lose_replay_without_conflict,
+    UnjustifiedLoss: lose_mutation_without_predecessor,
     WrongResult: replay_with_other_result,
     EarlyReply: answer_sync_mutation_provisionally,
     WrongFsync: finish_fsync_before_confirmation,
@@ -150,4 +151,13 @@ fn lose_replay_without_conflict(history: &mut History, is_faulty: bool) {
     history.commit_entry(S0, EntryLabel::Executed(other));
     history.commit_entry(S0, EntryLabel::Lost(id));
     history.complete_operation(id, Completion::Lost);
+}
+
+fn lose_mutation_without_predecessor(history: &mut History, is_faulty: bool) {
+    let first = lose_unlink(history);
+    let second =
+        history.invoke_operation(1 + u64::from(is_faulty), build_unlink(A, "g"), Durability::Sync);
+    for id in [second, first] {
+        history.complete_operation(id, Completion::Lost);
+    }
 }

@@ -133,5 +133,6 @@ fn pending_operations_delay_no_other_check() {
     }
     history.drain_pipeline();
     history.drain_pipeline();
-    assert!(history.feed_checker(1).get_progress().checked_count > 100);
+    let progress = history.feed_checker(1).get_progress();
+    assert!(progress.checked_count > 100, "{progress:?}");
 }

@@ -3,7 +3,7 @@
 use flushline_faults::ActionKind;
 use flushline_history::{EntryLabel, ReplyClass, Sent, ServerEvent};
 use flushline_protocol::{
-    ClientId, Errno, InodeId, LogPosition, Operation, RequestId, Success, Term,
+    ClientId, Errno, InodeId, LogPosition, Operation, RecordKey, RequestId, Success, Term,
 };
 
 use crate::builder::{FOLLOWER, History, LEADER, to_position, to_replica};
@@ -18,6 +18,7 @@ super::define_scenarios! {
     EarlyNotice: send_unsaved_notice,
     EarlyTransactionMessage: send_unsaved_vote,
     EarlyTransactionMessage: send_unsaved_decision,
+    EarlyTransactionMessage: send_unsaved_value,
     EarlyProvisionalReply: reuse_name_of_unsaved_unlink,
     EarlyProvisionalReply: depend_through_own_operation,
     OutputWhileFrozen: reply_while_frozen,
@@ -185,4 +186,10 @@ fn thaw_without_request(history: &mut History, is_faulty: bool) {
     }
     history.record_server(LEADER, ServerEvent::Thawed);
     history.apply_action(LEADER, ActionKind::PowerOff);
+}
+
+fn send_unsaved_value(history: &mut History, is_faulty: bool) {
+    history.execute_mutation(build_unlink(A, "f"));
+    let facts = vec![(RecordKey::Entry(A, to_name("f")), (!is_faulty).then_some(F))];
+    history.record_server(LEADER, ServerEvent::FactsSent { position: to_position(1, 1), facts });
 }

@@ -7,8 +7,8 @@ use flushline_history::{
     ClientEvent, Completion, EntryLabel, Event, ScanEvent, ServerEvent, Source,
 };
 use flushline_protocol::{
-    Attributes, ClientId, DirectoryEntry, Errno, InodeId, NamespaceRecord, Operation, Received,
-    RecordKey, Success,
+    Attributes, ClientId, DirectoryEntry, Errno, InodeId, InternalRecordCounts, NamespaceRecord,
+    Operation, Received, RecordKey, Success,
 };
 
 use crate::builder::{FOLLOWER, History, LEADER, MIN_FULL_SECTOR, to_position};
@@ -40,6 +40,9 @@ super::define_scenarios! {
     NoResult: leave_live_client_waiting,
     UnjustifiedEviction: evict_active_client,
     UnjustifiedEviction: count_pause_as_silence,
+    UnjustifiedEviction: report_eviction_that_no_log_has,
+    LeakedRecord: keep_acknowledged_reply,
+    LeakedRecord: keep_decision,
     NotIdle: leak_lock,
 }
 
@@ -135,7 +138,7 @@ fn execute_delayed_copy(history: &mut History, is_faulty: bool) {
 fn execute_unsent_mutation(history: &mut History, is_faulty: bool) {
     let (id, _) = history.execute_mutation(build_unlink(A, "f"));
     history
-        .complete_operation(id, if is_faulty { Completion::NotSent } else { Completion::Evicted });
+        .complete_operation(id, if is_faulty { Completion::NotSent } else { Completion::TimedOut });
     history.commit_log(S0);
 }
 
@@ -263,4 +266,28 @@ fn evict_active_client(history: &mut History, is_faulty: bool) {
 fn count_pause_as_silence(history: &mut History, is_faulty: bool) {
     let replica = if is_faulty { LEADER } else { FOLLOWER };
     evict_handle_owner(history, |history| history.apply_action(replica, ActionKind::Pause));
+}
+
+fn report_eviction_that_no_log_has(history: &mut History, is_faulty: bool) {
+    evict_client(history, ClientId(1 + u64::from(is_faulty)));
+    let id = history.invoke_sync(build_unlink(A, "f"));
+    history.complete_operation(id, Completion::Evicted);
+}
+
+fn end_with_records(history: &mut History, counts: InternalRecordCounts) {
+    history.record_event(Source::Scan(FOLLOWER), Event::Scan(ScanEvent::InternalCounts(counts)));
+    history.end_run(0, &[]);
+}
+
+fn keep_acknowledged_reply(history: &mut History, is_faulty: bool) {
+    for _ in 0..2 {
+        history.run_mutation(build_unlink(A, "x"), Err(Errno::ENOENT));
+    }
+    let reply_count = 1 + u64::from(is_faulty);
+    end_with_records(history, InternalRecordCounts { reply_count, ..Default::default() });
+}
+
+fn keep_decision(history: &mut History, is_faulty: bool) {
+    let decision_count = is_faulty.into();
+    end_with_records(history, InternalRecordCounts { decision_count, ..Default::default() });
 }

@@ -1,0 +1,377 @@
+//! Follows each client's operations in the order of its own stream, and routes them to their shards.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use flushline_history::Completion;
+use flushline_protocol::{
+    ClientId, InodeId, OperationKind, RequestId, Sequence, ShardId, Success, Term, Timestamp,
+};
+use rustc_hash::FxHashMap;
+
+use super::faulted_mutations::FaultedMutations;
+use super::ids::FreeIds;
+use super::input::{ClientInput, CompletionSummary, Invocation};
+use super::operation::{Moment, PendingOperation};
+use super::session::Session;
+use crate::describe::describe_inode;
+use crate::faults::FaultTimeline;
+use crate::measure::LatencyRecorder;
+use crate::merge::{Batch, merge_batches};
+use crate::request::HistoryVersion;
+use crate::rule::Findings;
+use crate::shard::ShardInput;
+use crate::{OperationCounts, Rule};
+
+/// A load process that invokes operations this late is starved, and may cause timeouts itself.
+const MAX_SCHEDULE_DELAY: Duration = Duration::from_secs(1);
+
+/// The few events that concern more than one lane.
+pub(super) enum LaneEvent {
+    /// The lane's first acknowledgement of a mutation in this term.
+    Acknowledged(ShardId, Term),
+    /// An operation ended without an answer.
+    Expired(Box<PendingOperation>),
+    /// A client died while its fsync waited for a shard of this fault.
+    WaiterKilled(u32),
+    Starved,
+    Evicted(ClientId),
+}
+
+#[derive(Default)]
+pub(super) struct ShardOutbox {
+    pub inputs: Batch<ShardInput>,
+    /// The most reply records that the lane's clients can have on the shard.
+    pub max_reply_count: u64,
+    acknowledged_term: Term,
+    last_grant: Timestamp,
+}
+
+/// The clients of some load processes.
+#[derive(Default)]
+pub(super) struct Lane {
+    /// The current window, by load process.
+    pub batches: Vec<Batch<ClientInput>>,
+    /// The rest of the current window.
+    inputs: VecDeque<(Moment, ClientInput)>,
+    /// Includes the operations that `inputs` has yet to invoke.
+    pub pending: FxHashMap<RequestId, PendingOperation>,
+    sessions: FxHashMap<ClientId, Session>,
+    free_ids: FreeIds,
+    event_count: u64,
+    pub faulted_mutations: FaultedMutations,
+    pub new_clients: Vec<ClientId>,
+    pub events: Batch<LaneEvent>,
+    /// Indexed by shard.
+    pub outboxes: Vec<ShardOutbox>,
+    pub counts: OperationCounts,
+    pub latency: LatencyRecorder,
+    pub findings: Findings,
+}
+
+/// Returns a fault on the shard of a mutation that an fsync covers, among one client's `pending`.
+fn find_fault_blocking_fsync(
+    pending: &[PendingOperation],
+    time: Timestamp,
+    faults: &FaultTimeline,
+) -> Option<u32> {
+    let operations = pending.iter();
+    let fsyncs =
+        operations.clone().filter(|operation| operation.invocation.kind == OperationKind::Fsync);
+    let invoked = fsyncs.map(|fsync| fsync.invoked).max()?;
+    let covered = operations.filter(|it| it.provisional.is_some_and(|reply| reply < invoked));
+    covered.filter_map(|mutation| faults.find_cause(mutation.invocation.shard, time)).max()
+}
+
+impl Lane {
+    pub fn new(shard_count: u16) -> Self {
+        Self {
+            outboxes: (0..shard_count).map(|_| ShardOutbox::default()).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Registers the window's operations, so that the servers' events can refer to them.
+    pub fn start_window(&mut self) {
+        merge_batches(&mut std::mem::take(&mut self.batches), |time, input| {
+            self.event_count += 1;
+            let now = Moment { number: self.event_count, time };
+            if let ClientInput::Invoked { invocation, .. } | ClientInput::FsyncInvoked(invocation) =
+                input
+            {
+                if self.pending.contains_key(&invocation.id) {
+                    return self.report_unmatched(invocation.id);
+                }
+                self.pending.insert(invocation.id, PendingOperation::new(invocation, now));
+                self.sessions.entry(invocation.id.client).or_insert_with_key(|&client| {
+                    self.new_clients.push(client);
+                    Session::default()
+                });
+            }
+            self.inputs.push_back((now, input));
+        });
+    }
+
+    /// `faults` must not change before `end`.
+    pub fn advance_to(&mut self, end: Timestamp, faults: &FaultTimeline) {
+        while let Some((now, input)) = self.inputs.pop_front_if(|(now, _)| now.time < end) {
+            self.handle_input(now, input, faults);
+        }
+    }
+
+    /// Drops the input if an operation names a shard that does not exist. No server can execute it.
+    pub fn route_input(&mut self, time: Timestamp, shard: ShardId, input: ShardInput) {
+        if let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0)) {
+            outbox.inputs.push((time, input));
+        }
+    }
+
+    fn handle_input(&mut self, now: Moment, event: ClientInput, faults: &FaultTimeline) {
+        let time = now.time;
+        match event {
+            ClientInput::Invoked { invocation, request } => {
+                self.route_input(time, invocation.shard, ShardInput::Invoked(request));
+                self.start_operation(time, invocation);
+            }
+            ClientInput::Provisional { id, result } => {
+                if let Some(shard) = self.accept_provisional(now, id, faults) {
+                    self.route_input(time, shard, ShardInput::Provisional(id, result));
+                } else {
+                    self.report_unmatched(id);
+                }
+            }
+            ClientInput::Completed { id, summary, completion } => {
+                let Some(operation) = self.complete_operation(now, id, summary, faults) else {
+                    return self.report_unmatched(id);
+                };
+                let Invocation { kind, is_mutation, shard, .. } = operation.invocation;
+                let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0)) else { return };
+                if kind == OperationKind::GrantIds
+                    && let Completion::Finished {
+                        result: Ok(Success::Granted { first, count }),
+                        ..
+                    } = *completion
+                {
+                    self.free_ids.add_range(first, count);
+                    outbox.last_grant = time;
+                }
+                if let Some(position) = summary.get_position()
+                    && is_mutation
+                    && position.term > outbox.acknowledged_term
+                {
+                    outbox.acknowledged_term = position.term;
+                    self.events.push((time, LaneEvent::Acknowledged(shard, position.term)));
+                }
+                outbox.inputs.push((time, ShardInput::Completed(id, completion)));
+            }
+            ClientInput::FsyncInvoked(invocation) => {
+                self.start_operation(time, invocation);
+            }
+            ClientInput::FsyncCompleted { id, unsaved } => {
+                if self.complete_fsync(time, id, &unsaved, faults).is_none() {
+                    self.report_unmatched(id);
+                }
+            }
+            ClientInput::NoticeReceived(notice) => {
+                self.route_input(time, notice.directory.shard(), ShardInput::Notice(notice))
+            }
+            ClientInput::IdAssigned(id, inode) => match self.assign_id(time, id, inode) {
+                Some(shard) => self.route_input(time, shard, ShardInput::IdAssigned(id, inode)),
+                None => self.report_unmatched(id),
+            },
+            ClientInput::Watch(client, directory, interruption) => self.route_input(
+                time,
+                directory.shard(),
+                ShardInput::Watch(client, directory, interruption),
+            ),
+            ClientInput::Resolved(id, completion) => {
+                let session = self.sessions.entry(id.client).or_default();
+                let summary = CompletionSummary::new(&completion);
+                session.fsyncs.add_outcome(id, time, summary, HistoryVersion::Current);
+                match session.unresolved.remove(&id.sequence) {
+                    Some(shard) => {
+                        self.route_input(time, shard, ShardInput::Completed(id, completion))
+                    }
+                    None => self.report_unmatched(id),
+                }
+            }
+            ClientInput::Stalled(duration) => {
+                self.events
+                    .extend((duration > MAX_SCHEDULE_DELAY).then_some((time, LaneEvent::Starved)));
+            }
+            ClientInput::Died(client) => {
+                self.counts.dead_clients += 1;
+                self.sessions.remove(&client);
+                let pending = self
+                    .pending
+                    .extract_if(|id, operation| id.client == client && operation.invoked < now);
+                let pending: Vec<_> = pending.map(|(_, operation)| operation).collect();
+                if let Some(fault_id) = find_fault_blocking_fsync(&pending, time, faults) {
+                    self.events.push((time, LaneEvent::WaiterKilled(fault_id)));
+                }
+                for Invocation { id, shard, .. } in pending.iter().map(|it| it.invocation) {
+                    self.route_input(
+                        time,
+                        shard,
+                        ShardInput::Completed(id, Completion::TimedOut.into()),
+                    );
+                }
+            }
+        }
+    }
+
+    fn report_unmatched(&mut self, id: RequestId) {
+        self.findings.report_gap(format!("the events of {id} are repeated or lack an invocation"));
+    }
+
+    fn start_operation(&mut self, time: Timestamp, invocation: Invocation) {
+        let Invocation { id, is_mutation, shard, scheduled, .. } = invocation;
+        self.counts.invoked += 1;
+        // In the first version, a mutation is also late if it waited for an id grant.
+        if time - scheduled > MAX_SCHEDULE_DELAY && !is_mutation {
+            self.events.push((time, LaneEvent::Starved));
+        }
+        if let Some(operation) = self.pending.get_mut(&id)
+            && self.sessions.entry(id.client).or_default().add_invocation(operation)
+            && let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0))
+        {
+            outbox.max_reply_count += 1;
+        }
+    }
+
+    /// Returns the origin shard of the operation.
+    fn assign_id(&mut self, time: Timestamp, id: RequestId, inode: InodeId) -> Option<ShardId> {
+        let operation = self.pending.get_mut(&id)?;
+        operation.invocation.other_shard = inode.shard();
+        (operation.invocation.lacks_id, operation.ready) = (false, time);
+        if !self.free_ids.take_id(inode) {
+            self.findings.report_violation(Rule::ReusedId, time, inode.shard(), || {
+                let text = format!("is sent with the id {}", describe_inode(inode));
+                let message = format!("{operation} {text}, which is not granted or already used");
+                (
+                    message,
+                    vec![operation.explain_invocation(), operation.explain_event(time, &text)],
+                )
+            });
+        }
+        Some(operation.invocation.shard)
+    }
+
+    fn accept_provisional(
+        &mut self,
+        now: Moment,
+        id: RequestId,
+        faults: &FaultTimeline,
+    ) -> Option<ShardId> {
+        let operation =
+            self.pending.get_mut(&id).filter(|operation| operation.provisional.is_none())?;
+        let session = self.sessions.entry(id.client).or_default();
+        operation.provisional = Some(now);
+        operation.update_exposure(session.blocked_until, faults);
+        self.latency.record_result(
+            operation.invocation.scheduled,
+            now.time,
+            !operation.is_faulted,
+            faults,
+        );
+        session.order.add_provisional(operation, now);
+        session.fsyncs.add_provisional(id, now);
+        let is_grant = operation.invocation.kind == OperationKind::GrantIds;
+        if is_grant || !operation.invocation.is_async || !operation.invocation.is_mutation {
+            let rule = if is_grant { Rule::EarlyGrant } else { Rule::EarlyReply };
+            self.findings.report_violation(rule, now.time, operation.invocation.shard, || {
+                let reply = operation.explain_event(now.time, "returns provisionally");
+                let message =
+                    format!("{operation} must wait until it is saved, but returned provisionally");
+                (message, vec![operation.explain_invocation(), reply])
+            });
+        }
+        Some(operation.invocation.shard)
+    }
+
+    fn complete_operation(
+        &mut self,
+        now: Moment,
+        id: RequestId,
+        completion: CompletionSummary,
+        faults: &FaultTimeline,
+    ) -> Option<PendingOperation> {
+        let mut operation = self.pending.remove(&id).filter(|operation| operation.invoked < now)?;
+        let session = self.sessions.get_mut(&id.client)?;
+        operation.update_exposure(session.blocked_until, faults);
+        session.add_completion(&operation, now, completion, &mut self.findings);
+        let has_result = completion.get_position().is_some();
+        if operation.provisional.is_none() && completion != CompletionSummary::NotSent {
+            self.latency.record_result(
+                operation.invocation.scheduled,
+                now.time,
+                !operation.is_faulted,
+                faults,
+            );
+            self.latency.count_failures(u64::from(!has_result));
+        }
+        if operation.is_faulted && operation.invocation.is_mutation {
+            self.faulted_mutations.add_mutation(id, now.time);
+        }
+        self.counts.completed += u64::from(has_result);
+        self.counts.failed += u64::from(!has_result);
+        match completion {
+            CompletionSummary::NotSent => self.counts.refused += 1,
+            CompletionSummary::Replied(_, errno) => {
+                let Invocation { kind, shard, other_shard, .. } = operation.invocation;
+                self.counts.cross_shard_renames +=
+                    u64::from(kind == OperationKind::Rename && shard != other_shard);
+                if let Some(errno) = errno {
+                    *self.counts.errnos.entry(kind).or_default().entry(errno).or_default() += 1;
+                }
+            }
+            CompletionSummary::Lost => {
+                self.counts.lost += 1;
+                self.counts.provisional_lost += u64::from(operation.provisional.is_some());
+            }
+            CompletionSummary::TimedOut => self.counts.timed_out += 1,
+            CompletionSummary::Evicted if operation.invocation.version == HistoryVersion::First => {
+            }
+            CompletionSummary::Evicted => {
+                self.events.push((now.time, LaneEvent::Evicted(id.client)))
+            }
+        }
+        // A client refuses an operation at once, or gives up at its deadline if it cannot send it.
+        let is_late = now.time - operation.invoked.time > MAX_SCHEDULE_DELAY;
+        if completion == CompletionSummary::TimedOut
+            || completion == CompletionSummary::NotSent && is_late
+        {
+            if operation.invocation.lacks_id {
+                let grants = self.outboxes.iter().map(|outbox| outbox.last_grant);
+                operation.ready = grants.fold(operation.ready, Ord::max);
+            }
+            self.events.push((now.time, LaneEvent::Expired(Box::new(operation))));
+        }
+        Some(operation)
+    }
+
+    fn complete_fsync(
+        &mut self,
+        time: Timestamp,
+        id: RequestId,
+        unsaved: &[Sequence],
+        faults: &FaultTimeline,
+    ) -> Option<()> {
+        let session = self.sessions.get_mut(&id.client)?;
+        let mut fsync = self.pending.remove(&id)?;
+        let latest_fsync = *session.pending_fsyncs.last()?;
+        session.pending_fsyncs.remove(&id.sequence);
+        session.fsyncs.check_fsync(&fsync, time, unsaved, latest_fsync, &mut self.findings);
+        fsync.update_exposure(session.blocked_until, faults);
+        self.latency.record_result(fsync.invocation.scheduled, time, !fsync.is_faulted, faults);
+        if let Some(start) = faults
+            .find_service_start(session.last_settled_shard, fsync.invoked.time)
+            .filter(|&start| start <= time)
+        {
+            self.latency.record_fsync_recovery(time - start);
+        }
+        self.counts.completed += 1;
+        *self.counts.by_kind.entry(OperationKind::Fsync).or_default() += 1;
+        Some(())
+    }
+}

@@ -1,0 +1,76 @@
+//! `liveness`: an operation without a result is a violation, unless a fault or the load explains it.
+
+use std::time::Duration;
+
+use flushline_protocol::Timestamp;
+
+use super::operation::PendingOperation;
+use super::overload::Backlog;
+use crate::Rule;
+use crate::faults::FaultTimeline;
+use crate::rule::Findings;
+
+/// An operation must finish within a period of this length that no fault disturbs.
+const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
+/// The flushes of an election, of a call that is aborted a few times, and of the lock holders.
+const MAX_SERVICE_HOPS: u32 = 30;
+
+#[derive(Default)]
+pub(super) struct LivenessAudit {
+    pub hop_time: Duration,
+    pub last_starved: Option<Timestamp>,
+    pub backlog: Backlog,
+}
+
+impl LivenessAudit {
+    /// `operation` has no result at `time`.
+    pub fn check_operation(
+        &self,
+        rule: Rule,
+        operation: &PendingOperation,
+        time: Timestamp,
+        faults: &FaultTimeline,
+        findings: &mut Findings,
+    ) {
+        // Only a read that met no lock is known to have needed no shard but its own.
+        let is_isolated = !operation.invocation.is_mutation && !operation.has_waited_for_lock;
+        let shard = is_isolated.then_some(operation.invocation.shard);
+        let measure_availability = |start| faults.find_longest_availability(shard, start..time);
+        let start = operation.invocation.scheduled;
+        let available = measure_availability(start);
+        let (required, predicate) = match rule {
+            Rule::UnexplainedTimeout => (MAX_SERVICE_TIME.min(time - start), "timed out"),
+            _ => (MAX_SERVICE_TIME, "was still pending"),
+        };
+        if available < required {
+            return;
+        }
+        let required = MAX_SERVICE_TIME.max(MAX_SERVICE_HOPS * self.hop_time);
+        let decision_time = self.backlog.find_last_older_decision(operation.invoked.time);
+        let cause = if self.last_starved >= Some(start) {
+            "while a load process was stopped or behind its schedule"
+        } else if available < required {
+            "after less time than the service may need with these disks and this network"
+        } else if measure_availability(operation.ready) < required {
+            "while the load needed inode ids faster than they were granted"
+        } else if !is_isolated
+            && decision_time.is_some_and(|time| measure_availability(time) < required)
+        {
+            "while older transactions were still being decided: the load exceeds what its \
+             contended locks can serve"
+        } else {
+            return findings.report_violation(rule, time, operation.invocation.shard, || {
+                let message = format!(
+                    "{operation} {predicate} after {:.1?}, although no fault affected it for \
+                     {available:.1?}",
+                    time - start
+                );
+                (
+                    message,
+                    vec![operation.explain_invocation(), operation.explain_event(time, predicate)],
+                )
+            });
+        };
+        findings.report_gap(format!("operations timed out {cause}, so liveness cannot be judged"));
+    }
+}

@@ -1,0 +1,95 @@
+//! What is kept of one client between its operations.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flushline_protocol::{OperationKind, Sequence, ShardId, Timestamp};
+
+use super::fsync::FsyncAudit;
+use super::input::{CompletionSummary, Invocation};
+use super::operation::{Moment, PendingOperation};
+use super::order::OrderAudit;
+use crate::rule::Findings;
+
+/// Bounds the reply records of a client on one shard. A request that is invoked while no other is
+/// pending there acknowledges every earlier mutation.
+#[derive(Clone, Copy, Default)]
+struct ReplyWindow {
+    /// A mutation that timed out may be sent for ever, so it stays pending.
+    pending_count: u32,
+    unacknowledged_count: u16,
+    max_unacknowledged_count: u16,
+}
+
+#[derive(Default)]
+pub(super) struct Session {
+    pub pending_fsyncs: BTreeSet<Sequence>,
+    /// The origins of the provisional mutations that timed out.
+    pub unresolved: BTreeMap<Sequence, ShardId>,
+    /// Indexed by shard.
+    reply_windows: Vec<ReplyWindow>,
+    pub order: OrderAudit,
+    pub fsyncs: FsyncAudit,
+    /// When the last faulted mutation ended for which later ones may have had to wait.
+    pub blocked_until: Option<Timestamp>,
+    /// Where a provisional mutation last ended. An fsync that returns has waited for that shard.
+    pub last_settled_shard: ShardId,
+}
+
+impl Session {
+    /// Returns whether the origin shard may now need one more reply record than ever before.
+    pub fn add_invocation(&mut self, operation: &mut PendingOperation) -> bool {
+        self.order.add_invocation(operation);
+        let Invocation { id, kind, is_mutation, shard, .. } = operation.invocation;
+        if kind == OperationKind::Fsync {
+            self.pending_fsyncs.insert(id.sequence);
+            return false;
+        }
+        let window = self.get_reply_window(shard);
+        let earlier_count = if window.pending_count > 0 { window.unacknowledged_count } else { 0 };
+        let count = earlier_count.saturating_add(is_mutation.into());
+        let has_grown = count > window.max_unacknowledged_count;
+        window.pending_count += 1;
+        window.unacknowledged_count = count;
+        window.max_unacknowledged_count += u16::from(has_grown);
+        has_grown
+    }
+
+    fn get_reply_window(&mut self, shard: ShardId) -> &mut ReplyWindow {
+        let index = usize::from(shard.0);
+        self.reply_windows.resize(self.reply_windows.len().max(index + 1), ReplyWindow::default());
+        &mut self.reply_windows[index]
+    }
+
+    pub fn add_completion(
+        &mut self,
+        operation: &PendingOperation,
+        now: Moment,
+        completion: CompletionSummary,
+        findings: &mut Findings,
+    ) {
+        let Invocation { id, is_mutation, shard, .. } = operation.invocation;
+        if !self.pending_fsyncs.remove(&id.sequence) {
+            let is_resolved = !is_mutation || completion != CompletionSummary::TimedOut;
+            self.get_reply_window(shard).pending_count -= u32::from(is_resolved);
+        }
+        self.order.add_completion(operation, now, completion, findings);
+        if operation.provisional.is_some() {
+            self.fsyncs.add_outcome(
+                operation.invocation.id,
+                now.time,
+                completion,
+                operation.invocation.version,
+            );
+            if completion == CompletionSummary::TimedOut {
+                self.unresolved
+                    .insert(operation.invocation.id.sequence, operation.invocation.shard);
+            }
+            self.last_settled_shard = operation.invocation.shard;
+        }
+        let blocks_successors =
+            operation.invocation.is_async || operation.invocation.kind == OperationKind::GrantIds;
+        if operation.is_faulted && operation.invocation.is_mutation && blocks_successors {
+            self.blocked_until = Some(now.time);
+        }
+    }
+}
