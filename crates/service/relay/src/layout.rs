@@ -88,6 +88,10 @@ impl Layout {
         self.config.get_batching_delay(self.map.shard_count())
     }
 
+    pub fn is_mesh(&self) -> bool {
+self.relays.is_empty()
+}
+
     pub fn get_preferred_path(&self, destination: ReplicaId) -> RelayPath {
         let relay = self.relays.get(self.get_group(destination.shard));
         relay.map_or(RelayPath::Direct, |&relay| self.build_path(&[relay], destination))
@@ -105,7 +109,7 @@ impl Layout {
     /// are for a destination that is down.
     pub fn list_candidates(&self, destination: ReplicaId, round: u32) -> Vec<RelayPath> {
         let mut paths = vec![self.get_preferred_path(destination)];
-        if self.relays.is_empty() {
+        if self.is_mesh() {
             self.append_mesh_candidates(&mut paths, destination, round);
         } else {
             self.append_group_candidates(&mut paths, destination, round);

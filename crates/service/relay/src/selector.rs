@@ -87,6 +87,10 @@ impl PathSelector {
 
     /// Returns the path for a message that is sent now.
     pub fn select_path(&mut self, now: Timestamp, destination: ReplicaId) -> RelayPath {
+        // Every detour has a deadline.
+        if self.next_deadline == NEVER && self.layout.is_mesh() {
+            return RelayPath::Direct;
+        }
         let entry = self.get_entry(now, destination);
         entry.last_use = now;
         let path = entry.path;

@@ -16,6 +16,9 @@ use flushline_sim::catch_panic;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// A line is cut here, because a disk command can hold megabytes.
+const MAX_TRACE_CHARACTERS: usize = 2000;
+
 /// `I` is a [`ServerInput`], or a reference to one.
 #[derive(Serialize, Deserialize)]
 enum InputRecord<I> {
@@ -201,7 +204,7 @@ impl Reexecution<'_> {
     }
 
     fn write_trace(&mut self, line: std::fmt::Arguments<'_>) -> io::Result<()> {
-        self.trace.as_mut().map_or(Ok(()), |trace| writeln!(trace, "{line}"))
+        self.trace.as_mut().map_or(Ok(()), |trace| writeln!(trace, "{:.MAX_TRACE_CHARACTERS$}", line.to_string()))
     }
 }
 
