@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{ReplicaId, codec};
+use crate::{ReplicaId, Timestamp, codec};
 
 /// The relays between a sender and its destination, in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,9 +45,9 @@ pub enum RelayPayload {
     Message(Bytes),
     /// Tests a path in both directions. `is_search` says that the sender is missing an answer, which
     /// may have been lost on the receiver's own path to the sender.
-    Ping { is_search: bool },
-    /// Returns on the path of the ping.
-    Pong,
+    Ping { is_search: bool, time: Timestamp },
+    /// Returns on the path of the ping, with its time.
+    Pong(Timestamp),
     /// The client's connection to its first relay has closed.
     Close,
 }

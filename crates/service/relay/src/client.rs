@@ -66,8 +66,8 @@ impl ClientRelay {
                     Some(second_relay) => RelayPath::Two(first_hop, second_relay),
                     None => RelayPath::from_relay(Some(first_hop).filter(|&hop| hop != server)),
                 };
-                if payload == RelayPayload::Pong {
-                    self.selector.handle_pong(now, server, path);
+                if let RelayPayload::Pong(time) = payload {
+                    self.selector.handle_pong(now, server, path, time);
                 }
                 self.selector.layout.map().get_address(server)?;
                 (server, path, payload.decode_message()?)
@@ -79,7 +79,7 @@ impl ClientRelay {
             self.selector.confirm_if_current(server, path);
         }
         if matches!(message, ServerMessage::Leader(hint) if hint.leader == Some(server.index)) {
-            self.selector.layout.handle_leader(server);
+            self.selector.handle_leader(now, server);
         }
         Some((server, message))
     }
@@ -110,9 +110,8 @@ impl ClientRelay {
 
     pub fn poll_action(&mut self) -> Option<ClientRelayAction> {
         Some(match self.selector.poll_action()? {
-            SelectorAction::Ping { destination, path, is_search } => {
-                let (to, message) =
-                    build_envelope(destination, path, RelayPayload::Ping { is_search });
+            SelectorAction::Ping { destination, path, ping } => {
+                let (to, message) = build_envelope(destination, path, ping);
                 ClientRelayAction::Send(to, message)
             }
             SelectorAction::PathChanged(server) => ClientRelayAction::Reconnected(server),

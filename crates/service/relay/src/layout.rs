@@ -13,6 +13,8 @@ use flushline_random::derive_seed;
 
 /// How many other relays of the destination's group each round of a search tries.
 const BACKUP_RELAY_COUNT: u64 = 2;
+/// In a large cluster these rounds use the same links, because all senders search during an outage.
+const OUTAGE_ROUND_COUNT: u32 = 3;
 /// How many random servers each round but the first tries.
 const RANDOM_RELAY_COUNT: u64 = 3;
 /// Covers the time that aggregation adds to nearly all round trips through a relay.
@@ -89,8 +91,8 @@ impl Layout {
     }
 
     pub fn is_mesh(&self) -> bool {
-self.relays.is_empty()
-}
+        self.relays.is_empty()
+    }
 
     pub fn get_preferred_path(&self, destination: ReplicaId) -> RelayPath {
         let relay = self.relays.get(self.get_group(destination.shard));
@@ -98,11 +100,14 @@ self.relays.is_empty()
     }
 
     /// A leader has enough packets of its own, so a relay that was elected is replaced.
-    pub fn handle_leader(&mut self, leader: ReplicaId) {
+    /// Returns whether `leader` was one.
+    pub fn replace_relay(&mut self, leader: ReplicaId) -> bool {
         let group = self.get_group(leader.shard);
-        if let Some(relay) = self.relays.get_mut(group).filter(|relay| **relay == leader) {
-            *relay = self.map.get_next_member(leader);
-        }
+        let Some(relay) = self.relays.get_mut(group).filter(|relay| **relay == leader) else {
+            return false;
+        };
+        *relay = self.map.get_next_member(leader);
+        *relay != leader
     }
 
     /// Lists the paths that round `round` of a search tries. Round 0 has few, because most searches
@@ -151,11 +156,12 @@ self.relays.is_empty()
         round: u32,
     ) {
         let group = self.get_group(destination.shard);
-        let first_step = 1 + u64::from(round) * BACKUP_RELAY_COUNT;
+        let first_step =
+            1 + u64::from(round.saturating_sub(OUTAGE_ROUND_COUNT - 1)) * BACKUP_RELAY_COUNT;
         for step in first_step..first_step + BACKUP_RELAY_COUNT {
             paths.push(self.build_path(&[self.select_relay(group, step)], destination));
         }
-        if round > 0 {
+        if round >= OUTAGE_ROUND_COUNT {
             let relay = self.relays[group];
             let entries = self.iter_siblings(Some(destination)).map(|sibling| [relay, sibling]);
             let exits = self.iter_siblings(self.sender).map(|sibling| [sibling, relay]);

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use flushline_faults::Mutant;
-use flushline_protocol::{BadLink, RelayPath, ReplicaId, Timestamp};
+use flushline_protocol::{BadLink, RelayPath, RelayPayload, ReplicaId, Timestamp};
 
 use crate::layout::Layout;
 
@@ -31,7 +31,7 @@ pub enum SelectorAction {
     Ping {
         destination: ReplicaId,
         path: RelayPath,
-        is_search: bool,
+        ping: RelayPayload,
     },
     PathChanged(ReplicaId),
     /// Repeated while the detour lasts.
@@ -59,6 +59,8 @@ struct Entry {
     last_query: Option<Timestamp>,
     /// Whether a search chose `path`. Otherwise it is, or was, the preferred one.
     is_detour: bool,
+    /// Of the ping that found the detour, or else the expected one.
+    round_trip: Duration,
 }
 
 pub struct PathSelector {
@@ -135,9 +137,18 @@ impl PathSelector {
         }
     }
 
-    pub fn handle_pong(&mut self, now: Timestamp, destination: ReplicaId, path: RelayPath) {
+    pub fn handle_pong(
+        &mut self,
+        now: Timestamp,
+        destination: ReplicaId,
+        path: RelayPath,
+        ping_time: Timestamp,
+    ) {
         let Some(entry) = self.entries.get_mut(&destination) else { return };
-        if path == self.layout.get_preferred_path(destination) {
+        let switch_delay = SWITCH_DELAY + self.layout.get_batching_delay() / 2;
+        // Traffic does not return to a path that is still congested.
+        let is_prompt = now - ping_time <= entry.round_trip + switch_delay;
+        if path == self.layout.get_preferred_path(destination) && is_prompt {
             (entry.state, entry.is_detour) = (State::Idle, false);
             if std::mem::replace(&mut entry.path, path) != path {
                 self.actions.push_back(SelectorAction::PathChanged(destination));
@@ -145,7 +156,8 @@ impl PathSelector {
         } else if path == entry.path {
             entry.state = State::Idle;
         } else if matches!(entry.state, State::Searching { round: 1.., .. }) {
-            let deadline = now + SWITCH_DELAY + self.layout.get_batching_delay() / 2;
+            let deadline = now + switch_delay;
+            entry.round_trip = now - ping_time;
             entry.state = State::Switching { path, deadline };
             self.next_deadline = self.next_deadline.min(deadline);
         }
@@ -157,6 +169,13 @@ impl PathSelector {
             self.entries.values_mut().for_each(|entry| entry.state = State::Idle);
             self.next_deadline = now;
             self.advance(now);
+        }
+    }
+
+    /// If `leader` was a relay, its traffic moves as soon as its replacement answers.
+    pub fn handle_leader(&mut self, now: Timestamp, leader: ReplicaId) {
+        if self.layout.replace_relay(leader) {
+            (self.retry_time, self.next_deadline) = (now, now);
         }
     }
 
@@ -207,6 +226,7 @@ impl PathSelector {
             last_use: now,
             last_query: None,
             is_detour: false,
+            round_trip: self.layout.get_batching_delay(),
         })
     }
 }
@@ -242,7 +262,11 @@ impl Entry {
                 paths.push(self.path);
                 paths.sort_unstable();
                 paths.dedup();
-                let build_ping = |path| SelectorAction::Ping { destination, path, is_search };
+                let build_ping = |path| SelectorAction::Ping {
+                    destination,
+                    path,
+                    ping: RelayPayload::Ping { is_search, time: now },
+                };
                 actions.extend(paths.into_iter().map(build_ping));
                 let timeout = (ANSWER_TIMEOUT * (1 << round.min(8))).min(MAX_ROUND_TIMEOUT);
                 let round = round.saturating_add(1);
@@ -264,7 +288,11 @@ impl Entry {
             return actions.push_back(SelectorAction::PathChanged(destination));
         }
         actions.extend(self.describe_failure(destination, preferred).map(SelectorAction::Report));
-        actions.push_back(SelectorAction::Ping { destination, path: preferred, is_search: false });
+        actions.push_back(SelectorAction::Ping {
+            destination,
+            path: preferred,
+            ping: RelayPayload::Ping { is_search: false, time: now },
+        });
     }
 
     /// Without a detour, only a search that has outlasted an election counts as a failure.

@@ -107,24 +107,26 @@ impl ServerRelay {
     }
 
     /// Learns from a message that is about to be delivered to the replica.
-    pub fn observe_peer_message(&mut self, from: ReplicaId, message: &PeerMessage) {
+    pub fn observe_peer_message(&mut self, now: Timestamp, from: ReplicaId, message: &PeerMessage) {
         match message {
             // Other messages are no answers, so they say nothing about the way to `from`.
             PeerMessage::Leader(hint) => {
                 self.selector.confirm_if_current(from, self.selector.get_path(from));
                 if hint.leader == Some(from.index) {
-                    self.selector.layout.handle_leader(from);
+                    self.selector.handle_leader(now, from);
                 }
             }
-            PeerMessage::Transaction(_) => self.selector.layout.handle_leader(from),
+            PeerMessage::Transaction(_) => self.selector.handle_leader(now, from),
             _ => {}
         }
     }
 
     pub fn handle_client_envelope(&mut self, connection: ConnectionId, envelope: ClientEnvelope) {
         let ClientEnvelope { server, second_relay, payload } = envelope;
-        if server == self.own_id && matches!(payload, RelayPayload::Ping { .. }) {
-            let payload = RelayPayload::Pong;
+        if server == self.own_id
+            && let RelayPayload::Ping { time, .. } = payload
+        {
+            let payload = RelayPayload::Pong(time);
             self.send_to_client(connection, ClientEnvelope { server, second_relay: None, payload });
         } else if second_relay.into_iter().chain([server]).all(|hop| self.is_peer(hop))
             && second_relay != Some(server)
@@ -158,11 +160,11 @@ impl ServerRelay {
         }
         match (envelope.kind, &envelope.payload) {
             (EnvelopeKind::ToClient(token), _) => self.forward_to_client(token, *envelope),
-            (kind, &RelayPayload::Ping { is_search }) => {
+            (kind, &RelayPayload::Ping { is_search, time }) => {
                 if is_search && kind == EnvelopeKind::Peer {
                     self.selector.schedule_search(now, envelope.source, Duration::ZERO);
                 }
-                self.send_envelope(envelope.build_answer(RelayPayload::Pong).into());
+                self.send_envelope(envelope.build_answer(RelayPayload::Pong(time)).into());
             }
             (EnvelopeKind::FromClient(token), _) => self.receive_from_client(now, token, &envelope),
             (EnvelopeKind::Peer, _) => self.receive_from_peer(now, &envelope),
@@ -176,12 +178,18 @@ impl ServerRelay {
             let members = self.selector.layout.map().list_members(self.own_id.shard);
             let peers: Vec<_> = members.filter(|&member| member != self.own_id).collect();
             self.link_status.start_round(now, &peers);
-            peers.into_iter().for_each(|peer| self.send_ping(peer, RelayPath::Direct, false));
+            peers.into_iter().for_each(|peer| {
+                self.send_ping(
+                    peer,
+                    RelayPath::Direct,
+                    RelayPayload::Ping { is_search: false, time: now },
+                )
+            });
         }
         self.selector.advance(now);
         while let Some(action) = self.selector.poll_action() {
-            if let SelectorAction::Ping { destination, path, is_search } = action {
-                self.send_ping(destination, path, is_search);
+            if let SelectorAction::Ping { destination, path, ping } = action {
+                self.send_ping(destination, path, ping);
             }
         }
     }
@@ -210,9 +218,9 @@ impl ServerRelay {
 
     fn receive_from_peer(&mut self, now: Timestamp, envelope: &Envelope) {
         let source = envelope.source;
-        if envelope.payload == RelayPayload::Pong {
+        if let RelayPayload::Pong(time) = envelope.payload {
             self.link_status.clear_peer(source);
-            self.selector.handle_pong(now, source, envelope.path.reverse());
+            self.selector.handle_pong(now, source, envelope.path.reverse(), time);
         } else if source.shard != self.own_id.shard {
             let message = envelope.payload.decode_message();
             self.actions
@@ -262,8 +270,7 @@ impl ServerRelay {
             .push_back(RelayAction::SendToClient(connection, ServerMessage::Relay(envelope)));
     }
 
-    fn send_ping(&mut self, destination: ReplicaId, path: RelayPath, is_search: bool) {
-        let payload = RelayPayload::Ping { is_search };
+    fn send_ping(&mut self, destination: ReplicaId, path: RelayPath, payload: RelayPayload) {
         let (to, message) = self.build_envelope(path, destination, EnvelopeKind::Peer, payload);
         self.actions.push_back(RelayAction::SendToPeer(to, message));
     }

@@ -204,7 +204,9 @@ impl Reexecution<'_> {
     }
 
     fn write_trace(&mut self, line: std::fmt::Arguments<'_>) -> io::Result<()> {
-        self.trace.as_mut().map_or(Ok(()), |trace| writeln!(trace, "{:.MAX_TRACE_CHARACTERS$}", line.to_string()))
+        self.trace
+            .as_mut()
+            .map_or(Ok(()), |trace| writeln!(trace, "{:.MAX_TRACE_CHARACTERS$}", line.to_string()))
     }
 }
 

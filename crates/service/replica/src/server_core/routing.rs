@@ -128,7 +128,7 @@ impl ServerCore {
             PeerMessage::Transaction(_) => self.delivery.count_received_message(from),
             _ => {}
         }
-        self.relay.observe_peer_message(from, &message);
+        self.relay.observe_peer_message(now, from, &message);
         self.recorder.record_input(|| Received::from_peer_message(from, &message));
         self.queue_input(now, Input::Peer { from, message });
     }
