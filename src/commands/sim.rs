@@ -30,6 +30,10 @@ pub struct Arguments {
     #[arg(long, value_name = "A..B", value_parser = parse_seed_range)]
     seeds: Option<Range<u64>>,
 
+    /// Give each seed random valid hardware, store sizes, load and faults; this tests the harness
+    #[arg(long, conflicts_with = "overrides")]
+    randomize: bool,
+
     /// The number of seeds that run at once [default: the number of cores]
     #[arg(long, value_name = "N")]
     jobs: Option<NonZeroUsize>,
@@ -47,8 +51,10 @@ impl Arguments {
                 "schedule.external_faults = true requires `flushline run --inventory`",
             ));
         }
+        let flag = if self.randomize { " --randomize" } else { "" };
         let options = RunOptions {
-            command: self.campaign.format_command("sim"),
+            command: self.campaign.format_command("sim") + flag,
+            is_randomized: self.randomize,
             mutant: self.campaign.mutant,
             output_directory: self.output.as_deref().map(create_output_directory).transpose()?,
         };

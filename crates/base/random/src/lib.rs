@@ -57,6 +57,11 @@ impl Random {
         self.sample_below(length as u64) as usize
     }
 
+    /// Returns a uniform element of `choices`.
+    pub fn sample_choice<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.sample_index(choices.len())]
+    }
+
     /// Returns a uniform value in `[0, 1)`.
     pub fn sample_fraction(&mut self) -> f64 {
         (self.next_u64() >> 11) as f64 / (1u64 << 53) as f64

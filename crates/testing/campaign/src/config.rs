@@ -12,7 +12,7 @@ use flushline_store::StoreConfig;
 use flushline_workload::{LoadConfig, PhaseConfig, RenamePattern};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{CoverageGroup, FaultConfig};
+use crate::{CoverageGroup, FaultConfig, LoadRequirements};
 
 pub(crate) const SECONDS: RangeInclusive<f64> = 0.0..=1_000_000.0;
 pub(crate) const PERCENT: RangeInclusive<f64> = 0.0..=100.0;
@@ -204,6 +204,8 @@ pub struct Requirements {
     pub errnos: BTreeMap<OperationKind, BTreeMap<Errno, u64>>,
     /// By the `name` of a fault.
     pub faults: BTreeMap<String, FaultRequirements>,
+    /// By the `name` of a phase or a client group.
+    pub load: BTreeMap<String, LoadRequirements>,
     pub parked_waiters: Option<u64>,
     /// The number of freezes that must each reach `parked_waiters`.
     pub parked_waiter_freezes: Option<u64>,
@@ -264,6 +266,15 @@ pub struct PercentileLimits {
     pub max: Option<f64>,
 }
 
+impl PercentileLimits {
+    pub(crate) fn validate(&self, key: &str) -> Result<(), ConfigError> {
+        for (name, limit) in [("p50", self.p50), ("p99", self.p99), ("max", self.max)] {
+            check_range(format!("{key}.{name}"), limit.unwrap_or_default(), 0.0..=1e9)?;
+        }
+        Ok(())
+    }
+}
+
 impl Requirements {
     fn validate(&self, faults: &[FaultConfig]) -> Result<(), ConfigError> {
         let names: Vec<_> = faults.iter().filter_map(|fault| fault.name.as_ref()).collect();
@@ -299,9 +310,7 @@ impl Requirements {
             ("max_fsync_recovery_ms", self.max_fsync_recovery_ms),
             ("max_healthy_latency_ms", self.max_healthy_latency_ms),
         ] {
-            for (name, limit) in [("p50", limits.p50), ("p99", limits.p99), ("max", limits.max)] {
-                check_key(&format!("{key}.{name}"), limit, 0.0..=1e9)?;
-            }
+            limits.validate(&format!("require.{key}"))?;
         }
         Ok(())
     }
@@ -396,6 +405,7 @@ impl Campaign {
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(&format!("faults.{index}"), self)?;
         }
+        self.validate_load_requirements()?;
         self.require.validate(&self.faults)
     }
 }

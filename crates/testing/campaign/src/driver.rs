@@ -67,6 +67,12 @@ pub trait Driver {
     /// Returns the sum of the statuses of all shares of the load.
     fn call_load(&mut self, request: LoadRequest) -> anyhow::Result<LoadStatus>;
 
+    /// Stops the clients for good, and keeps their results.
+    fn finish_load(&mut self) -> anyhow::Result<()> {
+        self.get_results_mut().load_results = self.call_load(LoadRequest::Finish)?.results;
+        Ok(())
+    }
+
     /// Adds a client core for scripted operations, and returns its index.
     fn add_core(&mut self, config: Config) -> anyhow::Result<usize>;
 

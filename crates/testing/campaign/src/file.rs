@@ -1,11 +1,10 @@
-//! Reads campaign files, applies `--set` overrides and `[vary]` choices, and locates errors.
+//! Reads campaign files, applies `--set` overrides, and locates errors.
 
 use std::fmt;
 use std::path::Path;
 use std::str::FromStr;
 
 use flushline_dataset::ConfigError;
-use flushline_random::Random;
 use serde_path_to_error::Segment;
 use toml::de::{DeTable, DeValue};
 use toml::{Table, Value};
@@ -85,33 +84,9 @@ impl Campaign {
         })
     }
 
-    /// Returns the campaign that `seed` runs, in which each key of `[vary]` has one of its values.
-    pub fn resolve(&self, seed: u64) -> Result<Self, CampaignError> {
-        let mut random = Random::new(seed);
-        let choices =
-            self.vary.iter().map(|(key, values)| (key, &values[random.sample_index(values.len())]));
-        let campaign = self.apply_choices(choices).map_err(|error| CampaignError {
-            location: format!("[vary] of campaign \"{}\" with seed {seed}", self.name),
-            message: error.to_string(),
-        })?;
-        Ok(Self { seed, ..campaign })
-    }
-
     /// Returns a campaign file that parses to `self`.
     pub fn to_toml(&self) -> String {
         toml::to_string(self).expect("a campaign is a TOML table")
-    }
-
-    fn apply_choices<'a>(
-        &self,
-        choices: impl IntoIterator<Item = (&'a String, &'a Value)>,
-    ) -> Result<Self, ConfigError> {
-        let base = Self { seed: 0, vary: Default::default(), ..self.clone() };
-        let mut root = Value::try_from(base).expect("a campaign is a TOML table");
-        for (key, value) in choices {
-            set_value(&mut root, key, value)?;
-        }
-        deserialize_campaign(root)
     }
 }
 
@@ -120,21 +95,11 @@ fn build_campaign(mut root: Value, overrides: &[Override]) -> Result<Campaign, C
         set_value(&mut root, &set.key, &set.value)?;
     }
     let mut campaign = deserialize_campaign(root)?;
-    campaign.vary.retain(|key, _| !overrides.iter().any(|set| do_keys_overlap(&set.key, key)));
-    for (key, values) in &campaign.vary {
-        let reject_values = |message| ConfigError { key: format!("vary.{key}"), message };
-        if values.is_empty() {
-            return Err(reject_values("expected at least one value".to_owned()));
-        }
-        for value in values {
-            let result = campaign.apply_choices([(key, value)]);
-            result.map_err(|error| reject_values(error.to_string()))?;
-        }
-    }
+    campaign.validate_vary(&Vec::from_iter(overrides.iter().map(|set| &*set.key)))?;
     Ok(campaign)
 }
 
-fn deserialize_campaign(root: Value) -> Result<Campaign, ConfigError> {
+pub(crate) fn deserialize_campaign(root: Value) -> Result<Campaign, ConfigError> {
     let entries = root.get("faults").and_then(Value::as_array).into_iter().flatten();
     for (index, entry) in entries.enumerate() {
         if let Some(error) = entry.as_table().and_then(find_invalid_fault_key) {
@@ -196,12 +161,12 @@ fn replace_type_name(message: &str) -> String {
 }
 
 /// Whether one dotted key equals or contains the other.
-fn do_keys_overlap(first: &str, second: &str) -> bool {
+pub(crate) fn do_keys_overlap(first: &str, second: &str) -> bool {
     first.split('.').zip(second.split('.')).all(|(first, second)| first == second)
 }
 
 /// Sets the dotted `key`, in which a number indexes an array, and creates missing tables.
-fn set_value(root: &mut Value, key: &str, value: &Value) -> Result<(), ConfigError> {
+pub(crate) fn set_value(root: &mut Value, key: &str, value: &Value) -> Result<(), ConfigError> {
     let reject_key = |message| ConfigError { key: key.to_owned(), message };
     let mut current = root;
     for segment in key.split('.') {

@@ -9,6 +9,7 @@ mod health;
 mod report;
 mod run;
 mod scheduler;
+mod vary;
 
 pub use action::*;
 pub use config::*;
@@ -19,3 +20,4 @@ pub use health::*;
 pub use report::*;
 pub use run::drive_campaign;
 pub use scheduler::*;
+pub use vary::PROFILES_KEY;

@@ -65,7 +65,7 @@ impl<D: Driver> CampaignRun<'_, D> {
             let count = self.campaign.load.clients;
             self.driver.call_load(LoadRequest::KillClients { count, seed: 0 })?;
         }
-        self.driver.call_load(LoadRequest::Finish)?;
+        self.driver.finish_load()?;
         self.wait_until_idle()?;
         if !self.is_aborted() {
             self.driver.record_final_state()?;

@@ -142,3 +142,40 @@ fn campaign_entry_and_command_line_mean_the_same_fault() {
         assert_eq!(actual, expected, "{line}");
     }
 }
+
+#[test]
+fn profile_sets_its_keys_together_unless_an_override_conflicts() {
+    let text = "
+        vary.'cluster.shards' = [3, 4]
+        vary.profiles = [{ percent = 25, 'cluster.shards' = 1, 'load.clients' = 2 }]
+    ";
+    let count_profile_seeds = |overrides: &[&str]| {
+        let campaign = parse_campaign(text, overrides).unwrap();
+        let resolved = (0..400).map(|seed| campaign.resolve(seed).unwrap());
+        resolved
+            .filter(|it| it.load.clients == 2)
+            .inspect(|it| assert_eq!(it.cluster.shards, 1))
+            .count()
+    };
+    assert!(count_profile_seeds(&["cluster.replicas=5"]).abs_diff(100) < 30);
+    assert_eq!(count_profile_seeds(&["cluster.shards=2"]), 0);
+    assert_eq!(count_profile_seeds(&["load.watching_clients=3"]), 0);
+    assert_rejected(&text.replace("= 2 ", "= 0 "), &[], "test.toml:3", "load.clients");
+    assert_rejected(&text.replace("25", "125"), &[], "test.toml:3", "vary.profiles.0.percent");
+}
+
+#[test]
+fn load_errors_name_the_group_the_hot_set_or_the_known_names() {
+    for (text, expected_part) in [
+        ("load.groups = [{ clients = 30 }, { clients = 2 }]", "load.groups.1.clients"),
+        ("load.groups = [{ clients = 1, sync_percent = 101 }]", "load.groups.0.sync_percent"),
+        ("load.hot_directories = [{ count = 1, percent = 'x' }]", "load.hot_directories.0.percent"),
+        (
+            "load.hot_directories = [{ count = 1, percent = 60 }, { count = 1, percent = 60 }]",
+            "120",
+        ),
+        ("phases = [{ name = 'day', duration_s = 1 }]\nrequire.load.night = {}", "\"day\""),
+    ] {
+        assert_rejected(text, &[], "test.toml:", expected_part);
+    }
+}

@@ -66,6 +66,7 @@ pub fn find_peak_rate(campaign: &Campaign) -> f64 {
         .iter()
         .filter_map(|phase| phase.ops_per_s)
         .fold(campaign.load.ops_per_s, f64::max)
+        + campaign.load.sum_group_rates()
 }
 
 #[cfg(test)]

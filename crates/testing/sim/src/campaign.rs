@@ -7,6 +7,7 @@ use flushline_checker::Rule;
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
 
+use crate::random_campaign::generate_campaign;
 use crate::watchdog::run_with_watchdog;
 use crate::{InputTrace, SimulationError, run_script};
 
@@ -22,6 +23,8 @@ pub struct RunOptions {
     pub command: String,
     /// Needs a build with the `mutants` feature.
     pub mutant: Option<Mutant>,
+    /// Replaces most values of the campaign with random valid ones.
+    pub is_randomized: bool,
     /// An existing, empty directory for the history, the crash records and the report.
     pub output_directory: Option<RunDirectory>,
 }
@@ -53,7 +56,8 @@ fn build_report(
     mut inputs: Option<InputTrace>,
 ) -> Result<(Report, Option<InputTrace>), CampaignError> {
     let start_time = Instant::now();
-    let campaign = campaign.resolve(seed)?;
+    let resolve = if options.is_randomized { generate_campaign } else { Campaign::resolve };
+    let campaign = resolve(campaign, seed)?;
     let outcome = run_with_watchdog(EVENT_TIMEOUT, {
         let (campaign, options) = (campaign.clone(), options.clone());
         move || Ok((simulate_campaign(&campaign, options, &mut inputs)?, inputs))

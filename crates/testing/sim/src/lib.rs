@@ -9,6 +9,7 @@ mod driver;
 mod inputs;
 mod panics;
 mod queue;
+mod random_campaign;
 mod recorder;
 mod sweep;
 mod watchdog;

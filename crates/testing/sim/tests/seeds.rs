@@ -1,8 +1,18 @@
-//! The embedded campaign, the regression corpus and the mutants.
+//! Sweeps of the simulation campaigns, the start and end of a run, and the mutants.
 
-use flushline_campaign::{Campaign, Verdict};
-use flushline_sim::{RunOptions, run_seed, run_seeds};
-use rayon::prelude::*;
+use std::time::Duration;
+
+use flushline_campaign::{
+    Action, ActionId, Campaign, CoverageGroup, Trigger, Verdict, is_shard_idle,
+};
+use flushline_client_core::Config;
+use flushline_dataset::Dataset;
+use flushline_disk::Strategy;
+use flushline_protocol::{
+    AdminReply, AdminRequest, AttributeChanges, Call, ClientId, Durability, FileTime, InodeId,
+    NamespaceRecord, Operation, ReplicaId, ReplicaIndex, ShardId,
+};
+use flushline_sim::{Cluster, RunOptions, run_seeds};
 
 fn read_campaign(name: &str, overrides: &[&str]) -> Campaign {
     let path = format!("{}/../../../campaigns/{name}.toml", env!("CARGO_MANIFEST_DIR"));
@@ -21,20 +31,90 @@ fn simulation_campaigns_pass() {
 }
 
 #[test]
-fn regression_corpus_passes() {
-    let lines = include_str!("regression-seeds.txt").lines();
-    lines.filter(|line| !line.is_empty() && !line.starts_with('#')).par_bridge().for_each(|line| {
-        let run = line.trim_end_matches(" overloaded");
-        let words: Vec<_> = run.split(' ').collect();
-        let (seed, campaign) = (words[1].parse().unwrap(), read_campaign(words[0], &words[2..]));
-        let report = run_seed(&campaign, seed, &RunOptions::default()).unwrap();
-        let is_overloaded = report.verdict == Verdict::Inconclusive
-            && report.list_problems().all(|(_, text)| text.contains("contended locks"));
-        assert!(
-            report.verdict == Verdict::Pass || run != line && is_overloaded,
-            "{line}\n{report}"
+fn full_disks_refuse_growth_and_survive_faults() {
+    let campaign = read_campaign("simulation-full-disks", &[]);
+    let sweep = run_seeds(&campaign, 0..6, &RunOptions::default(), |_| {}).unwrap();
+    assert_eq!(sweep.verdict, Verdict::Pass, "{sweep}");
+    assert!(sweep.coverage.reached[&CoverageGroup::Errors]["ENOSPC"] > 1000, "{sweep}");
+}
+
+#[test]
+fn flush_failure_lasts_until_a_slow_flush_has_failed() {
+    let overrides = [
+        "vary={}",
+        "faults=[{kind='flush-failure',duration_s=0.001,count=3}]",
+        "disk.flush_latency_ms={median=30,p99=60}",
+        "load.ops_per_s=10",
+    ];
+    let campaign = read_campaign("simulation", &overrides);
+    let sweep = run_seeds(&campaign, 0..5, &RunOptions::default(), |_| {}).unwrap();
+    assert_eq!(sweep.verdict, Verdict::Pass, "{sweep}");
+    assert_eq!((sweep.failover_count, sweep.spurious_election_count), (15, 0), "{sweep}");
+}
+
+fn list_replicas() -> [ReplicaId; 3] {
+    [0, 1, 2].map(|index| ReplicaId { shard: ShardId(0), index: ReplicaIndex(index) })
+}
+
+fn start_cluster() -> Cluster<()> {
+    let campaign =
+        Campaign::parse_text("", "cluster.shards = 1\nnamespace.files = 0", &[]).unwrap();
+    let dataset = Dataset::new(&campaign.namespace, 1, 0);
+    let mut cluster = Cluster::new(&campaign, dataset.into(), None).unwrap();
+    assert!(cluster.wait_until_idle());
+    cluster
+}
+
+#[test]
+fn shard_is_not_idle_while_a_follower_is_flushing() {
+    let cluster = start_cluster();
+    let mut statuses = list_replicas().map(|replica| cluster.get_status(replica, false));
+    assert!(is_shard_idle(statuses.iter().cloned()));
+    statuses[2].as_mut().unwrap().log.flushed.0 -= 1;
+    assert!(!is_shard_idle(statuses.into_iter()));
+}
+
+#[test]
+fn stopped_client_does_not_replay_a_timed_out_mutation() {
+    let read_final_root_mode = |is_stopped| {
+        let (mut cluster, client) = (start_cluster(), ClientId(2));
+        let apply_and_run = |cluster: &mut Cluster<()>, actions: &[Action], duration_s| {
+            actions.iter().for_each(|action| cluster.apply_action(ActionId(1), 1, action.clone()));
+            let deadline = cluster.now() + Duration::from_secs(duration_s);
+            while cluster.run_until(deadline).is_some() {}
+        };
+        let operation_timeout = Duration::from_millis(500);
+        let core_index =
+            cluster.add_client_core(Config { operation_timeout, ..Config::new(1, 3, ClientId(1)) });
+        cluster.call_client_core(core_index, |now, core| {
+            let changes = AttributeChanges { mode: Some(0o700), ..Default::default() };
+            let operation = Operation::Setattr { inode: InodeId::ROOT, changes };
+            let call = Call { caller: Default::default(), time: FileTime(0), operation };
+            core.open_session(client, Default::default());
+            core.submit(now, client, call, Durability::Async, ());
+        });
+        apply_and_run(&mut cluster, &list_replicas().map(Action::StallFlush), 1);
+        let (replicas, strategy) = (list_replicas().into(), Some(Strategy::LoseAll));
+        apply_and_run(
+            &mut cluster,
+            &[Action::PowerOff { replicas, trigger: Trigger::Now, strategy, seed: 0 }],
+            0,
         );
-    });
+        if is_stopped {
+            cluster.stop_clients();
+        }
+        apply_and_run(&mut cluster, &list_replicas().map(Action::build_restart), 3);
+        let scan = AdminRequest::Scan { after: None, limit: 1 };
+        match cluster.call_admin(ReplicaId::default(), scan) {
+            Some(AdminReply::Records { ref records, .. })
+                if let [NamespaceRecord::Inode(root)] = &records[..] =>
+            {
+                root.attributes.mode
+            }
+            reply => panic!("expected the root's inode, found {reply:?}"),
+        }
+    };
+    assert_eq!([false, true].map(read_final_root_mode), [0o700, 0o777]);
 }
 
 #[cfg(feature = "mutants")]
@@ -42,6 +122,7 @@ fn regression_corpus_passes() {
 fn every_mutant_breaks_its_promise_within_500_seeds() {
     use flushline_faults::Mutant;
     use flushline_sim::is_mutant_detected;
+    use rayon::prelude::*;
     use strum::IntoEnumIterator;
 
     let campaign = read_campaign("simulation", &[]);

@@ -19,7 +19,7 @@ use flushline_random::Random;
 use strum::IntoEnumIterator;
 
 use crate::generator::{Effect, Generator, Submission};
-use crate::sampling::{sample_uniform, sample_weighted};
+use crate::sampling::sample_weighted;
 
 const RECENT_INODE_COUNT: usize = 6;
 /// No run is long enough to be granted this inode number.
@@ -50,7 +50,7 @@ impl RandomCalls {
                 Statfs | Watch | Unwatch | Fsync | GrantIds => 0.3,
                 _ => 1.0,
             };
-            (kind, weight * sample_uniform(&mut random, &[0.25, 1.0, 1.0, 3.0]))
+            (kind, weight * random.sample_choice(&[0.25, 1.0, 1.0, 3.0]))
         };
         Self {
             weights: OperationKind::iter().map(sample_weight).collect(),
@@ -128,13 +128,13 @@ impl Generator {
             Kind::Setattr => Setattr { inode, changes: sample_changes(random) },
             Kind::Create => {
                 let kind = FileKind::from_repr(random.sample_below(16) as u8);
-                let device = sample_uniform(random, &[0, 9, u32::MAX]);
+                let device = random.sample_choice(&[0, 9, u32::MAX]);
                 let (id, kind) = (self.sample_new_id(AUTOMATIC_ID), kind.unwrap_or(FileKind::File));
                 Create { parent, name, id, kind, mode, device }
             }
             Kind::Mkdir => {
                 let placements = [AUTOMATIC_ID, select_shard(shard), select_shard(parent.shard())];
-                let placement = sample_uniform(random, &placements);
+                let placement = random.sample_choice(&placements);
                 Mkdir { parent, name, id: self.sample_new_id(placement), mode }
             }
             Kind::Symlink => {
@@ -155,8 +155,8 @@ impl Generator {
                 use XattrMode::{Create, CreateOrReplace, Replace};
                 let name = sample_xattr_name(random);
                 // One limit applies to the value, and another to all names and values together.
-                let max_bytes = MAX_XATTR_BYTES - sample_uniform(random, &[0, name.len()]);
-                let mode = sample_uniform(random, &[CreateOrReplace, Create, Replace]);
+                let max_bytes = MAX_XATTR_BYTES - random.sample_choice(&[0, name.len()]);
+                let mode = random.sample_choice(&[CreateOrReplace, Create, Replace]);
                 Setxattr { inode, name, value: sample_bytes(random, max_bytes), mode }
             }
             Kind::Removexattr => Removexattr { inode, name: sample_xattr_name(random) },
@@ -206,7 +206,7 @@ fn sample_recent(random: &mut Random, inodes: &VecDeque<InodeId>) -> InodeId {
 }
 
 fn sample_caller(random: &mut Random) -> Credentials {
-    let [uid, gid, group] = [(); 3].map(|()| sample_uniform(random, &OWNER_IDS));
+    let [uid, gid, group] = [(); 3].map(|()| random.sample_choice(&OWNER_IDS));
     let group_count = match random.sample_below(200) {
         0 => MAX_GROUP_COUNT + 1,
         1 => MAX_GROUP_COUNT,
@@ -220,26 +220,26 @@ fn sample_caller(random: &mut Random) -> Credentials {
 fn sample_name(random: &mut Random) -> Name {
     let name: &[u8] = match random.sample_below(16) {
         0 => &[0xff; MAX_NAME_BYTES],
-        1 => sample_uniform(random, &[&b"\x01"[..], b"a\x01", b"...", b"A"]),
-        _ => sample_uniform(random, &[&b"a"[..], b"ab", b"b"]),
+        1 => random.sample_choice(&[&b"\x01"[..], b"a\x01", b"...", b"A"]),
+        _ => random.sample_choice(&[&b"a"[..], b"ab", b"b"]),
     };
     Name::new(name).expect("the name is valid")
 }
 
 fn sample_mode(random: &mut Random) -> u16 {
     let is_arbitrary = random.sample_bool(0.3);
-    if is_arbitrary { random.next_u64() as u16 } else { sample_uniform(random, &PERMISSIVE_MODES) }
+    if is_arbitrary { random.next_u64() as u16 } else { random.sample_choice(&PERMISSIVE_MODES) }
 }
 
 /// Returns a small count, or one at either side of the bounds 1 and `max_count`.
 fn sample_count(random: &mut Random, max_count: usize) -> usize {
-    sample_uniform(random, &[0, 1, 1, 2, 2, 3, 5, 200, max_count, max_count + 1])
+    random.sample_choice(&[0, 1, 1, 2, 2, 3, 5, 200, max_count, max_count + 1])
 }
 
 fn sample_bytes(random: &mut Random, max_bytes: usize) -> Bytes {
     let mut bytes = vec![random.sample_between(1, 255) as u8; sample_count(random, max_bytes)];
     if let Some(last) = bytes.last_mut() {
-        *last = sample_uniform(random, b"abcde/\xff\0");
+        *last = random.sample_choice(b"abcde/\xff\0");
     }
     bytes.into()
 }
@@ -250,17 +250,17 @@ fn sample_xattr_name(random: &mut Random) -> Bytes {
             let length = MAX_XATTR_NAME_BYTES + random.sample_index(2);
             format!("{:x<length$}", "user.").into()
         }
-        1 | 2 => sample_uniform(random, &["", "user", "user.", "user.\0", "system.a"]).into(),
-        3..7 => sample_uniform(random, &["trusted.a", "security.a"]).into(),
-        _ => sample_uniform(random, &["user.a", "user.a", "user.b"]).into(),
+        1 | 2 => random.sample_choice(&["", "user", "user.", "user.\0", "system.a"]).into(),
+        3..7 => random.sample_choice(&["trusted.a", "security.a"]).into(),
+        _ => random.sample_choice(&["user.a", "user.a", "user.b"]).into(),
     }
 }
 
 fn sample_changes(random: &mut Random) -> AttributeChanges {
     fn sample_field<T: Copy>(random: &mut Random, values: &[T]) -> Option<T> {
-        random.sample_bool(0.25).then(|| sample_uniform(random, values))
+        random.sample_bool(0.25).then(|| random.sample_choice(values))
     }
-    let time = FileTime(sample_uniform(random, &[i64::MIN, -7, 0, 1 << 60, i64::MAX]));
+    let time = FileTime(random.sample_choice(&[i64::MIN, -7, 0, 1 << 60, i64::MAX]));
     let (mode, times) = (sample_mode(random), [TimeChange::Now, TimeChange::To(time)]);
     AttributeChanges {
         mode: sample_field(random, &[mode]),

@@ -7,10 +7,6 @@ pub(crate) fn sample_exponential(random: &mut Random) -> f64 {
     -libm::log(1.0 - random.sample_fraction())
 }
 
-pub(crate) fn sample_uniform<T: Copy>(random: &mut Random, choices: &[T]) -> T {
-    choices[random.sample_index(choices.len())]
-}
-
 /// Returns one of `choices`, with a probability proportional to its weight.
 pub(crate) fn sample_weighted<T>(
     random: &mut Random,

@@ -211,14 +211,7 @@ impl Workload {
             LoadRequest::RequestIds(shard) => {
                 let grant =
                     Submission::new(Default::default(), Operation::GrantIds { shard, count: 1 });
-                self.submit_operation(
-                    now,
-                    now,
-                    Submitter::default(),
-                    grant,
-                    Durability::Sync,
-                    core,
-                );
+                self.submit_unscheduled(now, self.clients[0], grant, core);
             }
             LoadRequest::Stop | LoadRequest::Finish => {
                 self.stop_load(now);

@@ -1,11 +1,13 @@
 //! The result of a run, as `report.json` stores it. `docs/campaigns.md` describes the fields.
 
 mod coverage;
+mod named_load;
 mod overload;
 mod requirements;
 mod starvation;
 mod summary;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -13,10 +15,11 @@ use flushline_checker::{CheckReport, Latency, Measurements, Violation};
 use flushline_disk::CrashSummary;
 use flushline_history::RunDirectory;
 use flushline_protocol::Timestamp;
-use flushline_workload::LoadCounts;
+use flushline_workload::{LoadCounts, LoadResults};
 use serde::{Deserialize, Serialize};
 
 pub use self::coverage::{Coverage, CoverageGroup, RecoveryPath};
+pub use self::named_load::{LoadRequirements, LoadSummary};
 pub use self::overload::Overload;
 pub use self::requirements::RequirementResult;
 pub use self::starvation::{Starvation, dismiss_starved_violations};
@@ -52,6 +55,7 @@ pub struct RunResults {
     /// For how long the load ran.
     pub load_time: Duration,
     pub load: LoadCounts,
+    pub load_results: BTreeMap<String, LoadResults>,
     pub schedule: ScheduleReport,
     pub check: CheckReport,
     pub crashes: Vec<CrashSummary>,
@@ -92,6 +96,9 @@ pub struct Report {
     pub failover_count: u64,
     pub spurious_election_count: u64,
     pub operations: Operations,
+    /// By the name of a phase or a client group, as the load measured it.
+    #[serde(default)]
+    pub load: BTreeMap<String, LoadSummary>,
     pub stall_ms: Percentiles,
     /// From the return of the replicas, for the stalls in which a shard had lost its quorum.
     #[serde(default)]
@@ -241,6 +248,7 @@ impl Report {
                 provisional_lost: operations.provisional_lost,
                 per_s: 0.0,
             },
+            load: results.load_results.into_iter().map(|(name, it)| (name, it.into())).collect(),
             stall_ms: stalls.map(|stall| stall.duration).collect(),
             quorum_loss_stall_ms: Percentiles::default(),
             latency_ms: (*latency).into(),

@@ -6,8 +6,8 @@ use std::time::Duration;
 use flushline_protocol::OperationKind;
 use serde::{Deserialize, Serialize};
 
-use super::{Report, divide_count};
-use crate::{Campaign, FaultRecord, FaultRequirements, Requirements};
+use super::{Percentiles, Report, divide_count};
+use crate::{Campaign, FaultRecord, FaultRequirements, PercentileLimits, Requirements};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RequirementResult {
@@ -30,8 +30,10 @@ impl RequirementResult {
     }
 }
 
+/// Only the last segment before a percentile decides, because an earlier one may be a user's name.
 fn is_limit(key: &str) -> bool {
-    key.starts_with("max_")
+    let name = key.rsplit('.').find(|segment| !matches!(*segment, "p50" | "p99" | "max"));
+    name.is_some_and(|name| name.starts_with("max_"))
 }
 
 impl fmt::Display for RequirementResult {
@@ -51,7 +53,7 @@ impl fmt::Display for RequirementResult {
 }
 
 /// A key, its required value if it is set, and its measured value if there is one.
-type Comparison<T> = (String, Option<T>, Option<T>);
+pub(super) type Comparison<T> = (String, Option<T>, Option<T>);
 
 impl Report {
     /// Adds the requirements without which a run could pass that has tested little or nothing.
@@ -108,6 +110,7 @@ impl Requirements {
             .map(|(key, required, measured)| (key, to_float(required), to_float(measured)))
             .chain(self.compare_ratios(report))
             .chain(self.compare_percentiles(report))
+            .chain(self.load.iter().flat_map(|(name, limits)| limits.compare_report(name, report)))
             .filter_map(|(key, required, measured)| {
                 Some(RequirementResult::new(key, required?, measured))
             })
@@ -255,15 +258,25 @@ impl Requirements {
             ("max_healthy_latency_ms", self.max_healthy_latency_ms, healthy_latency),
             ("max_fsync_recovery_ms", self.max_fsync_recovery_ms, fsync_recovery),
         ];
-        distributions.into_iter().flat_map(|(key, limits, measured)| {
-            let percentiles = [
-                ("p50", limits.p50, measured.p50),
-                ("p99", limits.p99, measured.p99),
-                ("max", limits.max, measured.max),
-            ];
-            percentiles.map(|(name, limit, value)| {
-                (format!("{key}.{name}"), limit, (measured.count > 0).then_some(value))
-            })
+        distributions
+            .into_iter()
+            .flat_map(|(key, limits, measured)| limits.compare_percentiles(key, measured))
+    }
+}
+
+impl PercentileLimits {
+    pub(super) fn compare_percentiles(
+        self,
+        key: &str,
+        measured: Percentiles,
+    ) -> [Comparison<f64>; 3] {
+        let percentiles = [
+            ("p50", self.p50, measured.p50),
+            ("p99", self.p99, measured.p99),
+            ("max", self.max, measured.max),
+        ];
+        percentiles.map(|(name, limit, value)| {
+            (format!("{key}.{name}"), limit, (measured.count > 0).then_some(value))
         })
     }
 }

@@ -15,6 +15,9 @@ impl fmt::Display for Percentiles {
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut rows = self.list_measurements();
+        rows.extend(
+            self.load.iter().map(|(name, summary)| ("load", format!("{name:?}: {summary}"))),
+        );
         rows.extend(self.coverage.describe_groups());
         rows.extend(self.list_findings());
         for (label, text) in rows {

@@ -103,7 +103,7 @@ impl<D: Driver> Interpreter<'_, D> {
             self.kill_client(client);
         }
         self.sleep(Duration::ZERO)?;
-        self.call_load(LoadRequest::Finish)
+        Ok(self.driver.finish_load()?)
     }
 
     pub(super) fn run_client_call(&mut self, name: &str, call: &ClientCall) -> LineResult {
