@@ -28,7 +28,7 @@ fn main() -> ExitCode {
     ) {
         "off"
     } else {
-        "info"
+        "info,fuser=warn"
     };
     let filter = EnvFilter::try_from_env("FLUSHLINE_LOG").unwrap_or_else(|_| default_filter.into());
     tracing_subscriber::fmt()

@@ -7,8 +7,9 @@ use include_dir::{Dir, include_dir};
 
 use crate::exit::{Exit, reject_input};
 
-static DIRECTORIES: [(&str, Dir); 2] = [
+static DIRECTORIES: [(&str, Dir); 3] = [
     ("campaigns", include_dir!("$CARGO_MANIFEST_DIR/campaigns")),
+    ("crash-tests", include_dir!("$CARGO_MANIFEST_DIR/crash-tests")),
     ("scenarios", include_dir!("$CARGO_MANIFEST_DIR/scenarios")),
 ];
 

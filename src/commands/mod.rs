@@ -8,6 +8,7 @@ mod check;
 mod client_options;
 mod cluster;
 mod completions;
+mod crash_test;
 mod disk;
 mod examples;
 mod explain;
@@ -50,6 +51,7 @@ pub enum Command {
     Mount(mount::Arguments),
     Bench(bench::Arguments),
     Explore(explore::Arguments),
+    CrashTest(crash_test::Arguments),
     Cluster(cluster::Arguments),
     Fault(fault::Arguments),
     Examples(examples::Arguments),
@@ -77,6 +79,7 @@ impl Command {
             Self::Disk(arguments) => arguments.run(),
             Self::Mount(arguments) => arguments.run(),
             Self::Bench(arguments) => arguments.run(),
+            Self::CrashTest(arguments) => arguments.run(),
             Self::Explore(arguments) => arguments.run(),
             Self::Cluster(arguments) => arguments.run(),
             Self::Fault(arguments) => arguments.run(),

@@ -45,7 +45,10 @@ struct PartialSector {
     fua: bool,
 }
 
+type Observer = Box<dyn FnMut(&IoCommand, Option<&[u8]>) + Send>;
+
 pub struct ServedDisk {
+    observer: Observer,
     model: DiskModel,
     seed: u64,
     crash_writer: CrashWriter,
@@ -64,6 +67,7 @@ impl ServedDisk {
     /// Crashes are numbered from 1, and derive their seeds from `seed` unless given one.
     pub fn new(model: DiskModel, seed: u64, crash_directory: &Path) -> io::Result<Self> {
         Ok(Self {
+            observer: Box::new(|_, _| ()),
             model,
             seed,
             crash_writer: CrashWriter::new(crash_directory),
@@ -75,6 +79,15 @@ impl ServedDisk {
             last_crash: None,
             failed_offsets: HashSet::new(),
         })
+    }
+
+    /// `observer` sees each write and flush before it completes. If a write continues a call inside
+    /// a sector, the second argument is that sector, which replaces the last one of the previous write.
+    pub fn set_observer(
+        &mut self,
+        observer: impl FnMut(&IoCommand, Option<&[u8]>) + Send + 'static,
+    ) {
+        self.observer = Box::new(observer);
     }
 
     pub fn capacity_bytes(&self) -> u64 {
@@ -175,6 +188,8 @@ impl ServedDisk {
         });
         let (unit_bytes, request_end) =
             (self.model.atomic_unit().bytes(), offset + data.len() as u64);
+        let write = IoCommand::Write { offset: aligned.start, data: payload.clone(), fua };
+        (self.observer)(&write, is_continuation.then(|| &payload[..unit_bytes as usize]));
         self.partial_sector = (request_end < aligned.end).then(|| PartialSector {
             call: *call,
             offset: aligned.end - unit_bytes,
@@ -202,6 +217,7 @@ impl ServedDisk {
         // The kernel holds the inode lock throughout a write call, and throughout an `fsync`.
         self.finish_call()?;
         self.check_power(cycle)?;
+        (self.observer)(&IoCommand::Flush, None);
         self.execute_request(Some(IoCommand::Flush))
     }
 

@@ -154,6 +154,20 @@ impl DiskModel {
         Crash::new(crash_id, seed, strategy, self.unit, self.medium.clone(), window, state)
     }
 
+    /// Like [`Self::sample_crash`], for a given `state` of the current window. The summary's seed
+    /// and strategy have no meaning.
+    pub fn build_crash(&self, crash_id: u64, state: crate::State) -> io::Result<Crash> {
+        Crash::new(
+            crash_id,
+            0,
+            Strategy::Uniform,
+            self.unit,
+            self.medium.clone(),
+            self.build_window(),
+            state,
+        )
+    }
+
     /// Discards the cache and the commands in flight, and continues from the crashed image.
     pub fn power_off(
         &mut self,

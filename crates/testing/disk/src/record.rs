@@ -86,10 +86,12 @@ impl CrashWriter {
                 (Origin::Base(BaseReference::new(&base, &self.directory)?), base)
             }
         };
+        let CrashSummary { strategy, seed, .. } = crash.summary;
+        let is_sampled = crash.window.sample_state(strategy, seed) == crash.state;
         let header = CrashHeader {
             origin,
             summary: crash.summary.clone(),
-            sampler_version: SAMPLER_VERSION,
+            sampler_version: if is_sampled { SAMPLER_VERSION } else { 0 },
             atomic_unit: crash.atomic_unit,
             writes: crash.window.writes().to_vec(),
             state: crash.state.clone(),

@@ -121,6 +121,16 @@ impl Window {
         })
     }
 
+    /// Changes `state` so that no sector holds a version older than element `write_index` of `writes`.
+    pub fn keep_write(&self, state: &mut State, write_index: usize) {
+        for version in
+            self.versions.iter().filter(|version| version.write_index as usize == write_index)
+        {
+            let digit = &mut state.digits[version.sector_index as usize];
+            *digit = version.digit.max(*digit);
+        }
+    }
+
     /// Yields each dirty sector with the pending write that it holds in `state`, or `None` for its
     /// durable version.
     pub fn resolve_state(

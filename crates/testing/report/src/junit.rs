@@ -51,7 +51,7 @@ pub fn build_junit_report(report: &Report) -> quick_junit::Report {
 }
 
 /// Returns success if `problems` is empty.
-fn build_status(kind: NonSuccessKind, problems: &[impl Display]) -> TestCaseStatus {
+pub fn build_status(kind: NonSuccessKind, problems: &[impl Display]) -> TestCaseStatus {
     let problems: Vec<_> = problems.iter().map(escape_control_characters).collect();
     let Some(first) = problems.first() else { return TestCaseStatus::success() };
     let mut status = TestCaseStatus::non_success(kind);

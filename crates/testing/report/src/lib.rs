@@ -4,6 +4,7 @@
 //! comes from a run, because file names appear in messages.
 
 mod charts;
+mod crash_test;
 mod crashes;
 mod frontiers;
 mod junit;
@@ -14,6 +15,7 @@ mod violations;
 
 use std::{fmt, fs, io};
 
+pub use crash_test::write_crash_test_reports;
 use flushline_campaign::Report;
 use flushline_checker::Violation;
 use flushline_faults::Promise;

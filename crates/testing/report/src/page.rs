@@ -15,6 +15,24 @@ use crate::{PromiseVerdict, evaluate_promise};
 
 pub fn render_page(report: &Report, directory: &RunDirectory) -> Markup {
     let measurements = &report.measurements;
+    let body = html! {
+        (render_summary(report))
+        @if let Some(dump) = render_status_dump(directory) { (dump) }
+        @for violation in &report.violations { (render_violation(report, violation, directory)) }
+        @if !report.requirements.is_empty() { (render_requirements(report)) }
+        @if report.load_s > 0.0 { (render_timelines(report)) }
+        @if !measurements.stalls.is_empty() { (render_stalls(report)) }
+        @if report.operations.checked > 0 { (render_coverage(report)) }
+        @if !measurements.crashes.is_empty() { (render_crashes(report)) }
+        @if !report.faults.is_empty() { (render_faults(report)) }
+    };
+    render_document(
+        &format!("{}: Flushline {} seed {}", report.verdict, report.campaign, report.seed),
+        body,
+    )
+}
+
+pub fn render_document(title: &str, body: Markup) -> Markup {
     html! {
         (DOCTYPE)
         html lang="en" {
@@ -22,19 +40,11 @@ pub fn render_page(report: &Report, directory: &RunDirectory) -> Markup {
                 meta charset="utf-8";
                 meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { (report.verdict) ": Flushline " (report.campaign) " seed " (report.seed) }
+                title { (title) }
                 style { (PreEscaped(include_str!("style.css"))) }
             }
             body {
-                (render_summary(report))
-                @if let Some(dump) = render_status_dump(directory) { (dump) }
-                @for violation in &report.violations { (render_violation(report, violation, directory)) }
-                @if !report.requirements.is_empty() { (render_requirements(report)) }
-                @if report.load_s > 0.0 { (render_timelines(report)) }
-                @if !measurements.stalls.is_empty() { (render_stalls(report)) }
-                @if report.operations.checked > 0 { (render_coverage(report)) }
-                @if !measurements.crashes.is_empty() { (render_crashes(report)) }
-                @if !report.faults.is_empty() { (render_faults(report)) }
+                (body)
             }
         }
     }

@@ -1,0 +1,76 @@
+//! The test file.
+
+use flushline_disk::AtomicUnit;
+use serde::Deserialize;
+
+use crate::InvalidTest;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, strum::Display)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum Filesystem {
+    Ext4,
+    Xfs,
+    /// The commands use the disk as one file.
+    Raw,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TestConfig {
+    pub filesystem: Filesystem,
+    pub setup: Option<String>,
+    pub workload: String,
+    pub check: String,
+    #[serde(default = "get_constant::<1>")]
+    pub disks: u64,
+    #[serde(default = "get_constant::<512>")]
+    pub size_mib: u64,
+    #[serde(default = "get_default_unit")]
+    pub atomic_write_bytes: AtomicUnit,
+    #[serde(default)]
+    pub mkfs_options: Vec<String>,
+    #[serde(default)]
+    pub mount_options: Vec<String>,
+    #[serde(default = "get_constant::<600>")]
+    pub workload_timeout_s: u64,
+    #[serde(default = "get_constant::<60>")]
+    pub check_timeout_s: u64,
+}
+
+fn get_constant<const VALUE: u64>() -> u64 {
+    VALUE
+}
+
+fn get_default_unit() -> AtomicUnit {
+    AtomicUnit::Bytes4096
+}
+
+impl TestConfig {
+    pub fn validate(&self) -> Result<(), InvalidTest> {
+        let limits = [
+            ("disks", self.disks, 16),
+            ("size_mib", self.size_mib, 16 << 10),
+            ("workload_timeout_s", self.workload_timeout_s, 86_400),
+            ("check_timeout_s", self.check_timeout_s, 86_400),
+        ];
+        for (key, value, maximum) in limits {
+            if !(1..=maximum).contains(&value) {
+                return Err(InvalidTest(format!("{key}: expected 1 to {maximum}, found {value}")));
+            }
+        }
+        for (key, command) in [("workload", &self.workload), ("check", &self.check)] {
+            if command.trim().is_empty() {
+                return Err(InvalidTest(format!(
+                    "{key}: expected a command, found an empty string"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// The name under which the commands see disk `index`.
+    pub(crate) fn get_disk_name(&self, index: usize) -> String {
+        if self.disks == 1 { "disk".into() } else { format!("disk{index}") }
+    }
+}

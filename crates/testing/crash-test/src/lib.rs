@@ -1,0 +1,23 @@
+//! Tests any program against the disk states that a power loss could leave.
+//!
+//! The workload runs once, on simulated disks that record its writes, flushes and acknowledgements
+//! in one order. The check then runs on reachable states from every flush window of that trace.
+
+mod bundle;
+mod config;
+mod crash_point;
+mod file_map;
+mod recording;
+mod report;
+mod sandbox;
+mod search;
+mod tester;
+
+pub use config::{Filesystem, TestConfig};
+pub use report::{CrashTestReport, Failure, LostWrite};
+pub use tester::{TestOptions, replay_bundle, run_test};
+
+/// The test file, or one of its commands, is at fault.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InvalidTest(String);

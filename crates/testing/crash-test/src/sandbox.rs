@@ -1,0 +1,267 @@
+//! Runs the commands of a test on disk images.
+//!
+//! As root, each command has its own mount, PID, IPC and network namespaces. Parallel checks then
+//! cannot share a port, and the kernel removes a command's processes, mounts and loop devices when
+//! it or the tester ends, even by SIGKILL. A file system on a served disk is never mounted in a
+//! namespace of the tester, whose exit would wait for its own FUSE threads.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use flushline_disk::Image;
+use nix::sched::{CloneFlags, unshare};
+use rustix::mount::{MountFlags, MountPropagationFlags, UnmountFlags};
+use rustix::net::{AddressFamily, SendFlags, SocketType};
+use rustix::process::{Pid, Signal, geteuid, kill_process_group};
+use tempfile::TempDir;
+
+use crate::{Filesystem, InvalidTest, TestConfig};
+
+const MAX_OUTPUT_BYTES: u64 = 8 << 10;
+const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const ISOLATION_COMMAND: &str =
+    "--pdeathsig KILL unshare --mount --ipc --pid --fork --kill-child --mount-proc";
+/// Follows the mounts. It reports the exit code on the socket that is its input, and keeps the
+/// mounts until the tester closes that socket.
+const RUN_SCRIPT: &str = r#"sh -c "$0" </dev/null; echo $? >&0; read -r _"#;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+pub enum Status {
+    #[strum(to_string = "exited with code {0}")]
+    Exited(i32),
+    #[strum(to_string = "timed out")]
+    TimedOut,
+    #[strum(to_string = "did not start, because the disk could not be mounted")]
+    NotMounted,
+}
+
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    pub status: Status,
+    /// The end of what the command printed.
+    pub output: String,
+}
+
+impl Outcome {
+    pub fn is_success(&self) -> bool {
+        self.status == Status::Exited(0)
+    }
+
+    pub fn require_success(self, subject: &str) -> Result<(), InvalidTest> {
+        if self.is_success() {
+            return Ok(());
+        }
+        Err(InvalidTest(format!("{subject} {}\n{}", self.status, self.output).trim_end().into()))
+    }
+}
+
+pub struct Sandbox<'a> {
+    pub config: &'a TestConfig,
+    is_interrupted: &'a AtomicBool,
+    directory: TempDir,
+}
+
+/// A command whose disks are still mounted. Dropping it ends its processes and unmounts them.
+pub struct RunningCommand<'a> {
+    is_interrupted: &'a AtomicBool,
+    child: Child,
+    socket: BufReader<UnixStream>,
+    has_exited: bool,
+    output: File,
+    _directory: TempDir,
+}
+
+impl<'a> Sandbox<'a> {
+    /// As root, this moves the calling thread, and those that it starts, to a new mount namespace.
+    pub fn new(config: &'a TestConfig, is_interrupted: &'a AtomicBool) -> anyhow::Result<Self> {
+        let directory = create_public_directory(&std::env::temp_dir())?;
+        if geteuid().is_root() {
+            unshare(CloneFlags::CLONE_NEWNS).context("cannot create a mount namespace")?;
+            rustix::mount::mount_change(
+                "/",
+                MountPropagationFlags::REC | MountPropagationFlags::PRIVATE,
+            )?;
+            rustix::mount::mount(
+                "tmpfs",
+                directory.path(),
+                "tmpfs",
+                MountFlags::empty(),
+                Some(c"mode=755"),
+            )?;
+        } else if config.filesystem != Filesystem::Raw {
+            let message =
+                format!("filesystem: mounting {} needs root; \"raw\" does not", config.filesystem);
+            return Err(InvalidTest(message).into());
+        }
+        Ok(Self { config, is_interrupted, directory })
+    }
+
+    pub fn create_directory(&self) -> io::Result<TempDir> {
+        create_public_directory(self.directory.path())
+    }
+
+    /// Writes each image to a file. The files last as long as the directory.
+    pub fn export_images(&self, images: &[Image]) -> io::Result<(TempDir, Vec<PathBuf>)> {
+        let directory = self.create_directory()?;
+        let paths =
+            Vec::from_iter((0..images.len()).map(|index| directory.path().join(index.to_string())));
+        images.iter().zip(&paths).try_for_each(|(image, path)| image.export_raw(path))?;
+        Ok((directory, paths))
+    }
+
+    pub fn run_check(&self, images: &[Image], acknowledged: &[u8]) -> anyhow::Result<Outcome> {
+        let (_directory, paths) = self.export_images(images)?;
+        self.start_command(&self.config.check, &paths, acknowledged, None)?
+            .wait_for_exit(self.config.check_timeout_s)
+    }
+
+    /// Starts `command` on the disk files `disk_paths`. By default, `stdout` joins its error output.
+    pub fn start_command(
+        &self,
+        command: &str,
+        disk_paths: &[PathBuf],
+        acknowledged: &[u8],
+        stdout: Option<File>,
+    ) -> anyhow::Result<RunningCommand<'a>> {
+        let directory = self.create_directory()?;
+        let (acknowledged_path, root) =
+            (directory.path().join("acknowledged"), directory.path().join("root"));
+        fs::write(&acknowledged_path, acknowledged)?;
+        fs::create_dir(&root)?;
+        let script = self.attach_disks(&root, disk_paths)? + RUN_SCRIPT;
+        let (output, (socket, child_socket)) =
+            (tempfile::tempfile_in(&directory)?, UnixStream::pair()?);
+        socket.set_read_timeout(Some(INTERRUPT_POLL_INTERVAL))?;
+        let mut process = Command::new("sh");
+        if geteuid().is_root() {
+            enter_network_namespace().context("cannot create a network namespace")?;
+            process = Command::new("setpriv");
+            process.args(ISOLATION_COMMAND.split(' ')).arg("sh");
+        }
+        process.args(["-c", &script, command]).current_dir(root).process_group(0);
+        process.env("FLUSHLINE_ACKNOWLEDGED", acknowledged_path).stdin(OwnedFd::from(child_socket));
+        process.stdout(stdout.map_or_else(|| output.try_clone(), Ok)?).stderr(output.try_clone()?);
+        let child = process
+            .spawn()
+            .with_context(|| format!("cannot run {}", process.get_program().display()))?;
+        let (is_interrupted, socket) = (self.is_interrupted, BufReader::new(socket));
+        Ok(RunningCommand {
+            is_interrupted,
+            child,
+            socket,
+            has_exited: false,
+            output,
+            _directory: directory,
+        })
+    }
+
+    /// Gives each disk its name in `root`, and returns the shell lines that mount it there.
+    fn attach_disks(&self, root: &Path, disk_paths: &[PathBuf]) -> anyhow::Result<String> {
+        let (filesystem, mut script) = (self.config.filesystem, String::new());
+        for (index, path) in disk_paths.iter().enumerate() {
+            let name = self.config.get_disk_name(index);
+            if filesystem == Filesystem::Raw {
+                symlink(path, root.join(name))?;
+                continue;
+            }
+            fs::create_dir(root.join(&name))?;
+            let options = [&["loop".into()], &self.config.mount_options[..]].concat().join(",");
+            let words = [
+                "mount",
+                "-n",
+                "-t",
+                &filesystem.to_string(),
+                "-o",
+                &options,
+                &path.to_string_lossy(),
+                &name,
+            ];
+            script += &format!("{} >&2 || exit\n", shlex::try_join(words)?);
+            if disk_paths.len() == 1 {
+                script += &format!("cd {name} || exit\n");
+            }
+        }
+        Ok(script)
+    }
+}
+
+impl Drop for Sandbox<'_> {
+    fn drop(&mut self) {
+        // Without root, nothing is mounted.
+        let _ = rustix::mount::unmount(self.directory.path(), UnmountFlags::DETACH);
+    }
+}
+
+impl RunningCommand<'_> {
+    pub fn wait_for_exit(&mut self, timeout_s: u64) -> anyhow::Result<Outcome> {
+        let (start_time, mut line) = (Instant::now(), String::new());
+        let status = loop {
+            ensure!(!self.is_interrupted.load(Ordering::Relaxed), "the test was interrupted");
+            match self.socket.read_line(&mut line) {
+                Ok(_) => break line.trim().parse().map_or(Status::NotMounted, Status::Exited),
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error.into()),
+                Err(_) if start_time.elapsed().as_secs() >= timeout_s => break Status::TimedOut,
+                Err(_) => {}
+            }
+        };
+        self.has_exited = status != Status::TimedOut;
+        let mut output = Vec::new();
+        self.output.seek(SeekFrom::Start(
+            self.output.metadata()?.len().saturating_sub(MAX_OUTPUT_BYTES),
+        ))?;
+        (&self.output).take(MAX_OUTPUT_BYTES).read_to_end(&mut output)?;
+        Ok(Outcome { status, output: String::from_utf8_lossy(&output).into() })
+    }
+}
+
+impl Drop for RunningCommand<'_> {
+    fn drop(&mut self) {
+        // After an orderly end, the child is the last process of its namespaces, so its exit includes
+        // the unmount. Each call fails only if there is nothing left to end.
+        let _ = self.socket.get_ref().shutdown(std::net::Shutdown::Both);
+        if !self.has_exited || !geteuid().is_root() {
+            let _ = kill_process_group(Pid::from_child(&self.child), Signal::KILL);
+        }
+        let _ = self.child.wait();
+    }
+}
+
+/// Other users may enter it, because servers such as PostgreSQL refuse to run as root.
+fn create_public_directory(parent: &Path) -> io::Result<TempDir> {
+    let mode = if geteuid().is_root() { 0o755 } else { 0o700 };
+    tempfile::Builder::new()
+        .prefix("flushline-")
+        .permissions(Permissions::from_mode(mode))
+        .tempdir_in(parent)
+}
+
+/// Moves the calling thread to a new network namespace, and enables its loopback interface.
+fn enter_network_namespace() -> io::Result<()> {
+    const RTM_NEWLINK: u16 = 16;
+    const NLM_F_REQUEST: u16 = 1;
+    const LOOPBACK_INDEX: u32 = 1;
+    const IFF_UP: u32 = 1;
+    unshare(CloneFlags::CLONE_NEWNET)?;
+    // A `nlmsghdr` with its length, followed by an `ifinfomsg` with the flags and their mask.
+    let mut message = Vec::from(32u32.to_ne_bytes());
+    message.extend([RTM_NEWLINK, NLM_F_REQUEST].into_iter().flat_map(u16::to_ne_bytes));
+    message
+        .extend([0, 0, 0, LOOPBACK_INDEX, IFF_UP, IFF_UP].into_iter().flat_map(u32::to_ne_bytes));
+    let socket = rustix::net::socket_with(
+        AddressFamily::NETLINK,
+        SocketType::RAW,
+        rustix::net::SocketFlags::CLOEXEC,
+        None,
+    )?;
+    rustix::net::send(socket, &message, SendFlags::empty())?;
+    Ok(())
+}

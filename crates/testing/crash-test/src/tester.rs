@@ -1,0 +1,276 @@
+//! Runs the check on crash states in parallel, and reduces the first failure.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use flushline_campaign::Verdict;
+use flushline_disk::{CrashWriter, IoCommand, Strategy};
+use flushline_history::RunDirectory;
+use parking_lot::Mutex;
+
+use crate::bundle::{read_failure, write_result};
+use crate::crash_point::Replayer;
+use crate::file_map::FileMap;
+use crate::recording::{Recording, record_workload};
+use crate::report::FORMAT_VERSION;
+use crate::sandbox::{Outcome, Sandbox, Status};
+use crate::search::{CrashState, visit_crash_states};
+use crate::{CrashTestReport, Failure, InvalidTest, LostWrite, TestConfig};
+
+/// The states of a batch, per job. The first failure of a batch is then confirmed alone.
+const STATES_PER_JOB: usize = 16;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
+
+pub struct TestOptions<'a> {
+    pub max_state_count: u64,
+    pub seed: u64,
+    pub job_count: usize,
+    /// Once it is set, the test ends its commands and fails.
+    pub is_interrupted: &'a AtomicBool,
+    pub report_progress: fn(&str),
+}
+
+struct Tester<'a> {
+    sandbox: &'a Sandbox<'a>,
+    pool: rayon::ThreadPool,
+    report: CrashTestReport,
+    failure: Option<(CrashState<'a>, Outcome)>,
+}
+
+/// Writes `report.json` to `directory`, and after a violation the crash records and the bundle.
+pub fn run_test(
+    config: &TestConfig,
+    options: &TestOptions,
+    directory: &RunDirectory,
+) -> anyhow::Result<CrashTestReport> {
+    let (start_time, sandbox) = (Instant::now(), Sandbox::new(config, options.is_interrupted)?);
+    (options.report_progress)("recording the workload");
+    let recording = record_workload(&sandbox)?;
+    let acknowledged = recording.get_acknowledgements(recording.output.len());
+    if let Err(error) = str::from_utf8(acknowledged) {
+        return Err(InvalidTest(format!("workload: its output must be UTF-8 text: {error}")).into());
+    }
+    sandbox
+        .run_check(&recording.final_images, acknowledged)?
+        .require_success("without a crash, check")?;
+    let report = CrashTestReport {
+        crash_test_version: FORMAT_VERSION,
+        seed: options.seed,
+        write_count: recording
+            .events
+            .iter()
+            .filter(|event| event.command != IoCommand::Flush)
+            .count(),
+        window_count: Replayer::count_points(&recording),
+        acknowledgement_count: acknowledged.iter().filter(|byte| **byte == b'\n').count(),
+        ..CrashTestReport::default()
+    };
+    // These threads must start after the sandbox, in order to share its mount namespace.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.job_count).build()?;
+    let mut tester = Tester { sandbox: &sandbox, pool, report, failure: None };
+    tester.check_states(&recording, options)?;
+    let images = recording.initial_images.iter().zip(&recording.final_images);
+    if images
+        .into_iter()
+        .all(|(initial, last)| initial.compute_digest().ok() == last.compute_digest().ok())
+    {
+        tester.report.gaps.push("the workload changed no disk".into());
+    }
+    if let Some((state, outcome)) = tester.failure.take() {
+        (options.report_progress)("reducing the failure");
+        let (state, outcome) = tester.reduce_failure(state, outcome)?;
+        tester.record_failure(&recording, &state, outcome, directory)?;
+    } else if !tester.report.gaps.is_empty() {
+        tester.report.verdict = Verdict::Inconclusive;
+    }
+    let report = CrashTestReport { wall_s: start_time.elapsed().as_secs_f64(), ..tester.report };
+    write_result(&report, directory)?;
+    Ok(report)
+}
+
+/// Runs the check on the state in the bundle at `path`. Returns its output if it fails.
+pub fn replay_bundle(
+    config: &TestConfig,
+    path: &Path,
+    is_interrupted: &AtomicBool,
+) -> anyhow::Result<Option<String>> {
+    let sandbox = Sandbox::new(config, is_interrupted)?;
+    let directory = sandbox.create_directory()?;
+    let result = read_failure(path, &RunDirectory::new(directory.path()));
+    let (failure, images) =
+        result.map_err(|error| InvalidTest(format!("{}: {error:#}", path.display())))?;
+    if images.len() as u64 != config.disks {
+        return Err(InvalidTest(format!(
+            "disks: the bundle has {}, and the test {}",
+            images.len(),
+            config.disks
+        ))
+        .into());
+    }
+    let outcome = sandbox.run_check(&images, failure.acknowledged.as_bytes())?;
+    Ok(outcome.require_success("check").err().map(|error| error.0))
+}
+
+impl<'a> Tester<'a> {
+    fn check_states(
+        &mut self,
+        recording: &'a Recording,
+        options: &TestOptions,
+    ) -> anyhow::Result<()> {
+        let (start_time, mut progress_time, mut batch) =
+            (Instant::now(), Instant::now(), Vec::new());
+        let is_exhaustive = visit_crash_states(
+            self.sandbox.config,
+            recording,
+            options.seed,
+            options.max_state_count,
+            |state| {
+                batch.push(state);
+                if batch.len() == options.job_count * STATES_PER_JOB {
+                    self.check_batch(&std::mem::take(&mut batch))?;
+                }
+                if progress_time.elapsed() >= PROGRESS_INTERVAL {
+                    progress_time = Instant::now();
+                    (options.report_progress)(&format!(
+                        "{} states checked",
+                        self.report.states.checked
+                    ));
+                }
+                Ok(if self.failure.is_some() {
+                    ControlFlow::Break(())
+                } else {
+                    ControlFlow::Continue(())
+                })
+            },
+        )?;
+        self.check_batch(&batch)?;
+        let states = &mut self.report.states;
+        states.is_exhaustive = is_exhaustive && self.failure.is_none();
+        states.per_s = states.checked as f64 / start_time.elapsed().as_secs_f64();
+        Ok(())
+    }
+
+    fn check_batch(&mut self, mut batch: &[CrashState<'a>]) -> anyhow::Result<()> {
+        while let Some((index, first_outcome)) = self.find_failure(batch)? {
+            self.report.states.checked += index as u64 + 1;
+            if let Some((_, outcome)) = self.find_failure(&batch[index..=index])? {
+                self.failure = Some((batch[index].clone(), outcome));
+                return Ok(());
+            }
+            // A timeout or a failed mount can come from the other jobs.
+            if matches!(first_outcome.status, Status::Exited(_)) && self.report.gaps.is_empty() {
+                let Outcome { status, output } = first_outcome;
+                self.report.gaps.push(format!("check {status}, but passed on the same state when it ran alone; its output was {output:?}"));
+            }
+            batch = &batch[index + 1..];
+        }
+        self.report.states.checked += batch.len() as u64;
+        Ok(())
+    }
+
+    /// Returns the first of `states` on which the check fails.
+    fn find_failure(&self, states: &[CrashState]) -> anyhow::Result<Option<(usize, Outcome)>> {
+        let (next_index, failures) = (AtomicUsize::new(0), Mutex::new(Vec::new()));
+        let results = self.pool.broadcast(|_| {
+            while failures.lock().is_empty() {
+                let index = next_index.fetch_add(1, Ordering::Relaxed);
+                let Some(state) = states.get(index) else { break };
+                let outcome = self.sandbox.run_check(&state.images, state.point.acknowledged)?;
+                failures.lock().extend((!outcome.is_success()).then_some((index, outcome)));
+            }
+            Ok(())
+        });
+        results.into_iter().collect::<anyhow::Result<()>>()?;
+        Ok(failures.into_inner().into_iter().min_by_key(|(index, _)| *index))
+    }
+
+    /// Keeps ever smaller groups of the lost writes, for as long as the check still fails.
+    fn reduce_failure(
+        &self,
+        mut state: CrashState<'a>,
+        mut outcome: Outcome,
+    ) -> anyhow::Result<(CrashState<'a>, Outcome)> {
+        let mut group_size = list_lost_writes(&state).len();
+        while group_size > 0 {
+            let lost_writes = list_lost_writes(&state);
+            let candidates = lost_writes.chunks(group_size).map(|group| {
+                let mut states = state.states.clone();
+                group.iter().for_each(|&(disk, write)| {
+                    state.point.disks[disk].window.keep_write(&mut states[disk], write)
+                });
+                Ok(CrashState {
+                    point: state.point.clone(),
+                    images: state.point.build_images(&states)?,
+                    states,
+                })
+            });
+            let candidates = candidates.collect::<anyhow::Result<Vec<_>>>()?;
+            if let Some((index, _)) = self.find_failure(&candidates)?
+                && let Some((_, confirmed_outcome)) =
+                    self.find_failure(&candidates[index..=index])?
+            {
+                (state, outcome) = (candidates[index].clone(), confirmed_outcome);
+            } else {
+                group_size = group_size.min(lost_writes.len()) / 2;
+            }
+        }
+        Ok((state, outcome))
+    }
+
+    fn record_failure(
+        &mut self,
+        recording: &Recording,
+        state: &CrashState,
+        outcome: Outcome,
+        directory: &RunDirectory,
+    ) -> anyhow::Result<()> {
+        let (point, config, mut file_map) = (&state.point, self.sandbox.config, FileMap::default());
+        let kept_states = Vec::from_iter(
+            point.disks.iter().map(|disk| disk.window.sample_state(Strategy::KeepAll, 0)),
+        );
+        file_map.add_images(self.sandbox, &point.build_images(&kept_states)?)?;
+        file_map.add_images(self.sandbox, &state.images)?;
+        let mut final_file_map = FileMap::default();
+        final_file_map.add_images(self.sandbox, &recording.final_images)?;
+        let lost_writes = list_lost_writes(state).into_iter().map(|(disk, write)| {
+            let write = &point.disks[disk].window.writes()[write];
+            let (offset, length) =
+                (write.sectors.start * config.atomic_write_bytes.bytes(), write.data.len() as u64);
+            // A new file's data can reach the disk before the metadata that names it.
+            let files = [&file_map, &final_file_map]
+                .map(|map| map.find_files(disk, &(offset..offset + length)));
+            let files = files.into_iter().find(|files| !files.is_empty()).unwrap_or_default();
+            LostWrite { disk: config.get_disk_name(disk), offset, length, files }
+        });
+        self.report.verdict = Verdict::Violation;
+        self.report.failure = Some(Failure {
+            message: format!(
+                "check {} after a power loss in flush window {} of {}",
+                outcome.status,
+                point.index + 1,
+                self.report.window_count
+            ),
+            output: outcome.output,
+            acknowledged: String::from_utf8_lossy(point.acknowledged).into(),
+            lost_writes: lost_writes.collect(),
+        });
+        for (crash_id, (disk, state)) in (1..).zip(point.disks.iter().zip(&state.states)) {
+            let crash = disk.model.build_crash(crash_id, state.clone())?;
+            CrashWriter::new(directory.crash_directory()).write_crash(&crash)?;
+            self.report.crashes.push(crash.summary);
+        }
+        Ok(())
+    }
+}
+
+/// Returns the disk, and the index in its window, of each write with a lost sector.
+fn list_lost_writes(state: &CrashState) -> Vec<(usize, usize)> {
+    let disks = state.point.disks.iter().zip(&state.states).enumerate();
+    let writes = disks.flat_map(|(index, (disk, state))| {
+        let counts = disk.window.count_lost_sectors(state).into_iter().enumerate();
+        counts.filter(|(_, count)| *count > 0).map(move |(write, _)| (index, write))
+    });
+    writes.collect()
+}

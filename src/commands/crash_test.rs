@@ -1,0 +1,104 @@
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use flushline_crash_test::{InvalidTest, TestConfig, TestOptions, replay_bundle, run_test};
+use flushline_report::write_crash_test_reports;
+use flushline_transport::read_toml;
+
+use super::run::create_run_directory;
+use crate::exit::{Exit, reject_input};
+
+static IS_INTERRUPTED: AtomicBool = AtomicBool::new(false);
+
+/// Test any program against the disk states that a power loss could leave
+///
+/// The workload runs once, and each line that it prints is an acknowledgement. The check then runs
+/// on each crash state, with the lines printed so far in the file $FLUSHLINE_ACKNOWLEDGED.
+#[derive(clap::Args)]
+#[command(
+    after_help = r#"Exit codes: 0 pass, 1 violation, 2 invalid input, 3 inconclusive, 4 error.
+
+Example of a test file:
+  filesystem = "ext4"    # or "xfs"; "raw" needs no root
+  setup = "echo old > file"
+  workload = "echo new > next && mv next file && echo done"
+  check = '! grep -q done "$FLUSHLINE_ACKNOWLEDGED" || grep -q new file'"#
+)]
+pub struct Arguments {
+    #[arg(value_name = "TEST.toml")]
+    test: PathBuf,
+    /// The most crash states to check
+    #[arg(long, value_name = "N", default_value_t = 5000, value_parser = clap::value_parser!(u64).range(1..=10_000_000))]
+    states: u64,
+    /// Selects the sampled states
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    seed: u64,
+    /// The number of checks that run at once [default: one per core]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    jobs: Option<u16>,
+    /// A new or empty directory for the reports and the bundle [default: flushline-runs/N]
+    #[arg(long, value_name = "DIR")]
+    output: Option<PathBuf>,
+    /// Run only the check, on the state in this failure.bundle
+    #[arg(long, value_name = "BUNDLE", conflicts_with_all = ["states", "seed", "jobs", "output"])]
+    replay: Option<PathBuf>,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<Exit> {
+        let config = read_toml(&self.test).map_err(reject_input)?;
+        ctrlc::set_handler(|| IS_INTERRUPTED.store(true, Ordering::Relaxed))?;
+        self.run_config(&config).map_err(|error| match error.downcast::<InvalidTest>() {
+            Ok(error) => reject_input(format!("{}: {error}", self.test.display())),
+            Err(error) => error,
+        })
+    }
+
+    fn run_config(&self, config: &TestConfig) -> anyhow::Result<Exit> {
+        config.validate()?;
+        let mut output = io::stdout();
+        if let Some(path) = &self.replay {
+            let failure = replay_bundle(config, path, &IS_INTERRUPTED)?;
+            writeln!(output, "{}", failure.as_deref().unwrap_or("check passed"))?;
+            return Ok(failure.map_or(Exit::Success, |_| Exit::Failure));
+        }
+        let directory = create_run_directory(self.output.as_deref())?;
+        let options = TestOptions {
+            max_state_count: self.states,
+            seed: self.seed,
+            job_count: self.jobs.map_or(std::thread::available_parallelism()?.get(), usize::from),
+            is_interrupted: &IS_INTERRUPTED,
+            report_progress: |text| eprintln!("{text}"),
+        };
+        let report = run_test(config, &options, &directory)?;
+        let (name, path) = (self.test.to_string_lossy(), directory.path().to_string_lossy());
+        let mut next_commands = Vec::new();
+        if report.failure.is_some() {
+            next_commands.push(shlex::try_join([
+                "flushline",
+                "crash-test",
+                &name,
+                "--replay",
+                &format!("{path}/failure.bundle"),
+            ])?);
+        }
+        for id in report.crashes.iter().map(|crash| crash.id.to_string()) {
+            next_commands.push(shlex::try_join([
+                "flushline",
+                "replay",
+                &path,
+                "--crash",
+                &id,
+                "--image",
+                &format!("{path}/crash-{id}.img"),
+            ])?);
+        }
+        write_crash_test_reports(&report, &name, &next_commands, &directory)?;
+        write!(output, "output           {path}\n{report}")?;
+        next_commands
+            .iter()
+            .try_for_each(|command| writeln!(output, "next             {command}"))?;
+        Ok(report.verdict.into())
+    }
+}

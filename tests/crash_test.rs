@@ -1,0 +1,152 @@
+//! `flushline crash-test`. The tests need root, FUSE, loop devices, e2fsprogs, SQLite and Git.
+
+mod common;
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use common::{
+    BackgroundProcess, build_command, list_processes, report_skipped_test, run_command, wait_until,
+};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+fn has_prerequisites() -> bool {
+    common::cores::reserve_cores();
+    let script = "[ -w /dev/fuse -a -w /dev/loop-control ] && which mkfs.ext4 sqlite3 git";
+    let is_available = Command::new("sh").args(["-c", script]).output().unwrap().status.success();
+    if !is_available {
+        report_skipped_test("needs root, FUSE, loop devices, e2fsprogs, SQLite and Git");
+    }
+    is_available
+}
+
+fn build_test_command(directory: &Path, text: &str) -> Command {
+    fs::write(directory.join("test.toml"), text).unwrap();
+    let mut command = build_command("crash-test test.toml --states 300 --jobs 4 --output result");
+    command.current_dir(directory);
+    command
+}
+
+/// Returns the report. Each printed next command must run, and the replay must fail again.
+#[track_caller]
+fn run_test(text: &str, variables: &[(&str, &str)], expected_code: i32) -> Value {
+    let directory = TempDir::new().unwrap();
+    let output =
+        build_test_command(directory.path(), text).envs(variables.to_vec()).output().unwrap();
+    assert_eq!(output.status.code(), Some(expected_code), "{output:?}");
+    let summary = String::from_utf8(output.stdout).unwrap();
+    let commands = Vec::from_iter(
+        summary
+            .lines()
+            .filter_map(|line| line.strip_prefix("next")?.trim().strip_prefix("flushline")),
+    );
+    assert_eq!(commands.is_empty(), expected_code != 1);
+    for command in commands {
+        run_command(
+            build_command(command).current_dir(&directory),
+            command.contains("--replay").into(),
+        );
+    }
+    let read_file = |name| fs::read_to_string(directory.path().join("result").join(name)).unwrap();
+    assert_eq!(read_file("junit.xml").contains("<failure"), expected_code == 1);
+    assert!(!read_file("report.html").contains("<script"));
+    read_file("report.json").parse().unwrap()
+}
+
+#[test]
+fn examples_fail_by_default_and_pass_when_configured_safely() {
+    let examples = [
+        (include_str!("../crash-tests/sqlite.toml"), ("SYNCHRONOUS", "EXTRA")),
+        (include_str!("../crash-tests/git.toml"), ("GIT_FSYNC", "all")),
+    ];
+    for (text, variable) in examples.into_iter().filter(|_| has_prerequisites()) {
+        run_test(text, &[], 1);
+        assert_eq!(run_test(text, &[variable], 0)["states"]["checked"], 300);
+    }
+}
+
+#[test]
+fn failure_is_reduced_to_one_write_of_a_named_file() {
+    let text = r#"
+        filesystem = "ext4"
+        size_mib = 32
+        setup = "for name in data a b c commit; do echo old > $name; echo gap > $name.gap; sync -f .; done"
+        workload = "for name in data a b c commit; do echo new | dd of=$name bs=4096 conv=notrunc,sync oflag=direct; done"
+        check = "echo '<script>'; ! grep -q new commit || grep -q new data"
+    "#;
+    if has_prerequisites() {
+        let lost_writes = run_test(text, &[], 1)["failure"]["lost_writes"].take();
+        assert_eq!((&lost_writes[0]["files"], &lost_writes[1]), (&json!(["data"]), &Value::Null));
+    }
+}
+
+#[test]
+fn raw_disks_share_one_cut_with_the_acknowledgements() {
+    let build_text = |conversion: &str| {
+        format!(
+            r#"
+            filesystem = "raw"
+            disks = 2
+            size_mib = 1
+            workload = "printf a | dd of=disk0 {conversion}; echo first; printf b | dd of=disk1 oflag=dsync; echo second"
+            check = '''case $(head -qc 1 disk0 disk1 | tr -d '\0')/$(wc -l < "$FLUSHLINE_ACKNOWLEDGED") in
+                /0 | a/1 | ab/2) ;; *) exit 1; esac'''
+        "#
+        )
+    };
+    if has_prerequisites() {
+        let states = run_test(&build_text("conv=fsync"), &[], 0)["states"].take();
+        assert_eq!((&states["checked"], &states["is_exhaustive"]), (&json!(3), &json!(true)));
+        run_test(&build_text(""), &[], 1);
+    }
+}
+
+#[test]
+fn test_that_cannot_show_anything_does_not_pass() {
+    if !has_prerequisites() {
+        return;
+    }
+    let cases = [
+        ("workload = 'true'\ncheck = 'false'", "without a crash, check exited with code 1"),
+        ("workload = 'exit 7'\ncheck = 'true'", "workload exited with code 7"),
+        ("workload = 'sleep 99'\ncheck = 'true'\nworkload_timeout_s = 1", "workload timed out"),
+        ("workload = 'true'\ncheck = 'true'\ndisks = 0", "disks: expected 1 to 16"),
+        ("workload = 'true'\nchek = 'true'", "line 3"),
+    ];
+    for (keys, expected_message) in cases {
+        let (directory, text) = (TempDir::new().unwrap(), format!("filesystem = 'raw'\n{keys}"));
+        let message = run_command(&mut build_test_command(directory.path(), &text), 2);
+        assert!(message.contains(expected_message), "{message}");
+    }
+    run_test("filesystem = 'raw'\nworkload = 'true'\ncheck = 'true'", &[], 3);
+}
+
+#[test]
+fn killed_test_leaves_no_process_mount_or_loop_device() {
+    if !has_prerequisites() {
+        return;
+    }
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().to_str().unwrap();
+    let text = format!(
+        "filesystem = 'ext4'\ncheck = 'true'\nworkload = 'while :; do date > file; sync file; touch {path}/started; done'"
+    );
+    let process =
+        BackgroundProcess::spawn(build_test_command(directory.path(), &text).env("TMPDIR", path));
+    wait_until("the workload runs", || directory.path().join("started").exists());
+    let mounts =
+        fs::read_to_string(format!("/proc/{}/mounts", list_processes(directory.path())[0]))
+            .unwrap();
+    let device =
+        mounts.lines().rev().find_map(|line| line.strip_prefix("/dev/loop")?.split(' ').next());
+    // The sequence number changes when the device is detached, even if another test takes it at once.
+    let read_sequence =
+        || fs::read_to_string(format!("/sys/block/loop{}/diskseq", device.unwrap())).ok();
+    let attached_sequence = read_sequence();
+    drop(process);
+    wait_until("the workload ends", || list_processes(directory.path()).is_empty());
+    wait_until("the loop device is detached", || read_sequence() != attached_sequence);
+    assert!(!fs::read_to_string("/proc/mounts").unwrap().contains(path));
+}
