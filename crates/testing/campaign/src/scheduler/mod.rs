@@ -100,6 +100,7 @@ pub struct Scheduler {
     has_started: bool,
     /// The sum of the phases of the load.
     min_load_time: Duration,
+    min_recovery_timeout: Duration,
     now: Timestamp,
     /// When a fault last ran, or none was waiting to start.
     activity_time: Timestamp,
@@ -124,6 +125,7 @@ impl Scheduler {
             cluster,
             config: campaign.schedule.clone(),
             has_started: false,
+            min_recovery_timeout: recovery::compute_min_recovery_timeout(campaign),
             min_load_time: sum_phase_durations(&campaign.phases),
             now,
             activity_time: now,

@@ -8,12 +8,18 @@ use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 
 use super::Scheduler;
 use super::interpreter::RunningFault;
-use crate::RecoveryPath;
+use crate::{Campaign, RecoveryPath};
 
 /// The delay before a process that exited after a disk fault is started again.
 const RESTART_DELAY: Duration = Duration::from_millis(200);
 /// A recovery that still progresses after this many timeouts ends the run without a verdict.
 const MAX_RECOVERY_TIMEOUT_COUNT: f64 = 20.0;
+
+/// Returns the time that a correct shard may need without visible progress: its own timeouts, and
+/// the flushes and round trips of a restart and several elections.
+pub(super) fn compute_min_recovery_timeout(campaign: &Campaign) -> Duration {
+    (30 * campaign.build_checker_config(Duration::ZERO).hop_time).max(Duration::from_secs(3))
+}
 
 impl Scheduler {
     pub(super) fn handle_exit(&mut self, now: Timestamp, replica: ReplicaId, exit: ProcessExit) {
@@ -64,7 +70,15 @@ impl Scheduler {
                 for RunningFault { record, .. } in faults {
                     message += &format!("; fault {}: {}", record.id, record.description);
                 }
-                self.report_violation(now, shard, Rule::RecoveryTimeout, message);
+                if timeout_s >= self.min_recovery_timeout.as_secs_f64() {
+                    self.report_violation(now, shard, Rule::RecoveryTimeout, message);
+                } else {
+                    let minimum = self.min_recovery_timeout;
+                    message += &format!(
+                        "; with these latencies, schedule.recovery_timeout_s must be at least {minimum:.1?} to prove a violation"
+                    );
+                    self.report.abort_reason.get_or_insert(message);
+                }
             } else if elapsed_s > MAX_RECOVERY_TIMEOUT_COUNT * timeout_s {
                 let reason = format!("shard {shard} was still catching up after {elapsed_s:.0} s");
                 self.report.abort_reason.get_or_insert(reason);
