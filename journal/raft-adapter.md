@@ -5,7 +5,8 @@ flushed, which would put a flush into the latency of reads.
 
 | Part | raft-rs 0.7 | Here |
 |---|---|---|
-| Votes, log matching, flow control, commitment | Used | |
+| Votes, log matching, flow control | Used | |
+| Counting quorums, membership | Majorities only; a change takes effect when it is applied | Counted outside the library; see `membership.md` |
 | Timers | Ticks, with an unseeded random timeout | Deadlines; see `elections.md` |
 | Acknowledgements | One per append | One per flush, cumulative |
 | ReadIndex | A heartbeat to every follower, 4 messages for three replicas; a response from a follower with unacknowledged entries triggers another append | A counter on every append, to one follower: 2 messages and 0.6 to 1.2 µs of CPU |

@@ -13,8 +13,8 @@ random fault test finds a violation at seed 28.
 | Rejoin under a new id through a membership change | Not built. It needs somebody to notice that the disk is old, and an old disk looks valid. |
 | Ask enough peers to intersect every quorum (2 of 2, 3 of 4) | The starting design. **Unsafe with five replicas**, see below. |
 | Ask all peers, which discard the responses that they have counted | **Unsafe with five replicas**: a response can still be in the network. |
-| Ask all peers, which also replace the nonce that responses must echo | Chosen. |
-| Ask 3 of 4, and relay restarts to the fourth in every response | Not built. It helps only five-replica shards with one replica down, and adds a vector to every message. |
+| Ask all peers, which also replace the nonce that responses must echo | Chosen for release 0.1.0. |
+| Ask 3 of 4, and relay restarts to the fourth in every response | Built later, with one more step than expected; see `membership.md`. |
 
 The counterexample: replica 4 acknowledges an entry to leader 0, loses its disk, and asks 1, 2 and 3, none of which has
 the entry yet. Then 3 acknowledges it, and 0 commits with 0, 3 and the forgotten acknowledgement. Now 1, 2 and 4 are a

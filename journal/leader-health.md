@@ -1,0 +1,32 @@
+# Leadership and health
+
+## Problem
+
+100 ms of delay on one leader cut creates from 50,000/s to 4,400/s while both followers were healthy. Heartbeats still
+arrived, so no timeout fired.
+
+## What is compared
+
+A leader's own round trips cannot tell a slow leader from two slow followers. So followers measure each other too, with
+reports that echo timestamps: 60 messages a second for three replicas, beside 100 for heartbeats.
+
+All figures are virtual time, from `cargo test -p flushline-consensus -- --nocapture health frequently`.
+
+| Version | Result |
+|---|---|
+| Round trips and disk latencies, on the clock that stops during pauses | A leader that ran 5% of the time stayed for more than 3 s. With both followers paused in step, their link looked fastest, and the healthy leader handed over. |
+| The same on the driver's clock, with the lateness of timers as a fourth latency | Both cases right. But with all replicas pausing at random, 9 elections in 600 s instead of 3. |
+| A replica's median against its peers' 85th percentile (chosen) | 0 elections in that test. |
+
+With the chosen version and a failure timeout of 250 ms, the longest time to a new leader over ten seeds is 2.2 s for
+100 ms of network delay, 2.0 s for 100 ms flushes, and 2.4 s for a process that runs 5% of the time.
+
+## Flapping
+
+A saturated leader is slower than its idle followers, and so would its successor be. No measurement as a follower can
+predict that. So a replica that has handed over is unfit for a time that doubles. One that is still slow 3 s later was not
+just busy, and is fit as soon as it is fast.
+
+In a test where the delay follows the leadership, there are 2 handovers in the first 50 s, 6 in the next 400 s and 3 in
+the 400 s after that. A first version cleared the hold-down whenever the replica was slow later, also as the next leader,
+so it never doubled: 2, 14 and 12.
