@@ -94,6 +94,8 @@ pub struct HealthReport {
     /// The `sent_time` of the receiver's last report, plus the time since that report arrived.
     pub echoed_time: Option<Timestamp>,
     pub latencies: Latencies,
+    /// The longest unexpected delay that the sender has recently observed.
+    pub jitter: Duration,
     /// Whether the sender considers itself fit to lead.
     pub is_fit: bool,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use flushline_protocol::Timestamp;
 
-/// The longest recorded gap halves at this interval.
+/// A recorded maximum halves at this interval.
 const GAP_HALF_LIFE: Duration = Duration::from_secs(5);
 /// Bounds how long a single pause affects the timeouts.
 const MAX_RECORDED_GAP: Duration = Duration::from_millis(300);
@@ -16,8 +16,26 @@ pub struct Clock {
     max_step: Duration,
     driver_time: Timestamp,
     running_time: Timestamp,
-    longest_gap: Duration,
-    gap_expiry: Timestamp,
+    longest_gap: DecayingMaximum,
+    jitter: DecayingMaximum,
+}
+
+#[derive(Default)]
+struct DecayingMaximum {
+    value: Duration,
+    expiry_time: Timestamp,
+}
+
+impl DecayingMaximum {
+    fn add_sample(&mut self, now: Timestamp, sample: Duration) {
+        if now >= self.expiry_time {
+            self.value /= 2;
+        } else if sample < self.value {
+            return;
+        }
+        self.value = self.value.max(sample.min(MAX_RECORDED_GAP));
+        self.expiry_time = now + GAP_HALF_LIFE;
+    }
 }
 
 impl Clock {
@@ -26,8 +44,8 @@ impl Clock {
             max_step,
             driver_time,
             running_time: Timestamp(0),
-            longest_gap: Duration::ZERO,
-            gap_expiry: Timestamp(0),
+            longest_gap: DecayingMaximum::default(),
+            jitter: DecayingMaximum::default(),
         }
     }
 
@@ -40,17 +58,21 @@ impl Clock {
 
     /// Records the time between two runs of this process, or two messages from its leader.
     pub fn record_gap(&mut self, gap: Duration) {
-        if self.running_time >= self.gap_expiry {
-            self.longest_gap /= 2;
-        } else if gap < self.longest_gap {
-            return;
-        }
-        self.longest_gap = self.longest_gap.max(gap.min(MAX_RECORDED_GAP));
-        self.gap_expiry = self.running_time + GAP_HALF_LIFE;
+        self.longest_gap.add_sample(self.running_time, gap);
+        self.record_jitter(gap.saturating_sub(self.max_step));
+    }
+
+    /// Records by how much a timer or a message was later than expected.
+    pub fn record_jitter(&mut self, delay: Duration) {
+        self.jitter.add_sample(self.running_time, delay);
     }
 
     pub fn longest_recent_gap(&self) -> Duration {
-        self.longest_gap
+        self.longest_gap.value
+    }
+
+    pub fn recent_jitter(&self) -> Duration {
+        self.jitter.value
     }
 
     /// Includes pauses, so it serves to measure latencies.

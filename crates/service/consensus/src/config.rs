@@ -52,6 +52,8 @@ pub struct Timeouts {
     pub heartbeat: Duration,
     /// How long a follower hears nothing from its leader before it campaigns.
     pub election: Duration,
+    /// How far `election` shrinks while no member observes any delay. At least 2.5 heartbeats.
+    pub min_election: Duration,
     /// How far `election` grows while this process or its leader is being delayed.
     pub max_election: Duration,
     /// The delay between the campaigns of replicas of consecutive rank.
@@ -69,6 +71,7 @@ impl Default for Timeouts {
         Self {
             heartbeat: Duration::from_millis(40),
             election: Duration::from_millis(250),
+            min_election: Duration::from_millis(100),
             max_election: Duration::from_millis(700),
             election_stagger: Duration::from_millis(10),
             read_fallback: Duration::from_millis(3),

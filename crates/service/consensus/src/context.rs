@@ -20,6 +20,8 @@ use crate::{NodeConfig, NodeOutput};
 const MAX_HELD_MESSAGES: usize = 64;
 /// Silence counts as a failure once it lasts this many times the longest recent gap.
 const GAP_TIMEOUT_FACTOR: u32 = 3;
+/// A heartbeat may be late by this many times the recent jitter.
+const JITTER_TIMEOUT_FACTOR: u32 = 4;
 
 /// The bounds of all votes and acknowledgements of a disk that was formatted for space.
 #[derive(Clone, Copy)]
@@ -79,6 +81,19 @@ impl Context {
         (GAP_TIMEOUT_FACTOR * self.clock.longest_recent_gap())
             .min(timeouts.max_election)
             .max(timeouts.election)
+    }
+
+    /// How long a follower waits for its leader: less than the failure timeout, as long as no member
+    /// has observed much jitter.
+    pub fn compute_detection_timeout(&self) -> Duration {
+        let timeouts = &self.config.timeouts;
+        let jitter = self.clock.recent_jitter().max(self.health.find_max_peer_jitter());
+        let timeout = timeouts.heartbeat + JITTER_TIMEOUT_FACTOR * jitter.min(timeouts.election);
+        if timeout < timeouts.election {
+            timeout.max(timeouts.min_election)
+        } else {
+            self.compute_failure_timeout()
+        }
     }
 
     /// The last configuration in the log, by which this replica counts.

@@ -30,6 +30,8 @@ pub struct Election {
     leader_expiry: Timestamp,
     /// Until then a message from the leader may have been sent before its connection was reset.
     reset_expiry: Timestamp,
+    /// The term of the last contact with a leader, and the time of the first in that term.
+    term_start: (Term, Timestamp),
     pre_vote_count: u32,
     election_count: u32,
     /// Whether this replica has postponed its campaign for a peer since it last had a leader.
@@ -77,14 +79,27 @@ impl Election {
     pub fn record_leader_contact(&mut self, context: &Context, leader: ReplicaIndex) {
         let (now, timeouts) = (context.now(), context.config.timeouts);
         if now >= self.reset_expiry {
-            let timeout = context.compute_failure_timeout();
+            let timeout = self.compute_leader_timeout(context);
             // Followers hear the last message at different times, up to one heartbeat apart.
-            self.leader_expiry = now + timeout.saturating_sub(2 * timeouts.heartbeat);
+            let margin = 2 * timeouts.heartbeat;
+            self.leader_expiry = now + timeout.saturating_sub(margin).max(margin);
             self.campaign_deadline = now + timeout + compute_stagger(context, leader);
             (self.pre_vote_count, self.has_deferred) = (0, false);
         }
         if context.raft.leader().is_some() {
             (self.election_count, self.is_forced) = (0, false);
+        }
+    }
+
+    /// Earlier jitter does not predict how long a new leader takes for the backlog of its clients.
+    fn compute_leader_timeout(&mut self, context: &Context) -> Duration {
+        if self.term_start.0 != context.raft.term() {
+            self.term_start = (context.raft.term(), context.now());
+        }
+        if context.now() - self.term_start.1 < context.config.timeouts.max_election {
+            context.compute_failure_timeout()
+        } else {
+            context.compute_detection_timeout()
         }
     }
 

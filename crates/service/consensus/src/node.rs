@@ -89,7 +89,7 @@ impl Node {
         match (&mut self.state, message) {
             (_, ConsensusMessage::RestartQuery { nonce }) => self.answer_restart_query(from, nonce),
             (_, ConsensusMessage::HealthReport(report)) => {
-                self.context.health.handle_report(now, from, *report)
+                self.context.health.handle_report(&mut self.context.clock, from, *report)
             }
             (_, ConsensusMessage::Integrity(message)) => {
                 self.handle_integrity_message(from, *message)

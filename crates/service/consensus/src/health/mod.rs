@@ -21,6 +21,7 @@ use flushline_protocol::{
 };
 
 use self::window::LatencyWindow;
+use crate::clock::Clock;
 use crate::context::Context;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
@@ -114,7 +115,8 @@ impl Health {
         }
     }
 
-    pub fn handle_report(&mut self, now: Timestamp, from: ReplicaIndex, report: HealthReport) {
+    pub fn handle_report(&mut self, clock: &mut Clock, from: ReplicaIndex, report: HealthReport) {
+        let now = clock.driver_time();
         let previous = self.peers.get_mut(&from);
         if previous.as_ref().is_some_and(|peer| peer.report.sent_time >= report.sent_time) {
             return;
@@ -122,7 +124,10 @@ impl Health {
         let mut round_trips =
             previous.map(|peer| std::mem::take(&mut peer.round_trips)).unwrap_or_default();
         if let Some(echoed_time) = report.echoed_time {
-            round_trips.add_sample(now, now - echoed_time);
+            let round_trip = now - echoed_time;
+            let median = round_trips.compute_percentile(50).unwrap_or(round_trip);
+            clock.record_jitter(round_trip.saturating_sub(median));
+            round_trips.add_sample(now, round_trip);
         }
         let peer = PeerHealth { report, arrival_time: now, round_trips };
         self.peers.insert(from, peer);
@@ -141,18 +146,21 @@ impl Health {
         // The jitter keeps the samples from locking onto a periodic delay.
         let interval = REPORT_INTERVAL.mul_f64(0.5 + context.random.sample_fraction());
         let deadline = std::mem::replace(&mut context.health.report_deadline, now + interval);
-        context.health.scheduling_delays.add_sample(now, now - deadline);
+        if deadline > Timestamp(0) {
+            context.health.scheduling_delays.add_sample(now, now - deadline);
+            context.clock.record_jitter(now - deadline);
+        }
         context.health.update_fitness(now, &context.raft.configurations().latest().membership);
         let estimate = |window: &LatencyWindow| window.compute_percentile(REPORTED_PERCENTILE);
         let latencies = context.health.estimate_latencies(context.membership(), estimate);
-        let is_fit = context.health.is_fit(now);
+        let (jitter, is_fit) = (context.clock.recent_jitter(), context.health.is_fit(now));
         for index in context.list_peers() {
             let peer = context.health.peers.get(&index);
             let echoed_time = peer.map(|peer| {
                 let held_ns = (now - peer.arrival_time).as_nanos() as u64;
                 Timestamp(peer.report.sent_time.0.saturating_add(held_ns))
             });
-            let report = HealthReport { sent_time: now, echoed_time, latencies, is_fit };
+            let report = HealthReport { sent_time: now, echoed_time, latencies, jitter, is_fit };
             context.send_message(index, ConsensusMessage::HealthReport(Box::new(report)));
         }
     }
@@ -190,6 +198,10 @@ impl Health {
 
     pub fn report_deadline(&self) -> Timestamp {
         self.report_deadline
+    }
+
+    pub fn find_max_peer_jitter(&self) -> Duration {
+        self.peers.values().map(|peer| peer.report.jitter).max().unwrap_or_default()
     }
 
     pub fn quorum_latency(&self) -> Duration {

@@ -28,9 +28,35 @@ fn measure_failovers(name: &str, fault: impl Fn(&mut Cluster)) -> Vec<Duration> 
 }
 
 #[test]
-fn silent_leader_is_replaced_after_one_election_timeout() {
+fn silent_new_leader_is_replaced_after_one_election_timeout() {
     let durations = measure_failovers("power loss", |cluster| cluster.power_off(0));
     assert!(durations.iter().all(|duration| (millis(200)..millis(350)).contains(duration)));
+}
+
+#[test]
+fn silent_leader_of_a_quiet_shard_is_replaced_sooner() {
+    let durations = measure_failovers("power loss after a quiet second", |cluster| {
+        cluster.run_for(millis(1000));
+        cluster.power_off(0);
+    });
+    assert!(durations[100] < millis(130) && durations[199] < millis(200));
+}
+
+#[test]
+fn quiet_shard_tolerates_a_dead_link_and_pauses_that_grow_gradually() {
+    let mut cluster = Cluster::start_serving(9, 3);
+    cluster.load_interval = None;
+    let term = cluster.oracle.latest_term();
+    cluster.run_for(millis(30_000));
+    cluster.network.blocked_links.insert((0, 1));
+    cluster.run_for(millis(1000));
+    cluster.network.blocked_links.clear();
+    cluster.run_for(millis(60_000));
+    for pause_ms in [55, 75, 120, 200] {
+        cluster.replicas[0].paused_until = cluster.now + millis(pause_ms);
+        cluster.run_for(millis(2000));
+    }
+    assert_eq!(cluster.oracle.latest_term(), term);
 }
 
 #[test]

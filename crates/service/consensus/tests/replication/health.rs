@@ -9,11 +9,10 @@ use crate::cluster::{Cluster, millis};
 /// Slows `targets` down for the next 100 ms.
 type Slowdown = fn(&mut Cluster, targets: &[usize]);
 
-const SLOWDOWNS: [(&str, Slowdown); 3] = [
-    ("network", |cluster, targets| {
-        cluster.network.send_delays = targets.iter().map(|&index| (index, millis(100))).collect();
-        cluster.run_for(millis(100));
-    }),
+const SLOWDOWNS: [(&str, Slowdown); 4] = [
+    ("network", |cluster, targets| delay_messages(cluster, targets, millis(100))),
+    // The onset of this delay is too short for the detection timeout.
+    ("mild network", |cluster, targets| delay_messages(cluster, targets, millis(40))),
     ("disk", |cluster, targets| {
         for (fault, duration) in [(DriveFault::StallFlushes, 99), (DriveFault::ResumeFlushes, 1)] {
             targets.iter().for_each(|&index| cluster.apply_disk_fault(index, fault));
@@ -27,6 +26,11 @@ const SLOWDOWNS: [(&str, Slowdown); 3] = [
         cluster.run_for(millis(100));
     }),
 ];
+
+fn delay_messages(cluster: &mut Cluster, targets: &[usize], delay: Duration) {
+    cluster.network.send_delays = targets.iter().map(|&index| (index, delay)).collect();
+    cluster.run_for(millis(100));
+}
 
 /// Returns the number of new leaders.
 fn run_steps(cluster: &mut Cluster, duration_s: u64, mut step: impl FnMut(&mut Cluster)) -> usize {
@@ -75,7 +79,7 @@ fn slowness_that_moves_with_the_leadership_causes_ever_fewer_handovers() {
     let counts = [50, 400, 400].map(|duration_s| {
         run_steps(&mut cluster, duration_s, |cluster| {
             let leader = cluster.find_leader();
-            SLOWDOWNS[0].1(cluster, leader.as_slice())
+            delay_messages(cluster, leader.as_slice(), millis(100))
         })
     });
     println!("handovers: {counts:?}");
