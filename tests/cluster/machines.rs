@@ -183,6 +183,20 @@ fn cluster_resumes_without_a_machine_only_on_request() {
 }
 
 #[test]
+fn shard_resumes_from_its_last_copy() {
+    let cluster = TestCluster::start("--shards 1 --replicas 5");
+    cluster.run("fs mkdir /a");
+    cluster.run("cluster down");
+    for index in 0..4 {
+        fs::remove_file(cluster.path().join(format!("disks/s0r{index}.disk"))).unwrap();
+    }
+    cluster.assert_fails("cluster up --timeout 2", 4, "shard 0");
+    let output = cluster.run("cluster resume --accept-data-loss");
+    assert!(output.contains("may exist, and are lost") && output.contains("s0r4 leads"), "{output}");
+    assert_eq!(cluster.list_names("/"), json!(["a"]));
+}
+
+#[test]
 fn resumed_server_keeps_its_address_while_its_port_is_taken() {
     let mut agents = TestAgents::start(1);
     let cluster = agents.start_cluster("--shards 1 --replicas 1");

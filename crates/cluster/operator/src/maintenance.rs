@@ -114,9 +114,6 @@ impl Operator<'_> {
 
     fn restart_replica(&self, replica: ReplicaId, mode: RestartMode) -> Result<(), AgentError> {
         self.prepare_restart(replica)?;
-        if mode == RestartMode::EraseDisk {
-            self.verify_peers(replica)?;
-        }
         self.deployment.restart_server(replica, mode)?;
         self.wait_until_healthy(replica.shard).map(drop)
     }
