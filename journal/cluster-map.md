@@ -50,3 +50,6 @@ from a kill includes that delay and 1 s of confirmation.
   delay grows fourfold with each cancellation.
 - Counting every dead machine as silent would block rebuilds for good once a quarter had died one by one. A machine counts
   only while it hosts a current member.
+- With two of six machines stopped, rebuilds waited as intended. When one continued, its agent answered the survey before
+  the leader had heard its server, and the returning member was replaced. The agent now reads the leader's status again
+  after the survey.

@@ -192,7 +192,10 @@ fn shard_resumes_from_its_last_copy() {
     }
     cluster.assert_fails("cluster up --timeout 2", 4, "shard 0");
     let output = cluster.run("cluster resume --accept-data-loss");
-    assert!(output.contains("may exist, and are lost") && output.contains("s0r4 leads"), "{output}");
+    assert!(
+        output.contains("may exist, and are lost") && output.contains("s0r4 leads"),
+        "{output}"
+    );
     assert_eq!(cluster.list_names("/"), json!(["a"]));
 }
 

@@ -138,6 +138,16 @@ fn start_rebuild(
     // The margin is for compactions, and for what the shard gains during the transfer.
     let required_bytes = log.used_bytes + log.used_bytes / 4 + context.config.store.log_bytes;
     let target = select_machine(state, replaced, &capacities, required_bytes)?;
+    // A survey that succeeds because a partition has just healed precedes the member's first answer.
+    if !is_requested && state.find_host(replaced).is_some_and(|host| capacities.contains_key(&host))
+    {
+        std::thread::sleep(CONFIRMATION_DELAY);
+    }
+    let status = leader.refresh_status(&mut leader.create_connection()?);
+    let step = status.and_then(|status| plan_step(state, replaced.shard, &status.log));
+    if step != Some(Step::Replace { member: replaced.index, is_requested }) {
+        return Ok(());
+    }
     let mut connection = context.create_connection(state.machines[target].agent.address)?;
     let address = context
         .deployment
