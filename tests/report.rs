@@ -13,7 +13,17 @@ use tempfile::TempDir;
 
 const MARKUP_NAME: &str = "\"><img src=x onerror=alert(1)><script>]]>&amp;\0\x1b[\u{85}\u{ffff}";
 const CHROMIUM_FLAGS: &str = "--headless --disable-gpu --disable-quic --no-first-run \
-    --disable-background-networking --disable-component-update --disable-sync --dump-dom";
+    --disable-background-networking --disable-component-update --disable-sync --dump-dom \
+    --allow-file-access-from-files";
+/// Shows the report at the width of a phone, and states in its title what is unusable there.
+const PHONE_PAGE: &str = r#"<title></title><iframe src="report.html" width="360" height="700" onload="
+    const page = this.contentDocument, root = page.documentElement;
+    const isScrolled = (element) => getComputedStyle(element).overflowX == 'auto';
+    const controls = [...page.querySelectorAll('main *')].filter((element) =>
+        element.checkVisibility() && (isScrolled(element) || element.matches('a, summary, .command')));
+    const unfocusable = controls.filter((element) => element.tabIndex < 0 || (element.focus(), page.activeElement != element));
+    document.title = `overflow ${root.scrollWidth - root.clientWidth}, unfocusable ${unfocusable.length}, first ${page.querySelector('section').id}`;
+"></iframe>"#;
 
 fn run_simulation(arguments: &str, expected_code: i32) -> (TempDir, Report) {
     let directory = TempDir::new().unwrap();
@@ -118,15 +128,71 @@ fn chromium_parses_every_section_and_keeps_names_as_text() {
         return;
     }
     let directory = write_markup_reports();
+    let document = load_in_chromium(&directory, "report.html");
+    assert_name_is_text(&document);
+    for id in ["promises", "wrong-result", "timeline", "stalls", "coverage", "crashes", "faults"] {
+        assert!(document.contains(&format!("id=\"{id}\"")), "no section {id}");
+    }
+
+    fs::write(directory.path().join("phone.html"), PHONE_PAGE).unwrap();
+    let result = load_in_chromium(&directory, "phone.html");
+    assert!(
+        result.contains("<title>overflow 0, unfocusable 0, first wrong-result</title>"),
+        "{result}"
+    );
+}
+
+fn load_in_chromium(directory: &TempDir, name: &str) -> String {
     let path = directory.path().display();
     let mut command = Command::new("timeout");
     command.args([&TIMEOUT.as_secs().to_string(), "chromium"]);
     command.args(CHROMIUM_FLAGS.split_whitespace());
     command.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
-    command.args([format!("--user-data-dir={path}/profile"), format!("file://{path}/report.html")]);
-    let document = run_command(&mut command, 0);
-    assert_name_is_text(&document);
-    for id in ["promises", "wrong-result", "timeline", "stalls", "coverage", "crashes", "faults"] {
-        assert!(document.contains(&format!("id=\"{id}\"")), "no section {id}");
+    command.args([format!("--user-data-dir={path}/profile"), format!("file://{path}/{name}")]);
+    run_command(&mut command, 0)
+}
+
+#[cfg(feature = "mutants")]
+#[test]
+fn every_printed_command_runs() {
+    let directory = TempDir::with_prefix("a b'").unwrap();
+    let arguments =
+        "sim --seeds 0..10 --mutant reordered-overwrite --set load.ops_per_s=50 --output";
+    run_command(build_command(arguments).arg(directory.path()), 1);
+    let page = read_file(&directory, "report.html");
+    let first_violation = page.split_once("<details>").unwrap().0;
+    let cells = first_violation.split("class=\"command\" tabindex=\"0\">").skip(1);
+    let subcommands = cells.map(|cell| {
+        let words = shlex::split(&cell.split_once('<').unwrap().0.replace("&quot;", "\"")).unwrap();
+        let limits = if words[1] == "minimize" { &["--max-seeds", "1"][..] } else { &[] };
+        assert_ne!(
+            run_command(build_command("").args(&words[1..]).args(limits), 0),
+            "",
+            "{words:?}"
+        );
+        words[1].clone()
+    });
+    assert_eq!(Vec::from_iter(subcommands), ["explain", "history", "replay", "minimize"]);
+}
+
+#[test]
+fn comparison_shows_changes_in_verdict_figures_and_coverage() {
+    let (first, report) = run_simulation("--seed 3", 0);
+    let (second, _) = run_simulation(
+        "--seed 3 --set schedule.sampled_faults=0 --set phases=[{duration_s=1}] --set require.failovers=1",
+        3,
+    );
+    let text = run_command(build_command("compare").args([first.path(), second.path()]), 0);
+    let text = Vec::from_iter(text.split(' ').filter(|word| !word.is_empty())).join(" ");
+    let failovers = format!("failovers {} 0 -100.0%", report.failover_count);
+    for expected in [
+        "seed 3 3\n",
+        "verdict pass inconclusive differs",
+        &failovers,
+        "only the first run reached",
+        "only the second run missed require.failovers",
+    ] {
+        assert!(text.contains(expected), "expected {expected:?} in {text}");
     }
+    run_command(build_command("compare missing").arg(first.path()), 2);
 }

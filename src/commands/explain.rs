@@ -2,7 +2,6 @@ use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
 use flushline_campaign::{RequirementResult, Starvation, Verdict};
 use flushline_checker::{CheckReport, Measurements, Rule, Violation};
 use flushline_faults::Mutant;
@@ -55,9 +54,7 @@ struct RecordedViolation {
 
 impl RecordedReport {
     pub fn read_file(directory: &RunDirectory) -> anyhow::Result<Self> {
-        let path = directory.report_path();
-        let parse_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
-        parse_file().with_context(|| path.display().to_string()).map_err(reject_input)
+        super::compare::read_report(directory.path())
     }
 
     /// Adds the findings that the history does not show, because the harness itself observed them.

@@ -1,8 +1,10 @@
 use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 
+use flushline_campaign::Report;
 use flushline_history::{Event, HistoryReader, Record, RunDirectory};
 
+use super::compare::read_report;
 use crate::exit::{Exit, reject_input};
 
 /// Print the history of a run as JSON Lines, in time order
@@ -22,29 +24,36 @@ pub struct Arguments {
     /// Stop after this time
     #[arg(long, value_name = "SECONDS")]
     to: Option<f64>,
+
+    /// Count --from, --to and the printed times from the start of the load, as report.html does
+    #[arg(long)]
+    load_clock: bool,
 }
 
 #[derive(serde::Serialize)]
 struct Line {
-    time_ns: u64,
+    time_ns: i64,
     source: String,
     event: Event,
 }
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
+        let report = self.load_clock.then(|| read_report::<Report>(&self.directory)).transpose()?;
+        let origin_ns = report.map_or(0, |report| report.load_start_time.0 as i64);
         let directory = RunDirectory::new(self.directory);
         let mut history = HistoryReader::open(&directory).map_err(reject_input)?;
         let mut output = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
         while let Some((source, Record { time, event })) =
             history.read_record().map_err(reject_input)?
         {
-            let seconds = time.0 as f64 / 1e9;
+            let time_ns = time.0 as i64 - origin_ns;
+            let seconds = time_ns as f64 / 1e9;
             if self.to.is_some_and(|to| seconds > to) {
                 break;
             }
             if self.from.is_none_or(|from| seconds >= from) {
-                let line = Line { time_ns: time.0, source: source.to_string(), event };
+                let line = Line { time_ns, source: source.to_string(), event };
                 serde_json::to_writer(&mut output, &line).map_err(std::io::Error::from)?;
                 writeln!(output)?;
             }

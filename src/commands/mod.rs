@@ -7,6 +7,7 @@ mod campaign_arguments;
 mod check;
 mod client_options;
 mod cluster;
+mod compare;
 mod completions;
 mod crash_test;
 mod disk;
@@ -51,6 +52,7 @@ pub enum Command {
     Mount(mount::Arguments),
     Bench(bench::Arguments),
     Explore(explore::Arguments),
+    Compare(compare::Arguments),
     CrashTest(crash_test::Arguments),
     Cluster(cluster::Arguments),
     Fault(fault::Arguments),
@@ -79,6 +81,7 @@ impl Command {
             Self::Disk(arguments) => arguments.run(),
             Self::Mount(arguments) => arguments.run(),
             Self::Bench(arguments) => arguments.run(),
+            Self::Compare(arguments) => arguments.run(),
             Self::CrashTest(arguments) => arguments.run(),
             Self::Explore(arguments) => arguments.run(),
             Self::Cluster(arguments) => arguments.run(),

@@ -8,7 +8,7 @@ use flushline_faults::Mutant;
 use flushline_scenario::{Case, DriverKind, RunOptions, read_cases, run_case};
 use rayon::prelude::*;
 
-use super::campaign_arguments::build_mutant_parser;
+use super::campaign_arguments::{build_mutant_parser, write_reports};
 use super::run::create_run_directory;
 use crate::exit::{Exit, reject_input};
 
@@ -77,6 +77,9 @@ impl Arguments {
             let name = case.path.file_stem().unwrap_or_default().display();
             let directory = output.path().join(format!("{number}-{name}"));
             let report = run_case(case, options, &directory)?;
+            if report.verdict != Verdict::Pass {
+                write_reports(&report, &flushline_history::RunDirectory::new(&directory))?;
+            }
             print_result(case, &report, &directory)?;
             anyhow::Ok((report.verdict, report.operations.checked, report.crashes.len()))
         };

@@ -195,6 +195,7 @@ pub fn render_stalls(report: &Report) -> Markup {
             h2 { "Client stalls " small { "from stopping a leader until a sync reply from a later term" } }
             (render_legend(&[("primary", "quorum intact"), ("tertiary", "quorum lost; includes the outage")]))
             (plot.render_frame("Number of stalls by duration", content))
+            (crate::tables::render_longest_stalls(report))
         }
     }
 }

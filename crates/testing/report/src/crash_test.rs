@@ -36,7 +36,7 @@ pub fn write_crash_test_reports(
         header { h1 { span class={ "verdict " (report.verdict) } { (report.verdict) } " Crash test " (name) } }
         section { pre style="white-space: pre-wrap" { (report) } }
         @if !next_commands.is_empty() {
-            section { h2 { "Next steps" } @for command in next_commands { p { code { (command) } } } }
+            section { h2 { "Next steps" } @for command in next_commands { p { code.command tabindex="0" { (command) } } } }
         }
     };
     let page = render_document(&format!("{}: crash test {name}", report.verdict), body);

@@ -4,10 +4,12 @@
 //! comes from a run, because file names appear in messages.
 
 mod charts;
+mod comparison;
 mod crash_test;
 mod crashes;
 mod frontiers;
 mod junit;
+mod next_steps;
 mod page;
 mod plot;
 mod tables;
@@ -15,6 +17,7 @@ mod violations;
 
 use std::{fmt, fs, io};
 
+pub use comparison::compare_reports;
 pub use crash_test::write_crash_test_reports;
 use flushline_campaign::Report;
 use flushline_checker::Violation;

@@ -16,9 +16,18 @@ use crate::{PromiseVerdict, evaluate_promise};
 pub fn render_page(report: &Report, directory: &RunDirectory) -> Markup {
     let measurements = &report.measurements;
     let body = html! {
+        (render_header(report))
+        @if let Some((first, later)) = report.violations.split_first() {
+            (render_violation(report, first, directory))
+            @if !later.is_empty() {
+                details {
+                    summary { (later.len()) " rules were broken later, often as side effects of the first" }
+                    @for violation in later { (render_violation(report, violation, directory)) }
+                }
+            }
+        }
         (render_summary(report))
         @if let Some(dump) = render_status_dump(directory) { (dump) }
-        @for violation in &report.violations { (render_violation(report, violation, directory)) }
         @if !report.requirements.is_empty() { (render_requirements(report)) }
         @if report.load_s > 0.0 { (render_timelines(report)) }
         @if !measurements.stalls.is_empty() { (render_stalls(report)) }
@@ -44,15 +53,14 @@ pub fn render_document(title: &str, body: Markup) -> Markup {
                 style { (PreEscaped(include_str!("style.css"))) }
             }
             body {
-                (body)
+                main { (body) }
+                footer.note { "Written at " (humantime::format_rfc3339_seconds(std::time::SystemTime::now())) " by " (describe_build()) "." }
             }
         }
     }
 }
 
-fn render_summary(report: &Report) -> Markup {
-    let elections = format!("{} spurious elections", report.spurious_election_count);
-    let rate = format_count(report.operations.per_s.round() as u64);
+fn render_header(report: &Report) -> Markup {
     html! {
         header {
             h1 {
@@ -65,10 +73,18 @@ fn render_summary(report: &Report) -> Markup {
                 p.problem { b { (label) ": " } (text) }
             }
         }
+    }
+}
+
+fn render_summary(report: &Report) -> Markup {
+    let elections = format!("{} spurious elections", report.spurious_election_count);
+    let rate = format_count(report.operations.per_s.round() as u64);
+    let stall_label = format!("Stall p50 of the {} with an intact quorum", report.stall_ms.count);
+    html! {
         .figures {
             (render_figure("Verified failovers", &format_count(report.failover_count), &elections))
             (render_figure("Checked operations", &format_count(report.operations.checked), &format!("{rate}/s for {:.1} s", report.load_s)))
-            (render_percentiles("Stall p50, quorum intact", report.stall_ms))
+            (render_percentiles(&stall_label, report.stall_ms))
             (render_percentiles("Latency p50, healthy shards", report.healthy_latency_ms.percentiles))
             (render_percentiles("Latency p50, all", report.latency_ms))
         }
@@ -87,8 +103,47 @@ fn render_summary(report: &Report) -> Markup {
                     }
                 }
             }
+            details {
+                summary { "What each promise means" }
+                dl { @for promise in Promise::iter() { dt { (promise) } dd { (describe_promise(promise)) } } }
+            }
         }
     }
+}
+
+fn describe_promise(promise: Promise) -> &'static str {
+    match promise {
+        Promise::Durability => {
+            "An operation is reported as saved only after flushes on a quorum cover it, and it then survives every failover."
+        }
+        Promise::Dependency => "Nothing that depends on an unsaved operation leaves a server.",
+        Promise::Atomicity => {
+            "Every client sees all of an operation that spans shards, or none of it."
+        }
+        Promise::Reachability => {
+            "Each crashed disk is in a state that a real power loss could leave."
+        }
+        Promise::Barrier => "A frozen server never reports success.",
+        Promise::Linearizability => {
+            "Saved operations take effect one at a time, each between its call and its result."
+        }
+        Promise::ExactlyOnce => "A retried operation never executes twice.",
+        Promise::UniqueIds => "No inode id is granted twice.",
+        Promise::Namespace => "The namespace is a tree with correct link counts.",
+        Promise::Liveness => {
+            "Once its shards are available, every operation gets a definite result, and no lock or waiter is left behind."
+        }
+    }
+}
+
+/// Identifies the build by its version and by a hash of its executable.
+fn describe_build() -> String {
+    let executable = std::env::current_exe().and_then(std::fs::read).unwrap_or_default();
+    format!(
+        "Flushline {}, build {:08x}",
+        env!("CARGO_PKG_VERSION"),
+        xxhash_rust::xxh3::xxh3_64(&executable) as u32
+    )
 }
 
 fn render_figure(label: &str, value: &str, detail: &str) -> Markup {

@@ -64,7 +64,7 @@ impl Plot<'_> {
     pub fn render_frame(&self, label: &str, content: Markup) -> Markup {
         let bottom = self.y.coordinates.start.max(self.y.coordinates.end);
         html! {
-            svg.chart viewBox={ "0 0 " (WIDTH) " " (bottom + BOTTOM_MARGIN) } role="img" aria-label=(label) {
+            .scroll tabindex="0" { svg.chart viewBox={ "0 0 " (WIDTH) " " (bottom + BOTTOM_MARGIN) } role="img" aria-label=(label) {
                 @for (value, text) in &self.x.ticks {
                     @let x = self.x.to_coordinate(*value);
                     line.grid x1=(x) x2=(x) y1=(TOP_MARGIN) y2=(bottom + 4.0) {}
@@ -76,7 +76,7 @@ impl Plot<'_> {
                     text x=(X_RANGE.start - 6.0) y=(y + 4.0) text-anchor="end" { (text) }
                 }
                 (content)
-            }
+            } }
         }
     }
 

@@ -8,23 +8,24 @@ use flushline_history::RunDirectory;
 use flushline_protocol::ReplicaStatus;
 use maud::{Markup, html};
 
-use crate::plot::format_count;
+use crate::plot::{format_count, subtract_times};
 
 /// Of each replica. `status.json` has all of them.
 const MAX_LISTED_WAITS: usize = 20;
+const MAX_LISTED_STALLS: usize = 10;
 
 pub fn render_requirements(report: &Report) -> Markup {
     html! {
         section #requirements {
             h2 { "Requirements" }
-            table {
+            .scroll tabindex="0" { table {
                 @for result in &report.requirements {
                     tr {
                         @if result.is_met { td.pass { "✓ met" } } @else { td.violation { "✗ missed" } }
                         td.event { (result) }
                     }
                 }
-            }
+            } }
         }
     }
 }
@@ -82,13 +83,37 @@ fn render_counts<'a>(
     }
 }
 
+pub fn render_longest_stalls(report: &Report) -> Markup {
+    let mut stalls = Vec::from_iter(&report.measurements.stalls);
+    stalls.sort_by_key(|stall| std::cmp::Reverse(stall.duration));
+    html! {
+        @for (is_quorum_intact, title) in [(true, "Longest with an intact quorum"), (false, "Longest after a quorum was lost")] {
+            h3 { (title) }
+            .scroll tabindex="0" { table {
+                tr { th.number { "Stall, ms" } th.number { "Start, s" } th { "Shard" } th { "Fault" } }
+                @for stall in stalls.iter().filter(|stall| stall.is_quorum_intact == is_quorum_intact).take(MAX_LISTED_STALLS) {
+                    tr {
+                        td.number { (format!("{:.1}", 1000.0 * stall.duration.as_secs_f64())) }
+                        td.number { (format!("{:.3}", subtract_times(stall.start, report.load_start_time))) }
+                        td { "s" (stall.shard) }
+                        td.event {
+                            (stall.fault_id)
+                            @if let Some(fault) = report.faults.iter().find(|fault| fault.id == stall.fault_id) { ": " (fault.description) }
+                        }
+                    }
+                }
+            } }
+        }
+    }
+}
+
 pub fn render_faults(report: &Report) -> Markup {
     let mut faults: Vec<_> = report.faults.iter().collect();
     faults.sort_by_key(|fault| fault.id);
     html! {
         section #faults {
             h2 { "Faults " small { (report.faults.len()) " attempts" } }
-            .scroll.long { table {
+            .scroll.long tabindex="0" { table {
                 thead { tr {
                     th.number { "Id" } th.number { "Start, s" } th.number { "Duration, s" }
                     th.number { "Failovers" } th { "Fault" } th { "Targets" }
@@ -115,7 +140,7 @@ pub fn render_status_dump(directory: &RunDirectory) -> Option<Markup> {
     Some(html! {
         section #locks {
             h2 { "Locks and waiters " small { "when the run stopped making progress; status.json has the full lists" } }
-            .scroll.long { table {
+            .scroll.long tabindex="0" { table {
                 @for (replica, status) in statuses {
                     tr {
                         td { (replica) }

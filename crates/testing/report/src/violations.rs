@@ -5,8 +5,9 @@ use flushline_checker::{Actor, Step, Violation};
 use flushline_history::RunDirectory;
 use maud::{Markup, html};
 
-use crate::crashes::render_writes;
+use crate::crashes::{describe_lost_writes, render_writes};
 use crate::frontiers::{ShardFrontiers, list_actors, read_frontiers};
+use crate::next_steps::render_next_steps;
 use crate::plot::{format_count, subtract_times};
 
 const LIFELINE_SPACING: usize = 50;
@@ -25,8 +26,9 @@ pub fn render_violation(
                 (format!("{time_s:.3} s into the load. Occurrences: "))
                 (format_count(violation.occurrence_count)) "."
             }
+            (render_next_steps(report, violation, directory))
             @if !violation.evidence.is_empty() {
-                .scroll { (render_diagram(violation, &read_frontiers(directory, violation))) }
+                .scroll tabindex="0" { (render_diagram(violation, &read_frontiers(directory, violation))) }
                 p.note {
                     "s1r0 is replica 0 of shard 1, c3#7 is request 7 of client 3, and 2:15 is term 2, \
                      LSN 15. Flushed positions come from the disk traces, after each step."
@@ -36,6 +38,7 @@ pub fn render_violation(
                 p {
                     (format!("Last crash of the shard, {:.3?} earlier: ", violation.time - crash.time))
                     a href={ "#crash-" (crash.crash_id) } { (crash) } " " (render_writes(crash))
+                    " " (describe_lost_writes(directory, crash))
                 }
             }
         }

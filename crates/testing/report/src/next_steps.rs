@@ -1,0 +1,50 @@
+//! The commands that examine a run further.
+
+use flushline_campaign::Report;
+use flushline_checker::Violation;
+use flushline_history::RunDirectory;
+use maud::{Markup, html};
+
+use crate::plot::subtract_times;
+
+/// How much of the history before a violation its command prints.
+const HISTORY_WINDOW_S: f64 = 0.02;
+
+fn render_commands(commands: &[(&str, String)]) -> Markup {
+    html! {
+        dl.commands {
+            @for (purpose, command) in commands { dt { (purpose) } dd { code.command tabindex="0" { (command) } } }
+        }
+    }
+}
+
+pub fn render_next_steps(
+    report: &Report,
+    violation: &Violation,
+    directory: &RunDirectory,
+) -> Markup {
+    let (path, rule) = (directory.path().to_string_lossy(), violation.rule);
+    let path = shlex::try_quote(&path).unwrap_or_default();
+    let time_s = subtract_times(violation.time, report.load_start_time);
+    let (from, to) = (time_s - HISTORY_WINDOW_S, time_s + 0.001);
+    let mut commands = vec![
+        ("Show the events that led to it", format!("flushline explain {path} --violation {rule}")),
+        (
+            "Print every record just before it",
+            format!("flushline history {path} --load-clock --from={from:.3} --to={to:.3}"),
+        ),
+    ];
+    if let Some(id) = violation.crash.as_ref().map(|crash| crash.crash_id) {
+        commands.push((
+            "Rebuild the crashed disk",
+            format!("flushline replay {path} --crash {id} --image {path}/crash-{id}.img"),
+        ));
+    }
+    if !report.command.starts_with("flushline scenario") {
+        commands.push((
+            "Reduce it to a short scenario",
+            format!("flushline minimize {path} --violation {rule}"),
+        ));
+    }
+    render_commands(&commands)
+}
