@@ -33,7 +33,7 @@ one block took 3 ms from its detection.
 | Mutant | Simulator seeds of 0 to 199 that detect it |
 |---|---|
 | The repair keeps keys that the peer lacks | 13 |
-| It accepts a page from below the applied position | 3 |
+| It accepts a page from below the applied position | 3. The mutant now also overwrites the keys written since the request, which more seeds detect. |
 | It uses a page before that position is applied | 0. The error is confined to a follower and ends when that catches up, so this mutant was removed. The store's randomized test did detect it. |
 
 A test that damaged the same block on all three running replicas expected `fsck` to fail. It passed instead: the first

@@ -85,7 +85,7 @@ pub enum Mutant {
     HiddenWatchGap,
     /// A repair does not delete the keys that its peer lacks.
     RepairKeepsAbsentKeys,
-    /// A repair accepts records from a position below the applied one.
+    /// A repair writes records from a position below the applied one.
     RepairFromLaggingPeer,
     /// A sender keeps using a dead link.
     NoDetour,

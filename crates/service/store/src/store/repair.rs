@@ -325,7 +325,8 @@ impl Store {
         let (mut corrections, mut record_count) = (WriteBatchBuilder::default(), 0);
         let mut correct_record = |key: &[u8], value: Option<&[u8]>| {
             let is_omitted = value.is_none() && Mutant::RepairKeepsAbsentKeys.is_active();
-            if !written_keys.contains(key) && !is_omitted {
+            let is_newer = written_keys.contains(key) && !Mutant::RepairFromLaggingPeer.is_active();
+            if !is_newer && !is_omitted {
                 corrections.push(key, value);
             }
         };
