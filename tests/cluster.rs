@@ -114,6 +114,18 @@ fn restored_shard_serves_only_after_the_loss_is_accepted() {
 }
 
 #[test]
+fn up_names_a_foreign_disk_instead_of_waiting_for_it() {
+    let cluster = TestCluster::start("--shards 2");
+    cluster.run("cluster down");
+    let disks = cluster.path().join("disks");
+    fs::rename(disks.join("s1r2.disk"), disks.join("s0r2.disk")).unwrap();
+    let output = cluster.build_command("cluster up").output().unwrap();
+    let warning = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && warning.contains("s0r2 does not serve"), "{warning}");
+    cluster.run("cluster replace-replica --shard 0 --replica 2");
+}
+
+#[test]
 fn zeroed_superblock_never_yields_an_empty_shard() {
     for (replica_count, zeroed_count) in [(1, 1), (3, 1), (3, 2), (3, 3)] {
         let cluster = TestCluster::start(&format!("--shards 1 --replicas {replica_count}"));

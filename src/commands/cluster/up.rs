@@ -80,7 +80,14 @@ impl Arguments {
                 "warning: starting without a machine, since {error}. If a shard waits for it, see `cluster resume`"
             );
         }
-        cluster.list_shards().try_for_each(|shard| operator.wait_until_started(shard).map(drop))?;
+        for shard in cluster.list_shards() {
+            for replica in operator.wait_until_started(shard)? {
+                eprintln!(
+                    "warning: {replica} does not serve, because its disk is not its own. Put the \
+                     right disk back, or erase this one with `cluster replace-replica`"
+                );
+            }
+        }
         Ok(format!(
             "the cluster is up (shards: {}, replicas per shard: {})",
             cluster.shards, cluster.replicas

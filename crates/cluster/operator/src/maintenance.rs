@@ -1,5 +1,6 @@
 //! Procedures that take out at most one replica of a shard, and only while the others are healthy.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use flushline_agent::{AgentError, Deployment, RestartMode};
@@ -25,15 +26,19 @@ impl Operator<'_> {
 
     /// Returns the leader once it serves and every other replica follows it.
     pub fn wait_until_healthy(&self, shard: ShardId) -> Result<ReplicaId, AgentError> {
-        self.wait_for_followers(shard, |_| true)
+        self.wait_for_followers(shard, |_, _| true)
     }
 
-    /// Like [`Self::wait_until_healthy`], without the replicas of absent agents.
-    pub fn wait_until_started(&self, shard: ShardId) -> Result<ReplicaId, AgentError> {
+    /// Like [`Self::wait_until_healthy`], without the replicas that cannot join: those of absent
+    /// agents, and those with a foreign disk. Returns the latter.
+    pub fn wait_until_started(&self, shard: ShardId) -> Result<BTreeSet<ReplicaId>, AgentError> {
         let is_absent = |agent| self.deployment.absent_agents().contains_key(&agent);
-        self.wait_for_followers(shard, |replica| {
-            !self.deployment.find_agent(replica).is_ok_and(is_absent)
-        })
+        let mut foreign = BTreeSet::new();
+        self.wait_for_followers(shard, |replica, role| {
+            foreign.extend((role == Some(Role::Foreign)).then_some(replica));
+            !foreign.contains(&replica) && !self.deployment.find_agent(replica).is_ok_and(is_absent)
+        })?;
+        Ok(foreign)
     }
 
     pub fn transfer_leadership(&self, target: ReplicaId) -> Result<(), AgentError> {
@@ -57,7 +62,7 @@ impl Operator<'_> {
                 format!("{replica} is the only copy of its shard, so nothing can rebuild it");
             return Err(AgentError::InvalidRequest(message));
         }
-        self.wait_for_followers(replica.shard, |other| other != replica)?;
+        self.wait_for_followers(replica.shard, |other, _| other != replica)?;
         self.verify_peers(replica)?;
         self.restart_replica(replica, RestartMode::EraseDisk)
     }
@@ -120,7 +125,7 @@ impl Operator<'_> {
 
     /// Returns once the shard serves without `replica`.
     pub(crate) fn prepare_restart(&self, replica: ReplicaId) -> Result<(), AgentError> {
-        let leader = self.wait_for_followers(replica.shard, |other| other != replica)?;
+        let leader = self.wait_for_followers(replica.shard, |other, _| other != replica)?;
         let successor = self.list_replicas(replica.shard).find(|&other| other != replica);
         if let Some(successor) = successor.filter(|_| leader == replica) {
             self.transfer_leadership(successor)?;
@@ -149,7 +154,7 @@ impl Operator<'_> {
     fn wait_for_followers(
         &self,
         shard: ShardId,
-        is_required: impl Fn(ReplicaId) -> bool,
+        mut is_required: impl FnMut(ReplicaId, Option<Role>) -> bool,
     ) -> Result<ReplicaId, AgentError> {
         // Under load the frontier keeps moving, so followers must reach its first observed value.
         let mut required_lsn = None;
@@ -169,9 +174,11 @@ impl Operator<'_> {
                         && log.flushed >= required_lsn
                 })
             };
-            let mut others = self
-                .list_replicas(shard)
-                .filter(|&id| id != leader && is_required(id) && !membership.is_removed(id.index));
+            let mut others = self.list_replicas(shard).filter(|&id| {
+                id != leader
+                    && is_required(id, statuses.get(&id).map(|status| status.log.role))
+                    && !membership.is_removed(id.index)
+            });
             others.all(is_following).then_some(leader)
         })
     }
