@@ -15,6 +15,8 @@ use flushline_random::derive_seed;
 const BACKUP_RELAY_COUNT: u64 = 2;
 /// In a large cluster these rounds use the same links, because all senders search during an outage.
 const OUTAGE_ROUND_COUNT: u32 = 3;
+/// Later rounds alternate between this many sets of relays, which bounds the links of a sender.
+const BACKUP_SET_COUNT: u32 = 3;
 /// How many random servers each round but the first tries.
 const RANDOM_RELAY_COUNT: u64 = 3;
 /// Covers the time that aggregation adds to nearly all round trips through a relay.
@@ -157,7 +159,8 @@ impl Layout {
     ) {
         let group = self.get_group(destination.shard);
         let first_step =
-            1 + u64::from(round.saturating_sub(OUTAGE_ROUND_COUNT - 1)) * BACKUP_RELAY_COUNT;
+            1 + u64::from(round.saturating_sub(OUTAGE_ROUND_COUNT - 1) % BACKUP_SET_COUNT)
+                * BACKUP_RELAY_COUNT;
         for step in first_step..first_step + BACKUP_RELAY_COUNT {
             paths.push(self.build_path(&[self.select_relay(group, step)], destination));
         }
