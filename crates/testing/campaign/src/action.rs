@@ -103,6 +103,16 @@ pub enum Action {
     },
     /// Makes the load ask this shard for inode ids, which it otherwise rarely does.
     RequestIds(ShardId),
+    StartLoadBurst {
+        ops_per_s: u32,
+        duration: Duration,
+    },
+    /// An operator's request, whose reply is ignored. The history has no record of it, so it excuses
+    /// nothing.
+    CallAdmin {
+        replica: ReplicaId,
+        request: AdminRequest,
+    },
     TransferLeadership {
         leader: ReplicaId,
         to: ReplicaIndex,
@@ -184,6 +194,7 @@ impl Action {
                 ServerFault::ArmTransactionCrashPoints { crash_points, participant }
             }
             Self::JumpClock { forward, .. } => ServerFault::JumpClock(forward),
+            Self::CallAdmin { request, .. } => return Some(request),
             Self::TransferLeadership { to, .. } => {
                 return Some(AdminRequest::TransferLeadership { to });
             }
@@ -195,6 +206,9 @@ impl Action {
     pub fn to_load_request(&self) -> Option<LoadRequest> {
         match *self {
             Self::KillClients { count, seed } => Some(LoadRequest::KillClients { count, seed }),
+            Self::StartLoadBurst { ops_per_s, duration } => {
+                Some(LoadRequest::StartBurst { ops_per_s, duration })
+            }
             Self::RequestIds(shard) => Some(LoadRequest::RequestIds(shard)),
             Self::SkewClientClocks { offset_ms } => Some(LoadRequest::SkewClocks { offset_ms }),
             _ => None,
@@ -240,7 +254,7 @@ impl Action {
         self.replicas().iter().filter_map(to_event)
     }
 
-    /// `None` if the action concerns the network or the clients.
+    /// `None` if the action concerns the network, the clients or an operator.
     pub fn kind(&self) -> Option<ActionKind> {
         Some(match self {
             Self::PowerOff { .. } => ActionKind::PowerOff,
@@ -269,7 +283,9 @@ impl Action {
             Self::SetNetworkRules(_)
             | Self::SkewClientClocks { .. }
             | Self::KillClients { .. }
-            | Self::RequestIds(_) => {
+            | Self::RequestIds(_)
+            | Self::StartLoadBurst { .. }
+            | Self::CallAdmin { .. } => {
                 return None;
             }
         })
@@ -301,11 +317,13 @@ impl Action {
             | Self::SaveDisk(replica)
             | Self::ReplaceMember(replica)
             | Self::JumpClock { replica, .. }
+            | Self::CallAdmin { replica, .. }
             | Self::TransferLeadership { leader: replica, .. } => std::slice::from_ref(replica),
             Self::SetNetworkRules(_)
             | Self::SkewClientClocks { .. }
             | Self::KillClients { .. }
-            | Self::RequestIds(_) => &[],
+            | Self::RequestIds(_)
+            | Self::StartLoadBurst { .. } => &[],
         }
     }
 }

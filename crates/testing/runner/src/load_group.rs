@@ -61,12 +61,11 @@ pub fn count_load_processes(campaign: &Campaign, agent_count: usize, descriptor_
 }
 
 pub fn find_peak_rate(campaign: &Campaign) -> f64 {
-    campaign
-        .phases
-        .iter()
-        .filter_map(|phase| phase.ops_per_s)
-        .fold(campaign.load.ops_per_s, f64::max)
+    let phase_rates = campaign.phases.iter().filter_map(|phase| phase.ops_per_s);
+    let bursts = campaign.faults.iter().filter_map(|fault| fault.load_burst);
+    phase_rates.fold(campaign.load.ops_per_s, f64::max)
         + campaign.load.sum_group_rates()
+        + f64::from(bursts.map(|burst| burst.ops_per_s).max().unwrap_or(0))
 }
 
 #[cfg(test)]

@@ -39,6 +39,13 @@ fn full_disks_refuse_growth_and_survive_faults() {
 }
 
 #[test]
+fn random_configurations_never_blame_the_service_and_mostly_pass() {
+    let options = RunOptions { is_randomized: true, ..RunOptions::default() };
+    let sweep = run_seeds(&read_campaign("simulation", &[]), 0..60, &options, |_| {}).unwrap();
+    assert!(sweep.verdict <= Verdict::Inconclusive && sweep.failed_seed_count <= 12, "{sweep}");
+}
+
+#[test]
 fn flush_failure_lasts_until_a_slow_flush_has_failed() {
     let overrides = [
         "vary={}",

@@ -98,3 +98,42 @@ fn limits_of_a_group_see_only_its_own_operations() {
     assert!(missed.eq(["load.b.succeeded_operations", "load.b.max_latency_ms.p99"]), "{report}");
     assert_eq!(report.verdict, Verdict::Inconclusive);
 }
+
+#[test]
+fn load_burst_starts_with_its_fault_or_at_its_end() {
+    for (at_end, expected_counts) in [(false, [0, 2000, 0]), (true, [0, 0, 2000])] {
+        let text = format!(
+            "load = {{ ops_per_s = 0, mix_percent.getattr = 100 }}
+            phases = [
+              {{ name = 'before', duration_s = 1 }},
+              {{ name = 'during', duration_s = 1 }},
+              {{ name = 'after', duration_s = 1 }},
+            ]
+            [[faults]]
+            kind = 'flush-stall'
+            at_s = 1
+            duration_s = 1
+            load_burst = {{ ops_per_s = 4000, duration_s = 0.5, at_end = {at_end} }}"
+        );
+        let report = run_campaign(&text, 1);
+        for (name, expected_count) in ["before", "during", "after"].iter().zip(expected_counts) {
+            let count = report.load[*name].counts.succeeded;
+            assert!(count.abs_diff(expected_count) <= expected_count / 10, "{report}");
+        }
+    }
+}
+
+#[test]
+fn evicted_clients_are_replaced_and_admin_requests_cause_no_election() {
+    let text = "
+        load.clients = 3
+        faults = [
+          { kind = 'client-eviction', max_client_id = 6, count = 30 },
+          { kind = 'admin-requests', target = 'shard', count = 3 },
+        ]
+    ";
+    let report = run_campaign(text, 1);
+    // The ids 1 to 3 are the sessions in which the client processes request inode ids.
+    assert_eq!(report.measurements.operations.dead_clients, 3);
+    assert_eq!(report.measurements.leader_changes, []);
+}

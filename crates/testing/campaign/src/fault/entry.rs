@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use flushline_dataset::{ConfigError, check_range};
 use flushline_protocol::ShardId;
+use flushline_workload::MAX_OPS_PER_S;
 use serde::{Deserialize, Serialize};
 
 use super::{CrashPointPattern, Fault, PowerLoss, check_seconds, reject_key};
@@ -69,9 +70,21 @@ pub struct FaultConfig {
     /// The replacement of a random member of each shard starts shortly before the fault.
     pub replaces_member: Option<bool>,
     pub killed_clients: Option<u32>,
+    pub load_burst: Option<LoadBurst>,
     pub wait_for: Option<AwaitedState>,
     /// How long the fault waits for `wait_for`, a crash point or pending writes.
     pub trigger_timeout_s: Option<f64>,
+}
+
+/// Load that is added when a fault starts.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LoadBurst {
+    pub ops_per_s: u32,
+    pub duration_s: f64,
+    /// It starts when the fault ends instead, so that it meets the recovery.
+    #[serde(default)]
+    pub at_end: bool,
 }
 
 /// The minimums that a fault waits for.
@@ -134,9 +147,14 @@ impl FaultConfig {
         matches!(self.kind, TransferLeadership {} | RollingRestart {} | ReplaceReplica {})
     }
 
+    fn spares_servers(&self) -> bool {
+        use Fault::*;
+        matches!(self.kind, ClientDeath {} | ClientEviction { .. } | AdminRequests {})
+    }
+
     /// A planned transfer is no failover, and a background fault would count those of others.
     pub(crate) fn can_cause_failover(&self) -> bool {
-        !self.is_background() && !self.is_maintenance() && self.kind != Fault::ClientDeath {}
+        !self.is_background() && !self.is_maintenance() && !self.spares_servers()
     }
 
     /// The failovers without which an attempt that hits a leader is ineffective.
@@ -171,25 +189,25 @@ impl FaultConfig {
         let Self { kind, target, .. } = self;
         let loss = self.get_power_loss();
         let is_sequence = self.is_maintenance() || matches!(kind, DeposedLeader { .. });
-        let is_instant = matches!(kind, ClientDeath {} | TransferLeadership {});
+        let is_instant = self.spares_servers() || *kind == TransferLeadership {};
         let is_freeze = matches!(kind, Freeze { .. }) || loss.freeze_s.is_some();
         let cuts_power = matches!(kind, PowerLoss(_) | CorruptBlock {});
-        let keeps_state = matches!(
-            kind,
-            Pause {}
-                | FlushStall {}
-                | BlockedRead {}
-                | HostFull {}
-                | Partition(_)
-                | LossyNetwork(_)
-                | DegradeNetwork(_)
-                | CutLinks(_)
-                | Drop(_)
-                | Duplicate(_)
-                | JumpClock { .. }
-                | ClockJump { .. }
-                | ClientDeath {}
-        );
+        let keeps_state = self.spares_servers()
+            || matches!(
+                kind,
+                Pause {}
+                    | FlushStall {}
+                    | BlockedRead {}
+                    | HostFull {}
+                    | Partition(_)
+                    | LossyNetwork(_)
+                    | DegradeNetwork(_)
+                    | CutLinks(_)
+                    | Drop(_)
+                    | Duplicate(_)
+                    | JumpClock { .. }
+                    | ClockJump { .. }
+            );
         let state = self.wait_for.unwrap_or_default();
         let keeps_disks = keeps_state
             || matches!(kind, PowerLoss(_) | Kill {} | Freeze { .. })
@@ -261,6 +279,10 @@ impl FaultConfig {
         check_range("servers_percent", self.servers_percent.unwrap_or(0.0), PERCENT)?;
         check_range("jitter_percent", self.jitter_percent.unwrap_or(0.0), PERCENT)?;
         check_seconds("trigger_timeout_s", self.trigger_timeout_s)?;
+        if let Some(burst) = self.load_burst {
+            check_range("load_burst.ops_per_s", burst.ops_per_s.into(), 0.0..=MAX_OPS_PER_S)?;
+            check_seconds("load_burst.duration_s", Some(burst.duration_s))?;
+        }
         check_seconds("at_s", self.at_s)?;
         check_seconds("every_s", self.every_s)?;
         check_seconds("duration_s", self.duration_s)?;

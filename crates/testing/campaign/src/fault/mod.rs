@@ -8,6 +8,7 @@
 mod entry;
 mod network;
 
+use std::num::NonZeroU32;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use flushline_protocol::{NetworkRule, ReplicaId, ShardId};
 use serde::{Deserialize, Serialize};
 use strum::{IntoEnumIterator, VariantNames};
 
-pub use self::entry::{AwaitedState, FaultConfig, Target};
+pub use self::entry::{AwaitedState, FaultConfig, LoadBurst, Target};
 pub use self::network::*;
 use crate::config::SECONDS;
 use crate::{Action, ClusterConfig, DiskContent, Trigger};
@@ -109,6 +110,10 @@ pub enum Fault {
     DeposedLeader { affects_clients: Option<bool> },
     #[command(skip)]
     ClientDeath {},
+    #[command(skip)]
+    ClientEviction { max_client_id: NonZeroU32 },
+    #[command(skip)]
+    AdminRequests {},
     #[command(skip)]
     TransferLeadership {},
     #[command(skip)]
@@ -277,6 +282,8 @@ impl Fault {
             | Self::Duplicate(_)
             | Self::DeposedLeader { .. }
             | Self::ClientDeath {}
+            | Self::ClientEviction { .. }
+            | Self::AdminRequests {}
             | Self::TransferLeadership {}
             | Self::RollingRestart {}
             | Self::ReplaceReplica {} => Vec::new(),

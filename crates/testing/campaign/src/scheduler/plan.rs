@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use flushline_faults::CrashPoint;
-use flushline_protocol::{EndpointSet, NetworkRule, ReplicaId, ShardId, Timestamp};
+use flushline_protocol::{
+    AdminRequest, ClientId, EndpointSet, Lsn, NetworkRule, ReplicaId, ShardId, Timestamp,
+};
 use flushline_random::Random;
 
 use super::monitor::ClusterMonitor;
@@ -61,6 +63,7 @@ impl Planner<'_> {
         if self.fault.replaces_member == Some(true) {
             self.plan_replacements();
         }
+        self.plan_load_burst(false);
         match self.fault.kind {
             Fault::PowerLoss(_) | Fault::CorruptBlock {} => self.plan_power_loss(),
             Fault::BitFlip {} | Fault::ReadError {} => self.plan_latent_damage(),
@@ -68,6 +71,17 @@ impl Planner<'_> {
                 self.plan_deposed_leader(affects_clients == Some(true));
             }
             Fault::ClientDeath {} => self.kill_clients(self.fault.killed_clients.or(Some(1))),
+            Fault::ClientEviction { max_client_id } => {
+                let client = ClientId(self.random.sample_between(1, max_client_id.get().into()));
+                self.call_targets([AdminRequest::EvictClient(client)]);
+            }
+            Fault::AdminRequests {} => self.call_targets([
+                AdminRequest::GetStatus { with_details: true },
+                AdminRequest::GetCounters,
+                AdminRequest::ReadLabels { after: Lsn(0) },
+                AdminRequest::Checkpoint,
+                AdminRequest::Verify,
+            ]),
             Fault::TransferLeadership {} => {
                 self.steps.extend(self.targets.iter().copied().map(Step::TransferLeadership));
             }
@@ -82,8 +96,25 @@ impl Planner<'_> {
                 self.apply_action(Action::PowerOn { replica, disk, crash_points });
             }
         }
+        self.plan_load_burst(true);
         self.steps.push_back(Step::WaitForRecovery);
         self.steps
+    }
+
+    fn plan_load_burst(&mut self, at_end: bool) {
+        if let Some(burst) = self.fault.load_burst.filter(|burst| burst.at_end == at_end) {
+            let duration = Duration::from_secs_f64(burst.duration_s);
+            self.apply_action(Action::StartLoadBurst { ops_per_s: burst.ops_per_s, duration });
+        }
+    }
+
+    fn call_targets(&mut self, requests: impl IntoIterator<Item = AdminRequest>) {
+        for request in requests {
+            self.apply_to_targets(|replica| Action::CallAdmin {
+                replica,
+                request: request.clone(),
+            });
+        }
     }
 
     /// The delay is log-uniform, so that the fault meets every step of a replacement.

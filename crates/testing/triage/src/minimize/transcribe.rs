@@ -239,6 +239,8 @@ fn translate_action(action: &Action) -> Option<String> {
         Action::SetNetworkRules(_)
         | Action::SkewClientClocks { .. }
         | Action::RequestIds(_)
+        | Action::StartLoadBurst { .. }
+        | Action::CallAdmin { .. }
         | Action::CancelFlushFailure(_)
         | Action::KillClients { .. } => return None,
     })
