@@ -58,23 +58,9 @@ impl Session {
         overlay: &mut Overlay,
         client: ClientId,
     ) -> TaskResult<(Self, Option<Lsn>)> {
-        let release_watermark = read_release_watermark(host, overlay)?;
-        let mut session = Self { active_at: host.now, release_watermark, ..Self::default() };
-        let (prefix, mut last_lsn) = (build_session_key(client), None);
-        overlay.scan(host.node.store_mut(), &prefix, &prefix, |key, value| {
-            if key == &*prefix {
-                session.is_evicted = true;
-            } else {
-                let record: Box<ReplyRecord>;
-                (record, session.release_watermark) = codec::decode_extended(value)?;
-                last_lsn = last_lsn.max(Some(record.position.lsn));
-                let acknowledged_below = record.acknowledged_below;
-                session.replies.insert(record.sequence, (decode_integer(key, 1)?, record));
-                session.acknowledge_below(acknowledged_below);
-            }
-            Ok(ControlFlow::Continue(()))
-        })?;
-        Ok((session, last_lsn))
+        let mut load = SessionLoad::start(host, overlay, client)?;
+        load.read_records(host, overlay, client)?;
+        Ok((load.session, load.last_lsn))
     }
 
     pub fn acknowledge_below(&mut self, sequence: Sequence) {
@@ -143,9 +129,51 @@ impl Session {
     }
 }
 
+/// A session whose records are read up to `cursor`. Only a cached session changes its records, so
+/// the load can continue after a cache miss. Thousands of a client's requests may wait for it.
+struct SessionLoad {
+    session: Session,
+    cursor: Key,
+    last_lsn: Option<Lsn>,
+}
+
+impl SessionLoad {
+    fn start(host: &mut Host, overlay: &Overlay, client: ClientId) -> TaskResult<Self> {
+        let release_watermark = read_release_watermark(host, overlay)?;
+        let session = Session { active_at: host.now, release_watermark, ..Session::default() };
+        Ok(Self { session, cursor: build_session_key(client), last_lsn: None })
+    }
+
+    fn read_records(
+        &mut self,
+        host: &mut Host,
+        overlay: &mut Overlay,
+        client: ClientId,
+    ) -> TaskResult {
+        let (Self { session, cursor, last_lsn }, prefix) = (self, build_session_key(client));
+        overlay.scan(host.node.store_mut(), &prefix, &cursor.clone(), |key, value| {
+            if key == &*prefix {
+                session.is_evicted = true;
+            } else {
+                let record: Box<ReplyRecord>;
+                (record, session.release_watermark) = codec::decode_extended(value)?;
+                *last_lsn = (*last_lsn).max(Some(record.position.lsn));
+                let acknowledged_below = record.acknowledged_below;
+                session.replies.insert(record.sequence, (decode_integer(key, 1)?, record));
+                session.acknowledge_below(acknowledged_below);
+            }
+            *cursor = Key::from(key).into_successor();
+            Ok(ControlFlow::Continue(()))
+        })
+    }
+}
+
 /// A cache of the stored sessions.
 #[derive(Default)]
-pub struct Sessions(FxHashMap<ClientId, Session>);
+pub struct Sessions {
+    loaded: FxHashMap<ClientId, Session>,
+    loading: FxHashMap<ClientId, SessionLoad>,
+}
 
 /// The prefix of the client's reply slots. A record under the bare prefix marks an eviction.
 fn build_session_key(client: ClientId) -> Key {
@@ -165,34 +193,39 @@ impl Sessions {
         overlay: &mut Overlay,
         client: ClientId,
     ) -> TaskResult<&mut Session> {
-        let vacant_entry = match self.0.entry(client) {
+        let vacant_entry = match self.loaded.entry(client) {
             Entry::Occupied(entry) => return Ok(entry.into_mut()),
             Entry::Vacant(entry) => entry,
         };
-        Ok(vacant_entry.insert(Session::read(host, overlay, client)?.0))
+        let mut load = match self.loading.entry(client) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(entry) => entry.insert_entry(SessionLoad::start(host, overlay, client)?),
+        };
+        load.get_mut().read_records(host, overlay, client)?;
+        Ok(vacant_entry.insert(Session { active_at: host.now, ..load.remove().session }))
     }
 
     /// The CPU cache misses of consecutive calls overlap.
     pub fn prefetch_session(&self, client: ClientId) {
-        std::hint::black_box(self.0.get(&client).map(|session| session.is_evicted));
+        std::hint::black_box(self.loaded.get(&client).map(|session| session.is_evicted));
     }
 
     pub fn record_activity(&mut self, client: ClientId, now: Timestamp) {
-        if let Some(session) = self.0.get_mut(&client) {
+        if let Some(session) = self.loaded.get_mut(&client) {
             session.active_at = now;
         }
     }
 
     pub fn is_cached(&self, client: ClientId) -> bool {
-        self.0.contains_key(&client)
+        self.loaded.contains_key(&client) || self.loading.contains_key(&client)
     }
 
     pub fn cached_count(&self) -> usize {
-        self.0.len()
+        self.loaded.len()
     }
 
     fn get_loaded(&mut self, client: ClientId) -> &mut Session {
-        self.0.get_mut(&client).expect("the task loaded the session")
+        self.loaded.get_mut(&client).expect("the task loaded the session")
     }
 
     /// Adds the reply record of `id` to `draft`.
@@ -233,10 +266,11 @@ impl Sessions {
 
     /// Drops idle sessions from memory, but not before those with open handles can be evicted.
     pub fn drop_idle(&mut self, now: Timestamp) {
-        let is_within_limit = self.0.len() <= MAX_CACHED_SESSIONS;
-        self.0.retain(|_, session| {
+        let is_within_limit = self.loaded.len() <= MAX_CACHED_SESSIONS;
+        self.loaded.retain(|_, session| {
             is_within_limit && now - session.active_at < SESSION_RELEASE_TIMEOUT
         });
-        self.0.shrink_to(2 * self.0.len());
+        self.loading.retain(|_, load| now - load.session.active_at < SESSION_RELEASE_TIMEOUT);
+        self.loaded.shrink_to(2 * self.loaded.len());
     }
 }
