@@ -69,8 +69,9 @@ impl RollbackDetector {
             && peer != host.config.shard
             && self.is_checked(peer)
         {
+            // If a failover lost the end of the check, the report would fail its repetition.
             let (dependency, report) =
-                (Dependency::Entry(lsn), TransactionMessage::GrantSaved(lsn));
+                (Dependency::Entry(lsn.max(self.last_check_lsn)), TransactionMessage::GrantSaved(lsn));
             router.send_until_answered(host, Exchange::GrantReport, peer, dependency, report);
         }
     }
