@@ -128,6 +128,17 @@ fn run_seed(seed: u64) -> Cluster {
         assert_eq!(replica.fatal_error, None);
     }
     end_faults(&mut cluster);
+    // Two damages can destroy a disk's identity, and then an operator must erase it.
+    for index in 0..cluster.replicas.len() {
+        if injector.damaged.iter().filter(|damage| damage.0 == index).count() >= 2 {
+            cluster.run_for(millis(1100));
+            if cluster.get_node(index).get_status().role == Role::Foreign {
+                cluster.kill_process(index);
+                cluster.apply_disk_fault(index, DriveFault::Erase);
+                cluster.start_replica(index);
+            }
+        }
+    }
     cluster.check_convergence();
     cluster
 }

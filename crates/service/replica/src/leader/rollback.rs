@@ -70,8 +70,10 @@ impl RollbackDetector {
             && self.is_checked(peer)
         {
             // If a failover lost the end of the check, the report would fail its repetition.
-            let (dependency, report) =
-                (Dependency::Entry(lsn.max(self.last_check_lsn)), TransactionMessage::GrantSaved(lsn));
+            let (dependency, report) = (
+                Dependency::Entry(lsn.max(self.last_check_lsn)),
+                TransactionMessage::GrantSaved(lsn),
+            );
             router.send_until_answered(host, Exchange::GrantReport, peer, dependency, report);
         }
     }
