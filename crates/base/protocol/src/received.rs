@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AdminRequest, ClientId, ClientMessage, ConsensusMessage, LogPosition, Lsn, Operation,
-    PeerMessage, ReadRound, ReplicaId, ReplicaIndex, RequestId, Term, VoteRequest, VoteResponse,
+    PeerMessage, ReadRound, ReplicaId, ReplicaIndex, RequestId, RestartResponse, Term, VoteRequest,
+    VoteResponse,
 };
 
 /// An input at the moment before the replica handles it.
@@ -31,6 +32,13 @@ pub enum Received {
         term: Term,
     },
     EvictionRequest(ClientId),
+    /// `configuration` is the position of the sender's last configuration entry.
+    RestartResponse {
+        from: ReplicaIndex,
+        term: Term,
+        position: LogPosition,
+        configuration: LogPosition,
+    },
 }
 
 impl Received {
@@ -53,6 +61,17 @@ impl Received {
             ConsensusMessage::VoteRequest(VoteRequest { term, last, .. }) => {
                 Some(Self::VoteRequest { from, term, last })
             }
+            ConsensusMessage::RestartResponse(RestartResponse {
+                term,
+                position,
+                ref configuration,
+                ..
+            }) => Some(Self::RestartResponse {
+                from,
+                term,
+                position,
+                configuration: configuration.position,
+            }),
             ConsensusMessage::VoteResponse(VoteResponse { term, is_granted: true, .. }) => {
                 Some(Self::Vote { from, term })
             }

@@ -3,7 +3,7 @@
 use crate::{
     ClientId, ConsensusClaim, ConsensusMessage, LogPosition, Lsn, Outcome, PeerMessage, ReadRound,
     ReplicaId, ReplicaIndex, RequestId, ServerMessage, ShardId, Success, Term, TransactionId,
-    TransactionMessage,
+    TransactionMessage, VoteRequest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,11 @@ pub enum Sent {
     Facts {
         position: LogPosition,
     },
+    VoteRequest {
+        to: ReplicaIndex,
+        term: Term,
+        last: LogPosition,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +101,10 @@ impl Sent {
 
     pub fn from_peer_message(to: ReplicaId, message: &PeerMessage) -> Self {
         match message {
+            PeerMessage::Consensus(ConsensusMessage::VoteRequest(request), _) => {
+                let VoteRequest { term, last, .. } = *request;
+                Self::VoteRequest { to: to.index, term, last }
+            }
             PeerMessage::Consensus(ConsensusMessage::Append(append), _) => {
                 Self::Append { to: to.index, term: append.term, read_round: append.read_round }
             }

@@ -85,14 +85,14 @@ impl FinalChecks {
         }
     }
 
-    /// A live client keeps its session, unless an operator or an outage ends it.
+    /// A live client keeps its session, unless an operator or an outage ends it. A dead one loses it.
     fn check_evictions(&self) -> Findings {
         let mut findings = Findings::default();
         for (client, eviction) in &self.router.clients.evictions {
             let is_justified =
                 self.shards.iter().map(|shard| &shard.executor.sessions).any(|sessions| {
                     let has_ended =
-                        sessions.has_released || sessions.evicted_clients.contains(client);
+                        sessions.has_released || sessions.evicted_clients.contains_key(client);
                     sessions.requested_evictions.contains(client)
                         || has_ended && eviction.was_disturbed
                 });
@@ -101,6 +101,21 @@ impl FinalChecks {
                 let reason =
                     "although nobody asked for it and no shard ended the session after a fault";
                 findings.report_step(Rule::UnjustifiedEviction, None, step, reason, []);
+            }
+        }
+        let end = self.router.final_statuses.get_load_end().unwrap_or_default();
+        for ShardChecker { executor, .. } in &self.shards {
+            if let Some(client) = executor.find_abandoned_owner(end) {
+                let shard = executor.model.state.shard;
+                let step =
+                    Step::new(end, Actor::Shard(shard), format!("keeps handles of c{client}"));
+                findings.report_step(
+                    Rule::NotIdle,
+                    shard,
+                    step,
+                    "which has long been evicted or silent",
+                    [],
+                );
             }
         }
         findings

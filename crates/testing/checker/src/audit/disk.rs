@@ -95,7 +95,6 @@ impl DiskAudit {
                 self.image_checksums = SectorMap::default();
                 self.contents = SectorMap::default();
                 self.corrupted_sectors.clear();
-                self.log.is_damaged = true;
                 self.discard_log();
             }
             DiskEvent::Corrupted { sector } => {

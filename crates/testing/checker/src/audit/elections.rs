@@ -50,7 +50,15 @@ impl Elections {
         // The flush of the vote also covers a truncation that the disk lacked at the request.
         let last = (*self.requests.get(&(term, to))?)
             .filter(|&last| last < flushed && flushed.term < term)?;
-        Some(format!("although the candidate's log ends at {last} and its own at {flushed}"))
+        Some(format!(
+            "although the candidate's log ends at {last} and its own may have reached {flushed}"
+        ))
+    }
+
+    /// Returns why the process may not acknowledge the leader of `term`, if it may not.
+    pub fn acknowledge_log(&self, term: Term) -> Option<String> {
+        let (later, _) = self.granted_vote.filter(|vote| vote.0 > term)?;
+        Some(format!("although it has voted in term {later}"))
     }
 
     pub fn is_elected(&self, own: ReplicaIndex, term: Term, configuration: &Configuration) -> bool {

@@ -141,6 +141,11 @@ impl FlushedLog {
         self.durable.map(|frame| frame.mark.last).unwrap_or_default()
     }
 
+    /// Returns the highest position of this incarnation, flushed or not.
+    pub fn get_highest_position(&self) -> LogPosition {
+        self.pending.iter().map(|frame| frame.mark.last).fold(self.highest_position, Ord::max)
+    }
+
     /// A claim for a term that the disk has left behind is equivalent to a delayed message.
     pub fn supports_claim(&self, to: ReplicaIndex, claim: ConsensusClaim) -> bool {
         let (flushed_term, vote) =

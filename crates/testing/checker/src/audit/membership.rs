@@ -8,6 +8,10 @@ fn count_copies(membership: &Membership) -> usize {
     membership.voters.len() + membership.excluded.len()
 }
 
+pub(super) fn get_quorum_size(membership: &Membership) -> usize {
+    count_copies(membership) / 2 + 1
+}
+
 /// Returns the highest value that a quorum of each membership of `configuration` has reached.
 pub(super) fn find_quorum_value<T: Copy + Default + Ord>(
     configuration: &Configuration,
@@ -17,7 +21,7 @@ pub(super) fn find_quorum_value<T: Copy + Default + Ord>(
         let mut values: SmallVec<[T; 5]> =
             membership.voters.iter().copied().map(&get_value).collect();
         values.sort_unstable();
-        values.into_iter().nth_back(count_copies(membership) / 2).unwrap_or_default()
+        values.into_iter().nth_back(get_quorum_size(membership) - 1).unwrap_or_default()
     };
     configuration.next.iter().map(find_value).fold(find_value(&configuration.membership), T::min)
 }
@@ -39,8 +43,7 @@ pub(super) fn find_change_error(
     };
     if next.epoch != current.epoch + 1 {
         Some("which does not have the next epoch")
-    } else if count_copies(next) < replica_count.into()
-        || next.voters.len() <= count_copies(next) / 2
+    } else if count_copies(next) < replica_count.into() || next.voters.len() < get_quorum_size(next)
     {
         Some("which has too few members")
     } else if next.index_count < current.index_count || next.iter_members().any(is_reused) {

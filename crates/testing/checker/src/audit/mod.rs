@@ -11,6 +11,7 @@ mod output;
 mod read_rounds;
 mod replica;
 mod resolutions;
+mod restart;
 mod transactions;
 
 pub(crate) use self::disk::DiskAudit;

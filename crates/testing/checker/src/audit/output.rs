@@ -16,6 +16,7 @@ use super::elections::Elections;
 use super::membership::{find_change_error, find_quorum_value};
 use super::read_rounds::ReadRounds;
 use super::replica::convert_times;
+use super::restart::RestartAudit;
 use super::{CommittedLog, DiskAudit};
 use crate::request::Request;
 use crate::rule::Findings;
@@ -55,6 +56,8 @@ pub(crate) struct Process {
     /// The latest term in which it acted as the leader.
     pub led_term: Term,
     configuration: Configuration,
+    /// A process that formats its disk adopts earlier configurations again.
+    latest_configuration: LogPosition,
     /// The latest from each peer.
     acknowledgements: SmallVec<[Acknowledgement; 4]>,
     applied: Lsn,
@@ -65,6 +68,7 @@ pub(crate) struct Process {
     /// The highest LSN that the evidence has ever shown to be saved.
     frontier: Lsn,
     elections: Elections,
+    pub(super) restart: RestartAudit,
     read_rounds: ReadRounds,
 }
 
@@ -113,14 +117,13 @@ impl OutputAudit {
             }
             Received::Frontier(lsn) => *reported_lsn = lsn.max(*reported_lsn),
             Received::VoteRequest { from, term, last } => {
-                self.process.elections.receive_request(
-                    from,
-                    term,
-                    last,
-                    self.get_flushed_position(),
-                );
+                let required = self.get_required_position();
+                self.process.elections.receive_request(from, term, last, required);
             }
             Received::Vote { from, term } => self.process.elections.receive_vote(from, term),
+            Received::RestartResponse { from, term, position, configuration } => {
+                self.process.restart.receive_answer(from, (term, position), configuration);
+            }
             Received::EvictionRequest(_) => {}
         }
     }
@@ -171,7 +174,7 @@ impl OutputAudit {
         self.confirm_read_rounds();
         let old = &self.process.configuration;
         // Any other entry was appended, and is audited, by another leader.
-        if new.position.term == term && new.position > old.position {
+        if new.position.term == term && new.position > self.process.latest_configuration {
             let reason = find_change_error(old, &new, self.replica_count)
                 .or((flushed.lsn < old.position.lsn).then_some("before the previous one is saved"));
             if let Some(reason) = reason {
@@ -186,6 +189,7 @@ impl OutputAudit {
                 );
             }
         }
+        self.process.latest_configuration = self.process.latest_configuration.max(new.position);
         self.process.configuration = new;
     }
 
@@ -263,10 +267,16 @@ impl OutputAudit {
         findings: &mut Findings,
     ) -> Option<Box<UnverifiedSend>> {
         self.check_barrier(time, sent, findings);
+        if let Some(reason) = self.find_election_error(sent) {
+            let step = explain_message(self.replica, time, sent);
+            let step = Step { text: format!("sends {}", step.text), ..step };
+            findings.report_step(Rule::WrongElection, self.replica.shard, step, &reason, []);
+        }
         let position = match sent {
             Sent::Reply { class: ReplyClass::Provisional, .. }
             | Sent::Refusal
             | Sent::Advisory
+            | Sent::VoteRequest { .. }
             | Sent::Retired { .. } => {
                 return None;
             }
@@ -313,39 +323,55 @@ impl OutputAudit {
         });
     }
 
-    fn check_election(
-        &mut self,
-        time: Timestamp,
-        to: ReplicaIndex,
-        claim: ConsensusClaim,
-        findings: &mut Findings,
-    ) {
+    /// Returns the shortest log for which the process may vote.
+    fn get_required_position(&mut self) -> LogPosition {
         let flushed = self.get_flushed_position();
-        let Process { elections, led_term, configuration, .. } = &mut self.process;
-        let reason = match claim {
-            ConsensusClaim::Vote { term } => elections.grant_vote(to, term, flushed),
-            ConsensusClaim::Leadership { term } if term > *led_term => {
-                *led_term = term;
-                (self.reported_lsn.is_some()
-                    && !elections.is_elected(self.replica.index, term, configuration))
-                .then(|| "although no quorum voted for it".into())
-            }
-            _ => None,
-        };
-        if let Some(reason) = reason {
-            let step = self.build_step(time, format!("sends r{to} {}", describe_claim(claim)));
-            findings.report_step(Rule::WrongElection, self.replica.shard, step, &reason, []);
+        let reported = &mut self.process.restart.reported_position;
+        // The log may have reached the reported position before its flush.
+        if self.disk.as_ref().is_none_or(|disk| disk.log.get_highest_position() >= *reported) {
+            *reported = LogPosition::default();
         }
+        flushed.max(*reported)
+    }
+
+    /// Returns why the process may not send `sent`, if it is part of an election and it may not.
+    fn find_election_error(&mut self, sent: Sent) -> Option<String> {
+        use ConsensusClaim::{Acknowledgement, Leadership, Vote};
+        let (own, has_inputs) = (self.replica.index, self.reported_lsn.is_some());
+        let Process { restart, configuration, elections, led_term, .. } = &mut self.process;
+        let (candidate, term) = match sent {
+            Sent::Append { term, .. } | Sent::Consensus { claim: Leadership { term }, .. } => {
+                let is_new = term > std::mem::replace(led_term, term.max(*led_term));
+                let is_wrong =
+                    is_new && has_inputs && !elections.is_elected(own, term, configuration);
+                return is_wrong.then(|| "although no quorum voted for it".into());
+            }
+            Sent::VoteRequest { term, .. } => (Some(own), term),
+            Sent::Consensus { to, claim: Vote { term } } => (Some(to), term),
+            Sent::Consensus { claim: Acknowledgement { term, .. }, .. } => (None, term),
+            _ => return None,
+        };
+        if has_inputs && !restart.join_shard(own, configuration) {
+            return Some("before enough peers have answered since its start".into());
+        }
+        let Some(candidate) = candidate else { return elections.acknowledge_log(term) };
+        if term <= restart.reported_term {
+            return Some("although it may have voted in that term before its start".into());
+        }
+        let required = self.get_required_position();
+        if let Sent::VoteRequest { last, .. } = sent {
+            self.process.elections.receive_request(own, term, last, required);
+        }
+        self.process.elections.grant_vote(candidate, term, required)
     }
 
     fn check_claim(
-        &mut self,
+        &self,
         time: Timestamp,
         to: ReplicaIndex,
         claim: ConsensusClaim,
         findings: &mut Findings,
     ) {
-        self.check_election(time, to, claim, findings);
         let Some(DiskAudit { log, .. }) = &self.disk else { return };
         if !log.supports_claim(to, claim) {
             findings.report_violation(Rule::UnflushedClaim, time, self.replica.shard, || {
@@ -444,6 +470,9 @@ fn explain_message(replica: ReplicaId, time: Timestamp, sent: Sent) -> Step {
             (None, format!("a report of the prepares resolved at {position}"))
         }
         Sent::Facts { position } => (None, format!("the values of records at {position}")),
+        Sent::VoteRequest { to, term, .. } => {
+            (Some(to_peer(replica, to)), format!("a request for votes in term {term}"))
+        }
         Sent::Refusal => (None, "a refusal".into()),
         Sent::Advisory => (None, "a query or a hint".into()),
     };

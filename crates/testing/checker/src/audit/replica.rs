@@ -212,6 +212,7 @@ impl ReplicaAudit {
             }
             ServerEvent::Started => {
                 output.start_process();
+                output.process.restart.is_restarting = true;
                 self.process_count += 1;
             }
             ServerEvent::Frozen { .. } => output.process.frozen_since = Some(time),

@@ -57,7 +57,8 @@ impl DeferredCall {
 
     fn list_observed(&self) -> impl Iterator<Item = Option<Object>> {
         let reads = &self.get_footprint().reads;
-        reads.iter().copied().map(Some).chain(reads.is_empty().then_some(None))
+        let is_statfs = matches!(self.request.call.operation, Operation::Statfs { .. });
+        reads.iter().copied().map(Some).chain(is_statfs.then_some(None))
     }
 }
 
@@ -152,7 +153,8 @@ impl DeferredReads {
         let next_index = versions.partition_point(|version| version.lsn <= lsn);
         let Version { expected, footprint, .. } = &versions[next_index - 1];
         compare_replies(request, expected)?;
-        for later in versions.range(next_index..) {
+        // A statfs waits for no mutation.
+        for later in versions.range(next_index..).take_while(|_| !footprint.reads.is_empty()) {
             let Writer { id, prepare, provisional } = later.writer;
             if prepare.is_some_and(|prepare| prepare <= lsn) {
                 let predicate =

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use flushline_history::{Completion, EntryLabel};
 use flushline_protocol::{
-    Call, InodeId, LogPosition, Lsn, Operation, OperationKind, RequestId, Timestamp, TransactionId,
+    Call, ClientId, InodeId, LogPosition, Lsn, Operation, OperationKind, RequestId, Timestamp,
+    TransactionId,
 };
 use rustc_hash::FxHashMap;
 
@@ -296,7 +297,7 @@ impl Executor {
         let call = Call { caller: Default::default(), time: Default::default(), operation };
         let request = Request::new(Default::default(), id, call, entry.time);
         let result = evaluate_call(&[&self.model.state], &request, footprint);
-        if matches!(result, Ok(Ok(_))) && self.sessions.evicted_clients.contains(&id.client) {
+        if matches!(result, Ok(Ok(_))) && self.sessions.evicted_clients.contains_key(&id.client) {
             return self.apply_footprint(entry, None, request, footprint);
         }
         let message = format!("handle {id} was reclaimed, but no evicted client held it");
@@ -356,6 +357,10 @@ impl Executor {
                 prepares.chain(dependencies.get_lowest_frontier()).fold(access.lsn, Ord::min);
             model.accesses.prune_before(lowest);
         }
+    }
+
+    pub fn find_abandoned_owner(&self, end: Timestamp) -> Option<ClientId> {
+        self.sessions.find_abandoned_owner(self.log.find_term_start(self.log.executed.lsn).1, end)
     }
 
     /// Reports the acknowledged operations that the whole log did not account for.

@@ -133,9 +133,10 @@ fn is_expected(result: &OperationResult, expected: &Completion, is_provisional: 
         (Ok(Changed(child)), Ok(Success::Attributes(expected))) => {
             is_provisional && (child.id, child.kind) == (expected.id, expected.kind)
         }
-        (Ok(Usage { inode_count, .. }), Ok(Usage { inode_count: expected, .. })) => {
-            inode_count == expected
-        }
+        (
+            Ok(Usage { inode_count, capacity_bytes, used_bytes }),
+            Ok(Usage { inode_count: expected, .. }),
+        ) => inode_count == expected && used_bytes <= capacity_bytes,
         (Ok(Watching { .. }), Ok(Watching { .. })) => true,
         _ => result == expected,
     }

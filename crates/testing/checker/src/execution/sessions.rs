@@ -1,4 +1,5 @@
 //! `liveness`: a shard evicts a client only on request, or after the client has held handles in silence.
+//! It then reclaims those handles.
 
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use crate::request::{HistoryVersion, Request};
 
 /// Covers the skew between clocks, and between the record of an action and its effect.
 const TIMEOUT_TOLERANCE: Duration = Duration::from_secs(2);
+
+const MAX_RECLAIM_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct HandleOwner {
@@ -29,7 +32,7 @@ pub(crate) struct SessionAudit {
     /// The actions that stop or advance the timers of a replica.
     actions: Vec<(Timestamp, ReplicaId, ActionKind)>,
     pub requested_evictions: FxHashSet<ClientId>,
-    pub evicted_clients: FxHashSet<ClientId>,
+    pub evicted_clients: FxHashMap<ClientId, Timestamp>,
     /// Whether the shard has deleted the reply records of any idle client.
     pub has_released: bool,
 }
@@ -63,7 +66,7 @@ impl SessionAudit {
         term_start: Timestamp,
         client: ClientId,
     ) -> Option<Mismatch> {
-        self.evicted_clients.insert(client);
+        self.evicted_clients.insert(client, entry.time);
         if self.version == HistoryVersion::First || self.requested_evictions.contains(&client) {
             return None;
         }
@@ -82,6 +85,23 @@ impl SessionAudit {
             entry.replica.shard
         );
         Some(Mismatch { rule: Rule::UnjustifiedEviction, message, evidence: vec![entry.to_step()] })
+    }
+
+    /// Returns a client whose handles a leader that has served since `term_start` should have
+    /// reclaimed by `end`.
+    pub(super) fn find_abandoned_owner(
+        &self,
+        term_start: Timestamp,
+        end: Timestamp,
+    ) -> Option<ClientId> {
+        let start = self.actions.last().map_or(term_start, |action| action.0.max(term_start));
+        let is_abandoned = |(client, owner): &(&ClientId, &HandleOwner)| {
+            let eviction = self.evicted_clients.get(client).map(|&time| time.max(start));
+            eviction.unwrap_or(owner.last_request.max(start) + SESSION_TIMEOUT * 3 / 2)
+                + MAX_RECLAIM_DELAY
+                < end
+        };
+        self.owners.iter().filter(is_abandoned).map(|(&client, _)| client).min()
     }
 
     /// Returns how long the replica of `entry` ran since `start`, unless a clock jumped meanwhile.

@@ -123,7 +123,7 @@ impl Executor {
             ));
         }
         if matches!(entry.label, EntryLabel::Executed(_))
-            && self.sessions.evicted_clients.contains(&id.client)
+            && self.sessions.evicted_clients.contains_key(&id.client)
         {
             let predicate = "executed after its client's eviction".into();
             self.verdicts.report_mismatch(

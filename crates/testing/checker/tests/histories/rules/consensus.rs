@@ -20,6 +20,8 @@ super::define_scenarios! {
     WrongElection: vote_for_shorter_log,
     WrongElection: vote_twice,
     WrongElection: lead_without_quorum,
+    WrongElection: vote_before_all_answers,
+    WrongElection: vote_in_reported_term,
     EarlyApply: apply_beyond_reported_frontier,
     UnconfirmedRead: answer_read_in_earlier_round,
 }
@@ -147,4 +149,26 @@ fn answer_read_in_earlier_round(history: &mut History, is_faulty: bool) {
         Received::Acknowledgement { from: to, term, lsn: Lsn(1), read_round },
     );
     history.send_reply(id, to_position(1, 1), build_found(A));
+}
+
+/// Each of `peers` reports term 2.
+fn restart_replica(history: &mut History, peers: std::ops::Range<u8>) {
+    history.record_server(DISKLESS, ServerEvent::Started);
+    for from in peers.map(ReplicaIndex) {
+        let (term, position, configuration) = (Term(2), to_position(1, 1), to_position(0, 0));
+        history.receive_input(
+            DISKLESS,
+            Received::RestartResponse { from, term, position, configuration },
+        );
+    }
+}
+
+fn vote_before_all_answers(history: &mut History, is_faulty: bool) {
+    restart_replica(history, u8::from(is_faulty)..2);
+    grant_vote(history, DISKLESS, LEADER.index, Term(3));
+}
+
+fn vote_in_reported_term(history: &mut History, is_faulty: bool) {
+    restart_replica(history, 0..2);
+    grant_vote(history, DISKLESS, LEADER.index, Term(3 - u64::from(is_faulty)));
 }

@@ -136,3 +136,14 @@ fn pending_operations_delay_no_other_check() {
     let progress = history.feed_checker(1).get_progress();
     assert!(progress.checked_count > 100, "{progress:?}");
 }
+
+#[test]
+fn statfs_conflicts_with_no_transaction() {
+    let mut history = History::new();
+    let id = history.invoke_sync(Operation::Statfs { shard: S0 });
+    history.run_transaction(build_rename(A, "f", B, "g"), MOVED);
+    history.drain_pipeline();
+    let usage = Success::Usage { inode_count: 3, capacity_bytes: 9, used_bytes: 1 };
+    history.send_reply(id, to_position(1, 2), Ok(usage));
+    assert_eq!(history.list_broken_rules(), []);
+}

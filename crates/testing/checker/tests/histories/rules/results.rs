@@ -42,7 +42,8 @@ super::define_scenarios! {
     UnjustifiedEviction: count_pause_as_silence,
     UnjustifiedEviction: report_eviction_that_no_log_has,
     LeakedRecord: keep_acknowledged_reply,
-    LeakedRecord: keep_decision,
+    NotIdle: keep_decision,
+    NotIdle: keep_handle_of_silent_client,
     NotIdle: leak_lock,
 }
 
@@ -290,4 +291,13 @@ fn keep_acknowledged_reply(history: &mut History, is_faulty: bool) {
 fn keep_decision(history: &mut History, is_faulty: bool) {
     let decision_count = is_faulty.into();
     end_with_records(history, InternalRecordCounts { decision_count, ..Default::default() });
+}
+
+fn keep_handle_of_silent_client(history: &mut History, is_faulty: bool) {
+    let (id, _) = history.execute_mutation(Operation::Open { inode: F, access: 4 });
+    history.commit_log(S0);
+    history.record_client(ClientEvent::Died(id.client));
+    history.advance_time(Duration::from_secs(if is_faulty { 120 } else { 60 }));
+    let inode = flushline_protocol::Inode { open_count: 1, ..get_initial_attributes(F).into() };
+    history.end_run(0, &[ScanEvent::Changed(NamespaceRecord::Inode(inode))]);
 }
