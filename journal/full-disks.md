@@ -122,3 +122,8 @@ accepted 4,820 more symlinks, answered 2,180 with `ENOSPC`, and listed all 9,820
 
 A new process does not know what its predecessor reserved, so it bisects. Stopping within one table of the truth left the
 shard low on space after removals that should have sufficed; it now bisects to 4 KiB.
+
+Seed 10016 with 4 MiB disks then showed a shard that stayed up but never progressed. Its oldest run grew from 1,330 to
+1,875 KB while the measured use of the reserve lagged behind the memtables that waited for space, and 75 forced
+checkpoints took the last free range. With those memtables counted, the seed passes with no forced checkpoint; five other
+seeds kept their verdicts. Reply slots for requests older than 5 s and replays are still exempt, so this is no bound.

@@ -72,6 +72,13 @@ impl Store {
             Some(oldest) if oldest.start_key.is_empty() => to_percent(sum_padded_bytes(oldest)),
             _ => self.fullness.used_reserve_percent.min(to_percent(tree_bytes)),
         };
+        // Once memtables wait for space, the oldest run lags by up to a whole log, which can exceed
+        // the reserve. So they count too, although compaction may shrink them.
+        let waiting = &self.tree.immutable_memtables;
+        if waiting.len() > 1 {
+            let waiting_bytes: u64 = waiting.iter().map(|table| table.max_record_bytes()).sum();
+            self.fullness.used_reserve_percent = to_percent(tree_bytes - merged_bytes + waiting_bytes);
+        }
         self.fullness.is_exhausted = false;
         self.committer.awaits_space = !allocator.can_allocate_freely();
     }
