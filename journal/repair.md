@@ -42,8 +42,9 @@ replica to scrub was repaired from its peers' block caches.
 ## The log
 
 Most bytes of a small replica are log, and any bad frame made the disk unusable. Recovery now falls back to the start of
-the checkpoint, and an idle store takes a checkpoint. Repairing the later frames from peers that are themselves
-damaged was not built, so damage to the last 4 MiB of the log on a majority still needs an operator.
+the checkpoint, and an idle store takes a checkpoint. In later frames, recovery corrects one flipped bit by
+trying each against the 64-bit checksum. Repairing frames from peers that are themselves damaged was not built, so other
+damage to the last 4 MiB of the log on a majority still needs an operator.
 
 ## Scans over tombstones
 

@@ -6,7 +6,7 @@
 //! | intact frames follow that were written before the gap was flushed | a power loss; ignored |
 //! | a following frame or the manifest states that the gap was flushed | corruption |
 //!
-//! After corruption it reads the log once more, from the checkpoint on.
+//! It corrects a single flipped bit. After other corruption it reads the log once more, from the checkpoint on.
 
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ use flushline_device::IoError;
 use flushline_faults::Mutant;
 use flushline_protocol::LogPosition;
 
-use crate::frame::{FRAME_ALIGNMENT_BYTES, Frame, FrameLink, Ring};
+use crate::frame::{FRAME_ALIGNMENT_BYTES, FRAME_OVERHEAD_BYTES, Frame, FrameLink, Ring};
 use crate::identity::{BLANK_PREFIX_BYTES, SECTOR_RECORD_BYTES, is_zeroed};
 use crate::io::IoQueue;
 use crate::log::{Log, LogChange};
@@ -24,6 +24,8 @@ use crate::manifest::{Manifest, Superblock};
 use crate::space::Extent;
 use crate::{DiskIdentity, ForeignContent, StoreConfig, StoreError};
 
+/// The search for a flipped bit hashes the frame once per bit: 8 GiB at this size.
+const MAX_CORRECTED_FRAME_BYTES: usize = 32 << 10;
 const UNKNOWN_DISK: StoreError = StoreError::Foreign(ForeignContent::Unknown);
 
 #[derive(Default)]
@@ -236,6 +238,9 @@ impl Recovery {
                 }
             }
         }
+        if end_offset < self.flushed_offset && self.correct_flipped_bit(end_offset) {
+            return self.replay_log(config, io);
+        }
         if end_offset < self.flushed_offset
             || self.log.last_position() != self.last
             || !self.log.contains(self.manifest.checkpoint)
@@ -246,6 +251,23 @@ impl Recovery {
         self.previous_cycle.discard_before(durable_offset);
         self.buffer.discard_from(end_offset);
         Ok(true)
+    }
+
+    /// Searches for the one bit whose inversion restores the 64-bit checksum of the damaged frame at
+    /// `offset`, and corrects it in the buffer. The first scrub then replaces the frame on disk.
+    fn correct_flipped_bit(&mut self, offset: u64) -> bool {
+        let is_intact = |data: &[u8]| Frame::decode(data, self.superblock.ring, offset).is_some();
+        let data = self.buffer.data.get_mut((offset - self.buffer.offset) as usize..);
+        let Some(data) = data.filter(|data| !is_intact(data)) else { return false };
+        // Without a plausible length, only a bit in the header can be found.
+        let length = Frame::peek_length(data).filter(|length| *length <= MAX_CORRECTED_FRAME_BYTES);
+        let length = length.unwrap_or(0).max(FRAME_OVERHEAD_BYTES).min(data.len());
+        (0..8 * length).any(|bit| {
+            data[bit / 8] ^= 1 << (bit % 8);
+            let is_corrected = is_intact(data);
+            data[bit / 8] ^= u8::from(!is_corrected) << (bit % 8);
+            is_corrected
+        })
     }
 
     /// Applies the frame at `link`, if it is buffered, intact and chained.

@@ -77,7 +77,8 @@ impl Store {
         let waiting = &self.tree.immutable_memtables;
         if waiting.len() > 1 {
             let waiting_bytes: u64 = waiting.iter().map(|table| table.max_record_bytes()).sum();
-            self.fullness.used_reserve_percent = to_percent(tree_bytes - merged_bytes + waiting_bytes);
+            self.fullness.used_reserve_percent =
+                to_percent(tree_bytes - merged_bytes + waiting_bytes);
         }
         self.fullness.is_exhausted = false;
         self.committer.awaits_space = !allocator.can_allocate_freely();

@@ -17,7 +17,7 @@ fn build_used_image() -> Image {
 }
 
 #[test]
-fn flipped_bit_in_any_sector_is_reported_or_harmless() {
+fn flipped_bits_in_any_sector_are_reported_or_harmless() {
     let image = build_used_image();
     let read_content = |image: Image| {
         let mut store = BlockingStore::open(image, build_config())?;
@@ -33,7 +33,7 @@ fn flipped_bit_in_any_sector_is_reported_or_harmless() {
     for sector in (0..128).chain(first_table_sector..first_table_sector + 512) {
         for byte_index in [9, sector as usize * 37 % 512] {
             let mut image = image.clone();
-            edit_sector(&mut image, sector, |data| data[byte_index] ^= 4);
+            edit_sector(&mut image, sector, |data| data[byte_index] ^= 6);
             match read_content(image) {
                 Ok((keys, base, entries)) => {
                     assert_eq!(keys, expected_keys);

@@ -218,10 +218,20 @@ fn store_that_was_idle_opens_whole_with_damage_anywhere_in_its_log() {
     store.run_until_idle().unwrap();
     for offset in (4096..20 << 10).step_by(100) {
         let mut image = store.device.clone();
-        flip_bit(&mut image, offset);
+        (offset..offset + 2).for_each(|offset| flip_bit(&mut image, offset));
         let mut reopened = BlockingStore::open(image, build_config()).unwrap();
         assert_eq!(reopened.store.log().last_position(), store.store.log().last_position());
         assert_eq!(list_keys(&mut reopened), Ok(Vec::from_iter(0..64)));
+    }
+}
+
+#[test]
+fn recovery_corrects_one_flipped_bit_in_each_frame_after_the_checkpoint() {
+    let store = log_records(12);
+    for offset in 4096..4096 + 1000 {
+        let mut image = store.device.clone();
+        [offset, offset + 1000].into_iter().for_each(|offset| flip_bit(&mut image, offset));
+        assert_eq!(list_keys(&mut open_and_replay(image)), Ok(Vec::from_iter(0..12)));
     }
 }
 
