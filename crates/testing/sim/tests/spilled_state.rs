@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_campaign::Campaign;
+use flushline_campaign::{Campaign, PROFILES_KEY};
 use flushline_checker::{CheckReport, Checker, SpillConfig};
 use flushline_dataset::Dataset;
 use flushline_faults::Mutant;
@@ -15,7 +15,11 @@ const SPILL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Checks one run with frequent spills and with none, and returns the common report.
 fn check_with_and_without_spills(seed: u64, mutant: Option<Mutant>) -> CheckReport {
-    let embedded = Campaign::parse_text("embedded", EMBEDDED_CAMPAIGN, &[]).unwrap();
+    let mut embedded = Campaign::parse_text("embedded", EMBEDDED_CAMPAIGN, &[]).unwrap();
+    if mutant.is_some() {
+        // A profile may have one shard or few kinds of faults, so most mutants would not execute.
+        embedded.vary.remove(PROFILES_KEY);
+    }
     let temporary = tempfile::tempdir().unwrap();
     let directory = RunDirectory::new(temporary.path());
     let output_directory = Some(directory.clone());
