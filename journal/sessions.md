@@ -88,3 +88,11 @@ readers of its times wait for those in doubt.
 The first running-time clock also discarded injected clock jumps, which broke the scenario that expires a session with
 one. A jump now counts as running time. The scenario for the deposed leader had relied on a pause to make a timer due,
 and no longer detected its mutant; it now uses a jump.
+
+## Fsync after a call that timed out
+
+Fsync first covered only provisional replies, so it succeeded on a frozen shard right after a sync call had timed out.
+The options were compared on paper. Naming the mutation for ever makes fsync useless to the session. Retrying it gives an
+outcome, but an unlink could then execute long after its caller had given up and reused the name. The client sends
+`Cancel` instead, which returns the reply record or saves the mutation as lost. If the shard has released the record, the
+outcome stays unknown, and the session is not treated as evicted.

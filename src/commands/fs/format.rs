@@ -100,8 +100,8 @@ pub fn encode_error(error: &Error) -> Value {
 }
 
 fn encode_unsaved_operation(unsaved: &UnsavedOperation) -> Value {
-    let is_lost = unsaved.failure == flushline_client::Failure::Lost;
-    let outcome = if is_lost { "lost" } else { "unknown" };
+    use flushline_client::Failure::{Evicted, TimedOut};
+    let outcome = if matches!(unsaved.failure, TimedOut | Evicted) { "unknown" } else { "lost" };
     let mut fields = json!({"op": unsaved.operation.kind(), "outcome": outcome});
     match &unsaved.operation {
         Operation::Create { parent, name, .. }

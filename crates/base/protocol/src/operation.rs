@@ -156,6 +156,26 @@ pub enum Operation {
     },
 }
 
+impl OperationKind {
+    /// Whether it is a mutation other than those of handles and id ranges.
+    pub fn changes_namespace(self) -> bool {
+        use OperationKind::*;
+        matches!(
+            self,
+            Setattr
+                | Create
+                | Mkdir
+                | Symlink
+                | Link
+                | Unlink
+                | Rmdir
+                | Rename
+                | Setxattr
+                | Removexattr
+        )
+    }
+}
+
 impl Operation {
     pub fn kind(&self) -> OperationKind {
         self.into()

@@ -98,10 +98,10 @@ pub enum Output<T> {
         operation: Operation,
         result: Result<LogPosition, Failure>,
     },
-    /// The shard has answered an operation that had settled as [`Failure::TimedOut`].
+    /// The shard has answered an operation that had returned or settled as [`Failure::TimedOut`].
     Resolved {
         id: RequestId,
-        result: Result<LogPosition, Failure>,
+        result: Result<Response, Failure>,
     },
     /// The fsync succeeded if `unsaved` is empty.
     FsyncReturned {
@@ -145,7 +145,7 @@ pub enum Failure {
     Evicted,
 }
 
-/// A provisional mutation that was lost, or whose outcome is unknown.
+/// A mutation that returned provisionally or with an unknown outcome, and is not known to be saved.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UnsavedOperation {
     pub sequence: Sequence,

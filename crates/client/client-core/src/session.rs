@@ -9,6 +9,8 @@
 //!   mutation never outlasts its own deadline while it waits for earlier operations.
 //! - A mutation that is provisional or follows a provisional one is still sent after its timeout
 //!   was reported. Its successors can get a definite result, in order, only through its own.
+//! - A change of the namespace whose call returned a timeout is sent as a cancellation until the
+//!   shard answers, so that an fsync learns whether it is saved.
 
 mod fsync;
 mod leases;
@@ -39,8 +41,8 @@ pub(crate) struct Session<T> {
     next_sequence: Sequence,
     operations: BTreeMap<Sequence, Box<PendingOperation<T>>>,
     windows: FxHashMap<ShardId, MutationWindow>,
-    /// The number of provisional replies so far, which is the ordinal of the next one.
-    provisional_count: u64,
+    /// Numbers the mutations that have returned provisionally or with an unknown outcome.
+    next_ordinal: u64,
     unsettled_ordinals: BTreeSet<u64>,
     /// Each waits until the provisional mutations with an ordinal below the number are settled.
     order_waiters: VecDeque<(u64, Sequence)>,
@@ -69,6 +71,8 @@ struct PendingOperation<T> {
     /// A mutation depends on the provisional mutations with a lower ordinal, a read on none.
     dependency_limit: u64,
     is_cancelled: bool,
+    /// Set once the call has returned a timeout, if fsync covers it.
+    timeout_ordinal: Option<u64>,
     /// The predecessor that the latest attempt named.
     after: Option<Sequence>,
     /// The entry of the shard's [`MutationWindow`] that this operation pins.
@@ -103,9 +107,18 @@ enum Resolution {
     Failed(Failure),
 }
 
+fn allocate_ordinal(next_ordinal: &mut u64) -> u64 {
+    std::mem::replace(next_ordinal, *next_ordinal + 1)
+}
+
 impl<T> PendingOperation<T> {
     fn is_sent(&self) -> bool {
         matches!(self.stage, Stage::Sent(_))
+    }
+
+    /// Whether its call has not returned, and may have changed the namespace.
+    fn is_change_in_flight(&self) -> bool {
+        self.context.is_some() && self.is_sent() && self.call.operation.kind().changes_namespace()
     }
 
     /// Whether the core issued it by itself.
@@ -136,7 +149,7 @@ impl<T> Session<T> {
             next_sequence: Sequence(1),
             operations: BTreeMap::new(),
             windows: FxHashMap::default(),
-            provisional_count: 0,
+            next_ordinal: 0,
             unsettled_ordinals: BTreeSet::new(),
             order_waiters: VecDeque::new(),
             fsyncs: Fsyncs::new(),
@@ -180,8 +193,9 @@ impl<T> Session<T> {
             stage: Stage::Incomplete,
             submission_time: shared.clock.driver_time(),
             sent_after: None,
-            dependency_limit: if is_mutation { self.provisional_count } else { 0 },
+            dependency_limit: if is_mutation { self.next_ordinal } else { 0 },
             is_cancelled: false,
+            timeout_ordinal: None,
             after: None,
             pinned: is_mutation.then_some(id.sequence),
             attempt_count: 0,
@@ -194,7 +208,7 @@ impl<T> Session<T> {
         }
         if is_mutation {
             self.windows.entry(shard).or_default().push_mutation(id.sequence);
-            self.max_unsent_limit = self.provisional_count;
+            self.max_unsent_limit = self.next_ordinal;
         }
         self.schedule_timer(shared, deadline.min(shared.now + RETRANSMIT_CHECK_INTERVAL));
         self.leases.handle_submission(&operation.call);
@@ -341,7 +355,7 @@ impl<T> Session<T> {
             && self.unsettled_ordinals.len() > self.windows[&operation.shard].unsettled_count
         {
             operation.stage = Stage::AwaitingOtherShards;
-            self.order_waiters.push_back((self.provisional_count, sequence));
+            self.order_waiters.push_back((self.next_ordinal, sequence));
         } else {
             operation.stage = Stage::Ready;
             self.send_request(shared, sequence);
@@ -365,8 +379,7 @@ impl<T> Session<T> {
             return;
         }
         let Some(context) = operation.context.take() else { return };
-        let ordinal = self.provisional_count;
-        self.provisional_count += 1;
+        let ordinal = allocate_ordinal(&mut self.next_ordinal);
         self.unsettled_ordinals.insert(ordinal);
         let window = self.windows.get_mut(&operation.shard).expect("a mutation pins its window");
         window.replay_order.insert((position, id.sequence));

@@ -116,7 +116,7 @@ impl Client {
         Ok(self.call_io_thread(|sender| Command::Submit(call, self.durability, sender)).await??)
     }
 
-    /// Returns once every provisional mutation of this session so far is saved.
+    /// Returns once every mutation of this session that returned provisionally or timed out is saved.
     ///
     /// # Errors
     /// [`Error::Unsaved`] names those that are not. Every fsync names a mutation whose outcome is

@@ -17,8 +17,8 @@ pub enum Error {
     /// The operation got no result. The [`Failure`] says whether it may have executed.
     #[error(transparent)]
     Failed(Failure),
-    /// From fsync: these provisional mutations were lost, or their outcome is unknown.
-    #[error("{} provisional mutations are not known to be saved", .0.len())]
+    /// From fsync: these mutations were lost, or their outcome is unknown.
+    #[error("{} mutations are not known to be saved", .0.len())]
     Unsaved(Vec<UnsavedOperation>),
     /// The client stopped, for example because the cluster rejected its token.
     #[error(transparent)]

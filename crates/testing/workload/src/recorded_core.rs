@@ -144,11 +144,13 @@ impl<T> RecordedCore<T> {
                 }
                 ClientEvent::Completed { id, completion: self.convert_failure(failure) }
             }
-            &mut Output::Resolved { id, result } => {
-                let success = self.provisional_results.remove(&id).unwrap_or(Success::Done);
+            &mut Output::Resolved { id, ref result } => {
+                let provisional = self.provisional_results.remove(&id);
                 let completion = match result {
-                    Ok(position) => Completion::Finished { position, result: Ok(success) },
-                    Err(failure) => self.convert_failure(failure),
+                    Ok(Response { position, success, .. }) => {
+                        Completion::from_success(*position, provisional.as_ref().unwrap_or(success))
+                    }
+                    Err(failure) => self.convert_failure(*failure),
                 };
                 ClientEvent::Resolved { id, completion }
             }

@@ -1,4 +1,4 @@
-//! Fsync succeeds only if each earlier provisional mutation is saved, or was named as lost before.
+//! Fsync succeeds only if each earlier mutation is saved, or was named as lost before.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -12,7 +12,7 @@ use crate::{Failure, Output, UnsavedOperation};
 struct PendingFsync<T> {
     sequence: Sequence,
     context: T,
-    /// It covers the provisional mutations with a lower ordinal.
+    /// It covers the mutations with a lower ordinal.
     ordinal_limit: u64,
     /// Until then it waits for mutations that have timed out.
     deadline: Timestamp,
@@ -26,7 +26,7 @@ struct Unsaved {
 
 pub(super) struct Fsyncs<T> {
     pending: VecDeque<PendingFsync<T>>,
-    /// The provisional mutations that are lost or of unknown outcome, by ordinal.
+    /// The mutations that are lost or of unknown outcome, by ordinal.
     unsaved: BTreeMap<u64, Unsaved>,
 }
 
@@ -71,7 +71,7 @@ impl<T> Fsyncs<T> {
 
 impl<T> Session<T> {
     pub(crate) fn submit_fsync(&mut self, shared: &mut Shared<T>, context: T) -> RequestId {
-        let (id, ordinal_limit) = (self.allocate_id(), self.provisional_count);
+        let (id, ordinal_limit) = (self.allocate_id(), self.next_ordinal);
         let mut fsync =
             PendingFsync { sequence: id.sequence, context, ordinal_limit, deadline: shared.now };
         if self.fsyncs.has_timeout_below(ordinal_limit) {

@@ -2,10 +2,10 @@
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    ClientEvent, Completion, LogPosition, Operation, RequestId, Sequence, ShardId, Success,
+    ClientEvent, Completion, Operation, RequestId, Sequence, ShardId, Success,
 };
 
-use super::{PendingOperation, Resolution, Session, Stage};
+use super::{PendingOperation, Resolution, Session, Stage, allocate_ordinal};
 use crate::shared::{GrantEvent, Shared};
 use crate::{Failure, Output, Response, UnsavedOperation};
 
@@ -22,6 +22,23 @@ impl<T> PendingOperation<T> {
 }
 
 impl Resolution {
+    fn into_result(self) -> Result<Response, Failure> {
+        match self {
+            Self::Finished(position, result) => {
+                Ok(Response { success: result?, position, is_saved: true })
+            }
+            Self::Failed(failure) => Err(failure),
+        }
+    }
+
+    fn report_error_position<T>(&self, shared: &mut Shared<T>) {
+        if let Self::Finished(position, Err(_)) = *self
+            && shared.config.is_recording
+        {
+            shared.outputs.push_back(Output::ErrorPosition(position));
+        }
+    }
+
     /// Returns how an unsent mutation fails if it depends on one with this resolution.
     fn to_dependent_failure(&self) -> Option<Failure> {
         match self {
@@ -64,18 +81,17 @@ impl<T> Session<T> {
         }
         if operation.deadline.is_some() {
             self.settle_operation(shared, sequence, *operation, resolution);
-        } else if let Some(provisional) = operation.provisional {
-            let result = match resolution {
-                Resolution::Finished(position, result) => {
-                    result.map(|_| position).map_err(Failure::Errno)
-                }
-                Resolution::Failed(failure) => Err(failure),
-            };
-            self.record_outcome(provisional.ordinal, sequence, &operation.call.operation, result);
+        } else if let Some(ordinal) =
+            operation.provisional.as_ref().map(|reply| reply.ordinal).or(operation.timeout_ordinal)
+        {
+            resolution.report_error_position(shared);
+            let result = resolution.into_result();
+            let failure = result.as_ref().err().copied();
+            self.record_outcome(ordinal, sequence, &operation.call.operation, failure);
             let id = RequestId { client: self.client, sequence };
             shared.outputs.push_back(Output::Resolved { id, result });
-            if let Some(failure) = dependent_failure {
-                self.fail_unsent_dependents(shared, provisional.ordinal, failure);
+            if let Some(failure) = dependent_failure.filter(|_| operation.provisional.is_some()) {
+                self.fail_unsent_dependents(shared, ordinal, failure);
             }
             self.complete_fsyncs(shared);
         }
@@ -89,7 +105,9 @@ impl<T> Session<T> {
         let failure = if operation.is_sent() { Failure::TimedOut } else { Failure::Unavailable };
         let is_ordered =
             operation.provisional.is_some() || operation.after.is_some() || operation.is_cancelled;
-        if !is_ordered || !operation.call.operation.is_mutation() {
+        if operation.is_change_in_flight() {
+            operation.timeout_ordinal = Some(allocate_ordinal(&mut self.next_ordinal));
+        } else if !is_ordered || !operation.call.operation.is_mutation() {
             return self.resolve_operation(shared, sequence, Resolution::Failed(failure));
         }
         let expired = PendingOperation {
@@ -126,15 +144,15 @@ impl<T> Session<T> {
         self.complete_fsyncs(shared);
     }
 
-    /// Tells later fsyncs the outcome of the provisional mutation `ordinal`.
+    /// Tells later fsyncs the outcome of the mutation `ordinal`.
     fn record_outcome(
         &mut self,
         ordinal: u64,
         sequence: Sequence,
         operation: &Operation,
-        result: Result<LogPosition, Failure>,
+        failure: Option<Failure>,
     ) {
-        let Err(failure) = result else { return self.fsyncs.record_success(ordinal) };
+        let Some(failure) = failure else { return self.fsyncs.record_success(ordinal) };
         let unsaved = UnsavedOperation { sequence, operation: operation.clone(), failure };
         self.fsyncs.record_failure(ordinal, unsaved);
     }
@@ -152,25 +170,24 @@ impl<T> Session<T> {
         if pending.is_internal() {
             let completion = pending.to_completion(&resolution);
             shared.record_event(|| ClientEvent::Completed { id, completion });
-        } else if let Resolution::Finished(position, Err(_)) = resolution
-            && shared.config.is_recording
-        {
-            shared.outputs.push_back(Output::ErrorPosition(position));
+        } else {
+            resolution.report_error_position(shared);
         }
-        let result = match resolution {
-            Resolution::Finished(position, Ok(success)) => {
-                Ok(Response { success, position, is_saved: true })
-            }
-            Resolution::Finished(_, Err(errno)) => Err(Failure::Errno(errno)),
-            Resolution::Failed(failure) => Err(failure),
-        };
+        let result = resolution.into_result();
+        if let Err(failure @ (Failure::TimedOut | Failure::Evicted)) = result
+            && pending.is_change_in_flight()
+        {
+            let ordinal =
+                pending.timeout_ordinal.unwrap_or_else(|| allocate_ordinal(&mut self.next_ordinal));
+            self.record_outcome(ordinal, id.sequence, &pending.call.operation, Some(failure));
+        }
         let operation = pending.call.operation;
         self.update_leases(shared, &operation, &result);
         if let Some(context) = pending.context {
             shared.outputs.push_back(Output::Returned { id, context, result });
         } else if let Some(provisional) = pending.provisional {
             let result = result.map(|response| response.position);
-            self.record_outcome(provisional.ordinal, id.sequence, &operation, result);
+            self.record_outcome(provisional.ordinal, id.sequence, &operation, result.err());
             shared.outputs.push_back(Output::Settled { id, operation, result });
         } else if let Operation::GrantIds { shard, .. } = operation {
             if let Ok(Response { success: Success::Granted { first, count }, .. }) = result {

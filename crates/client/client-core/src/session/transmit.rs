@@ -34,10 +34,14 @@ impl Backoff {
 }
 
 impl<T> PendingOperation<T> {
+    fn is_sent_as_cancellation(&self) -> bool {
+        self.is_cancelled || self.timeout_ordinal.is_some()
+    }
+
     /// Chooses the predecessor of the next attempt, and pins it.
     fn update_predecessor(&mut self, sequence: Sequence, window: &mut MutationWindow) {
         let predecessor = match &self.provisional {
-            _ if self.is_cancelled => None,
+            _ if self.is_sent_as_cancellation() => None,
             Some(reply) => window.replay_order.range(..(reply.position, sequence)).next_back(),
             // A read need not wait for mutations whose outcome was reported as unknown.
             None if window.unsettled_count == 0 && !self.call.operation.is_mutation() => None,
@@ -84,7 +88,7 @@ impl<T> Session<T> {
             + shared.config.batching_delay
             + RETRANSMIT_BACKOFF.compute_delay(operation.attempt_count);
         let mode = match (&operation.provisional, operation.durability) {
-            _ if operation.is_cancelled => ReplyMode::Cancel,
+            _ if operation.is_sent_as_cancellation() => ReplyMode::Cancel,
             (Some(reply), _) => ReplyMode::Replay { expected: Box::new(reply.success.clone()) },
             (None, Durability::Async) => ReplyMode::Provisional { term },
             (None, Durability::Sync) => ReplyMode::Sync,
@@ -171,6 +175,10 @@ impl<T> Session<T> {
                     (operation.sent_after, operation.attempt_count) = (Some(lsn), 0);
                     self.send_request(shared, sequence);
                 }
+            }
+            // The shard may only have released the reply record, which leaves the session usable.
+            Refusal::Evicted if operation.timeout_ordinal.is_some() => {
+                self.resolve_operation(shared, sequence, Resolution::Failed(Failure::Evicted));
             }
             Refusal::Evicted => {
                 self.is_evicted = true;

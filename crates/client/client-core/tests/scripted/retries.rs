@@ -5,7 +5,7 @@ use std::time::Duration;
 use flushline_client_core::{AUTOMATIC_ID, ConnectionGroup, Failure, Route, select_shard};
 use flushline_protocol::{
     ClientEvent, ClientId, Durability, Errno, InodeId, Lsn, MAX_UNACKNOWLEDGED_MUTATIONS,
-    Operation, Outcome, Refusal, Request, ShardId, Success,
+    Operation, Outcome, Refusal, ReplyMode, Request, ShardId, Success,
 };
 
 use crate::fixture::*;
@@ -126,8 +126,31 @@ fn timeout_distinguishes_unknown_outcome_from_not_sent() {
         fixture.take_observed(),
         [Observed::Failed(sent, Failure::TimedOut), Observed::Failed(unsent, Failure::Unavailable)]
     );
+    fixture.take_all_requests();
+    fixture.advance_ms(3000);
+    let request = fixture.take_all_requests().pop().unwrap();
+    assert_eq!((request.id.sequence, &request.mode), (sent, &ReplyMode::Cancel));
+    fixture.submit_fsync();
+    fixture.send_reply(&request, Outcome::Lost);
+    assert_eq!(fixture.take_observed(), [Observed::Fsync(vec![(sent, Failure::Lost)])]);
     fixture.advance_ms(1000);
     assert_eq!((fixture.core.pending_count(), fixture.core.next_deadline()), (0, None));
+}
+
+#[test]
+fn late_cancellation_leaves_the_outcome_unknown_and_the_session_usable() {
+    let mut fixture = Fixture::new();
+    let sequence = fixture.submit_sync(build_mutation(0));
+    fixture.advance_ms(TIMEOUT_MS + 3000);
+    let request = fixture.take_all_requests().pop().unwrap();
+    fixture.send_refusal(&request, Refusal::Evicted);
+    fixture.take_observed();
+    for _ in 0..2 {
+        fixture.submit_fsync();
+        assert_eq!(fixture.take_observed(), [Observed::Fsync(vec![(sequence, Failure::Evicted)])]);
+    }
+    fixture.submit_sync(build_mutation(0));
+    let [_] = fixture.take_requests();
 }
 
 #[test]

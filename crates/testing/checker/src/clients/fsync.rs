@@ -12,7 +12,10 @@ use crate::{Actor, Rule, Step};
 
 #[derive(Clone, Copy)]
 struct Unsaved {
-    provisional: Moment,
+    /// When it returned provisionally, or with an unknown outcome.
+    returned: Moment,
+    /// The history does not show whether a call that returned `Evicted` was sent.
+    is_optional: bool,
     /// When it was reported lost, or its outcome unknown.
     failed: Option<Timestamp>,
     /// Every fsync names it while its outcome is unknown.
@@ -21,15 +24,15 @@ struct Unsaved {
     last_fsync: Option<Sequence>,
 }
 
-/// The provisional operations of one client that are not saved, and that an fsync has yet to name.
+/// The returned mutations of one client that are not saved, and that an fsync has yet to name.
 #[derive(Default)]
 pub(super) struct FsyncAudit(BTreeMap<Sequence, Unsaved>);
 
 impl FsyncAudit {
-    pub fn add_provisional(&mut self, id: RequestId, provisional: Moment) {
+    pub fn add_unsaved(&mut self, id: RequestId, returned: Moment, is_optional: bool) {
         self.0.insert(
             id.sequence,
-            Unsaved { provisional, failed: None, is_unknown: false, last_fsync: None },
+            Unsaved { returned, is_optional, failed: None, is_unknown: false, last_fsync: None },
         );
     }
 
@@ -64,12 +67,12 @@ impl FsyncAudit {
                 let id = RequestId { client, sequence };
                 let mut evidence =
                     vec![fsync.explain_invocation(), fsync.explain_event(time, "returns")];
-                let Some(Unsaved { provisional, failed, .. }) = unsaved else {
+                let Some(Unsaved { returned, failed, .. }) = unsaved else {
                     let reason = "is pending, was saved, was never provisional or was named before";
                     return (format!("{fsync} names {id}, which {reason}"), evidence);
                 };
                 let to_step = |time, text| Step::new(time, Actor::Client(client), text);
-                evidence.push(to_step(provisional.time, format!("{id} returns provisionally")));
+                evidence.push(to_step(returned.time, format!("{id} returns before it is saved")));
                 evidence.extend(failed.map(|time| to_step(time, format!("{id} ends unsaved"))));
                 (format!("{fsync} does not name {id}, which was not confirmed as saved"), evidence)
             });
@@ -88,7 +91,8 @@ impl FsyncAudit {
                 retained.push((sequence, unsaved));
             }
         }
-        let is_covered = |_: &_, unsaved: &mut Unsaved| unsaved.provisional < fsync.invoked;
+        let is_covered =
+            |_: &_, unsaved: &mut Unsaved| !unsaved.is_optional && unsaved.returned < fsync.invoked;
         for (sequence, unsaved) in self.0.extract_if(.., is_covered) {
             report_operation(sequence, Some(unsaved));
         }

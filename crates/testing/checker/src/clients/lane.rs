@@ -275,7 +275,7 @@ impl Lane {
             faults,
         );
         session.order.add_provisional(operation, now);
-        session.fsyncs.add_provisional(id, now);
+        session.fsyncs.add_unsaved(id, now, false);
         let is_grant = operation.invocation.kind == OperationKind::GrantIds;
         if is_grant || !operation.invocation.is_async || !operation.invocation.is_mutation {
             let rule = if is_grant { Rule::EarlyGrant } else { Rule::EarlyReply };

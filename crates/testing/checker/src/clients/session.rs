@@ -8,6 +8,7 @@ use super::fsync::FsyncAudit;
 use super::input::{CompletionSummary, Invocation};
 use super::operation::{Moment, PendingOperation};
 use super::order::OrderAudit;
+use crate::request::HistoryVersion;
 use crate::rule::Findings;
 
 /// Bounds the reply records of a client on one shard. A request that is invoked while no other is
@@ -23,7 +24,7 @@ struct ReplyWindow {
 #[derive(Default)]
 pub(super) struct Session {
     pub pending_fsyncs: BTreeSet<Sequence>,
-    /// The origins of the provisional mutations that timed out.
+    /// The origins of the mutations that timed out and that fsync covers.
     pub unresolved: BTreeMap<Sequence, ShardId>,
     /// Indexed by shard.
     reply_windows: Vec<ReplyWindow>,
@@ -67,13 +68,20 @@ impl Session {
         completion: CompletionSummary,
         findings: &mut Findings,
     ) {
-        let Invocation { id, is_mutation, shard, .. } = operation.invocation;
+        let Invocation { id, kind, is_mutation, shard, version, .. } = operation.invocation;
         if !self.pending_fsyncs.remove(&id.sequence) {
             let is_resolved = !is_mutation || completion != CompletionSummary::TimedOut;
             self.get_reply_window(shard).pending_count -= u32::from(is_resolved);
         }
         self.order.add_completion(operation, now, completion, findings);
-        if operation.provisional.is_some() {
+        let returns_unknown_outcome = operation.provisional.is_none()
+            && matches!(completion, CompletionSummary::TimedOut | CompletionSummary::Evicted)
+            && kind.changes_namespace()
+            && version > HistoryVersion::First;
+        if returns_unknown_outcome {
+            self.fsyncs.add_unsaved(id, now, completion == CompletionSummary::Evicted);
+        }
+        if operation.provisional.is_some() || returns_unknown_outcome {
             self.fsyncs.add_outcome(
                 operation.invocation.id,
                 now.time,

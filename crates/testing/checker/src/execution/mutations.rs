@@ -28,11 +28,12 @@ pub(super) struct Mutations {
     deferred: FxHashMap<RequestId, Box<DeferredMutation>>,
 }
 
-/// A client keeps replaying a provisional mutation that timed out, and reports its outcome later.
+/// A client reports later the outcome of a mutation that timed out, if fsync covers it.
 fn awaits_outcome(request: &Request) -> bool {
     let completion = request.completion.as_ref();
     completion.is_none_or(|(_, outcome)| {
-        request.provisional.is_some() && *outcome == Completion::TimedOut
+        *outcome == Completion::TimedOut
+            && (request.provisional.is_some() || request.call.operation.kind().changes_namespace())
     })
 }
 

@@ -16,6 +16,7 @@ super::define_scenarios! {
     WrongFsync: hide_loss_from_fsync,
     WrongFsync: name_loss_twice,
     WrongFsync: forget_unknown_outcome,
+    WrongFsync: forget_timed_out_call,
     WrongFsync: hide_loss_from_overlapping_fsync,
     ClientOrder: save_successor_of_lost_mutation,
     ClientOrder: overtake_on_other_shard,
@@ -142,6 +143,13 @@ fn forget_unknown_outcome(history: &mut History, is_faulty: bool) {
         history.record_client(ClientEvent::Resolved { id, completion });
     }
     history.run_fsync(Vec::new());
+}
+
+fn forget_timed_out_call(history: &mut History, is_faulty: bool) {
+    history.start_fault(1, S0);
+    let id = history.invoke_operation(1, build_unlink(A, "f"), Durability::Sync);
+    history.complete_operation(id, Completion::TimedOut);
+    history.run_fsync(if is_faulty { Vec::new() } else { vec![id.sequence] });
 }
 
 fn lose_replay_without_conflict(history: &mut History, is_faulty: bool) {
