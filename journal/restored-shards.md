@@ -23,3 +23,11 @@ entry that records it is saved.
 
 Transactions alone missed a shard that had only created local files, and so reused their ids. Each grant is therefore
 reported to the next shard too. The grant does not wait for that, since it would make one shard depend on another.
+
+## Grants while a peer is absent
+
+The first version resumed grants after 1.5 s, so with the knowing shard down it repeated ids before it found the loss.
+Waiting for that shard would let it stop all creation on a healthy one. The leader therefore skips ids in just this case;
+the check stays pending, so nothing is hidden. 2^38 ids are 16 million grants of the default size. A fixed count is not
+enough: two restores of one copy would skip to the same number. Half of the 52 bits allow about 5,400 skips, and after
+that grants wait.

@@ -232,6 +232,8 @@ pub enum EntryLabel {
     },
     /// Deletes the reply records of an idle client, which may go on using its id.
     Released(ClientId),
+    /// Raises the shard's next inode number by this count.
+    IdsSkipped(u64),
 }
 
 impl EntryLabel {

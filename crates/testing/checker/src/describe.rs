@@ -133,6 +133,7 @@ pub(crate) fn describe_label(label: &EntryLabel) -> String {
             format!("the local {} of {transaction}", describe_outcome(*is_executed))
         }
         EntryLabel::Evicted(client) => format!("the eviction of c{client}"),
+        EntryLabel::IdsSkipped(count) => format!("a skip of {count} inode ids"),
         EntryLabel::Released(client) => format!("the release of c{client}"),
         EntryLabel::HandleReclaimed { inode, client, handle } => {
             format!("the reclaim of handle c{client}#{handle} on {}", describe_inode(*inode))

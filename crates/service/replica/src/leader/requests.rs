@@ -136,10 +136,9 @@ impl Origin<'_> {
             _ if task.request.mode == ReplyMode::Cancel => {
                 self.log_mutation(task_id, task, Vec::new(), None)
             }
-            (Operation::GrantIds { .. }, _)
-                if !self.state.rollback_detector.may_grant_ids(self.host.now) =>
-            {
-                Err(Stop::Wait(Wait::PeerCheck))
+            (Operation::GrantIds { .. }, _) => {
+                self.state.prepare_grant(self.host)?;
+                self.run_mutation(task_id, task, dependency)
             }
             _ => self.run_mutation(task_id, task, dependency),
         }

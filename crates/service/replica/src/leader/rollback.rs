@@ -13,21 +13,27 @@ use std::time::Duration;
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_namespace::value::decode_counter;
 use flushline_protocol::{
-    Effect, EntryLabel, Lsn, MAX_GRANT_IDS, ReplicaId, Rollback, ShardId, Timestamp,
+    Effect, EntryLabel, InodeId, Lsn, MAX_GRANT_IDS, ReplicaId, Rollback, ShardId, Timestamp,
     TransactionMessage, codec,
 };
+use flushline_random::derive_seed;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::entry::DraftEntry;
 use super::participant::Participant;
 use super::router::{Exchange, Router};
+use super::state::ExecutedState;
 use super::tasks::{Stop, TaskResult, Wait};
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
 
 /// Id grants wait only this long for the checks, so that an absent peer does not stop this shard.
 const GRANT_DELAY: Duration = Duration::from_secs(1);
+/// A leader that grants with a check pending first skips between this many ids and twice as many.
+const MIN_SKIPPED_IDS: u64 = 1 << 38;
+/// From this inode number on, grants wait for the checks instead, so skips never use up the ids.
+const MAX_NUMBER_TO_SKIP: u64 = 1 << (InodeId::NUMBER_BITS - 1);
 /// An accepted rollback skips the ids that this many entries could grant, beyond the known ones.
 const MAX_UNKNOWN_GRANTS: u64 = 1 << 24;
 const MAX_EMPTY_ENTRIES_PER_RUN: usize = 8192;
@@ -51,6 +57,7 @@ pub struct RollbackDetector {
     pub last_grant: Option<Lsn>,
     /// `None` until the stored records are loaded.
     grant_time: Option<Timestamp>,
+    has_skipped_ids: bool,
 }
 
 fn build_key(table: Table, peer: ShardId) -> Key {
@@ -110,10 +117,6 @@ impl RollbackDetector {
         !self.checks.contains_key(&peer)
     }
 
-    pub fn may_grant_ids(&self, now: Timestamp) -> bool {
-        self.checks.is_empty() || Some(now) >= self.grant_time
-    }
-
     /// Returns the rollback with the highest known LSN. While there is one, the shard serves nothing.
     pub fn find_rollback(&self) -> Option<Rollback> {
         let rollbacks = self.checks.values().filter_map(|check| match check {
@@ -121,6 +124,32 @@ impl RollbackDetector {
             PeerCheck::Failed(rollback) => Some(*rollback),
         });
         rollbacks.max_by_key(|rollback| rollback.known_lsn)
+    }
+}
+
+impl ExecutedState {
+    /// Ensures that the next grant repeats no id, even if a pending check will reveal a rollback.
+    pub fn prepare_grant(&mut self, host: &mut Host) -> TaskResult {
+        let detector = &self.rollback_detector;
+        if detector.checks.is_empty() || detector.has_skipped_ids {
+            return Ok(());
+        }
+        let next_number = self.read_next_number(host)?;
+        if Some(host.now) < detector.grant_time || next_number >= MAX_NUMBER_TO_SKIP {
+            return Err(Stop::Wait(Wait::PeerCheck));
+        }
+        // The count varies, because the lost entries may include a skip from the same number.
+        let count = MIN_SKIPPED_IDS + derive_seed(host.now.0, 0) % MIN_SKIPPED_IDS;
+        let effect =
+            Effect::SetNextNumber { shard: host.config.shard, number: next_number + count };
+        let draft = self.draft_entry(host, &[effect])?;
+        self.append_entry(host, &EntryLabel::IdsSkipped(count), draft);
+        self.rollback_detector.has_skipped_ids = true;
+        Ok(())
+    }
+
+    fn read_next_number(&self, host: &mut Host) -> TaskResult<u64> {
+        Ok(decode_counter(self.overlay.get(host.node.store_mut(), &Key::new(Table::NextNumber))?)?)
     }
 }
 
@@ -217,10 +246,9 @@ impl Participant<'_> {
     }
 
     fn skip_lost_ids(&mut self, rollback: Rollback) -> TaskResult {
-        let stored =
-            self.state.overlay.get(self.host.node.store_mut(), &Key::new(Table::NextNumber))?;
         let grant_count = rollback.known_lsn.0 - rollback.restart_lsn.0 + MAX_UNKNOWN_GRANTS;
-        let number = decode_counter(stored)? + grant_count * u64::from(MAX_GRANT_IDS);
+        let number =
+            self.state.read_next_number(self.host)? + grant_count * u64::from(MAX_GRANT_IDS);
         let effect = Effect::SetNextNumber { shard: self.host.config.shard, number };
         let mut draft = self.state.draft_entry(self.host, &[effect])?;
         let checks = &mut self.state.rollback_detector.checks;

@@ -7,12 +7,17 @@ use crate::{assert_succeeded, build_name};
 
 const GRANT: Operation = Operation::GrantIds { shard: ShardId(1), count: 1 };
 
-/// Creates a directory on shard 1 with a newly granted id.
-fn create_directory(cluster: &mut Cluster, client: u64) -> InodeId {
+fn request_id_grant(cluster: &mut Cluster, client: u64) -> InodeId {
     let answers = cluster.call(build_request(client, 1, GRANT));
     let [Ok(Outcome::Succeeded(Success::Granted { first: id, .. }))] = answers[..] else {
         panic!("expected a grant: {answers:?}")
     };
+    id
+}
+
+/// Creates a directory on shard 1 with a newly granted id.
+fn create_directory(cluster: &mut Cluster, client: u64) -> InodeId {
+    let id = request_id_grant(cluster, client);
     let mkdir = Operation::Mkdir {
         parent: InodeId::ROOT,
         name: build_name(&client.to_string()),
@@ -89,4 +94,20 @@ fn a_lost_grant_is_detected_without_any_transaction() {
     cluster.restore_disk(1, backup);
     cluster.run_for(Duration::from_secs(1));
     assert_eq!(cluster.call(build_request(2, 1, GRANT)), [Err(Refusal::Interrupted)]);
+}
+
+#[test]
+fn a_restored_shard_repeats_no_id_while_its_peer_is_absent() {
+    let mut cluster = Cluster::start(2);
+    let backups = [cluster.copy_disk(1), cluster.copy_disk(1)];
+    let mut granted_ids = vec![request_id_grant(&mut cluster, 1)];
+    cluster.is_dropped = |_| true;
+    for (client, backup) in (2..).zip(backups) {
+        cluster.restore_disk(1, backup);
+        cluster.run_for(Duration::from_secs(3));
+        let id = request_id_grant(&mut cluster, client);
+        assert!(!granted_ids.contains(&id), "{id:?} was granted twice");
+        assert_eq!(request_id_grant(&mut cluster, client + 10).0, id.0 + 1);
+        granted_ids.push(id);
+    }
 }

@@ -261,6 +261,7 @@ impl Executor {
                 self.reclaim_handle(entry, inode, RequestId { client, sequence }, footprint);
             }
             EntryLabel::Released(_) => self.sessions.has_released = true,
+            EntryLabel::IdsSkipped(count) => self.model.state.next_number += count,
             EntryLabel::Internal | EntryLabel::Decided { .. } => {}
         }
     }
