@@ -8,7 +8,7 @@ use flushline_faults::ProcessExit;
 use flushline_protocol::{ReplicaId, ReplicaStatus, ShardId, Timestamp, codec};
 use flushline_store::upgrade::DiskSummary;
 use flushline_transport::{
-    BlockingConnection, Credentials, FileError, Rotation, Secrets, read_clock,
+    BlockingConnection, Credentials, FileError, Rotation, Secrets, read_running_clock,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -35,11 +35,11 @@ impl DeploymentId {
         connection: &mut BlockingConnection,
         request: R,
     ) -> anyhow::Result<R::Reply> {
-        let deadline = read_clock() + BRIEF_TIMEOUT;
+        let deadline = read_running_clock() + BRIEF_TIMEOUT;
         let call = AgentCall { call_id: 0, deployment: self, request: request.into() };
         connection.send_request(&call);
         loop {
-            let message = connection.receive_reply(deadline - read_clock())?;
+            let message = connection.receive_reply(deadline - read_running_clock())?;
             if let AgentMessage::Reply { result, .. } = message {
                 return Ok(codec::decode(&result?)?);
             }

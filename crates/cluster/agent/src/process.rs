@@ -13,10 +13,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::LazyLock;
 use std::sync::mpsc::{self, Sender};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use flushline_faults::{ExitCause, ProcessExit};
+use flushline_transport::read_running_clock;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{self, Pid, PidfdFlags, Signal, WaitId, WaitIdOptions};
 use serde::{Deserialize, Serialize};
@@ -127,9 +128,9 @@ impl ChildProcess {
 
     /// Reaps a process that is about to exit, and kills it if it has not within `EXIT_TIMEOUT`.
     pub fn wait_or_kill(&mut self) {
-        let deadline = Instant::now() + EXIT_TIMEOUT;
+        let deadline = read_running_clock() + EXIT_TIMEOUT;
         while let Ok(None) = self.child.try_wait() {
-            if Instant::now() >= deadline && self.child.kill().is_err() {
+            if read_running_clock() >= deadline && self.child.kill().is_err() {
                 return;
             }
             std::thread::sleep(Duration::from_millis(2));

@@ -6,11 +6,12 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use flushline_agent::{
     AgentEntry, AgentError, AgentStatus, ClusterState, MachineStatus, RebuildBlocker,
 };
+use flushline_transport::read_running_clock;
 
 use crate::Operator;
 
@@ -70,12 +71,14 @@ impl Operator<'_> {
         &self,
         count_remaining: impl Fn(&ClusterState) -> usize,
     ) -> Result<(), AgentError> {
-        let (mut min_count, mut progress_time) = (usize::MAX, Instant::now());
+        let (mut min_count, mut progress_time) = (usize::MAX, read_running_clock());
         loop {
             match count_remaining(&*self.deployment.refresh_state()?) {
                 0 => return Ok(()),
-                count if count < min_count => (min_count, progress_time) = (count, Instant::now()),
-                count if progress_time.elapsed() >= self.timeout => {
+                count if count < min_count => {
+                    (min_count, progress_time) = (count, read_running_clock())
+                }
+                count if read_running_clock() - progress_time >= self.timeout => {
                     return Err(AgentError::Failed(format!(
                         "{count} replicas have not moved after {:?}. The agents continue; see \
                          `cluster status`, and repeat this command to wait again",

@@ -1,10 +1,11 @@
 //! Procedures that take out at most one replica of a shard, and only while the others are healthy.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use flushline_agent::{AgentError, Deployment, RestartMode};
 use flushline_protocol::{AdminReply, AdminRequest, ClientId, ReplicaId, Role, ShardId};
+use flushline_transport::read_running_clock;
 
 use crate::status::{Statuses, fetch_statuses, find_leader};
 use crate::verification::verify_replicas;
@@ -199,14 +200,14 @@ impl Operator<'_> {
         description: &str,
         mut condition: impl FnMut(&Statuses) -> Option<T>,
     ) -> Result<T, AgentError> {
-        let start = Instant::now();
+        let start = read_running_clock();
         loop {
             if let Some(value) =
                 condition(&fetch_statuses(self.deployment, self.list_replicas(shard))?)
             {
                 return Ok(value);
             }
-            if start.elapsed() >= self.timeout {
+            if read_running_clock() - start >= self.timeout {
                 return Err(AgentError::Failed(format!(
                     "shard {shard}: timed out after {:?} waiting for {description}; see \
                      `flushline cluster status`",

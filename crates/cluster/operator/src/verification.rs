@@ -1,10 +1,12 @@
 //! Makes replicas read and hash everything that they store, and waits for the results.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, StateDigest, Verification};
-use flushline_transport::{BlockingConnection, CallError, CloseReason};
+use flushline_protocol::{
+    AdminReply, AdminRequest, ReplicaId, StateDigest, Timestamp, Verification,
+};
+use flushline_transport::{BlockingConnection, CallError, CloseReason, read_running_clock};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,7 +40,7 @@ pub fn verify_replicas(
 ) -> Verifications {
     // The timeout must outlast one disk read and one exchange with a peer.
     let timeout = timeout.max(CALL_TIMEOUT);
-    let (mut results, progress_time) = (Verifications::new(), Instant::now());
+    let (mut results, progress_time) = (Verifications::new(), read_running_clock());
     let mut pending = Vec::from_iter(connections.into_iter().map(|(replica, connection)| {
         (replica, Poller { connection, progress_bytes: None, progress_time })
     }));
@@ -47,8 +49,9 @@ pub fn verify_replicas(
             let result = poller.poll_result();
             let is_rejected =
                 matches!(&result, Err(VerificationError::Call(error)) if is_rejection(error));
-            let should_wait =
-                result.is_err() && !is_rejected && poller.progress_time.elapsed() < timeout;
+            let should_wait = result.is_err()
+                && !is_rejected
+                && read_running_clock() - poller.progress_time < timeout;
             results.insert(*replica, result);
             should_wait
         });
@@ -66,7 +69,7 @@ pub(crate) fn is_rejection(error: &CallError) -> bool {
 struct Poller {
     connection: BlockingConnection,
     progress_bytes: Option<u64>,
-    progress_time: Instant,
+    progress_time: Timestamp,
 }
 
 impl Poller {
@@ -79,7 +82,7 @@ impl Poller {
                 reply => return Err(VerificationError::Refused(format!("it answered {reply:?}"))),
             };
         if self.progress_bytes.replace(progress_bytes) != Some(progress_bytes) {
-            self.progress_time = Instant::now();
+            self.progress_time = read_running_clock();
         }
         match result {
             Some(state) => Ok(VerifiedReplica { state, repaired_count }),

@@ -9,7 +9,7 @@ use flushline_protocol::codec::{self, DecodeError};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{CloseReason, Connector, Endpoint, Event, read_clock};
+use crate::{CloseReason, Connector, Endpoint, Event, read_running_clock};
 
 #[derive(Debug, thiserror::Error)]
 pub enum CallError {
@@ -72,9 +72,9 @@ impl BlockingConnection {
         timeout: Duration,
     ) -> Result<Reply, CallError> {
         let address = self.address;
-        let deadline = read_clock() + timeout;
+        let deadline = read_running_clock() + timeout;
         loop {
-            let remaining = deadline - read_clock();
+            let remaining = deadline - read_running_clock();
             let result = self.endpoint.wait(Some(remaining));
             result.map_err(|error| CallError::Closed { address, reason: error.into() })?;
             match self.endpoint.next_event() {

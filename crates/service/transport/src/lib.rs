@@ -17,7 +17,7 @@ mod tls;
 mod topology;
 
 pub use blocking::{BlockingConnection, CallError};
-pub use clock::read_clock;
+pub use clock::{read_clock, read_running_clock};
 pub use cluster_directory::{ClusterDirectory, FileError, read_toml, write_toml};
 pub use connection::{CloseReason, MAX_CLIENT_OUTPUT_BYTES, MAX_OUTPUT_BYTES};
 pub use endpoint::{Endpoint, Event, Waker};

@@ -14,7 +14,7 @@ use std::thread::JoinHandle;
 
 use bytes::Bytes;
 use flushline_protocol::{ConnectionId, Timestamp, codec};
-use flushline_transport::{Connector, Endpoint, Event, Waker, read_clock};
+use flushline_transport::{Connector, Endpoint, Event, Waker, read_clock, read_running_clock};
 use serde::de::DeserializeOwned;
 
 use crate::message::{
@@ -44,9 +44,14 @@ impl<T: DeserializeOwned> PendingReply<T> {
         self.wait_with_arrival_time().map(|(reply, _)| reply)
     }
 
-    /// Returns `None` if there is no result at `deadline`.
+    /// Returns `None` if there is no result when the running clock reaches `deadline`.
     pub fn wait_until(self, deadline: Timestamp) -> Option<Result<T, AgentError>> {
-        let result = self.0.recv_timeout(deadline - read_clock()).ok()?;
+        let result = loop {
+            match self.0.recv_timeout(deadline - read_running_clock()) {
+                Err(mpsc::RecvTimeoutError::Timeout) if read_running_clock() < deadline => {}
+                result => break result.ok()?,
+            }
+        };
         Some(result.and_then(|(bytes, _)| codec::decode(&bytes).map_err(AgentError::from_failure)))
     }
 
@@ -149,10 +154,9 @@ struct Worker {
 
 impl Worker {
     fn run(mut self, commands: &Receiver<Command>) {
-        let mut check_time = read_clock();
+        let mut check_time = read_running_clock();
         loop {
-            // Read before the wait, so that a suspended controller first receives the heartbeats.
-            let start_time = read_clock();
+            let start_time = read_running_clock();
             self.endpoint.wait(Some(HEARTBEAT_INTERVAL)).expect("the epoll descriptor is valid");
             self.handle_events();
             for command in commands.try_iter() {
@@ -202,11 +206,11 @@ impl Worker {
     /// Here and below, a send fails only if the caller has stopped waiting.
     fn handle_message(&mut self, agent: usize, message: AgentMessage) {
         let link = &mut self.links[agent];
-        link.last_input_time = read_clock();
+        link.last_input_time = read_running_clock();
         match message {
             AgentMessage::Reply { call_id, result } => {
                 if let Some(sender) = link.pending_calls.remove(&call_id) {
-                    let _ = sender.send(result.map(|bytes| (bytes, link.last_input_time)));
+                    let _ = sender.send(result.map(|bytes| (bytes, read_clock())));
                 }
             }
             AgentMessage::Observation(observation) => {
@@ -240,7 +244,7 @@ impl Worker {
             connector,
             reconnects: false,
             connection: Err(AgentError::NotRunning),
-            last_input_time: read_clock(),
+            last_input_time: read_running_clock(),
             pending_calls: HashMap::new(),
         };
         if agent == self.links.len() {
@@ -256,7 +260,7 @@ impl Worker {
         let link = &mut self.links[agent];
         let Some(connector) = &link.connector else { return };
         let connection = self.endpoint.connect(link.address, connector);
-        (link.connection, link.last_input_time) = (Ok(connection), read_clock());
+        (link.connection, link.last_input_time) = (Ok(connection), read_running_clock());
         self.link_indexes.insert(connection, agent);
     }
 

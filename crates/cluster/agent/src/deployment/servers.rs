@@ -6,7 +6,7 @@ use std::time::Duration;
 use flushline_protocol::{
     AdminReply, AdminRequest, MonitorRequest, ReplicaId, ReplicaStatus, codec,
 };
-use flushline_transport::{BlockingConnection, Endpoint, Event, Identity, read_clock};
+use flushline_transport::{BlockingConnection, Endpoint, Event, Identity, read_running_clock};
 
 use super::Deployment;
 use crate::AgentError;
@@ -55,7 +55,7 @@ impl Deployment {
         request: &AdminRequest,
         timeout: Duration,
     ) -> Result<BTreeMap<ReplicaId, AdminReply>, AgentError> {
-        let (deadline, topology) = (read_clock() + timeout, &self.get_state().topology);
+        let (deadline, topology) = (read_running_clock() + timeout, &self.get_state().topology);
         let mut endpoint = Endpoint::new().map_err(AgentError::from_failure)?;
         let (mut pending, mut replies) = (HashMap::new(), BTreeMap::new());
         for replica in replicas {
@@ -74,10 +74,10 @@ impl Deployment {
             }
             pending.insert(connection, replica);
         }
-        while !pending.is_empty() && read_clock() < deadline {
+        while !pending.is_empty() && read_running_clock() < deadline {
             match endpoint.next_event() {
                 None => endpoint
-                    .wait(Some(deadline - read_clock()))
+                    .wait(Some(deadline - read_running_clock()))
                     .map_err(AgentError::from_failure)?,
                 Some(Event::Frame { connection, payload, .. }) => {
                     replies.extend(pending.remove(&connection).zip(codec::decode(payload).ok()));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_transport::{
-    BlockingConnection, ClusterDirectory, Identity, Rotation, Secrets, read_clock,
+    BlockingConnection, ClusterDirectory, Identity, Rotation, Secrets, read_running_clock,
 };
 
 use super::Deployment;
@@ -68,20 +68,20 @@ impl Deployment {
 
     /// Ends the deployment on `agent`, if it answers.
     pub fn close_agent(&self, agent: usize) {
-        self.start_call(agent, Close {}).wait_until(read_clock() + BRIEF_TIMEOUT);
+        self.start_call(agent, Close {}).wait_until(read_running_clock() + BRIEF_TIMEOUT);
     }
 
     /// Returns once `agent` runs the executable that is installed on its machine.
     pub fn restart_agent(&self, agent: usize, timeout: Duration) -> Result<(), AgentError> {
         let previous = self.call_agent(agent, GetStatus {})?.start_time;
         self.call_agent(agent, RestartAgent {})?;
-        let deadline = read_clock() + timeout;
+        let deadline = read_running_clock() + timeout;
         loop {
             std::thread::sleep(RECONNECT_INTERVAL);
             self.connect_agent(&self.get_state(), agent)?;
             match self.call_agent(agent, GetStatus {}) {
                 Ok(status) if status.start_time != previous => return Ok(()),
-                _ if read_clock() < deadline => {}
+                _ if read_running_clock() < deadline => {}
                 result => {
                     return result.and(Err(AgentError::Failed("the agent did not restart".into())));
                 }
@@ -145,7 +145,7 @@ impl Deployment {
         &self,
         request: R,
     ) -> BTreeMap<usize, Result<R::Reply, AgentError>> {
-        let deadline = read_clock() + BRIEF_TIMEOUT;
+        let deadline = read_running_clock() + BRIEF_TIMEOUT;
         let replies = self.list_agents().into_iter().zip(self.broadcast_request(request));
         let build_error = |agent: usize| {
             let address = self.get_state().machines[agent].agent.address;

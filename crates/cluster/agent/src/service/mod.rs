@@ -29,7 +29,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use flushline_protocol::{ConnectionId, Timestamp, codec};
 use flushline_transport::{
-    Acceptor, ClusterDirectory, Endpoint, Event, Identity, Waker, read_clock,
+    Acceptor, ClusterDirectory, Endpoint, Event, Identity, Waker, read_running_clock,
 };
 
 pub use self::context::MachineContext;
@@ -93,7 +93,7 @@ struct ActiveDeployment {
 
 impl ActiveDeployment {
     fn new(id: DeploymentId, machine: Arc<Machine>, owner: Option<ConnectionId>) -> Self {
-        Self { id, machine, owner, subscriber: None, disconnect_time: read_clock() }
+        Self { id, machine, owner, subscriber: None, disconnect_time: read_running_clock() }
     }
 
     /// Whether this is a run whose controller may yet reconnect. A new deployment replaces it.
@@ -170,10 +170,10 @@ impl Agent {
 
     /// Returns only on an error, or when a private agent has no deployment left.
     pub fn run(mut self) -> anyhow::Result<()> {
-        let open_deadline = read_clock() + OPEN_TIMEOUT;
-        let mut heartbeat_time = read_clock();
+        let open_deadline = read_running_clock() + OPEN_TIMEOUT;
+        let mut heartbeat_time = read_running_clock();
         loop {
-            self.endpoint.wait(Some(heartbeat_time - read_clock()))?;
+            self.endpoint.wait(Some(heartbeat_time - read_running_clock()))?;
             self.handle_events();
             while let Ok(notification) = self.notifications.try_recv() {
                 self.handle_notification(notification);
@@ -182,7 +182,7 @@ impl Agent {
                 self.endpoint.flush();
                 return self.restart_process();
             }
-            let now = read_clock();
+            let now = read_running_clock();
             if now >= heartbeat_time {
                 heartbeat_time = now + HEARTBEAT_INTERVAL;
                 self.send_heartbeats();
@@ -253,7 +253,7 @@ impl Agent {
                     self.connections.remove(&connection);
                     let Some(active) = &mut self.deployment else { continue };
                     if active.subscriber == Some(connection) {
-                        (active.subscriber, active.disconnect_time) = (None, read_clock());
+                        (active.subscriber, active.disconnect_time) = (None, read_running_clock());
                     }
                     if active.owner == Some(connection) {
                         self.end_deployment();

@@ -4,13 +4,13 @@
 //! and has applied nothing by the end of the last, so that all shards were read in one state.
 
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use flushline_protocol::{
     AdminReply, AdminRequest, Lsn, MAX_SCAN_RECORDS, NamespaceRecord, RecordKey, ReplicaStatus,
     ShardId,
 };
-use flushline_transport::{BlockingConnection, CallError, Connector, Topology};
+use flushline_transport::{BlockingConnection, CallError, Connector, Topology, read_running_clock};
 use rayon::prelude::*;
 
 use crate::fsck::{RecordSource, Report, check_records};
@@ -53,14 +53,14 @@ pub fn check_cluster(
     if report.has_unrepaired_replica() {
         return Ok(report);
     }
-    let start = Instant::now();
+    let start = read_running_clock();
     loop {
         let shards = (0..topology.shard_count()).into_par_iter().map(ShardId);
         let leaders: Result<_, _> =
             shards.map(|shard| find_leader(topology, connector, shard)).collect();
         match leaders.and_then(|leaders| check_records(&Leaders(leaders))) {
             Err(ClusterError::Call(error)) if is_rejection(&error) => return Err(error.into()),
-            Err(_) if start.elapsed() < timeout => std::thread::sleep(RETRY_DELAY),
+            Err(_) if read_running_clock() - start < timeout => std::thread::sleep(RETRY_DELAY),
             result => return Ok(Report { replicas: report.replicas, ..result? }),
         }
     }

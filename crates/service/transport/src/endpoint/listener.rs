@@ -13,7 +13,7 @@ use super::handshake_pool::HandshakePool;
 use super::{Endpoint, Event, LISTENER_TOKEN};
 use crate::connection::{Connection, Origin};
 use crate::tls::TlsSession;
-use crate::{Acceptor, CloseReason, HANDSHAKE_TIMEOUT, read_clock, socket};
+use crate::{Acceptor, CloseReason, HANDSHAKE_TIMEOUT, read_running_clock, socket};
 
 const MAX_ACCEPTS_PER_ITERATION: usize = 64;
 /// An unauthenticated connection is closed once this many later ones have been accepted.
@@ -47,7 +47,7 @@ impl Listener {
     pub fn get_timeout(&self) -> Option<Duration> {
         let handshake_deadline = self.handshake_deadlines.front().map(|&(deadline, _)| deadline);
         let deadline = [self.next_accept_time, handshake_deadline].into_iter().flatten().min()?;
-        Some(deadline - read_clock())
+        Some(deadline - read_running_clock())
     }
 }
 
@@ -102,7 +102,7 @@ impl Endpoint {
                 || !listener.handshake_deadlines.is_empty()
         };
         let Some(mut listener) = self.listener.take_if(has_work) else { return };
-        let now = read_clock();
+        let now = read_running_clock();
         if is_ready || listener.next_accept_time.is_some_and(|time| time <= now) {
             listener.next_accept_time = self.accept_connections(&mut listener, now);
         }

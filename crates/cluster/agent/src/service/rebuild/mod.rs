@@ -19,7 +19,7 @@ use anyhow::ensure;
 use flushline_protocol::{
     AdminReply, AdminRequest, LogStatus, MembershipChange, ReplicaId, ShardId, Timestamp,
 };
-use flushline_transport::read_clock;
+use flushline_transport::read_running_clock;
 
 pub use self::plan::{Capacity, RebuildBlocker};
 use self::plan::{Step, check_silent_machines, plan_step, select_machine};
@@ -49,7 +49,7 @@ pub struct Rebuilder {
 impl Rebuilder {
     /// Attempts at most one step, because each outdates the statuses.
     pub fn check_shards(&mut self, machine: &Machine, state: &ClusterState) -> anyhow::Result<()> {
-        let (now, previous_steps) = (read_clock(), std::mem::take(&mut self.pending_steps));
+        let (now, previous_steps) = (read_running_clock(), std::mem::take(&mut self.pending_steps));
         let mut leaders = BTreeMap::new();
         for server in machine.list_servers() {
             let Some(status) = server.get_recent_status().filter(|status| status.is_serving) else {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use flushline_protocol::{ReplicaId, Role, Timestamp};
-use flushline_transport::{PortReservation, read_clock};
+use flushline_transport::{PortReservation, read_running_clock};
 
 use super::{Capacity, RebuildBlocker};
 use crate::Machine;
@@ -40,7 +40,7 @@ impl Machine {
             return Ok(Err(blocker));
         }
         let port = self.context.reserve_free_port()?;
-        let (address, deadline) = (port.address(), read_clock() + RESERVATION_TIMEOUT);
+        let (address, deadline) = (port.address(), read_running_clock() + RESERVATION_TIMEOUT);
         reservations.insert(replica, Reservation { required_bytes, deadline, port: Some(port) });
         Ok(Ok(address))
     }
@@ -64,7 +64,7 @@ impl Machine {
         }
         reservations.retain(|replica, reservation| {
             rebuilding.contains(replica)
-                || !hosted.contains(replica) && read_clock() < reservation.deadline
+                || !hosted.contains(replica) && read_running_clock() < reservation.deadline
         });
         rebuilding.extend(reservations.keys());
         hosted.extend(reservations.keys());
