@@ -299,3 +299,58 @@ fn completions_cover_nested_commands() {
     let script = common::run_command(&mut common::build_command("completions bash"), 0);
     assert!(script.contains("rolling-restart") && script.contains("--strategy"));
 }
+
+#[test]
+fn a_truncated_disk_heals_unless_it_is_foreign() {
+    let cluster = TestCluster::start("--shards 1");
+    cluster.run("fs mkdir /a");
+    let path = cluster.path().join("disks/s0r2.disk");
+    for length in [1 << 20, 0] {
+        cluster.run("cluster down");
+        fs::File::options().write(true).open(&path).unwrap().set_len(length).unwrap();
+        cluster.run("cluster up");
+        cluster.run("cluster transfer-leader --shard 0 --replica 2");
+        assert_eq!(cluster.list_names("/"), json!(["a"]));
+    }
+    cluster.run("cluster grow-disks --capacity-gib 1000");
+    cluster.run("cluster down");
+    fs::write(&path, "foreign").unwrap();
+    cluster.run("cluster up");
+    assert_eq!(path.metadata().unwrap().len(), 7);
+}
+
+#[test]
+fn the_timeout_of_a_command_excludes_its_own_pause() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let server_pid = cluster.get_replica_status(0, 0)["pid"].as_u64().unwrap();
+    send_signal(server_pid, Signal::STOP);
+    let mut command = cluster.build_command("fsck --timeout 3").spawn().unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    send_signal(command.id().into(), Signal::STOP);
+    std::thread::sleep(Duration::from_secs(4));
+    send_signal(command.id().into(), Signal::CONT);
+    std::thread::sleep(Duration::from_millis(200));
+    send_signal(server_pid, Signal::CONT);
+    assert!(command.wait().unwrap().success());
+}
+
+#[test]
+fn a_shard_with_two_damaged_superblocks_resumes_from_its_third_disk() {
+    let cluster = TestCluster::start("--shards 1");
+    cluster.run("fs mkdir /a");
+    cluster.run("cluster transfer-leader --shard 0 --replica 2");
+    cluster.run("cluster down");
+    for name in ["disks/s0r0.disk", "disks/s0r1.disk"] {
+        let mut disk = fs::File::options().write(true).open(cluster.path().join(name)).unwrap();
+        disk.write_all(b"damage").unwrap();
+    }
+    cluster.assert_fails("cluster up --timeout 1", 4, "cluster status");
+    wait_until("the status to name the damage", || {
+        let output = cluster.build_command("cluster status").output().unwrap();
+        String::from_utf8_lossy(&output.stdout)
+            .contains("damaged or foreign (see `cluster resume`)")
+    });
+    cluster.run("cluster resume --accept-data-loss");
+    cluster.wait_until_healthy(0);
+    assert_eq!(cluster.list_names("/"), json!(["a"]));
+}

@@ -1,5 +1,5 @@
 use flushline_agent::ServerState;
-use flushline_operator::{ClusterReport, LinkReport, ReplicaReport};
+use flushline_operator::{ClusterReport, LinkReport, ReplicaReport, ShardReport};
 use flushline_protocol::{ReplicaId, Role};
 
 const HEADINGS: [&str; 11] = [
@@ -16,7 +16,7 @@ pub fn format_report(report: &ClusterReport) -> String {
     lines.push(String::new());
     lines.extend(report.agent_errors.iter().cloned());
     let unavailable = report.shards.iter().filter(|shard| shard.leader.is_none());
-    lines.extend(unavailable.map(|shard| format!("shard {} has no serving leader", shard.shard)));
+    lines.extend(unavailable.map(describe_unavailable_shard));
     for rebuild in &report.placement.rebuilds {
         let get_id = |index| ReplicaId { shard: rebuild.shard, index };
         let purpose = rebuild
@@ -33,6 +33,16 @@ pub fn format_report(report: &ClusterReport) -> String {
         lines.extend(list_details(id, replica).iter().map(|detail| format!("{id}: {detail}")));
     }
     lines.join("\n")
+}
+
+fn describe_unavailable_shard(ShardReport { shard, replicas, .. }: &ShardReport) -> String {
+    let lacks_data =
+        |replica: &&ReplicaReport| matches!(replica.role, Some(Role::Learner | Role::Foreign));
+    let mut text = format!("shard {shard} has no serving leader");
+    if 2 * replicas.iter().filter(lacks_data).count() > replicas.len() {
+        text += ", and most of its disks are blank, old, damaged or foreign (see `cluster resume`)";
+    }
+    text
 }
 
 pub fn format_machines(report: &ClusterReport) -> String {

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, verify_checksum};
+use crate::manifest::Superblock;
 
 const MAGIC: [u8; 8] = *b"FLIDENT\0";
 /// The smallest sector, so that overwriting one is atomic.
@@ -58,14 +59,22 @@ impl fmt::Display for DiskIdentity {
 }
 
 impl DiskIdentity {
-    /// Checks that the member with this identity may use a disk that has `found`.
+    /// Whether the member with this identity may use a disk that has `found`.
+    pub fn may_use(self, found: Self) -> bool {
+        Self { member: found.member.or(self.member), ..found } == self
+    }
+
     pub(crate) fn check_ownership(self, found: Option<Self>) -> Result<(), StoreError> {
         let found = found.ok_or(StoreError::Foreign(ForeignContent::NoIdentity))?;
-        let is_own = Self { member: found.member.or(self.member), ..found } == self;
-        if is_own || Mutant::ForeignDiskAccepted.is_active() {
+        if self.may_use(found) || Mutant::ForeignDiskAccepted.is_active() {
             return Ok(());
         }
         Err(StoreError::Foreign(ForeignContent::OtherOwner(found)))
+    }
+
+    /// Returns the identity in the first 512 bytes of a disk, if they are an intact superblock.
+    pub fn from_first_sector(sector: &[u8]) -> Option<Self> {
+        Superblock::decode(sector).ok()?.identity
     }
 
     pub(crate) fn encode_copy(self) -> Vec<u8> {

@@ -1,6 +1,7 @@
 //! Creates the disk files of a machine.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::path::Path;
 
 use anyhow::Context;
@@ -65,9 +66,7 @@ impl ManagedServer {
     }
 
     pub(super) fn upgrade_disk(&self) -> anyhow::Result<()> {
-        let (config, ReplicaId { shard, index }) = (&self.context.config, self.replica);
-        let identity =
-            DiskIdentity { cluster: config.require_cluster_id()?, shard, member: Some(index) };
+        let (config, identity) = (&self.context.config, self.get_disk_identity()?);
         let mut device = self.context.extension.open_stopped_disk(self)?;
         let store = StoreConfig { capacity_bytes: device.capacity_bytes(), ..config.store };
         Ok(upgrade_disk(&mut *device, store, identity)?)
@@ -79,13 +78,27 @@ impl ManagedServer {
         create_disk_file(&self.disk_path(), capacity_bytes, |_| Ok(()))
     }
 
-    /// Extends a regular file to the cluster's capacity. The replica must have no process.
+    fn is_disk_own_or_empty(&self) -> bool {
+        let mut sector = [0; 512];
+        let length = File::open(self.disk_path()).and_then(|mut file| file.read(&mut sector));
+        matches!(length, Ok(0))
+            || DiskIdentity::from_first_sector(&sector).is_some_and(|found| {
+                self.get_disk_identity().is_ok_and(|identity| identity.may_use(found))
+            })
+    }
+
+    fn get_disk_identity(&self) -> anyhow::Result<DiskIdentity> {
+        let (config, ReplicaId { shard, index }) = (&self.context.config, self.replica);
+        Ok(DiskIdentity { cluster: config.require_cluster_id()?, shard, member: Some(index) })
+    }
+
+    /// Extends a regular file to the cluster's capacity, after a growth or a truncation. A file that
+    /// may be foreign stays untouched. The replica must have no process.
     pub(super) fn extend_disk(&self) -> anyhow::Result<()> {
         let (path, capacity_bytes) =
             (self.disk_path(), self.context.get_state().settings.capacity_bytes);
-        // Until an operator grows the disks, a short file may be foreign and stays untouched.
-        if capacity_bytes > self.context.config.store.capacity_bytes
-            && path.metadata().is_ok_and(|file| file.is_file() && file.len() < capacity_bytes)
+        if path.metadata().is_ok_and(|file| file.is_file() && file.len() < capacity_bytes)
+            && self.is_disk_own_or_empty()
         {
             let file = File::options().write(true).open(&path)?;
             let result = file.set_len(capacity_bytes).and_then(|()| file.sync_all());
