@@ -27,11 +27,14 @@ impl RestartAudit {
         (term, position): (Term, LogPosition),
         configuration: LogPosition,
     ) {
-        if self.is_restarting {
+        if self.is_restarting || self.answers.contains_key(&from) {
             let lowest = self.answers.entry(from).or_insert((term, position));
             *lowest = (lowest.0.min(term), lowest.1.min(position));
             self.configurations.push(configuration);
             self.configurations.dedup();
+            // A peer that has lost an unsaved suffix since its first answer can no longer supply it.
+            let highest = self.answers.values().map(|answer| answer.1).max();
+            self.reported_position = self.reported_position.min(highest.unwrap_or_default());
         }
     }
 
