@@ -95,6 +95,10 @@ pub enum Mutant {
     IgnoredFreeze,
     /// Only one fsync names a mutation whose outcome is unknown.
     FsyncForgetsTimeout,
+    /// A replica's timeouts count the time in which its process was paused.
+    TimeoutCountsPause,
+    /// A change never moves a ctime back, so a time from a wrong clock stays.
+    ChangeTimeOnlyGrows,
     /// A leader counts the acknowledgements of excluded members and learners.
     NonVoterCounts,
     /// During a membership change, a leader needs a quorum of only the next membership.
@@ -148,12 +152,14 @@ impl Mutant {
         Ok(result)
     }
 
-    /// Whether it takes a longer outage than a simulated campaign has, so only a scenario detects it.
+    /// Whether it takes a longer outage or a larger clock error than a simulated campaign has.
     pub fn needs_scenario(self) -> bool {
         matches!(
             self,
             Self::UncommittedExclusionCounts
                 | Self::FsyncForgetsTimeout
+                | Self::TimeoutCountsPause
+                | Self::ChangeTimeOnlyGrows
                 | Self::ReleasedCopyExecutes
         )
     }
@@ -195,11 +201,13 @@ impl Mutant {
                 Promise::ExactlyOnce
             }
             Self::NoCycleCheck => Promise::Namespace,
-            Self::StaleRead | Self::HiddenWatchGap => Promise::Linearizability,
+            Self::StaleRead | Self::ChangeTimeOnlyGrows | Self::HiddenWatchGap => {
+                Promise::Linearizability
+            }
             Self::SuccessWhileFrozen | Self::FrozenRelayForwards | Self::IgnoredFreeze => {
                 Promise::Barrier
             }
-            Self::WaiterLeaksLock | Self::NoDetour => Promise::Liveness,
+            Self::WaiterLeaksLock | Self::TimeoutCountsPause | Self::NoDetour => Promise::Liveness,
             Self::ReorderedOverwrite | Self::CacheSurvivesPowerLoss => Promise::Reachability,
         }
     }

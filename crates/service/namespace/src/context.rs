@@ -1,5 +1,6 @@
 //! Typed access to a [`View`] during one execution.
 
+use flushline_faults::Mutant;
 use flushline_protocol::{
     Attributes, Child, DirectoryEntry, Effect, Errno, FileKind, FileTime, Inode, InodeId, LockMode,
     Name, Object, codec,
@@ -188,7 +189,9 @@ pub fn update_contents(
 /// Returns the ctime after a change at `call_time`. It always differs from `ctime`, and is earlier
 /// only if the two differ by more than [`MAX_CLOCK_SKEW_NS`].
 fn compute_change_time(ctime: FileTime, call_time: FileTime) -> FileTime {
-    let is_behind = (ctime.0.saturating_sub(MAX_CLOCK_SKEW_NS)..=ctime.0).contains(&call_time.0);
+    let max_skew_ns =
+        if Mutant::ChangeTimeOnlyGrows.is_active() { i64::MAX } else { MAX_CLOCK_SKEW_NS };
+    let is_behind = (ctime.0.saturating_sub(max_skew_ns)..=ctime.0).contains(&call_time.0);
     if is_behind { FileTime(ctime.0.saturating_add(1)) } else { call_time }
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_consensus::{Node, NodeConfig, NodeOutput};
+use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
 use flushline_protocol::{
     AdminReply, ClientMessage, ClusterConfig, ClusterMap, ConnectionId, EntryLabel, PeerMessage,
@@ -134,7 +135,9 @@ impl Replica {
     }
 
     fn advance_clock(&mut self, driver_time: Timestamp) {
-        self.clock = self.clock.advance_to(driver_time, || Some(self.next_deadline()));
+        let get_deadline =
+            || (!Mutant::TimeoutCountsPause.is_active()).then(|| self.next_deadline());
+        self.clock = self.clock.advance_to(driver_time, get_deadline);
         self.host.now = self.clock.running_time();
     }
 
