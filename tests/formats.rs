@@ -22,6 +22,7 @@ pin_encodings! {
     entry_label: EntryLabel,
     proposal: PrepareRecord,
     decision: Decision,
+    configuration: Configuration,
 }
 
 /// Prints only the fields of a proposal that its stored form has.
@@ -32,4 +33,13 @@ impl std::fmt::Debug for PrepareRecord {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(&format!("{:?}", self.0.0).replace("sent_after: None, ", ""))
     }
+}
+
+// Wire types.
+pin_encodings! {
+    client_message: ClientMessage,
+    server_message: ServerMessage,
+    peer_message: PeerMessage,
+    admin_request: AdminRequest,
+    admin_reply: AdminReply,
 }

@@ -44,7 +44,11 @@ pub fn assert_golden_encodings<T: Serialize + DeserializeOwned + Debug>(golden: 
             missing_lines += &format!("{} {} {names}\n", hex::encode(bytes), hash_text(&text));
         }
     }
-    assert!(missing_lines.is_empty(), "append these lines to the golden file:\n{missing_lines}");
+    assert!(
+        missing_lines.is_empty(),
+        "append these lines to the golden file of {}:\n{missing_lines}",
+        std::any::type_name::<T>()
+    );
     assert!(!golden.is_empty(), "the search found no valid encoding");
 }
 

@@ -1,6 +1,7 @@
-//! Feeds mutated encodings to the decoders, with valid checksums so that the mutations reach them.
+//! Pins the stored encodings, and feeds mutated ones with valid checksums to the decoders.
 
 use bytes::Bytes;
+use flushline_protocol::golden::assert_golden_encodings;
 use flushline_random::fuzz_decoder;
 
 use crate::block::{BlockBuilder, BlockCursor, find_successor};
@@ -76,4 +77,11 @@ fn filter_has_no_false_negatives_and_few_false_positives() {
     let false_positives = (10_000..110_000).filter(|key| may_contain(&filter, hash_key(*key)));
     assert!(false_positives.count() < 1500);
     assert!(may_contain(&[], hash_key(0)));
+}
+
+#[test]
+fn stored_structures_have_their_golden_bytes() {
+    assert_golden_encodings::<Superblock>(include_str!("../tests/golden/superblock.txt"));
+    assert_golden_encodings::<Manifest>(include_str!("../tests/golden/manifest.txt"));
+    assert_golden_encodings::<LogChange>(include_str!("../tests/golden/log_change.txt"));
 }

@@ -30,7 +30,7 @@ const MAX_DELETED_SLOTS_PER_ENTRY: usize = 64;
 /// a free slot forever.
 const MAX_SLOT_DELAY_MS: u64 = 5000;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct ReplyRecord {
     sequence: Sequence,
     acknowledged_below: Sequence,
@@ -273,4 +273,10 @@ impl Sessions {
         self.loading.retain(|_, load| now - load.session.active_at < SESSION_RELEASE_TIMEOUT);
         self.loaded.shrink_to(2 * self.loaded.len());
     }
+}
+
+#[test]
+fn reply_records_have_their_golden_bytes() {
+    let golden = include_str!("../../tests/golden/reply_record.txt");
+    flushline_protocol::golden::assert_golden_encodings::<ReplyRecord>(golden);
 }
