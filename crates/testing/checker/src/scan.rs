@@ -5,6 +5,7 @@ use flushline_protocol::{
     InternalRecordCounts, Lsn, NamespaceRecord, RecordKey, ReplicaId, Timestamp,
 };
 use rustc_hash::FxHashSet;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::describe::{describe_key, describe_record, remove_equal_fields};
 use crate::execution::Executor;
@@ -18,7 +19,8 @@ pub(crate) struct ScanAudit {
     /// Events that wait for the model to catch up with the log.
     queue: Vec<ScanEvent>,
     time: Timestamp,
-    reported: FxHashSet<Object>,
+    /// The hashes of the keys.
+    reported: FxHashSet<u64>,
     /// The last change of the model when the comparison began.
     compared_at: Option<Lsn>,
     finished_at: Option<Lsn>,
@@ -34,6 +36,15 @@ fn to_object(key: &RecordKey) -> Object {
         RecordKey::Inode(id) => Object::Inode(*id),
         RecordKey::Parent(id) => Object::Parent(*id),
     }
+}
+
+fn hash_key(key: &RecordKey) -> u64 {
+    let (id, suffix) = match key {
+        RecordKey::Entry(parent, name) => (parent, name.as_bytes()),
+        RecordKey::Inode(id) => (id, &b"/inode"[..]),
+        RecordKey::Parent(id) => (id, &b"/parent"[..]),
+    };
+    xxh3_64([id.0, xxh3_64(suffix)].map(u64::to_le_bytes).as_flattened())
 }
 
 impl ScanAudit {
@@ -76,7 +87,7 @@ impl ScanAudit {
         actual: Option<&NamespaceRecord>,
     ) {
         let (object, replica) = (to_object(key), self.replica);
-        self.reported.insert(object);
+        self.reported.insert(hash_key(key));
         let expected =
             executor.model.state.get_record(key).filter(|_| object.shard() == replica.shard);
         let rule = match (expected.as_ref(), actual) {
@@ -183,14 +194,14 @@ pub(crate) fn finish_scans(
     scans.iter_mut().for_each(|scan| scan.check_counts(executor, max_reply_count));
     let initial = executor.model.state.build_initial_state();
     let is_unreported = |key: &RecordKey| {
-        let object = to_object(key);
-        scans.iter().any(|scan| !scan.reported.contains(&object))
+        let hash = hash_key(key);
+        scans.iter().any(|scan| !scan.reported.contains(&hash))
     };
     let mut keys: Vec<_> = executor.model.state.iterate_changed_keys(is_unreported).collect();
     // The first violation must not depend on which records are cold.
     keys.sort_unstable();
     for key in keys {
-        for scan in scans.iter_mut().filter(|scan| !scan.reported.contains(&to_object(&key))) {
+        for scan in scans.iter_mut().filter(|scan| !scan.reported.contains(&hash_key(&key))) {
             scan.compare_record(executor, &key, initial.get_record(&key).as_ref());
         }
     }

@@ -67,6 +67,7 @@ impl ShardChecker {
     pub fn process_inbox(&mut self, now: Option<Timestamp>) {
         let mut inbox = std::mem::take(&mut self.inbox);
         merge_batches(&mut inbox, |time, input| self.handle_input(time, input));
+        self.log.check_acknowledgements(&mut self.findings);
         self.executor.update_limit(now);
         for scan in self.scans.values_mut() {
             scan.compare_events(&self.executor);
@@ -159,6 +160,9 @@ impl ShardChecker {
             }
             ShardEvent::EvictionRequested(client) => {
                 _ = self.executor.sessions.requested_evictions.insert(client)
+            }
+            ShardEvent::EarlierEntriesAcknowledged { acknowledged, flushed } => {
+                self.log.add_acknowledgement(time, replica, acknowledged, flushed)
             }
             ShardEvent::DiskMayBeFull => self.executor.model.may_be_full = true,
         }

@@ -141,6 +141,12 @@ impl FlushedLog {
         self.durable.map(|frame| frame.mark.last).unwrap_or_default()
     }
 
+    /// Returns the end of the flushed log, if the disk is in `term` and has no entry of that term.
+    pub fn get_earlier_position(&self, term: Term) -> Option<LogPosition> {
+        let mark = self.durable?.mark;
+        (mark.term == term && mark.last.term < term).then_some(mark.last)
+    }
+
     /// Returns the highest position of this incarnation, flushed or not.
     pub fn get_highest_position(&self) -> LogPosition {
         self.pending.iter().map(|frame| frame.mark.last).fold(self.highest_position, Ord::max)

@@ -44,6 +44,8 @@ pub(crate) struct CommittedLog {
     fingerprints: VecDeque<u32>,
     /// Across machines, entries after a snapshot can appear before the entries that it covers.
     after_gap: BTreeMap<Lsn, Entry>,
+    /// By the acknowledged position: who acknowledged it, when, and where its flushed log ended.
+    unverified_acknowledgements: BTreeMap<(LogPosition, ReplicaId), (Timestamp, LogPosition)>,
     /// Two replicas disagreed, so there is no single log any more.
     pub is_divergent: bool,
 }
@@ -84,6 +86,41 @@ impl CommittedLog {
             self.last_lsn = entry.position.lsn;
             deliver(entry);
             next = self.after_gap.remove(&Lsn(self.last_lsn.0 + 1));
+        }
+    }
+
+    pub fn add_acknowledgement(
+        &mut self,
+        time: Timestamp,
+        replica: ReplicaId,
+        acknowledged: LogPosition,
+        flushed: LogPosition,
+    ) {
+        self.unverified_acknowledgements.entry((acknowledged, replica)).or_insert((time, flushed));
+    }
+
+    /// A replica acknowledges only entries that its leader has too. Once that leader's first entry is
+    /// committed, the committed log shows which those were.
+    pub fn check_acknowledgements(&mut self, findings: &mut Findings) {
+        let last_term = self.terms.last().map(|(first, _)| first.position.term);
+        while let Some(slot) = self.unverified_acknowledgements.first_entry()
+            && Some(slot.key().0.term) <= last_term
+        {
+            let ((LogPosition { term, lsn }, replica), (time, flushed)) = slot.remove_entry();
+            if let Some((first, _)) =
+                self.terms.iter().rfind(|(first, _)| first.position.term == term)
+                && (lsn >= first.position.lsn || lsn == flushed.lsn && self.contradicts(flushed))
+                && lsn <= flushed.lsn
+            {
+                let step = Step::new(
+                    time,
+                    Actor::Server(replica),
+                    format!("acknowledges LSN {lsn} in term {term}"),
+                );
+                let reason =
+                    format!("but its flushed log, which ends at {flushed}, is not that leader's");
+                findings.report_step(Rule::UnflushedClaim, replica.shard, step, &reason, []);
+            }
         }
     }
 

@@ -5,8 +5,8 @@
 
 use flushline_history::{DiskEvent, EntryLabel, ReplyClass, Sent, ServerEvent};
 use flushline_protocol::{
-    ClientId, InodeId, LogPosition, Lsn, Received, RecordKey, ReplicaId, Term, Timestamp,
-    TransactionId,
+    ClientId, ConsensusClaim, InodeId, LogPosition, Lsn, Received, RecordKey, ReplicaId, Term,
+    Timestamp, TransactionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,11 @@ pub(crate) enum ShardEvent {
     Retired(TransactionId),
     FactsSent(Lsn, Vec<(RecordKey, Option<InodeId>)>),
     EvictionRequested(ClientId),
+    /// The replica acknowledged a leader's log while its own ended at `flushed`, in an earlier term.
+    EarlierEntriesAcknowledged {
+        acknowledged: LogPosition,
+        flushed: LogPosition,
+    },
 }
 
 /// For the router.
@@ -176,6 +181,21 @@ impl ReplicaAudit {
                     Sent::Reply { position, class: ReplyClass::Provisional, .. } => {
                         let frontier = output.advance_frontier(position.lsn);
                         emit_to_shard(ShardEvent::ProvisionalSent { position, frontier });
+                    }
+                    Sent::Consensus {
+                        claim: ConsensusClaim::Acknowledgement { term, lsn },
+                        ..
+                    } => {
+                        let disk = output.disk.as_ref();
+                        if let Some(flushed) =
+                            disk.and_then(|disk| disk.log.get_earlier_position(term))
+                        {
+                            let acknowledged = LogPosition { term, lsn };
+                            emit_to_shard(ShardEvent::EarlierEntriesAcknowledged {
+                                acknowledged,
+                                flushed,
+                            });
+                        }
                     }
                     Sent::PreparesResolved { lsn, position } => {
                         emit_to_shard(ShardEvent::PreparesResolved { lsn, position })

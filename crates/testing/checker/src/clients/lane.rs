@@ -300,6 +300,10 @@ impl Lane {
         let session = self.sessions.get_mut(&id.client)?;
         operation.update_exposure(session.blocked_until, faults);
         session.add_completion(&operation, now, completion, &mut self.findings);
+        operation.ready = operation.ready.max(session.last_delayed_result);
+        if completion == CompletionSummary::NotSent {
+            operation.ready = operation.ready.max(session.last_provisional_timeout);
+        }
         let has_result = completion.get_position().is_some();
         if operation.provisional.is_none() && completion != CompletionSummary::NotSent {
             self.latency.record_result(

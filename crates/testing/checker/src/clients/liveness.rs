@@ -52,7 +52,8 @@ impl LivenessAudit {
         } else if available < required {
             "after less time than the service may need with these disks and this network"
         } else if measure_availability(operation.ready) < required {
-            "while the load needed inode ids faster than they were granted"
+            "while their clients were still getting the inode ids or the earlier results that \
+             they waited for"
         } else if !is_isolated
             && decision_time.is_some_and(|time| measure_availability(time) < required)
         {

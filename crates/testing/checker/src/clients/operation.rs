@@ -19,7 +19,7 @@ pub(super) struct Moment {
 pub(super) struct PendingOperation {
     pub invocation: Invocation,
     pub invoked: Moment,
-    /// Since when it has not waited for an inode id.
+    /// Since when it has not waited for an inode id or for earlier mutations of its client.
     pub ready: Timestamp,
     pub provisional: Option<Moment>,
     /// Where the order audit keeps the invocation and the provisional reply, if it does.

@@ -11,7 +11,7 @@ use flushline_protocol::{RequestId, Timestamp};
 use rustc_hash::FxHashMap;
 
 /// A call that is decided sooner after its invocation is no evidence of a backlog.
-const MIN_BACKLOG_DELAY: Duration = Duration::from_secs(1);
+pub(super) const MIN_BACKLOG_DELAY: Duration = Duration::from_secs(1);
 const MAX_DECISION_COUNT: usize = 1 << 16;
 const TIMED_OUT_GENERATION_SIZE: usize = 1 << 18;
 

@@ -8,6 +8,7 @@ use super::fsync::FsyncAudit;
 use super::input::{CompletionSummary, Invocation};
 use super::operation::{Moment, PendingOperation};
 use super::order::OrderAudit;
+use super::overload::MIN_BACKLOG_DELAY;
 use crate::request::HistoryVersion;
 use crate::rule::Findings;
 
@@ -26,6 +27,10 @@ pub(super) struct Session {
     pub pending_fsyncs: BTreeSet<Sequence>,
     /// The origins of the mutations that timed out and that fsync covers.
     pub unresolved: BTreeMap<Sequence, ShardId>,
+    /// When an async mutation, for which later operations may wait, was last answered after a delay.
+    pub last_delayed_result: Timestamp,
+    /// When a provisional mutation last timed out, which fails the mutations that wait for it.
+    pub last_provisional_timeout: Timestamp,
     /// Indexed by shard.
     reply_windows: Vec<ReplyWindow>,
     pub order: OrderAudit,
@@ -93,6 +98,14 @@ impl Session {
                     .insert(operation.invocation.id.sequence, operation.invocation.shard);
             }
             self.last_settled_shard = operation.invocation.shard;
+        }
+        if completion == CompletionSummary::TimedOut && operation.provisional.is_some() {
+            self.last_provisional_timeout = now.time;
+        } else if operation.invocation.is_async
+            && completion.get_position().is_some()
+            && now.time - operation.invoked.time >= MIN_BACKLOG_DELAY
+        {
+            self.last_delayed_result = now.time;
         }
         let blocks_successors =
             operation.invocation.is_async || operation.invocation.kind == OperationKind::GrantIds;

@@ -1,6 +1,6 @@
 //! Claims about a disk, recovery and crash states.
 
-use flushline_history::{DiskEvent, LogMark, Sent, ServerEvent};
+use flushline_history::{DiskEvent, EntryLabel, LogMark, Sent, ServerEvent};
 use flushline_protocol::{ConsensusClaim, LogPosition, Lsn, ReplicaIndex, Term};
 
 use crate::builder::{FOLLOWER, History, LEADER, to_position};
@@ -12,6 +12,7 @@ super::define_scenarios! {
     UnflushedClaim: acknowledge_after_failed_flush,
     UnflushedClaim: acknowledge_dropped_write,
     UnflushedClaim: acknowledge_overwritten_suffix,
+    UnflushedClaim: acknowledge_divergent_suffix,
     UnflushedClaim: send_unflushed_vote,
     UnflushedClaim: report_unflushed_position,
     WrongRecovery: recover_less_than_flushed,
@@ -158,4 +159,12 @@ fn wrong_recovery_names_the_crash_of_its_own_replica() {
     }
     recover_less_than_flushed(&mut history, true);
     assert_eq!(history.check_history().violations[0].crash.as_ref().unwrap().replica, FOLLOWER);
+}
+
+fn acknowledge_divergent_suffix(history: &mut History, is_faulty: bool) {
+    write_frame(history, (1, 1), 2, to_position(1, 2));
+    let lsn = Lsn(1 + u64::from(is_faulty));
+    send_claim(history, ConsensusClaim::Acknowledgement { term: Term(2), lsn }, true);
+    let (position, entry) = (to_position(2, 2), EntryLabel::Internal);
+    history.record_server(LEADER, ServerEvent::Applied { position, entry });
 }
