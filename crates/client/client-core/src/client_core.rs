@@ -149,11 +149,9 @@ impl<T> ClientCore<T> {
                 if !matches!(reply.outcome, Outcome::Provisional(_)) {
                     self.shared.leader_mut(sender.shard).handle_saved_result(now);
                 }
-                self.shared.leader_mut(sender.shard).backlog.handle_answer(reply.id.client);
                 if let Some(session) = self.sessions.get_mut(&reply.id.client) {
                     session.handle_reply(&mut self.shared, reply);
                 }
-                self.resume_sessions(sender.shard);
             }
             ServerMessage::Refusal { id, reason: Refusal::NotLeader(hint) } => {
                 self.handle_not_leader(sender, id.client, hint);
@@ -332,7 +330,7 @@ impl<T> ClientCore<T> {
         let now = self.shared.now;
         let leader = self.shared.leader_mut(sender.shard);
         let Some(confirmation) = leader.handle_hint(now, sender.index, hint) else { return };
-        let deferred_sessions = leader.backlog.take_sessions();
+        let deferred_sessions = leader.backlog.take_sessions(now);
         match confirmation {
             Confirmation::NewTerm => {
                 for (_, client) in &self.group_members {
@@ -356,7 +354,7 @@ impl<T> ClientCore<T> {
             return;
         }
         let now = self.shared.now;
-        while let Some(client) = self.shared.leader_mut(shard).backlog.admit_session(now) {
+        for client in self.shared.leader_mut(shard).backlog.admit_sessions(now) {
             if let Some(session) = self.sessions.get_mut(&client) {
                 session.resend_requests(&mut self.shared, shard);
             }

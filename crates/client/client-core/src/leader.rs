@@ -11,7 +11,7 @@ use flushline_protocol::{
 };
 
 use crate::Config;
-use crate::backlog::{Backlog, MAX_RESUME_TIME};
+use crate::backlog::Backlog;
 
 /// Probing starts once a shard with pending operations has sent no saved result for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
@@ -31,6 +31,8 @@ const OVERLOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// The most pending operations on an overloaded shard. Refused ones are retried, so only rejecting
 /// new ones reduces its load.
 const MAX_OVERLOADED_OPERATIONS: usize = 512;
+/// For how long a new leader may be busy with the backlog of an ordinary outage.
+const MAX_RESUME_TIME: Duration = Duration::from_secs(2);
 /// The most pending operations on a shard that count as the backlog of an ordinary outage.
 const MAX_BACKLOG_OPERATIONS: usize = 8192;
 /// A silence of this length is an outage even if the leader stays the same.

@@ -33,9 +33,9 @@ fn silent_failover_costs_the_same_probes_for_any_session_count() {
         assert!(resumed.iter().all(|request| request.age_ms == 300));
         let mut second_attempts: Vec<_> = resumed.into_iter().map(clear_age).collect();
         assert_eq!(second_attempts.len(), first_attempts.len().min(4));
-        for request in &first_attempts {
-            assert!(second_attempts.contains(request), "each answer must resume another session");
-            fixture.send_success(request);
+        for step in first_attempts.chunks(4) {
+            assert!(second_attempts.ends_with(step), "each step must resume four sessions");
+            fixture.advance_ms(5);
             second_attempts.extend(fixture.take_all_requests().into_iter().map(clear_age));
         }
         assert_eq!(second_attempts, first_attempts);
