@@ -23,7 +23,9 @@ impl Endpoint {
     /// free descriptor at the top of the table, the connection stays as it is.
     pub fn prioritize_close(&mut self, id: ConnectionId) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        connection.has_close_priority = true;
+        if !std::mem::replace(&mut connection.has_close_priority, true) {
+            self.prioritized_ids.push(id);
+        }
         let (registry, table_size) = (self.poll.registry(), self.descriptor_table_size);
         if let Err(error) = move_stream(registry, id, &mut connection.stream, table_size) {
             tracing::debug!(%error, table_size, "cannot move a connection to a high descriptor");
@@ -36,8 +38,7 @@ impl Endpoint {
         let table_size = (descriptor as u64 + 1).next_power_of_two();
         if table_size > self.descriptor_table_size {
             self.descriptor_table_size = table_size;
-            let prioritized = self.connections.iter().filter(|(_, it)| it.has_close_priority);
-            for id in prioritized.map(|(&id, _)| id).collect::<Vec<_>>() {
+            for id in self.prioritized_ids.clone() {
                 self.prioritize_close(id);
             }
         }

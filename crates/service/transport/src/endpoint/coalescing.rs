@@ -1,8 +1,9 @@
-//! Decides when an endpoint polls at a fixed interval instead of waking for each message.
+//! Decides when an endpoint polls at an interval instead of waking for each message.
 //!
 //! Thousands of mostly idle sessions never form a batch by themselves, so each message pays for a
 //! wakeup, and on a leader for its own read round or append. A session that sends again as soon
 //! as it has its reply would lose throughput to any delay, so only sparse traffic is coalesced.
+//! A longer interval buys CPU time with latency, so it grows only while CPU time is scarce.
 //! `journal/nightly-cost.md` has the measurements.
 
 use std::hash::BuildHasher;
@@ -11,12 +12,20 @@ use std::time::Duration;
 use flushline_protocol::{ClientId, ConnectionId, Timestamp};
 use rustc_hash::FxBuildHasher;
 
-pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// For an endpoint without a listener, which is on no hop between servers.
-pub(super) const CLIENT_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// Clients are read less often than peers and the disk: each batch of requests costs a read round, an
-/// append and three flushes, and an operation waits for this interval once but for a poll at each hop.
-const CLIENT_READ_INTERVAL: Duration = Duration::from_millis(3);
+/// The bounds of the interval at which a server reads its clients. Each batch of requests costs a read
+/// round, an append and three flushes.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_micros(1500);
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(32);
+/// Peers and the disk are polled more often, because a transaction waits for a poll at each hop.
+const MIN_PEER_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_PEER_POLLS_PER_BATCH: u32 = 8;
+/// For an endpoint without a listener, where an operation waits for two polls.
+const CLIENT_POLLS_PER_BATCH: u32 = 2;
+/// Batches grow while the thread waits for a core for more than this fraction of the time.
+const MAX_RUN_QUEUE_FRACTION: f64 = 0.2;
+/// The factors by which one sample changes the batch interval.
+const INTERVAL_GROWTH: f64 = 1.3;
+const INTERVAL_DECAY: f64 = 0.9;
 /// Traffic is sparse if the average active session has fewer than two messages in this time.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -46,23 +55,36 @@ pub(super) struct Coalescer {
     is_active: bool,
     iteration_start: Timestamp,
     last_client_time: Timestamp,
+    /// The batch interval less its minimum.
+    extra_interval: Duration,
     sample_start: Timestamp,
+    /// The thread's total at `sample_start`, if traffic was sparse then.
+    run_queue_time: Option<Duration>,
     /// The sessions with input in this sample.
     sessions: SessionSet,
     input_count: u32,
 }
 
 impl Coalescer {
-    pub fn start_iteration(&mut self, now: Timestamp) {
+    pub fn start_iteration(&mut self, now: Timestamp, read_run_queue_time: impl Fn() -> Duration) {
         self.iteration_start = now;
         let elapsed = now - self.sample_start;
-        if elapsed >= SAMPLE_INTERVAL {
-            // Below one message per interval, a delay would form no batch.
-            let session_count = self.sessions.take_count();
-            self.is_active =
-                POLL_INTERVAL * session_count >= elapsed && 2 * session_count > self.input_count;
-            (self.sample_start, self.input_count) = (now, 0);
+        if elapsed < SAMPLE_INTERVAL {
+            return;
         }
+        // Below one message per interval, a delay would form no batch.
+        let session_count = self.sessions.take_count();
+        self.is_active = MIN_PEER_POLL_INTERVAL * session_count >= elapsed
+            && 2 * session_count > self.input_count;
+        (self.sample_start, self.input_count) = (now, 0);
+
+        let total = self.is_active.then(read_run_queue_time);
+        let previous_total = std::mem::replace(&mut self.run_queue_time, total);
+        let Some((total, previous_total)) = total.zip(previous_total) else { return };
+        let is_contended = total > previous_total + elapsed.mul_f64(MAX_RUN_QUEUE_FRACTION);
+        let factor = if is_contended { INTERVAL_GROWTH } else { INTERVAL_DECAY };
+        let interval = self.get_batch_interval().mul_f64(factor).min(MAX_BATCH_INTERVAL);
+        self.extra_interval = interval.saturating_sub(MIN_BATCH_INTERVAL);
     }
 
     /// Returns whether this iteration reads clients. `has_backlog` says that the last one read only
@@ -70,11 +92,15 @@ impl Coalescer {
     pub fn admit_clients(&mut self, has_backlog: bool) -> bool {
         let is_due = !self.is_active
             || has_backlog
-            || self.iteration_start - self.last_client_time >= CLIENT_READ_INTERVAL;
+            || self.iteration_start - self.last_client_time >= self.get_batch_interval();
         if is_due {
             self.last_client_time = self.iteration_start;
         }
         is_due
+    }
+
+    pub fn has_admitted_clients(&self) -> bool {
+        self.last_client_time == self.iteration_start
     }
 
     pub fn is_active(&self) -> bool {
@@ -87,8 +113,20 @@ impl Coalescer {
     }
 
     /// Returns how long to sleep before the next poll.
-    pub fn compute_delay(&self, now: Timestamp, interval: Duration) -> Duration {
-        if self.is_active { self.iteration_start + interval - now } else { Duration::ZERO }
+    pub fn compute_delay(&self, now: Timestamp, is_server: bool) -> Duration {
+        let interval = self.get_batch_interval();
+        if !self.is_active {
+            Duration::ZERO
+        } else if is_server {
+            let peer_interval = (interval / MAX_PEER_POLLS_PER_BATCH).max(MIN_PEER_POLL_INTERVAL);
+            (self.iteration_start + peer_interval).min(self.last_client_time + interval) - now
+        } else {
+            self.iteration_start + interval / CLIENT_POLLS_PER_BATCH - now
+        }
+    }
+
+    fn get_batch_interval(&self) -> Duration {
+        MIN_BATCH_INTERVAL + self.extra_interval
     }
 }
 
@@ -96,23 +134,25 @@ impl Coalescer {
 mod tests {
     use super::*;
 
+    const IDLE_CLIENT_DELAY: Duration = MIN_BATCH_INTERVAL.checked_div(2).unwrap();
+
     /// Reads `session_count` sessions of one connection in turn for one second.
     /// Returns the final delay.
     fn simulate_reads(coalescer: &mut Coalescer, session_count: u64, read_count: u32) -> Duration {
         let mut now = coalescer.iteration_start;
         for index in 0..u64::from(read_count) {
             now = now + Duration::from_secs(1) / read_count;
-            coalescer.start_iteration(now);
+            coalescer.start_iteration(now, || Duration::ZERO);
             coalescer.record_input(ConnectionId(1), ClientId(index % session_count));
         }
-        coalescer.compute_delay(now, POLL_INTERVAL)
+        coalescer.compute_delay(now, false)
     }
 
     #[test]
     fn only_frequent_reads_of_mostly_idle_sessions_are_delayed() {
         let mut coalescer = Coalescer::default();
         for (session_count, read_count) in [(1, 5000), (500, 100_000), (4000, 500)] {
-            assert_eq!(simulate_reads(&mut coalescer, 4000, 5000), POLL_INTERVAL);
+            assert_eq!(simulate_reads(&mut coalescer, 4000, 5000), IDLE_CLIENT_DELAY);
             let delay = simulate_reads(&mut coalescer, session_count, read_count);
             assert_eq!(delay, Duration::ZERO, "session_count {session_count}");
         }
@@ -134,7 +174,7 @@ mod tests {
     fn clients_wait_for_their_interval_only_under_sparse_traffic_without_a_backlog() {
         let count_admissions = |coalescer: &mut Coalescer, has_backlog| {
             let is_admitted = |_: &u32| {
-                coalescer.iteration_start = coalescer.iteration_start + CLIENT_READ_INTERVAL / 2;
+                coalescer.iteration_start = coalescer.iteration_start + MIN_BATCH_INTERVAL / 2;
                 coalescer.admit_clients(has_backlog)
             };
             (0..10).filter(is_admitted).count()
@@ -147,10 +187,25 @@ mod tests {
     }
 
     #[test]
+    fn batches_grow_only_while_the_thread_waits_for_a_core() {
+        let (mut coalescer, mut total) = (Coalescer::default(), Duration::ZERO);
+        for (fraction, expected) in
+            [(0.1, MIN_BATCH_INTERVAL), (0.5, MAX_BATCH_INTERVAL), (0.1, MIN_BATCH_INTERVAL)]
+        {
+            for _ in 0..40 {
+                (0..100).for_each(|id| coalescer.record_input(ConnectionId(id), ClientId(id)));
+                total += SAMPLE_INTERVAL.mul_f64(fraction);
+                coalescer.start_iteration(coalescer.sample_start + SAMPLE_INTERVAL, || total);
+            }
+            assert_eq!(coalescer.get_batch_interval(), expected, "fraction {fraction}");
+        }
+    }
+
+    #[test]
     fn a_long_iteration_is_followed_by_no_delay() {
         let mut coalescer = Coalescer::default();
         simulate_reads(&mut coalescer, 4000, 5000);
-        let now = coalescer.iteration_start + 2 * POLL_INTERVAL;
-        assert_eq!(coalescer.compute_delay(now, POLL_INTERVAL), Duration::ZERO);
+        let now = coalescer.iteration_start + 2 * IDLE_CLIENT_DELAY;
+        assert_eq!(coalescer.compute_delay(now, false), Duration::ZERO);
     }
 }

@@ -8,6 +8,7 @@ mod coalescing;
 mod handshake_pool;
 mod input;
 mod listener;
+mod run_queue;
 
 use std::collections::VecDeque;
 use std::io;
@@ -22,11 +23,13 @@ use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry};
 use rustc_hash::FxHashMap;
+use rustix::event::{PollFd, PollFlags};
 use serde::Serialize;
 
-use self::coalescing::{CLIENT_POLL_INTERVAL, Coalescer, POLL_INTERVAL};
+use self::coalescing::Coalescer;
 use self::input::InputState;
 use self::listener::Listener;
+use self::run_queue::read_run_queue_time;
 use crate::connection::{Connection, Origin};
 use crate::tls::TlsSession;
 use crate::{
@@ -80,6 +83,8 @@ pub struct Endpoint {
     input: InputState,
     coalescer: Coalescer,
     pacer: Option<Pacer<ConnectionId>>,
+    /// The open connections that have close priority: those to the peers of a server's own shard.
+    prioritized_ids: Vec<ConnectionId>,
     write_queue: Vec<ConnectionId>,
     queued_events: VecDeque<Event<'static>>,
     client_backlog_bytes: usize,
@@ -101,6 +106,7 @@ impl Endpoint {
             input: InputState::new(),
             coalescer: Coalescer::default(),
             pacer: None,
+            prioritized_ids: Vec::new(),
             write_queue: Vec::new(),
             queued_events: VecDeque::new(),
             client_backlog_bytes: 0,
@@ -263,11 +269,8 @@ impl Endpoint {
             [timeout, listener_timeout, pacer_timeout, has_work.then_some(Duration::ZERO)];
         let mut timeout = timeouts.into_iter().flatten().min();
         if timeout != Some(Duration::ZERO) {
-            // Input does not wake a thread that sleeps outside `poll`.
-            let interval =
-                if self.listener.is_some() { POLL_INTERVAL } else { CLIENT_POLL_INTERVAL };
-            let delay = self.coalescer.compute_delay(read_clock(), interval);
-            std::thread::sleep(delay);
+            let delay = self.coalescer.compute_delay(read_clock(), self.listener.is_some());
+            self.sleep_for_batch(delay);
             timeout = timeout.map(|timeout| timeout.saturating_sub(delay));
         }
         if self.input.has_client_input() {
@@ -291,11 +294,24 @@ impl Endpoint {
                 queue_write(&mut self.write_queue, id, connection);
             }
         }
-        self.coalescer.start_iteration(read_clock());
+        self.coalescer.start_iteration(read_clock(), read_run_queue_time);
         self.serve_listener(is_listener_ready);
         let reads_clients = self.coalescer.admit_clients(has_client_backlog);
         self.input.start_iteration(reads_clients, self.coalescer.is_active());
         Ok(())
+    }
+
+    /// Input does not end this sleep, except for a follower's first answer to a batch of requests,
+    /// for which all the reads of that batch wait.
+    fn sleep_for_batch(&self, delay: Duration) {
+        if delay.is_zero() {
+            return;
+        }
+        let ids = self.prioritized_ids.iter().filter(|_| self.coalescer.has_admitted_clients());
+        let mut descriptors =
+            Vec::from_iter(ids.map(|id| PollFd::new(&self.connections[id].stream, PollFlags::IN)));
+        // An error only shortens the sleep.
+        let _ = rustix::event::poll(&mut descriptors, Some(&delay.try_into().unwrap_or_default()));
     }
 
     fn allocate_id(&mut self) -> ConnectionId {
@@ -351,6 +367,7 @@ impl Endpoint {
     fn remove_connection(&mut self, id: ConnectionId) -> Option<Connection> {
         let connection = self.connections.remove(&id)?;
         self.client_backlog_bytes -= connection.backlog_bytes;
+        self.prioritized_ids.retain(|other| *other != id);
         Some(connection)
     }
 
