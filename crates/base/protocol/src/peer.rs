@@ -64,6 +64,9 @@ pub enum TransactionMessage {
     GrantSaved(Lsn),
     /// The last saved LSN of the receiver that the sender has seen.
     KnownLsn(Lsn),
+    /// Asks whether the receiver's shard has a serving leader.
+    Ping,
+    Pong,
 }
 
 /// A unit of locking and of dependency tracking.

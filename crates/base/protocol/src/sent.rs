@@ -137,6 +137,8 @@ impl Sent {
             | TransactionMessage::Fetched { .. }
             | TransactionMessage::Begin(..)
             | TransactionMessage::GrantSaved(_)
+            | TransactionMessage::Ping
+            | TransactionMessage::Pong
             | TransactionMessage::QueryKnownLsn
             | TransactionMessage::KnownLsn(_)
             | TransactionMessage::QueryResolved => Self::Advisory,

@@ -2,6 +2,7 @@
 //!
 //! Everything here is either unsaved or a cache of the store, and is dropped with the leadership.
 
+mod availability;
 mod entry;
 mod eviction;
 mod indexed_queue;
@@ -44,7 +45,7 @@ use self::requests::{Origin, RequestTask, is_for_other_term};
 use self::router::{Exchange, Router};
 use self::scheduler::Scheduler;
 use self::state::ExecutedState;
-use self::tasks::Wait::{Block, LockRelease, LogSpace};
+use self::tasks::Wait::{Block, LockRelease, LogSpace, Pong};
 use self::tasks::{Stop, Task, TaskId, Wait};
 use self::transactions::{ProposalKey, Transactions, find_deciding_shard};
 use crate::gate::{Gate, Message, Requester};
@@ -158,6 +159,9 @@ impl Leader {
             self.tick_deadline = host.now + TICK_INTERVAL;
             self.router.handle_tick(host);
             self.scheduler.wake_waiters(Wait::Tick);
+            for shard in self.router.list_pinged_shards() {
+                self.scheduler.wake_waiters(Pong(shard));
+            }
             if self.is_loaded {
                 self.as_participant(host).mark_overdue_prepares();
                 // A second's worth of decisions can exceed the reserve of a small disk.
@@ -259,8 +263,8 @@ impl Leader {
             Task::Fetch { from, request, objects, .. } => {
                 self.as_participant(host).run_fetch(*from, *request, objects)
             }
-            Task::Participate(proposal) => {
-                self.as_participant(host).run_participant(task_id, proposal)
+            Task::Participate(proposal, checks) => {
+                self.as_participant(host).run_participant(task_id, proposal, checks)
             }
             Task::Resolve(id, decision) => {
                 self.as_participant(host).resolve_transaction(*id, decision.as_ref())
@@ -272,7 +276,7 @@ impl Leader {
             }
             _ => result,
         };
-        if !matches!(result, Err(Stop::Wait(LockRelease(_) | Block(_) | LogSpace))) {
+        if !matches!(result, Err(Stop::Wait(LockRelease(_) | Block(_) | LogSpace | Pong(_)))) {
             self.scheduler.leave_lock_queues(host, task_id);
         }
         match result {
@@ -296,7 +300,7 @@ impl Leader {
                 self.router.end_exchange(Exchange::Request(task.request.id));
                 self.scheduler.wake_waiters(Wait::Completion(task_id));
             }
-            Task::Participate(proposal) if !self.scheduler.locks.is_holding(task_id) => {
+            Task::Participate(proposal, _) if !self.scheduler.locks.is_holding(task_id) => {
                 self.scheduler
                     .active_proposals
                     .remove(&ProposalKey::new(proposal, host.config.shard));

@@ -21,6 +21,7 @@ use flushline_protocol::{
     TransactionMessage,
 };
 
+use super::availability::AvailabilityChecks;
 use super::locks::LockDuration::{Instant, UntilResolved};
 use super::locks::{LockSet, is_covered, merge_lock};
 use super::origin::resume_request;
@@ -60,7 +61,12 @@ pub struct Participant<'a> {
 }
 
 impl Participant<'_> {
-    pub fn run_participant(&mut self, task_id: TaskId, proposal: &mut Proposal) -> TaskResult {
+    pub fn run_participant(
+        &mut self,
+        task_id: TaskId,
+        proposal: &mut Proposal,
+        checks: &mut AvailabilityChecks,
+    ) -> TaskResult {
         let shard = self.host.config.shard;
         let participants = list_participants(proposal);
         let is_last = participants.last() == Some(&shard);
@@ -87,7 +93,7 @@ impl Participant<'_> {
                         merge_lock(&mut proposal.locks, lock);
                     }
                 }
-                self.prepare_transaction(task_id, proposal, is_settled)
+                self.prepare_transaction(task_id, proposal, checks, is_settled)
             }
         }
     }
@@ -117,6 +123,7 @@ impl Participant<'_> {
         &mut self,
         task_id: TaskId,
         proposal: &Proposal,
+        checks: &mut AvailabilityChecks,
         is_settled: bool,
     ) -> TaskResult {
         self.wait_for_peer_checks(proposal)?;
@@ -124,6 +131,7 @@ impl Participant<'_> {
         let locks = list_local_locks(self.host, &proposal.locks);
         let lock_set = LockSet::new(&locks);
         self.scheduler.acquire_locks(self.host, task_id, request, lock_set, UntilResolved)?;
+        self.wait_for_later_participants(task_id, proposal, checks)?;
         let facts = self.state.read_facts(self.host, &locks)?;
         let mut draft = self.state.draft_entry(self.host, &[])?;
 

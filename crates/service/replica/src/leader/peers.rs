@@ -48,6 +48,8 @@ impl Leader {
         message: TransactionMessage,
     ) {
         self.router.verify_sender(host, from);
+        self.router.record_message(from.shard, host.now);
+        self.scheduler.wake_waiters(Wait::Pong(from.shard));
         let (is_overloaded, detector) =
             (self.is_overloaded(host), &mut self.state.rollback_detector);
         match message {
@@ -55,6 +57,11 @@ impl Leader {
             TransactionMessage::Fetch { .. } | TransactionMessage::Begin(..) if is_overloaded => {}
             TransactionMessage::Retired(_) | TransactionMessage::QueryResolved
                 if !detector.is_checked(from.shard) => {}
+            TransactionMessage::Ping => {
+                let answer = TransactionMessage::Pong.into();
+                host.gate.send_when_saved(Dependency::None, Message::Transaction(from, answer));
+            }
+            TransactionMessage::Pong => {}
             TransactionMessage::QueryKnownLsn => {
                 let answer = TransactionMessage::KnownLsn(detector.get_peer_lsn(from.shard)).into();
                 host.gate.send_when_saved(Dependency::None, Message::Transaction(from, answer));

@@ -27,6 +27,7 @@ pub enum Exchange {
     PeerCheck(ShardId),
     /// Only the latest one is repeated.
     GrantReport,
+    Ping(ShardId),
 }
 
 struct Unanswered {
@@ -37,9 +38,17 @@ struct Unanswered {
     retransmit_at: Timestamp,
 }
 
+impl Unanswered {
+    fn is_overdue(&self, host: &Host) -> bool {
+        host.now - self.started_at >= PROBE_DELAY + host.config.batching_delay
+    }
+}
+
 pub struct Router {
     /// Indexed by shard.
     hints: Vec<LeaderHint>,
+    /// Indexed by shard.
+    last_message_times: Vec<Option<Timestamp>>,
     next_probe_times: BTreeMap<ReplicaId, Timestamp>,
     /// At most one for each parked request and each prepared transaction.
     unanswered: BTreeMap<Exchange, Unanswered>,
@@ -63,6 +72,7 @@ impl Router {
     pub fn new(shard_count: u16) -> Self {
         Self {
             hints: vec![LeaderHint::default(); shard_count.into()],
+            last_message_times: vec![None; shard_count.into()],
             next_probe_times: BTreeMap::new(),
             unanswered: BTreeMap::new(),
         }
@@ -106,6 +116,33 @@ impl Router {
         self.unanswered.remove(&exchange);
     }
 
+    pub fn get_last_message_time(&self, shard: ShardId) -> Option<Timestamp> {
+        self.last_message_times[usize::from(shard.0)]
+    }
+
+    /// Any transaction message answers a ping, since only a serving leader sends one.
+    pub fn record_message(&mut self, shard: ShardId, now: Timestamp) {
+        self.last_message_times[usize::from(shard.0)] = Some(now);
+        self.end_exchange(Exchange::Ping(shard));
+    }
+
+    /// Does nothing while an earlier ping of `shard` is unanswered.
+    pub fn send_ping(&mut self, host: &mut Host, shard: ShardId) {
+        let (exchange, ping) = (Exchange::Ping(shard), TransactionMessage::Ping);
+        if !self.unanswered.contains_key(&exchange) {
+            self.send_until_answered(host, exchange, shard, Dependency::None, ping);
+        }
+    }
+
+    pub fn is_ping_overdue(&self, host: &Host, shard: ShardId) -> bool {
+        self.unanswered.get(&Exchange::Ping(shard)).is_some_and(|ping| ping.is_overdue(host))
+    }
+
+    pub fn list_pinged_shards(&self) -> impl Iterator<Item = ShardId> {
+        let pings = Exchange::Ping(ShardId(0))..=Exchange::Ping(ShardId(u16::MAX));
+        self.unanswered.range(pings).map(|(_, ping)| ping.shard)
+    }
+
     /// Asks `sender`, which acts as a leader, for its term unless it is the known leader. Trusting
     /// it outright would let a deposed leader and its successor trigger retransmissions in turn,
     /// each of which causes more.
@@ -127,11 +164,8 @@ impl Router {
     }
 
     pub fn handle_tick(&mut self, host: &mut Host) {
-        let (now, probe_delay) = (host.now, PROBE_DELAY + host.config.batching_delay);
-        let overdue = self
-            .unanswered
-            .values()
-            .filter(|unanswered| now - unanswered.started_at >= probe_delay);
+        let now = host.now;
+        let overdue = self.unanswered.values().filter(|unanswered| unanswered.is_overdue(host));
         for shard in overdue.map(|unanswered| unanswered.shard).collect::<BTreeSet<_>>() {
             self.probe_shard(host, shard);
         }

@@ -47,7 +47,7 @@ impl Scheduler {
         let (task, id) = (self.spawned.pop_front()?, self.allocate_id());
         match &task {
             Task::Request(RequestTask { request, .. })
-            | Task::Participate(Proposal { request, .. }) => {
+            | Task::Participate(Proposal { request, .. }, _) => {
                 let age_ns = request.age_ms.saturating_mul(NANOS_PER_MILLI);
                 Some((TaskId((now.0 as i64).saturating_sub_unsigned(age_ns), id.1), task))
             }
@@ -98,7 +98,7 @@ impl Scheduler {
     ) -> Vec<(TaskId, Task)> {
         let is_abandoned = |task: &Task| match task {
             Task::Request(task) => is_closed(task.connection) || host.now >= task.deadline,
-            Task::Participate(proposal) if proposal.prepares.is_empty() => {
+            Task::Participate(proposal, _) if proposal.prepares.is_empty() => {
                 let key = ProposalKey::new(proposal, host.config.shard);
                 let repeated_at = self.active_proposals.get(&key);
                 !self.parked_requests.contains_key(&proposal.request.id)
@@ -129,7 +129,7 @@ impl Scheduler {
     pub fn admit_proposal(&mut self, host: &Host, proposal: Proposal) {
         let key = ProposalKey::new(&proposal, host.config.shard);
         if self.active_proposals.insert(key, host.now).is_none() {
-            self.spawn_task(Task::Participate(proposal));
+            self.spawn_task(Task::Participate(proposal, Default::default()));
         }
     }
 

@@ -9,6 +9,7 @@ use flushline_protocol::{
 };
 use flushline_store::{CacheMiss, ReadToken};
 
+use super::availability::AvailabilityChecks;
 use super::requests::RequestTask;
 
 pub const NANOS_PER_MILLI: u64 = 1_000_000;
@@ -45,7 +46,7 @@ pub enum Task {
         arrival_time: flushline_protocol::Timestamp,
     },
     /// Prepares the transaction, or decides it on its last participant.
-    Participate(Proposal),
+    Participate(Proposal, AvailabilityChecks),
     /// Ends a prepare. Without a decision that applies to it, the prepare aborts.
     Resolve(TransactionId, Option<Decision>),
     Evict(ConnectionId, ClientId),
@@ -76,6 +77,8 @@ pub enum Wait {
     Tick,
     /// Another shard confirms that this one has lost no entries.
     PeerCheck,
+    /// Any message of the given shard, or the next timer tick.
+    Pong(ShardId),
 }
 
 /// Why a task did not finish.

@@ -1,0 +1,62 @@
+//! Keeps a transaction from taking locks while one of its later participants is down.
+//!
+//! A prepare cannot be withdrawn, so it would hold its locks for the whole outage. A new call has just
+//! fetched from its participants, but one that has waited has not, and among the waiters for a popular
+//! name there is one for every outage. `journal/convoys.md` has the measurements.
+
+use std::time::Duration;
+
+use flushline_protocol::{Proposal, Timestamp};
+
+use super::participant::Participant;
+use super::tasks::{Stop, TaskId, TaskResult, Wait};
+use super::transactions::list_participants;
+
+/// A shard that sent a message this recently counts as available.
+const MAX_SILENCE: Duration = Duration::from_millis(50);
+/// Each check can cost a task its queue position, so a slow network would otherwise starve it.
+const MAX_CHECK_COUNT: u8 = 4;
+
+/// The checks that one proposal has made on this shard.
+#[derive(Default)]
+pub struct AvailabilityChecks {
+    count: u8,
+    last_start: Option<Timestamp>,
+}
+
+impl Participant<'_> {
+    /// Succeeds once every later participant of `proposal` has recently sent a message.
+    pub fn wait_for_later_participants(
+        &mut self,
+        task_id: TaskId,
+        proposal: &Proposal,
+        checks: &mut AvailabilityChecks,
+    ) -> TaskResult {
+        let (now, max_silence) = (self.host.now, MAX_SILENCE + self.host.config.batching_delay);
+        if Duration::from_millis(task_id.compute_age_ms(now)) < max_silence {
+            return Ok(());
+        }
+        let list_silent_shards = |start: Timestamp| {
+            let mut shards = list_participants(proposal).split_off(proposal.prepares.len() + 1);
+            let is_stale = |time| start - time > max_silence;
+            shards.retain(|&shard| self.router.get_last_message_time(shard).is_none_or(is_stale));
+            shards
+        };
+        let mut silent_shards = checks.last_start.map_or(Vec::new(), list_silent_shards);
+        // While the task waited for one shard or for a lock, another shard may have failed.
+        if silent_shards.is_empty()
+            && checks.count < MAX_CHECK_COUNT
+            && checks.last_start.is_none_or(|start| now - start > max_silence)
+        {
+            (checks.count, checks.last_start) = (checks.count + 1, Some(now));
+            silent_shards = list_silent_shards(now);
+        }
+        for &shard in &silent_shards {
+            self.router.send_ping(self.host, shard);
+            if self.router.is_ping_overdue(self.host, shard) {
+                self.scheduler.leave_lock_queues(self.host, task_id);
+            }
+        }
+        silent_shards.first().map_or(Ok(()), |&shard| Err(Stop::Wait(Wait::Pong(shard))))
+    }
+}
