@@ -35,6 +35,8 @@ pub enum Mutant {
     EarlyVote,
     /// A decision is sent before it is saved.
     EarlyDecision,
+    /// Another shard gets the values that it fetched before they are saved.
+    EarlyFacts,
     /// A middle participant compares its prepare with the executed LSN instead of the frontier.
     HopChecksExecutedLsn,
     /// The flushed LSN is captured when the flush completes, not when it is submitted.
@@ -192,6 +194,7 @@ impl Mutant {
             | Self::DependentSurvivesLoss
             | Self::EarlyVote
             | Self::EarlyDecision
+            | Self::EarlyFacts
             | Self::HopChecksExecutedLsn => Promise::Dependency,
             Self::EarlyIdGrant => Promise::UniqueIds,
             Self::PrepareLostAtTruncation | Self::AbortOnTimeout | Self::UnsavedRetirement => {

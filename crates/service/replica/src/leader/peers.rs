@@ -131,7 +131,7 @@ impl Participant<'_> {
         let facts = self.state.read_facts(self.host, &reads)?;
         let position = self.state.overlay.find_read_position(self.host.node.frontier(), &reads);
         let answer = Box::new(TransactionMessage::Fetched { request: id, facts, position });
-        let dependency = Dependency::Entry(position.lsn);
+        let dependency = Dependency::Entry(position.lsn).drop_if_active(Mutant::EarlyFacts);
         self.host.gate.send_when_saved(dependency, Message::Transaction(from, answer));
         Ok(())
     }
