@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use flushline_campaign::Campaign;
 use flushline_checker::{CheckReport, Checker, SpillConfig};
@@ -17,6 +17,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CORES_PER_CHECKER_THREAD: usize = 4;
 /// The rate that one thread in each of the checker's two pools follows. Idle threads cost CPU time.
 const OPS_PER_THREAD_PAIR: f64 = 60_000.0;
+/// At a higher rate, servers and clients need all cores of a machine, so the checker waits for them.
+const MAX_CHECKED_OPS_PER_CORE: f64 = 8_000.0;
+/// In a longer run, a violation would be found too late.
+const MAX_START_DELAY: Duration = Duration::from_secs(120);
 
 pub struct LiveCheck<'a> {
     pub campaign: &'a Campaign,
@@ -46,7 +50,6 @@ impl LiveCheck<'_> {
         let spill = SpillConfig::new(Some(self.directory));
         let mut checker = Checker::new(config, dataset, spill).with_threads(thread_count);
         let read_windows = |checker: &mut Checker| {
-            task.record_progress();
             while checker.read_window()? {
                 task.record_progress();
                 self.progress.update_counts(|counts| counts.check = checker.get_progress());
@@ -54,8 +57,14 @@ impl LiveCheck<'_> {
             Ok::<_, StreamError>(())
         };
         checker.follow_streams(self.directory, self.list_live_sources());
+        let lacks_cores = !self.has_agent_audits
+            && find_peak_rate(self.campaign) > MAX_CHECKED_OPS_PER_CORE * core_count as f64;
+        let start = Instant::now() + if lacks_cores { MAX_START_DELAY } else { Duration::ZERO };
         while end.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-            read_windows(&mut checker)?;
+            task.record_progress();
+            if Instant::now() >= start {
+                read_windows(&mut checker)?;
+            }
         }
         checker = checker.with_threads(core_count);
         checker.stop_following();
