@@ -96,6 +96,8 @@ fn list_qualified_names(text: &str) -> Vec<String> {
             enclosing.push(current);
         } else if token.ends_with([')', '}']) {
             enclosing.pop();
+        } else if token.ends_with([':', ',']) {
+            current = "";
         }
     }
     names
