@@ -154,25 +154,25 @@ fn results_after_the_load_do_not_count_as_throughput() {
 #[test]
 fn starvation_dismisses_only_a_timeout_that_it_overlaps_substantially() {
     let to_time = |seconds| Timestamp(0) + Duration::from_secs(seconds);
-    for (rule, start_s, end_s, expected) in [
-        (Rule::UnexplainedTimeout, 85, 95, Verdict::Inconclusive),
-        (Rule::UnexplainedTimeout, 90, 91, Verdict::Violation),
-        (Rule::UnexplainedTimeout, 10, 81, Verdict::Violation),
-        (Rule::UnexplainedTimeout, 99, 200, Verdict::Violation),
-        (Rule::RecoveryTimeout, 10, 81, Verdict::Inconclusive),
-        (Rule::EarlyReply, 0, 200, Verdict::Violation),
-        (Rule::ServerExit, 0, 200, Verdict::Violation),
+    for (rule, seconds, machine_count, expected) in [
+        (Rule::UnexplainedTimeout, 85..95, 1, Verdict::Inconclusive),
+        (Rule::UnexplainedTimeout, 85..95, 5, Verdict::Violation),
+        (Rule::UnexplainedTimeout, 90..92, 1, Verdict::Violation),
+        (Rule::UnexplainedTimeout, 10..81, 1, Verdict::Violation),
+        (Rule::UnexplainedTimeout, 99..200, 1, Verdict::Violation),
+        (Rule::RecoveryTimeout, 10..81, 1, Verdict::Inconclusive),
+        (Rule::EarlyReply, 0..200, 1, Verdict::Violation),
+        (Rule::ServerExit, 0..200, 1, Verdict::Violation),
     ] {
-        let mut results = build_results();
-        for second in (start_s..end_s).rev() {
-            let period = Starvation {
-                start: to_time(second),
-                end: to_time(second + 1),
-                process: "s0r0".into(),
-            };
-            period.merge_into(&mut results.starvation);
+        let mut machines = vec![Vec::new(); machine_count];
+        // Two processes that are starved at the same time count once.
+        for second in seconds.clone().rev().chain(seconds.clone()) {
+            let (start, end, agent) =
+                (to_time(second), to_time(second + 1), second as usize % machine_count);
+            let period = Starvation { start, end, agent: Some(agent), process: "s0r0".into() };
+            period.merge_into(&mut machines[agent]);
         }
-        assert_eq!(results.starvation.len(), 1);
+        let mut results = RunResults { starvation: machines.concat(), ..build_results() };
         results.check.violations.push(Violation {
             promise: rule.promise(),
             rule,
@@ -183,6 +183,6 @@ fn starvation_dismisses_only_a_timeout_that_it_overlaps_substantially() {
             evidence: Vec::new(),
             crash: None,
         });
-        assert_eq!(build_report("", results).verdict, expected, "{rule} {start_s}..{end_s}");
+        assert_eq!(build_report("", results).verdict, expected, "{rule} {seconds:?}");
     }
 }

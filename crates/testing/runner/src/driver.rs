@@ -109,9 +109,7 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
     /// Ends the history streams that the controller writes for others.
     pub(crate) fn finish(mut self) -> anyhow::Result<()> {
         self.results.starvation = self.starvation_monitor.list_periods();
-        for period in self.deployment.fetch_starvation() {
-            period.merge_into(&mut self.results.starvation);
-        }
+        self.results.starvation.extend(self.deployment.fetch_starvation());
         if self.observer.is_some() && !self.has_final_state {
             let reason = "the run ended early, so some labels may not have been read".to_owned();
             self.record_event(HarnessEvent::RecordsLost { reason });

@@ -212,7 +212,11 @@ impl Report {
         // The harness ends the run at a violation of its own, even at one that is dismissed here.
         let abort_reason =
             dismiss_violations(&mut harness_violations).pop().or(results.schedule.abort_reason);
-        gaps.extend(dismiss_violations(&mut violations).into_iter().chain(abort_reason.clone()));
+        // These come first, because they cause the gaps of an incomplete history.
+        gaps.splice(
+            ..0,
+            abort_reason.clone().into_iter().chain(dismiss_violations(&mut violations)),
+        );
         violations.extend(harness_violations);
         violations.sort_by_key(|violation| violation.time);
         let faults = results.schedule.faults;

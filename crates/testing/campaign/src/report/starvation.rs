@@ -2,6 +2,7 @@
 //!
 //! Only rules that rest on a timeout are affected. A safety violation stands whatever the scheduling.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_checker::{Rule, Violation};
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Campaign, IDLE_TIMEOUT};
 
-/// A timeout proves nothing if processes were starved for more than this fraction of it.
+/// A timeout proves nothing if processes of one machine were starved for more than this fraction of it.
 const MAX_STARVED_FRACTION: f64 = 0.125;
 
 /// A period in which a process was stopped from outside, or spent most of its time waiting for a core.
@@ -18,12 +19,14 @@ const MAX_STARVED_FRACTION: f64 = 0.125;
 pub struct Starvation {
     pub start: Timestamp,
     pub end: Timestamp,
+    /// The index of the agent on whose machine it happened; `None` for the controller.
+    pub agent: Option<usize>,
     /// The first of the affected processes.
     pub process: String,
 }
 
 impl Starvation {
-    /// `periods` is ordered by time, and has no overlaps before or after the call.
+    /// `periods` belong to one machine, are ordered by time, and have no overlaps before or after the call.
     pub fn merge_into(mut self, periods: &mut Vec<Self>) {
         let first = periods.partition_point(|period| period.end < self.start);
         let end = periods.partition_point(|period| period.start <= self.end);
@@ -35,6 +38,23 @@ impl Starvation {
         }
         periods.insert(first, self);
     }
+}
+
+/// Sums `measure_period` for each machine, and returns the largest sum with its longest period. A sum
+/// over all machines would excuse every timeout of a large cluster.
+pub(super) fn find_most_starved_machine(
+    periods: &[Starvation],
+    measure_period: impl Fn(&Starvation) -> Duration,
+) -> Option<(Duration, &Starvation)> {
+    let mut machines = BTreeMap::new();
+    for period in periods {
+        let (total, longest) = machines.entry(period.agent).or_insert((Duration::ZERO, period));
+        *total += measure_period(period);
+        if measure_period(period) > measure_period(longest) {
+            *longest = period;
+        }
+    }
+    machines.into_values().max_by_key(|(total, _)| *total)
 }
 
 /// Removes those of `violations` that `periods` of starvation may have caused, and returns the reason
@@ -59,9 +79,10 @@ pub fn dismiss_starved_violations(
         let get_overlap = |period: &Starvation| {
             (violation.time - period.start).min(timeout).saturating_sub(violation.time - period.end)
         };
-        let starved_time: Duration = periods.iter().map(get_overlap).sum();
-        let longest = periods.iter().max_by_key(|period| get_overlap(period));
-        let Some(period) = longest.filter(|_| starved_time > timeout.mul_f64(MAX_STARVED_FRACTION))
+        let is_substantial =
+            |&(total, _): &(Duration, _)| total > timeout.mul_f64(MAX_STARVED_FRACTION);
+        let Some((starved_time, period)) =
+            find_most_starved_machine(periods, get_overlap).filter(is_substantial)
         else {
             return true;
         };

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use super::starvation::find_most_starved_machine;
 use super::{Operations, Percentiles, Report, Verdict};
 use crate::FaultRecord;
 
@@ -91,8 +92,9 @@ impl Report {
         );
         let cpu = format!("{:.1} s in servers, {:.1} s in total", cpu_s.servers, cpu_s.total);
         let overload = self.overload.map(|overload| overload.to_string()).unwrap_or_default();
-        let starved_time: Duration =
-            self.starvation.iter().map(|period| period.end - period.start).sum();
+        let starvation =
+            find_most_starved_machine(&self.starvation, |period| period.end - period.start);
+        let starved_time = starvation.map_or(Duration::ZERO, |(total, _)| total);
         let rows = [
             ("campaign", campaign, true),
             ("faults", self.describe_faults(), true),
@@ -114,7 +116,7 @@ impl Report {
             ("servers", servers, coverage.server_threads > 0),
             (
                 "starvation",
-                format!("a process could not run for {starved_time:.1?}"),
+                format!("{starved_time:.1?} in total on the most affected machine"),
                 !starved_time.is_zero(),
             ),
             ("cpu", cpu, cpu_s.total > 0.0),
@@ -135,7 +137,10 @@ impl Report {
             let text = format!("{} ({}): {}", violation.promise, violation.rule, violation.message);
             ("violation", text)
         });
-        let missed = self.requirements.iter().filter(|result| !result.is_met);
+        // A run that ends early at a violation or an error misses requirements only for that reason.
+        let is_inconclusive = self.verdict == Verdict::Inconclusive;
+        let missed =
+            self.requirements.iter().filter(move |result| is_inconclusive && !result.is_met);
         let errors = self.errors.iter().map(|error| ("error", error.clone()));
         errors
             .chain(violations)

@@ -178,6 +178,7 @@ impl Testbed {
             reply.unwrap_or_default().into_iter().map(move |period| Starvation {
                 start: clock.to_local_time(period.start),
                 end: clock.to_local_time(period.end),
+                agent: Some(agent),
                 ..period
             })
         });
