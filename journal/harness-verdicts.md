@@ -1,0 +1,51 @@
+# One driver, and verdicts that the harness can defend
+
+## One vocabulary and one loop
+
+Campaigns and scenarios had separate names, defaults and translations for the same faults, and three loops ran a test.
+The copies had diverged: the simulator stalled the flushes of a disk without power, and processes skipped that action.
+
+| Option | Result |
+|---|---|
+| Keep two types, and share a table of names | Parameters and defaults could still diverge. Not built. |
+| One enum that derives both serde and clap (chosen) | A new fault is one variant and one match arm. Serde reports no path inside a flattened enum, so the file reader finds the offending key by removing keys until the error changes. |
+
+`partition` could not keep both of its defaults. Cutting off clients in scenarios would have hung documented files, whereas
+leaving them connected in campaigns keeps every file running and is the harder case for safety. So the campaign default
+changed. `lossy-network` and `degrade-network` differed only in their default loss, and stay two names.
+
+The refactor was expected to remove lines, and did not. The commit with the `Driver` trait added 1,365 and removed 1,187,
+about 70 of the added ones being the parity test: a trait with two implementations repeats each signature three times.
+
+The parity scenario applies every action in every process state. It found a real fault of the harness: a flush failure
+that was still pending after `recover` fired during the final scan.
+
+## Timeouts on a machine that does not run the service
+
+| Option | Result |
+|---|---|
+| Treat a server that answers no status poll as starved | A deadlocked server does not answer either, so real liveness bugs would pass. Not built. |
+| Let each process report gaps in its own event loop | It trusts the code under test, and a busy loop looks like a gap. Load processes do it, servers do not. |
+| Sample the stopped state and run-queue delay from `/proc` every 250 ms (chosen) | It is independent of the server, and tells waiting for a core from being busy. |
+
+The first version took the union of all periods. On 250 machines that came to 16 s of a 38 s run, from unrelated periods
+of 0.1 to 1.5 s, so it would have excused every timeout. The sum is now per machine.
+
+In 66 runs, a random choice among controller, agent, load process and servers was stopped, stopped 90% or more of the
+time, or put at idle priority beside a busy loop, for 2 to 70 s. The operation deadline and the recovery timeout were 4 s.
+53 runs passed, 12 were inconclusive, 1 was an error (a load process stopped for 70 s), and none was a violation.
+
+## A slow recovery
+
+The recovery timeout now restarts when a replica that lags reaches a new maximum of its flushed position, applied position
+or snapshot chunk. Counting received chunks instead would let a transfer that keeps restarting look like progress, and
+counting every replica would let a healthy leader hide a stuck follower.
+
+## Mutants on real processes
+
+The first version of `full-coverage.toml` detected 37 of 43 mutants at the first attempt (seed 1, dev build). It missed
+`foreign-disk-accepted`, because the foreign log had a lower term; `repair-from-lagging-peer`, because no peer lagged
+during a repair; and `unsaved-retirement`. After adding leadership transfers on the source shard and background flush
+stalls, one run of each of the three was a violation. Nothing was added for the third, so its detection is a matter of
+chance. `no-detour`, `uncommitted-exclusion-counts` and `released-copy-executes` remain undetected by this campaign; the
+simulator or a scenario covers each.
