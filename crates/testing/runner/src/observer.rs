@@ -16,7 +16,7 @@ use anyhow::{bail, ensure};
 use flushline_agent::Deployment;
 use flushline_campaign::{Campaign, Observation};
 use flushline_history::{EntryLabel, Event, RunDirectory, ServerEvent, Source, StreamWriter};
-use flushline_protocol::{AdminReply, AdminRequest, LabelPage, Lsn, ReplicaId, Term};
+use flushline_protocol::{AdminReply, AdminRequest, LabelPage, Lsn, ReplicaId, Role, Term};
 use flushline_transport::{BlockingConnection, read_clock};
 
 use crate::run::join_thread;
@@ -130,7 +130,8 @@ impl Poller {
             self.stream.append(now, &Event::Server(ServerEvent::Started))?;
             return Ok(true);
         }
-        let leader_term = status.is_serving.then_some(status.log.term);
+        // The leader of a shard that was rolled back does not serve, but its term may be the evidence.
+        let leader_term = (status.log.role == Role::Leader).then_some(status.log.term);
         if std::mem::replace(&mut self.leader_term, leader_term) != leader_term {
             let event = leader_term
                 .map_or(ServerEvent::StoppedLeading, |term| ServerEvent::StartedLeading { term });
