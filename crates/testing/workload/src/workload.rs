@@ -214,6 +214,8 @@ impl Workload {
                 self.submit_unscheduled(now, self.clients[0], grant, core);
             }
             LoadRequest::Stop | LoadRequest::Finish => {
+                // The arrivals of a short scheduling delay would otherwise count as not offered.
+                self.advance(now, core);
                 self.stop_load(now);
                 core.stop_renewals();
             }
