@@ -181,6 +181,9 @@ fn killed_controller_leaves_no_process() {
     assert_eq!(list_processes(run.directory.path()).len(), 6);
     run.controller.child.kill().unwrap();
     wait_until("no process is left", || list_processes(run.directory.path()).is_empty());
+    let output = run.build_command("check").output().unwrap();
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("the run was killed"), "{output:?}");
 }
 
 #[test]
@@ -217,7 +220,7 @@ fn lost_load_process_is_an_error_and_no_violation() {
 #[test]
 fn process_that_is_stopped_from_outside_causes_no_violation() {
     let text = "cluster = { shards = 1, replicas = 1 }
-        load = { clients = 4, ops_per_s = 200, operation_deadline_s = 2 }
+        load = { clients = 4, ops_per_s = 200, operation_deadline_s = 4 }
         phases = [{ duration_s = 5 }]";
     let mut run = TestRun::start(Some(text), "");
     let stderr_path = run.directory.path().join("stderr");
@@ -226,7 +229,7 @@ fn process_that_is_stopped_from_outside_causes_no_violation() {
     });
     let pid = run.wait_for_process("cmdline", "\0server\0");
     send_signal(pid, Signal::STOP);
-    std::thread::sleep(std::time::Duration::from_secs(4));
+    std::thread::sleep(std::time::Duration::from_secs(6));
     send_signal(pid, Signal::CONT);
     let report = run.wait_for_report(3);
     assert!(report.gaps.iter().any(|gap| gap.contains("stopped or starved")), "{report}");

@@ -86,8 +86,11 @@ pub fn check_directory(
     let campaign = Campaign::read_file(&directory.campaign_path(), &[]).map_err(reject_input)?;
     let has_report = directory.report_path().exists();
     let report = has_report.then(|| RecordedReport::read_file(directory)).transpose()?;
-    let config =
-        campaign.build_checker_config(read_clock_uncertainty(directory).map_err(reject_input)?);
+    let harness_stream =
+        StreamReader::open(&directory.stream_path(Source::Harness)).map_err(reject_input)?;
+    let was_killed = !harness_stream.is_finished();
+    let config = campaign
+        .build_checker_config(read_clock_uncertainty(harness_stream).map_err(reject_input)?);
     let dataset = Dataset::new(&campaign.namespace, config.shard_count, campaign.seed);
     // A long history needs several temporary files per shard.
     flushline_transport::raise_descriptor_limit();
@@ -96,13 +99,15 @@ pub fn check_directory(
     if let Some(measurements) = report.and_then(|report| report.measurements) {
         checker.expect_records(measurements.record_count);
     }
+    if was_killed {
+        checker.expect_unfinished_streams();
+    }
     checker.add_finished_streams(directory).map_err(reject_input)?;
     while checker.read_window().map_err(reject_input)? {}
     Ok(checker.finish())
 }
 
-fn read_clock_uncertainty(directory: &RunDirectory) -> Result<Duration, StreamError> {
-    let mut stream = StreamReader::open(&directory.stream_path(Source::Harness))?;
+fn read_clock_uncertainty(mut stream: StreamReader) -> Result<Duration, StreamError> {
     let mut largest = Duration::ZERO;
     while let Some(record) = stream.read_record()? {
         if let Event::Harness(HarnessEvent::ClocksCompared { uncertainty }) = record.event {

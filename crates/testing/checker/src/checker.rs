@@ -69,6 +69,7 @@ pub struct Checker {
     cluster: Stage<Cluster>,
     progress: Progress,
     expected_record_count: u64,
+    are_streams_unfinished: bool,
     /// The directory of the followed streams, and whether those of replicas are audit streams.
     followed: Option<(RunDirectory, bool)>,
     is_following: bool,
@@ -111,6 +112,7 @@ impl Checker {
             }),
             progress: Progress::default(),
             expected_record_count: 0,
+            are_streams_unfinished: false,
             followed: None,
             is_following: true,
             learners: BTreeSet::new(),
@@ -264,6 +266,11 @@ impl Checker {
         self.expected_record_count = record_count;
     }
 
+    /// Declares that the run was killed, so that each stream may end at a different time.
+    pub fn expect_unfinished_streams(&mut self) {
+        self.are_streams_unfinished = true;
+    }
+
     /// Returns the counts so far, which lag by some windows while records keep arriving.
     pub fn get_progress(&self) -> Progress {
         self.progress
@@ -335,6 +342,9 @@ impl Checker {
                 "the history has {} of the run's {expected_record_count} records",
                 router.record_count
             ));
+        }
+        if self.are_streams_unfinished {
+            findings.report_gap("the run was killed before it had finished its history".to_owned());
         }
         let is_incomplete = !findings.gaps.is_empty();
         FinalChecks {
