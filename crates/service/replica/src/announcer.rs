@@ -2,7 +2,7 @@
 //! such clients when the members of its shard change.
 //!
 //! Without this, each client process and each other shard would have to poll during an outage, at a
-//! total rate that grows with the cluster. See `journal/real-machines.md`.
+//! total rate that grows with the cluster.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,7 +1,6 @@
 //! The applied writes that no table holds yet.
 //!
 //! A hash map serves lookups and overwrites, and only a new key enters the sorted index.
-//! `journal/store.md` compares it with a `BTreeMap`.
 
 use std::cmp::Ordering;
 

@@ -3,7 +3,7 @@
 //! its pinned one by a fingerprint in the ALPN extension.
 //!
 //! A failover causes thousands of handshakes at once, so they use Ed25519 and X25519 and
-//! not the libraries' much slower default, P-384. See `journal/transport.md`.
+//! not the libraries' much slower default, P-384.
 
 use std::io::{BufRead, Write};
 use std::sync::Arc;

@@ -9,7 +9,7 @@ use crate::{State, Window};
 /// Changes whenever a window, a strategy and a seed give another state.
 pub const SAMPLER_VERSION: u32 = 1;
 
-/// The weights with which a crash draws its strategy; see `journal/sampling-strategies.md`.
+/// The weights with which a crash draws its strategy.
 const DEFAULT_MIX: [(Strategy, u64); 9] = [
     (Strategy::LoseAll, 20),
     (Strategy::KeepAll, 2),

@@ -1,7 +1,7 @@
 //! A fixed number of threads that accept and authenticate the connections of a TLS listener.
 //!
 //! After a failover every client connects at once. On the event loop, their public-key operations
-//! would delay the requests of all connected clients. See `journal/real-machines.md`.
+//! would delay the requests of all connected clients.
 
 use std::io;
 use std::os::fd::AsFd;
