@@ -41,6 +41,22 @@ format. The checker still measures the whole run.
   fixes the geometry.
 - One replay seed took 16 s for 9,000 operations, much of it decoding reply records. That profile now has a large cache.
 
+## Executing a line is not enough
+
+In a later batch of 40 seeded bugs, seven survived 100 seeds. Four of them needed only a state that
+lasts longer or occurs more often, and each got a profile. The profiles were written with those bugs in view, so these
+figures say nothing about unseen bugs.
+
+| Profile | Bug | Seeds of 16 that detect it |
+|---|---|---:|
+| Overlapping checkpoints | A checkpoint takes the position of a newer memtable. | 7 |
+| Tombstones | A new key stays in a range that is known to be empty. | 16 |
+| Crashes during repairs | The manifest omits ranges whose corrections are unsaved. | 0 with frequent checkpoints; 4 with rare ones, slow flushes and earlier kills |
+| Dead links | Transaction messages ignore a detour. | 5 |
+
+Two attempts failed to expose a follower that acknowledges a divergent suffix: short partitions of the leader, and
+repeated failovers among five replicas, each on a lossy network and in 16 seeds.
+
 ## Random configurations
 
 `sim --randomize` found no bug in the service, and three false verdicts of the checker.

@@ -11,8 +11,8 @@ use crate::group::Submitter;
 use crate::jobs::JobState;
 use crate::targets::Targets;
 
-/// A client can refuse an operation at once, so a worker waits before it repeats one.
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A client can refuse an operation at once, so repeating one without a delay could loop forever.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct WorkerId(u64);

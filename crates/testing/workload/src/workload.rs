@@ -16,7 +16,7 @@ use crate::generator::{Effect, Generator, Submission, build_fsync};
 use crate::group::{ClientGroup, Submitter, build_groups};
 use crate::schedule::Step;
 use crate::targets::Targets;
-use crate::workers::Workers;
+use crate::workers::{RETRY_DELAY, Workers};
 use crate::{
     ConnectionMode, LoadConfig, LoadRequest, LoadResults, LoadStatus, PatternCounts, PhaseConfig,
     RecordedCore,
@@ -103,6 +103,8 @@ pub struct Workload {
     /// Submissions with a delay, by their due time.
     delayed_submissions: BTreeMap<Timestamp, Vec<(Submitter, Submission, Durability)>>,
     unsubscribed_watchers: Vec<ClientId>,
+    /// When they subscribe.
+    subscription_time: Timestamp,
     evicted_clients: Vec<ClientId>,
     counts: LoadCounts,
     /// One for each name of a phase or group that has started.
@@ -134,6 +136,7 @@ impl Workload {
             clock_offset_ms: 0,
             delayed_submissions: BTreeMap::new(),
             unsubscribed_watchers: Vec::new(),
+            subscription_time: Timestamp(0),
             evicted_clients: Vec::new(),
             counts: LoadCounts::default(),
             results: Vec::new(),
@@ -233,15 +236,14 @@ impl Workload {
     /// A deadline in the past means that work remains.
     pub fn next_deadline(&self) -> Option<Timestamp> {
         let start_time = self.start_time?;
-        if self.unsubscribed_watchers.is_empty() && self.evicted_clients.is_empty() {
-            let delayed_time = self.delayed_submissions.keys().next().copied();
-            let step_time = self.find_next_step().map(|(time, _)| time);
-            return [step_time, delayed_time, self.workers.next_deadline()]
-                .into_iter()
-                .flatten()
-                .min();
-        }
-        Some(start_time)
+        let deadlines = [
+            self.evicted_clients.first().map(|_| start_time),
+            self.unsubscribed_watchers.first().map(|_| self.subscription_time),
+            self.delayed_submissions.keys().next().copied(),
+            self.find_next_step().map(|(time, _)| time),
+            self.workers.next_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
     }
 
     /// Submits the operations that are due.
@@ -252,7 +254,9 @@ impl Workload {
         while let Some(client) = self.evicted_clients.pop() {
             self.replace_client(now, client, core);
         }
-        while let Some(client) = self.unsubscribed_watchers.pop() {
+        while now >= self.subscription_time
+            && let Some(client) = self.unsubscribed_watchers.pop()
+        {
             let directory = self.generator.targets.sample_directory().inode;
             let watch =
                 Submission::new(directory.owner, Operation::Watch { directory: directory.id });
@@ -293,7 +297,10 @@ impl Workload {
                 self.count_result(now, &context, result.as_ref().err().copied());
                 match result {
                     Err(Failure::Evicted) => self.evicted_clients.push(id.client),
-                    Err(_) if context.is_watch => self.unsubscribed_watchers.push(id.client),
+                    Err(_) if context.is_watch => {
+                        self.unsubscribed_watchers.push(id.client);
+                        self.subscription_time = now + RETRY_DELAY;
+                    }
                     _ => {}
                 }
                 match context.effect {

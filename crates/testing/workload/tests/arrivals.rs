@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use flushline_client_core::Config;
 use flushline_dataset::{Dataset, NamespaceConfig};
 use flushline_protocol::{FileTime, Timestamp};
 use flushline_workload::*;
@@ -79,6 +80,23 @@ fn groups_and_load_bursts_add_their_rates_over_all_shares() {
     };
     let offered_count: u64 = (0..4).map(count_offered).sum();
     assert!(offered_count.abs_diff(15_000) < 400, "{offered_count} operations");
+}
+
+#[test]
+fn watcher_waits_after_a_subscription_that_is_refused_at_once() {
+    let config = LoadConfig { ops_per_s: 0.0, watching_clients: 1, ..LoadConfig::default() };
+    let dataset = Arc::new(Dataset::new(&NamespaceConfig::with_files(0), 1, 1));
+    let mut workload = Workload::new(&config, &[], dataset, LoadShare::WHOLE, 1);
+    let client_config = Config { max_pending_operations: 0, ..workload.build_client_config(3) };
+    let mut core = RecordedCore::new(client_config);
+    workload.open_sessions(Timestamp(0), &mut core);
+    workload.start_load(Timestamp(0), FileTime(0));
+    for attempt_count in 0..3 {
+        let now = workload.next_deadline().unwrap();
+        assert_eq!(now - Timestamp(0), attempt_count * Duration::from_millis(100));
+        workload.advance(now, &mut core);
+        std::iter::from_fn(|| core.poll_output()).for_each(|it| workload.handle_output(now, it));
+    }
 }
 
 #[test]
