@@ -176,17 +176,20 @@ impl LockTable {
     }
 
     /// Queues `task` behind `blocker`. Returns whether it gave up a position that it had before.
+    /// With `is_starving`, it counts as having yielded already.
     pub fn enqueue(
         &mut self,
         task: TaskId,
         request: RequestId,
         mut set: LockSet,
         blocker: Blocker,
+        is_starving: bool,
     ) -> bool {
         // A wait for an overdue holder can last as long as another shard's outage. Keeping queue
         // positions meanwhile would extend that outage to objects that are not in doubt.
         // A waiter that yields every time starves behind a series of slow holders, though.
-        let has_yielded = self.owners.get(&task).is_some_and(|owner| owner.has_yielded);
+        let has_yielded =
+            is_starving || self.owners.get(&task).is_some_and(|owner| owner.has_yielded);
         let threshold = if has_yielded { Lateness::LongOverdue } else { Lateness::Overdue };
         if self.owners[&blocker.task].lateness >= threshold {
             set.locks = &[];
@@ -300,7 +303,7 @@ mod tests {
         let locks = [Lock { object: Object::Contents(InodeId::ROOT), mode }];
         let blocker = table.find_blocker(task, LockSet::new(&locks), duration);
         if let Some(blocker) = blocker.clone() {
-            table.enqueue(task, RequestId::default(), LockSet::new(&locks), blocker);
+            table.enqueue(task, RequestId::default(), LockSet::new(&locks), blocker, false);
         } else if duration == UntilResolved {
             table.hold(task, RequestId::default(), &locks);
         }

@@ -16,6 +16,10 @@ use crate::host::Host;
 /// An origin repeats its begin at least once a second, for as long as its client waits.
 const BEGIN_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A one-step call of this age has waited through an outage, which a new leader's lock table does not
+/// know. `journal/convoys.md` compares the alternatives.
+const STARVATION_AGE_MS: u64 = 500;
+
 #[derive(Default)]
 pub struct Scheduler {
     pub locks: LockTable,
@@ -162,7 +166,9 @@ impl Scheduler {
             blocker: blocker.request,
         });
         let wait = Wait::LockRelease(blocker.task);
-        if self.locks.enqueue(task_id, request, locks, blocker) {
+        let is_starving = duration == LockDuration::Instant
+            && task_id.compute_age_ms(host.now) >= STARVATION_AGE_MS;
+        if self.locks.enqueue(task_id, request, locks, blocker, is_starving) {
             self.wake_waiters(Wait::LockRelease(task_id));
         }
         Err(Stop::Wait(wait))
