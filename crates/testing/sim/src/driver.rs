@@ -20,7 +20,8 @@ use crate::Cluster;
 
 /// Far below the default, so that id grants happen throughout a run.
 const GRANTED_IDS_PER_CLIENT: u32 = 4;
-const START_WALL_TIME: FileTime = FileTime(1_800_000_000_000_000_000);
+/// The wall clock of simulated and scripted clients at the start of a run.
+pub const START_WALL_TIME: FileTime = FileTime(1_800_000_000_000_000_000);
 
 pub struct Simulation<'a> {
     campaign: &'a Campaign,

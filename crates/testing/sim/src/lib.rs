@@ -16,7 +16,7 @@ mod watchdog;
 
 pub use campaign::{EMBEDDED_CAMPAIGN, RunOptions, is_mutant_detected, record_inputs, run_seed};
 pub use cluster::Cluster;
-pub use driver::{Simulation, run_script};
+pub use driver::{START_WALL_TIME, Simulation, run_script};
 pub use flushline_campaign::ClusterEvent;
 pub use inputs::{InputTrace, RunInput};
 pub use panics::catch_panic;

@@ -13,6 +13,7 @@ use flushline_campaign::{ActionResult, Campaign, ClusterEvent, Driver, Observati
 use flushline_checker::{Actor, Rule, Step, Violation};
 use flushline_protocol::{FileTime, Timestamp};
 use flushline_random::{Random, derive_seed};
+use flushline_sim::START_WALL_TIME;
 use flushline_workload::LoadRequest;
 
 use self::clients::Clients;
@@ -24,7 +25,6 @@ use crate::statement::{ClusterCommand, Statement};
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How many executed lines the explanation of a failure shows.
 const EXPLAINED_LINE_COUNT: usize = 12;
-const START_WALL_TIME: FileTime = FileTime(1_800_000_000_000_000_000);
 
 /// Why a line did not complete.
 enum Stop {

@@ -133,9 +133,6 @@ impl<T> Cluster<T> {
             Action::Kill(replica) => self.kill_process(replica),
             Action::Pause(replica) => self.change_process(replica, |it| it.is_paused = true),
             Action::Resume(replica) => self.resume_process(replica),
-            Action::JumpClock { replica, forward } => {
-                self.inject_server_fault(replica, ServerFault::JumpClock(forward));
-            }
             Action::SetNetworkRules(rules) => self.network.set_rules(rules),
             _ => match (action.replicas(), action.to_drive_fault(), action.to_admin_request()) {
                 (&[replica], Some(fault), _) => self.inject_drive_fault(replica, fault),
