@@ -2,7 +2,10 @@
 
 mod common;
 
-use common::{build_command, list_processes, run_command};
+use common::{
+    BackgroundProcess, build_command, list_processes, run_command, send_signal, wait_until,
+};
+use rustix::process::Signal;
 
 #[test]
 fn selected_scenarios_pass_on_processes_and_leave_nothing_behind() {
@@ -57,4 +60,35 @@ fn every_action_in_every_state_has_the_same_result_on_both_drivers() {
         let output = run_command(command.arg(output_directory.path()), 0);
         assert!(output.contains(" passed, 0 failed"), "{output}");
     }
+}
+
+#[test]
+fn server_killed_from_outside_makes_a_case_inconclusive() {
+    let directory = tempfile::tempdir().unwrap();
+    let output_directory = directory.path().join("output");
+    std::fs::write(directory.path().join("killed.scenario"), "s0r1: pause\ns0: wait exited\n")
+        .unwrap();
+    let mut command = build_command("scenario killed.scenario --driver process --output");
+    let mut scenario =
+        BackgroundProcess::spawn(command.arg(&output_directory).current_dir(&directory));
+
+    let list_matching_pids = |file: &str, text: &str| {
+        let mut pids = list_processes(&output_directory);
+        pids.retain(|pid| {
+            std::fs::read_to_string(format!("/proc/{pid}/{file}"))
+                .is_ok_and(|content| content.contains(text))
+        });
+        pids
+    };
+    let list_paused_pids = || list_matching_pids("status", "T (stopped)");
+    wait_until("the scenario has paused a server", || !list_paused_pids().is_empty());
+    let (server_pids, paused_pids) =
+        (list_matching_pids("cmdline", "\0server\0"), list_paused_pids());
+    let running_pid = server_pids.into_iter().find(|pid| !paused_pids.contains(pid)).unwrap();
+    send_signal(running_pid, Signal::KILL);
+
+    assert_eq!(scenario.child.wait().unwrap().code(), Some(3));
+    let report = std::fs::read_to_string(output_directory.join("1-killed/report.json")).unwrap();
+    let report: serde_json::Value = report.parse().unwrap();
+    assert!(report["abort_reason"].as_str().unwrap().contains("killed s0r"), "{report}");
 }

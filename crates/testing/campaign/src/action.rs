@@ -154,6 +154,10 @@ impl Action {
         }
     }
 
+    pub fn fails_flush(&self) -> bool {
+        self.kind() == Some(ActionKind::FailFlush)
+    }
+
     pub fn damages_sector(&self) -> bool {
         matches!(self, Self::CorruptBlock { .. } | Self::FlipBit { .. } | Self::FailRead { .. })
     }

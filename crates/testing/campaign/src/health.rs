@@ -1,8 +1,9 @@
-//! What the statuses of a shard's replicas say about the shard.
+//! What the statuses and exits of a shard's replicas say about the shard.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use flushline_faults::{ExitCause, ProcessExit};
 use flushline_protocol::{LogPosition, ReplicaId, ReplicaStatus, Role};
 
 /// Longer than any deadline of a waiter, so whatever remains afterwards has leaked.
@@ -62,4 +63,26 @@ pub fn rank_replicas<'a>(
     let mut statuses: Vec<_> = statuses.collect();
     statuses.sort_by_key(|(_, status)| Reverse((status.is_serving, status.log.flushed)));
     statuses.into_iter().map(|(replica, _)| replica).collect()
+}
+
+/// What the exit of a server means for a campaign or a scenario.
+pub enum ExitVerdict {
+    /// An injected disk fault explains the exit, so the server is restarted.
+    Expected,
+    /// The exit says nothing about the service, and ends the run as `inconclusive`.
+    Inconclusive {
+        reason: String,
+    },
+    Violation,
+}
+
+/// `has_disk_fault` is whether a flush of `replica` was made to fail, or a sector was damaged.
+pub fn judge_exit(replica: ReplicaId, exit: &ProcessExit, has_disk_fault: bool) -> ExitVerdict {
+    match exit.cause {
+        ExitCause::Error if has_disk_fault => ExitVerdict::Expected,
+        ExitCause::Error | ExitCause::Panic => ExitVerdict::Violation,
+        ExitCause::Killed => ExitVerdict::Inconclusive {
+            reason: format!("another program, or a lack of memory, killed {replica}: {exit}"),
+        },
+    }
 }

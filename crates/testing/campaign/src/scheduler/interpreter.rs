@@ -40,9 +40,7 @@ impl Context {
         for &replica in action.replicas() {
             let monitor = self.monitor.get_replica_mut(replica);
             match action {
-                Action::FailFlush(_) | Action::FailFlushDroppingWrites(_) => {
-                    monitor.has_pending_flush_failure = true
-                }
+                _ if action.fails_flush() => monitor.has_pending_flush_failure = true,
                 _ if action.damages_sector() => monitor.is_corrupted = true,
                 Action::PowerOff { .. } | Action::Kill(_) => monitor.is_held_down = true,
                 Action::PowerOn { .. } => {

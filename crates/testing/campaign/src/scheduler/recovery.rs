@@ -8,7 +8,7 @@ use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 
 use super::Scheduler;
 use super::interpreter::RunningFault;
-use crate::{Campaign, RecoveryPath};
+use crate::{Campaign, ExitVerdict, RecoveryPath, judge_exit};
 
 /// The delay before a process that exited after a disk fault is started again.
 const RESTART_DELAY: Duration = Duration::from_millis(200);
@@ -32,18 +32,16 @@ impl Scheduler {
         }
         let monitor = self.context.monitor.get_replica_mut(replica);
         monitor.status = None;
-        match exit.cause {
-            ExitCause::Error if monitor.has_reason_to_exit() => {
+        match judge_exit(replica, &exit, monitor.has_reason_to_exit()) {
+            ExitVerdict::Expected => {
                 monitor.has_pending_flush_failure = false;
                 monitor.restart_time = Some(now + RESTART_DELAY);
                 self.context.count_recovery_path(RecoveryPath::IoErrorRestart);
             }
-            ExitCause::Killed => {
-                let reason =
-                    format!("another program, or a lack of memory, killed {replica}: {exit}");
-                self.report.abort_reason.get_or_insert(reason);
+            ExitVerdict::Inconclusive { reason } => {
+                _ = self.report.abort_reason.get_or_insert(reason)
             }
-            _ => {
+            ExitVerdict::Violation => {
                 let message = format!("{replica} exited unexpectedly: {exit}");
                 self.report_violation(now, replica.shard, Rule::ServerExit, message);
             }

@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flushline_campaign::{
-    Action, ActionId, ActionResult, CatchUpTarget, Driver, FaultScope, find_busy_shard,
-    rank_replicas,
+    Action, ActionId, ActionResult, CatchUpTarget, Driver, ExitVerdict, FaultScope,
+    find_busy_shard, judge_exit, rank_replicas,
 };
 use flushline_checker::Rule;
-use flushline_faults::{ExitCause, ProcessExit};
+use flushline_faults::ProcessExit;
 use flushline_history::HarnessEvent;
 use flushline_protocol::{AdminRequest, NetworkRule, ReplicaId, Role, ShardId};
 
@@ -36,11 +36,15 @@ pub struct Faults {
 impl Faults {
     pub(super) fn handle_exit(&mut self, replica: ReplicaId, exit: ProcessExit) -> LineResult {
         self.exited.insert(replica);
-        if self.damaged.contains(&replica) && exit.cause == ExitCause::Error {
-            return Ok(());
+        match judge_exit(replica, &exit, self.damaged.contains(&replica)) {
+            ExitVerdict::Expected => Ok(()),
+            ExitVerdict::Inconclusive { reason } => Err(Stop::Inconclusive { reason }),
+            ExitVerdict::Violation => Err(Stop::Mismatch {
+                rule: Rule::ServerExit,
+                expected: format!("{replica} keeps running"),
+                actual: format!("it exited: {exit}"),
+            }),
         }
-        let (expected, actual) = (format!("{replica} keeps running"), format!("it exited: {exit}"));
-        Err(Stop::Mismatch { rule: Rule::ServerExit, expected, actual })
     }
 
     fn track_action(&mut self, action: &Action) {
@@ -48,11 +52,7 @@ impl Faults {
         match action {
             Action::SetNetworkRules(rules) => self.network_rules.clone_from(rules),
             Action::PowerOn { replica, .. } => _ = self.exited.remove(replica),
-            Action::FailFlush(_)
-            | Action::FailFlushDroppingWrites(_)
-            | Action::CorruptBlock { .. }
-            | Action::FlipBit { .. }
-            | Action::FailRead { .. } => {
+            _ if action.fails_flush() || action.damages_sector() => {
                 self.damaged.extend(action.replicas());
             }
             _ => {}

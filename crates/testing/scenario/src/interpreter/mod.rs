@@ -33,6 +33,10 @@ enum Stop {
         expected: String,
         actual: String,
     },
+    /// Something outside the run prevents a verdict.
+    Inconclusive {
+        reason: String,
+    },
     /// The harness or the machine failed.
     Error(anyhow::Error),
 }
@@ -137,6 +141,10 @@ impl<'a, D: Driver> Interpreter<'a, D> {
         let (rule, expected, actual) = match result {
             Ok(()) => return Ok(()),
             Err(Stop::Error(error)) => return Err(error),
+            Err(Stop::Inconclusive { reason }) => {
+                self.driver.get_results_mut().schedule.abort_reason.get_or_insert(reason);
+                return Ok(());
+            }
             Err(Stop::Mismatch { rule, expected, actual }) => (rule, expected, actual),
         };
         let (path, row) = (self.case.path.display(), self.case.format_row());
