@@ -28,7 +28,7 @@ use crate::{CheckReport, Progress};
 const WINDOW_NS: u64 = 32_000_000;
 /// Re-execution comes in bursts, since it waits briefly for slow operations. The earlier stages can
 /// run this far ahead meanwhile.
-const MAX_QUEUED_WINDOWS: usize = 4;
+const MAX_QUEUED_WINDOWS: usize = 8;
 /// Per window. A simulated scan takes no time, so a window would otherwise hold all scans at once.
 const MAX_PUSHED_SCAN_RECORDS: u64 = 4096;
 

@@ -4,8 +4,8 @@
 //! the disk, the store or the server. `docs/checker.md` lists its rules and what it trusts.
 //!
 //! Records pass through three stages, one window of time after another. Partitions decode the streams
-//! and audit each replica's disk and messages. The router follows clients and faults. Each shard
-//! assembles its committed log, which is re-executed on a model. Only the router is sequential.
+//! and audit each replica's disk and messages. The router follows faults, and its lanes follow the
+//! clients. Each shard assembles its committed log, which is re-executed on a model.
 
 mod audit;
 mod checker;

@@ -201,7 +201,12 @@ impl Router {
             ServerEvent::ClockJumped => {
                 self.update_coverage(time, replica, |coverage| coverage.clock_jumps += 1)
             }
-            ServerEvent::StoppedLeading => self.waits.remove_waits(|other| other == replica),
+            ServerEvent::StoppedLeading => {
+                self.waits.remove_waits(|other| other == replica);
+                if !self.faults.was_faulted(replica.shard, time) {
+                    self.clients.add_spurious_election(time);
+                }
+            }
             ServerEvent::Frozen { crash_point } => {
                 if let Some(point) = crash_point {
                     *self.fired_crash_points.entry(point).or_default() += 1;

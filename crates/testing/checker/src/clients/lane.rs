@@ -231,8 +231,11 @@ impl Lane {
         if time - scheduled > MAX_SCHEDULE_DELAY && !is_mutation {
             self.events.push((time, LaneEvent::Starved));
         }
-        if let Some(operation) = self.pending.get_mut(&id)
-            && self.sessions.entry(id.client).or_default().add_invocation(operation)
+        let session = self.sessions.entry(id.client).or_default();
+        if is_mutation && let Some(operation) = self.pending.get_mut(&id) {
+            session.order.add_invocation(operation);
+        }
+        if session.add_invocation(&invocation)
             && let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0))
         {
             outbox.max_reply_count += 1;

@@ -14,11 +14,15 @@ use crate::rule::Findings;
 const MAX_SERVICE_TIME: Duration = Duration::from_secs(3);
 /// The flushes of an election, of a call that is aborted a few times, and of the lock holders.
 const MAX_SERVICE_HOPS: u32 = 30;
+/// From this p99 of a flush and a message on, their worst cases exceed the failure timeout.
+const UNSTABLE_HOP_TIME: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct LivenessAudit {
     pub hop_time: Duration,
     pub last_starved: Option<Timestamp>,
+    /// When a leader last stepped down although its shard had no fault.
+    pub last_spurious_election: Option<Timestamp>,
     pub backlog: Backlog,
 }
 
@@ -51,6 +55,8 @@ impl LivenessAudit {
             "while a load process was stopped or behind its schedule"
         } else if available < required {
             "after less time than the service may need with these disks and this network"
+        } else if self.hop_time >= UNSTABLE_HOP_TIME && self.last_spurious_election >= Some(start) {
+            "while disks or a network that are too slow for the failure timeout caused elections"
         } else if measure_availability(operation.ready) < required {
             "while their clients were still getting the inode ids or the earlier results that \
              they waited for"

@@ -157,6 +157,10 @@ impl Clients {
         }
     }
 
+    pub fn add_spurious_election(&mut self, time: Timestamp) {
+        self.liveness.last_spurious_election = Some(time);
+    }
+
     /// Counts only calls that waited for a lock, and no repetition of a decision.
     pub fn add_decision(&mut self, time: Timestamp, id: RequestId, position: LogPosition) {
         let invoked = match self.find_pending(id) {

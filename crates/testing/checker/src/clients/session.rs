@@ -43,9 +43,8 @@ pub(super) struct Session {
 
 impl Session {
     /// Returns whether the origin shard may now need one more reply record than ever before.
-    pub fn add_invocation(&mut self, operation: &mut PendingOperation) -> bool {
-        self.order.add_invocation(operation);
-        let Invocation { id, kind, is_mutation, shard, .. } = operation.invocation;
+    pub fn add_invocation(&mut self, invocation: &Invocation) -> bool {
+        let Invocation { id, kind, is_mutation, shard, .. } = *invocation;
         if kind == OperationKind::Fsync {
             self.pending_fsyncs.insert(id.sequence);
             return false;

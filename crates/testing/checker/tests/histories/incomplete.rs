@@ -201,3 +201,16 @@ fn timeout_after_a_stall_of_the_load_process_is_a_gap_and_no_completed_operation
         (0, 0)
     );
 }
+
+#[test]
+fn spurious_election_excuses_a_timeout_only_on_slow_hardware() {
+    for (hop_time_ms, expected) in [(10, &[Rule::UnexplainedTimeout][..]), (100, &[])] {
+        let mut history = History::new();
+        history.hop_time = Duration::from_millis(hop_time_ms);
+        let id = history.invoke_sync(build_lookup(A, "f"));
+        history.record_server(LEADER, ServerEvent::StoppedLeading);
+        history.advance_time(Duration::from_secs(20));
+        history.complete_operation(id, Completion::TimedOut);
+        assert_eq!(history.list_broken_rules(), expected);
+    }
+}
