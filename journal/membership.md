@@ -35,7 +35,7 @@ Process ids are ordered. With unordered ones, two processes that start together 
 peers, and both count.
 
 The price is tolerance: five replicas survived two old disks, and now survive one. The random fault test damaged any two
-of five before, and now damages two only if neither is old.
+of five before, and now damages two unless both are old.
 
 ## Models
 
@@ -61,6 +61,11 @@ an excluded member each have one. No model has two restarts among five replicas,
   election that the joint configuration still needs it for.
 - **`force-start` stopped working,** since B and the excluded C are no quorum. A forced vote now lets excluded members
   count, and the winner appends that membership.
+- **A witness can lose its disk after it has answered.** A, B and C save an entry, and A goes down. B returns with an old
+  disk and gets its floor from C. Then C returns blank, its new answer lowers that floor, and B, D and E elect a leader
+  without the entry. The random fault test had stopped combining an old disk with another damage, so a review found this,
+  and a scripted test confirmed the loss. The floor now stays until every voter has answered. The random test combines
+  them again, and seeds 0 to 5,999 pass. The models do not have this case.
 
 ## Cost of exclusion
 

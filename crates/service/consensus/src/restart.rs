@@ -86,6 +86,14 @@ impl RestartQuery {
         // A peer can apply a configuration before it flushes the term of that entry.
         response.term = response.term.max(configuration.position.term);
         if let Some(earlier) = self.responses.get(&from) {
+            // The peer may have been the only witness of an entry that an absent voter still has.
+            if response.has_lost_data
+                && response.position < earlier.position
+                && !self.list_awaited_voters().is_empty()
+            {
+                response.position = earlier.position;
+                response.configuration = earlier.configuration.clone();
+            }
             response.position = response.position.min(earlier.position);
             response.term = response.term.max(earlier.term);
         }

@@ -134,6 +134,10 @@ impl Cluster {
         self.replicas.len() - 1
     }
 
+    pub fn add_blank_replica(&mut self, member: ReplicaIndex) -> usize {
+        self.add_replica(member, Image::new(CAPACITY_BYTES))
+    }
+
     /// Asks the leader for a new member, and starts that on a blank disk.
     pub fn add_learner(&mut self, replaces: Option<usize>) -> Result<(), MembershipError> {
         let leader = self.find_leader().ok_or(MembershipError::NotServing)?;
@@ -143,7 +147,7 @@ impl Cluster {
             .change_membership(MembershipChange::AddLearner { member, replaces })?;
         // The machine exists if an earlier attempt did not commit.
         if usize::from(member.0) == self.replicas.len() {
-            self.add_replica(member, Image::new(CAPACITY_BYTES));
+            self.add_blank_replica(member);
         }
         Ok(())
     }

@@ -181,12 +181,12 @@ fn read_round_asks_one_follower_and_falls_back_to_the_other() {
             cluster.submit_read(0);
             cluster.run_for(millis(1));
         }
-        cluster.network.sent_counts.remove("integrity");
-        assert!(
-            cluster.network.sent_counts.values().sum::<u64>()
-                - cluster.get_sent_count("health-report")
-                <= 2100
-        );
+        // Timers send these on each of the six links, so they must not grow with the reads.
+        for (type_name, max_count) in [("health-report", 66), ("integrity", 66)] {
+            let count = cluster.network.sent_counts.remove(type_name).unwrap_or(0);
+            assert!(count <= max_count, "{count} messages of type {type_name}");
+        }
+        assert!(cluster.network.sent_counts.values().sum::<u64>() <= 2100);
 
         cluster.power_off(failed_follower);
         cluster.submit_read(0);

@@ -88,6 +88,27 @@ fn disk_is_not_erased_while_its_peers_lack_a_good_copy() {
 }
 
 #[test]
+fn learner_does_not_replace_the_member_with_the_last_good_copy() {
+    let mut cluster = Cluster::new(9, 3, RECORD_COUNT);
+    let leader = cluster.wait_for_leader();
+    // A copy that is behind the retained log could be outdated, so it would repair nothing.
+    cluster.load_interval = None;
+    let [follower, replaced] = [1, 2].map(|offset| (leader + offset) % 3);
+    cluster.power_off(replaced);
+    for index in [leader, follower] {
+        damage_table(&mut cluster, index, 41, SectorDamage::Inverted);
+    }
+    cluster.wait_until("the leader adds a learner", |it| it.add_learner(Some(replaced)).is_ok());
+    let count_learners =
+        |cluster: &mut Cluster| cluster.get_node(leader).get_status().membership.learners.len();
+    cluster.run_for(millis(8000));
+    assert_eq!(count_learners(&mut cluster), 1);
+    cluster.start_all();
+    cluster.wait_until("the learner is promoted", |cluster| count_learners(cluster) == 0);
+    cluster.check_convergence();
+}
+
+#[test]
 fn replica_whose_digest_differs_adopts_the_records_of_the_quorum() {
     for index in [0, 1] {
         let mut cluster = Cluster::start_serving(5, 3);

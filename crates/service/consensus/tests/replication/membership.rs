@@ -15,6 +15,12 @@ fn wait_for_voters(cluster: &mut Cluster, expected: &[u8]) {
     });
 }
 
+fn wait_for_role(cluster: &mut Cluster, index: usize, expected: Role) {
+    cluster.wait_until("the replica has the expected role", |cluster| {
+        cluster.get_node(index).get_status().role == expected
+    });
+}
+
 /// Returns a shard of three in which replica 0 leads, and replica 2 is isolated and excluded.
 fn exclude_third_replica(seed: u64) -> Cluster {
     let mut cluster = Cluster::start_serving(seed, 3);
@@ -118,6 +124,23 @@ fn one_of_two_voters_with_a_blank_disk_elects_the_other() {
 }
 
 #[test]
+fn blank_voter_never_elects_the_excluded_member() {
+    for has_answered in [false, true] {
+        let mut cluster = exclude_third_replica(11);
+        cluster.network.blocked_links = [(1, 2), (2, 1)].into();
+        restart_replica(&mut cluster, 0, Some(DriveFault::Erase));
+        if has_answered {
+            wait_for_role(&mut cluster, 0, Role::Learner);
+        }
+        cluster.power_off(1);
+        check_stalled(&mut cluster);
+        cluster.network.blocked_links.clear();
+        cluster.start_all();
+        cluster.check_convergence();
+    }
+}
+
+#[test]
 fn returning_member_is_soon_a_voter_again() {
     let measure_inclusion = |seed| {
         let mut cluster = exclude_third_replica(seed);
@@ -152,6 +175,25 @@ fn four_of_five_restart_with_one_old_disk_but_not_with_a_blank_one() {
         cluster.start_all();
         cluster.check_convergence();
     }
+}
+
+#[test]
+fn old_disk_keeps_its_floor_when_its_only_witness_returns_blank() {
+    let mut cluster = Cluster::start_serving(12, 5);
+    cluster.apply_disk_fault(1, DriveFault::SaveImage);
+    (3..5).for_each(|index| cluster.isolate_replica(index));
+    cluster.check_progress();
+    cluster.power_off(0);
+    cluster.power_off(1);
+    cluster.network.blocked_links.retain(|&(from, to)| from == 2 || to == 2);
+    cluster.apply_disk_fault(1, DriveFault::RestoreSavedImage);
+    cluster.start_replica(1);
+    wait_for_role(&mut cluster, 1, Role::Follower);
+    restart_replica(&mut cluster, 2, Some(DriveFault::Erase));
+    cluster.network.blocked_links.clear();
+    check_stalled(&mut cluster);
+    cluster.start_all();
+    cluster.check_convergence();
 }
 
 #[test]
@@ -218,6 +260,49 @@ fn unsafe_changes_are_refused_and_a_learner_can_be_cancelled() {
         assert_eq!(repeated, expected.and(Err(MembershipError::ChangeInProgress)));
         cluster.run_for(millis(100));
     }
+}
+
+#[test]
+fn shard_that_has_used_every_index_refuses_learners_and_rebuilds_in_place() {
+    let mut cluster = Cluster::start_serving(13, 3);
+    let add = |index| MembershipChange::AddLearner { member: ReplicaIndex(index), replaces: None };
+    for index in 3..u8::MAX {
+        for change in [add(index), MembershipChange::Remove(ReplicaIndex(index))] {
+            cluster.wait_until("the leader accepts the change", |cluster| {
+                cluster.get_node(0).change_membership(change).is_ok()
+            });
+        }
+    }
+    cluster.run_for(millis(100));
+    let (member, replaces) = (ReplicaIndex(u8::MAX), Some(ReplicaIndex(2)));
+    let change = MembershipChange::AddLearner { member, replaces };
+    cluster.get_node(0).change_membership(change).unwrap();
+    let last = cluster.add_blank_replica(member);
+    wait_for_voters(&mut cluster, &[0, 1, u8::MAX]);
+    for index in [0, 2, u8::MAX] {
+        let expected = Err(MembershipError::NotNextIndex(ReplicaIndex(index)));
+        assert_eq!(cluster.get_node(0).change_membership(add(index)), expected);
+    }
+    let now = cluster.now;
+    cluster.get_node(0).transfer_leadership(now, member).unwrap();
+    assert_eq!(cluster.wait_for_leader(), last);
+    restart_replica(&mut cluster, last, Some(DriveFault::Erase));
+    cluster.check_convergence();
+}
+
+#[test]
+fn override_does_not_apply_to_a_later_use_of_the_restart_rule() {
+    let mut cluster = Cluster::start_serving(14, 3);
+    cluster.power_off(2);
+    cluster.replicas[1].config.override_restart_rule = true;
+    restart_replica(&mut cluster, 1, None);
+    wait_for_role(&mut cluster, 1, Role::Follower);
+    // A superseded process must satisfy the rule again.
+    let twin = cluster.add_replica(ReplicaIndex(1), cluster.initial_image.clone());
+    wait_for_role(&mut cluster, 1, Role::Restarting);
+    cluster.power_off(twin);
+    check_stalled(&mut cluster);
+    assert_eq!(cluster.get_node(1).get_status().awaited_replicas, [ReplicaIndex(2)]);
 }
 
 #[test]

@@ -83,12 +83,13 @@ impl FaultInjector {
             3..6 => (DriveFault::Erase, cluster.oracle.applied_lsn()),
             _ => (DriveFault::RestoreSavedImage, cluster.oracle.applied_lsn()),
         };
-        // A shard tolerates a minority of blank or corrupt disks, or one old disk.
+        // A shard tolerates a minority of damaged disks, of which one may be old.
         let is_old = matches!(fault, DriveFault::RestoreSavedImage);
         let damages = self.damaged.iter().copied().chain([(index, repaired_lsn, is_old)]);
         let damaged_count = BTreeSet::from_iter(damages.clone().map(|damage| damage.0)).len();
+        let old_disks = damages.filter_map(|(index, _, is_old)| is_old.then_some(index));
         if damaged_count > usize::from(cluster.replicas[index].config.replica_count / 2)
-            || damaged_count > 1 && damages.clone().any(|(.., is_old)| is_old)
+            || BTreeSet::from_iter(old_disks).len() > 1
         {
             return;
         }
