@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use super::common::{
@@ -102,6 +103,29 @@ fn rebuild_is_cancelled_when_its_member_returns() {
     });
     assert_eq!(count_replicas(&cluster.get_status(), &agents.addresses[2]), 1);
     assert_fully_replicated(&cluster, 1);
+}
+
+#[test]
+fn member_that_returns_during_the_survey_is_not_replaced() {
+    let mut agents = TestAgents::start(3);
+    let cluster = agents.start_cluster("--shards 1 --rebuild-delay 1");
+    cluster.run(&format!("cluster add-machine {}", agents.start_agent()));
+    let send_signal = |signal| {
+        for pid in [2, 3].into_iter().flat_map(|index| list_processes(&agents.agent_path(index))) {
+            kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+        }
+    };
+    let is_blocked = || cluster.run("cluster status").contains("s0r2: its rebuild waits");
+    // Each survey waits for the paused machines, so the next one is due as soon as it ends.
+    send_signal(Signal::STOP);
+    wait_until("a survey has timed out", is_blocked);
+    send_signal(Signal::CONT);
+    wait_until("the rebuild is no longer planned", || !is_blocked());
+    assert_fully_replicated(&cluster, 1);
+    assert_eq!(count_replicas(&cluster.get_status(), &agents.addresses[2]), 1);
+    // A cancelled rebuild would have used index 3.
+    cluster.run(&format!("cluster drain-machine {}", agents.addresses[2]));
+    assert_eq!(cluster.get_status()["machines"][3]["replicas"], json!(["s0r3"]));
 }
 
 #[test]
