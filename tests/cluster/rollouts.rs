@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::Command;
 
+use flushline_protocol::codec::WIRE_VERSION;
 use serde_json::json;
 
 use super::common::{
-    BackgroundProcess, TestAgents, TestCluster, build_command, list_processes, run_command,
+    BackgroundProcess, TIMEOUT, TestAgents, TestCluster, build_command, list_processes, run_command,
 };
 use super::run_under_load;
 
@@ -77,6 +79,54 @@ fn upgrade_restarts_one_machine_at_a_time() {
     let pids = list_processes(agents.path());
     // An agent keeps its process id, so its service manager sees no exit.
     assert_eq!((pids.len(), pids.iter().filter(|pid| previous_pids.contains(pid)).count()), (9, 3));
+}
+
+/// Installs a copy of the executable whose sent, least accepted and greatest accepted wire versions
+/// exceed `WIRE_VERSION` by `increments`.
+fn install_release(path: &Path, increments: [u16; 3]) {
+    let (mut bytes, tag) =
+        (fs::read(env!("CARGO_BIN_EXE_flushline")).unwrap(), b"flushline wire versions:");
+    let offset = bytes.windows(tag.len()).position(|window| window == tag).unwrap() + tag.len();
+    let versions = increments.map(|increment| (WIRE_VERSION + increment).to_ne_bytes());
+    bytes[offset..offset + 6].copy_from_slice(versions.as_flattened());
+    let source_path = path.with_extension("new");
+    fs::write(&source_path, bytes).unwrap();
+    run_command(Command::new("install").args([&source_path, path]), 0);
+}
+
+#[test]
+fn upgrade_crosses_a_wire_version_under_load() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let path = directory.path().join("flushline");
+    install_release(&path, [0, 0, 0]);
+    let mut agents = TestAgents::start(3);
+    for index in 0..3 {
+        agents.kill_agent(index);
+        let mut command = Command::new(&path);
+        command.args(["agent", "--listen", &agents.addresses[index], "--directory"]);
+        command.env("FLUSHLINE_LOG", "warn");
+        agents.processes[index] = BackgroundProcess::spawn(command.arg(agents.agent_path(index)));
+        agents.processes[index].read_line(TIMEOUT).unwrap();
+    }
+    let cluster = agents.start_cluster("--shards 2");
+    let run_installed = |arguments: &str| {
+        let mut command = Command::new(&path);
+        run_command(command.args(arguments.split(' ')).arg("--cluster").arg(cluster.path()), 0)
+    };
+    run_under_load(&cluster, || {
+        install_release(&path, [1, 0, 1]);
+        cluster.assert_fails("cluster upgrade", 4, "a release between the two");
+        for increments in [[0, 0, 1], [1, 0, 1]] {
+            install_release(&path, increments);
+            run_installed("cluster upgrade");
+        }
+    });
+    install_release(&path, [1, 1, 1]);
+    for arguments in ["cluster upgrade", "fs mkdir /a --shard 1", "fsck"] {
+        run_installed(arguments);
+    }
+    cluster.assert_fails("fs ls /", 1, &format!("wire version {WIRE_VERSION} is not supported"));
+    run_installed("cluster down");
 }
 
 #[test]

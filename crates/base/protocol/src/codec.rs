@@ -1,5 +1,7 @@
 //! The encoding of messages and records: postcard, versioned by the enclosing connection or file.
 
+use std::ops::RangeInclusive;
+
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
 
@@ -7,9 +9,35 @@ use serde::{Deserialize, Serialize};
 /// than a new last variant needs a new version.
 pub const WIRE_VERSION: u16 = 2;
 
-/// What a listener accepts. Two releases can be mixed in a cluster if each accepts the other's
-/// [`WIRE_VERSION`], so a new version is first accepted by one release and then sent by the next.
-pub const ACCEPTED_WIRE_VERSIONS: &[u16] = &[WIRE_VERSION];
+/// Two releases can be mixed in a cluster if each accepts the version that the other sends. So a
+/// new version is first accepted by one release and then sent by the next.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct WireVersions {
+    /// The upgrade test finds this in a copy of the executable, and gives that other versions.
+    tag: [u8; 24],
+    pub sent: u16,
+    min_accepted: u16,
+    max_accepted: u16,
+}
+
+static WIRE_VERSIONS: WireVersions = WireVersions {
+    tag: *b"flushline wire versions:",
+    sent: WIRE_VERSION,
+    min_accepted: WIRE_VERSION,
+    max_accepted: WIRE_VERSION,
+};
+
+impl WireVersions {
+    pub fn list_accepted(self) -> RangeInclusive<u16> {
+        self.min_accepted..=self.max_accepted
+    }
+}
+
+/// Returns the versions of the running executable.
+pub fn get_wire_versions() -> WireVersions {
+    *std::hint::black_box(&WIRE_VERSIONS)
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {

@@ -47,7 +47,7 @@ impl DeploymentId {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct AgentCall {
     pub call_id: u64,
     pub deployment: DeploymentId,
@@ -55,7 +55,7 @@ pub(crate) struct AgentCall {
 }
 
 /// Requests run concurrently.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AgentRequest {
     Control(ControlRequest),
     Work(WorkRequest),
@@ -95,13 +95,13 @@ macro_rules! define_requests {
         $($(#[$attribute:meta])* $name:ident { $($field:ident: $type:ty),* } -> $reply:ty;)*
     ) => {
         $(#[$group_attribute])*
-        #[derive(Clone, serde::Serialize, serde::Deserialize)]
+        #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
         pub enum $group {
             $($name($name),)*
         }
         $(
             $(#[$attribute])*
-            #[derive(Clone, serde::Serialize, serde::Deserialize)]
+            #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
             pub struct $name {
                 $(pub $field: $type,)*
             }
@@ -180,7 +180,7 @@ pub enum RestartMode {
     OverrideRestartRule,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub enum ServerObservation {
     Status {
         replica: ReplicaId,
@@ -193,7 +193,7 @@ pub enum ServerObservation {
     },
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum AgentMessage {
     /// `result` holds the encoding of the request's reply type.
     Reply {
@@ -273,9 +273,37 @@ pub enum ServerState {
 
 #[cfg(test)]
 mod tests {
+    use flushline_protocol::golden::assert_golden_encodings;
     use flushline_random::fuzz_decoder;
 
     use super::*;
+
+    /// The lines change only with `WIRE_VERSION`, because an upgrade mixes two releases' agents.
+    #[test]
+    fn calls_have_their_golden_bytes() {
+        assert_golden_encodings::<AgentCall>(include_str!("../tests/golden/call.txt"));
+    }
+
+    #[test]
+    fn messages_have_their_golden_bytes() {
+        assert_golden_encodings::<AgentMessage>(include_str!("../tests/golden/message.txt"));
+    }
+
+    #[test]
+    fn replies_have_their_golden_bytes() {
+        type Reply<R> = <R as Request>::Reply;
+        assert_golden_encodings::<(
+            Reply<ReadClock>,
+            Reply<Open>,
+            Reply<GetState>,
+            Reply<ReservePorts>,
+            Reply<ListDisks>,
+            Reply<InspectDisk>,
+            Reply<MeasureCapacity>,
+            Reply<ReserveReplica>,
+            Reply<GetStatus>,
+        )>(include_str!("../tests/golden/replies.txt"));
+    }
 
     #[test]
     fn agent_messages_survive_mutations() {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
-use flushline_protocol::codec::{self, ACCEPTED_WIRE_VERSIONS, WIRE_VERSION};
+use flushline_protocol::codec::{self, get_wire_versions};
 use flushline_protocol::{ClusterId, ReplicaId};
 use serde::{Deserialize, Serialize};
 
@@ -77,8 +77,8 @@ impl Connector {
     }
 
     pub(crate) fn append_hello(&self, buffer: &mut Vec<u8>) {
-        let hello =
-            (MAGIC, WIRE_VERSION.to_le_bytes(), self.identity, &self.token, self.destination);
+        let version = get_wire_versions().sent.to_le_bytes();
+        let hello = (MAGIC, version, self.identity, &self.token, self.destination);
         frame::append_message(&hello, buffer);
     }
 }
@@ -102,8 +102,8 @@ struct AcceptorKeys {
 pub(crate) enum HandshakeError {
     #[error("the first frame is not a Flushline handshake")]
     Malformed,
-    #[error("wire version {0} is not supported; expected {WIRE_VERSION}")]
-    UnsupportedVersion(u16),
+    #[error("wire version {version} is not supported; expected {}", get_wire_versions().sent)]
+    UnsupportedVersion { version: u16 },
     #[error("the token is not valid for role {0:?}")]
     InvalidToken(Identity),
     #[error("this address belongs to {actual}, not to {expected}")]
@@ -145,8 +145,8 @@ impl Acceptor {
         let fields = payload.strip_prefix(&MAGIC).and_then(<[u8]>::split_first_chunk);
         let (version, fields) = fields.ok_or(HandshakeError::Malformed)?;
         let version = u16::from_le_bytes(*version);
-        if !ACCEPTED_WIRE_VERSIONS.contains(&version) {
-            return Err(HandshakeError::UnsupportedVersion(version));
+        if !get_wire_versions().list_accepted().contains(&version) {
+            return Err(HandshakeError::UnsupportedVersion { version });
         }
         let (identity, token, destination): (Identity, Token, Option<Destination>) =
             codec::decode(fields).map_err(|_| HandshakeError::Malformed)?;

@@ -18,7 +18,7 @@ const PRIVATE_KEY_FILE: &str = "tls.key";
 const ROTATION_FILE: &str = "rotation.toml";
 
 /// A replacement of all secrets that is under way. Listeners accept both generations.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rotation {
     /// Whether every listener is known to accept `new`, so that connections are opened with it.

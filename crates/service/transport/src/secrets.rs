@@ -1,4 +1,6 @@
-//! Role tokens and TLS keys. None of these types implements `Debug`, so none can reach a log.
+//! Role tokens and TLS keys. Their `Debug` forms omit the secrets, so none can reach a log.
+
+use std::fmt;
 
 use rustix::rand::{GetRandomFlags, getrandom};
 use serde::{Deserialize, Serialize};
@@ -22,6 +24,12 @@ impl Token {
     }
 }
 
+impl fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Token").finish_non_exhaustive()
+    }
+}
+
 impl PartialEq for Token {
     /// Takes constant time.
     fn eq(&self, other: &Self) -> bool {
@@ -36,8 +44,14 @@ pub struct TlsIdentity {
     pub private_key: String,
 }
 
+impl fmt::Debug for TlsIdentity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("TlsIdentity").finish_non_exhaustive()
+    }
+}
+
 /// What one role needs to open connections.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Credentials {
     pub token: Token,
     pub certificate: Option<String>,
@@ -50,7 +64,7 @@ impl Credentials {
 }
 
 /// Everything that a listener needs to authenticate connections.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Secrets {
     pub client_token: Token,
     pub peer_token: Token,
@@ -88,5 +102,17 @@ impl Secrets {
                 Token(blake3::derive_key("flushline monitor token", &self.admin_token.0))
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn debug_form_does_not_depend_on_the_secrets() {
+        let format_secrets = || format!("{:?}", Secrets::generate(TlsIdentity::generate().ok()));
+        assert!(format_secrets().contains("TlsIdentity"));
+        assert_eq!(format_secrets(), format_secrets());
     }
 }

@@ -40,14 +40,14 @@ define_requests! {
     ReadFile { group: FileGroup, name: String, offset: u64 } -> (u64, Bytes);
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CrashTarget {
     pub replica: ReplicaId,
     pub crash_id: u64,
     pub seed: u64,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum FileGroup {
     Logs,
     Crashes,
