@@ -1,5 +1,5 @@
 //! Seeded fuzzing of the decoders that have no such test in their own crate. Checksums are valid,
-//! so that the mutations reach the code behind them. `docs/limits.md` lists the other tests.
+//! so that the mutations reach the code behind them. `CONTRIBUTING.md` lists the other tests.
 
 use std::fs;
 
