@@ -13,7 +13,7 @@ static DIRECTORIES: [(&str, Dir); 3] = [
     ("scenarios", include_dir!("$CARGO_MANIFEST_DIR/scenarios")),
 ];
 
-/// Write the shipped campaigns and scenarios to DIR/campaigns and DIR/scenarios
+/// Write the shipped examples to DIR/campaigns, DIR/scenarios and DIR/crash-tests
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   flushline examples

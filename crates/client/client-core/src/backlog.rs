@@ -3,7 +3,7 @@
 //! Sent at once, the backlog of an outage would occupy this core's thread and then the new leader
 //! for hundreds of milliseconds, and every new request would queue behind it. So sessions resume in
 //! steps. The steps follow a timer and not the answers, whose latency says nothing about the leader's
-//! capacity. `journal/convoys.md` has the measurements.
+//! capacity.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -2,7 +2,7 @@
 //!
 //! A prepare cannot be withdrawn, so it would hold its locks for the whole outage. A new call has just
 //! fetched from its participants, but one that has waited has not, and among the waiters for a popular
-//! name there is one for every outage. `journal/convoys.md` has the measurements.
+//! name there is one for every outage.
 
 use std::time::Duration;
 

@@ -17,7 +17,7 @@ use crate::host::Host;
 const BEGIN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A one-step call of this age has waited through an outage, which a new leader's lock table does not
-/// know. `journal/convoys.md` compares the alternatives.
+/// know.
 const STARVATION_AGE_MS: u64 = 500;
 
 #[derive(Default)]

@@ -1,7 +1,7 @@
 //! Keeps selected connections at the top of the descriptor table.
 //!
 //! Linux releases the sockets of a dead process from the highest descriptor down. At a low
-//! descriptor, a connection is reset only after those of all clients. See `journal/elections.md`.
+//! descriptor, a connection is reset only after those of all clients.
 
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};

@@ -4,7 +4,6 @@
 //! wakeup, and on a leader for its own read round or append. A session that sends again as soon
 //! as it has its reply would lose throughput to any delay, so only sparse traffic is coalesced.
 //! A longer interval buys CPU time with latency, so it grows only while CPU time is scarce.
-//! `journal/nightly-cost.md` has the measurements.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
