@@ -35,10 +35,6 @@ impl BlockingConnection {
         Ok(Self { endpoint: Endpoint::new()?, address, connector, connection: None })
     }
 
-    pub fn address(&self) -> SocketAddr {
-        self.address
-    }
-
     pub fn call<Reply: DeserializeOwned>(
         &mut self,
         request: &impl Serialize,
