@@ -97,7 +97,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         );
         let mut endpoint = Endpoint::new()?;
         if config.relay.is_grouped(config.shard_count) {
-            endpoint.enable_pacing();
+            endpoint.enable_pacing(config.shard_count);
         }
         let process_id = config.grant_client;
         let mut core = C::from_config(config);

@@ -76,6 +76,7 @@ impl ClientRelay {
         };
         // A notice is no answer, and a late answer on an abandoned path must not restore that path.
         if !matches!(message, ServerMessage::Notice(_)) {
+            self.selector.record_answer(now, server, path);
             self.selector.confirm_if_current(server, path);
         }
         if matches!(message, ServerMessage::Leader(hint) if hint.leader == Some(server.index)) {

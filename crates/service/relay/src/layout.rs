@@ -11,12 +11,10 @@ use std::time::Duration;
 use flushline_protocol::{ClusterMap, RelayPath, ReplicaId, ShardId};
 use flushline_random::derive_seed;
 
-/// How many other relays of the destination's group each round of a search tries.
-const BACKUP_RELAY_COUNT: u64 = 2;
-/// In a large cluster these rounds use the same links, because all senders search during an outage.
-const OUTAGE_ROUND_COUNT: u32 = 3;
-/// Later rounds alternate between this many sets of relays, which bounds the links of a sender.
-const BACKUP_SET_COUNT: u32 = 3;
+/// How many other relays of a group a sender ever tries, each for two rounds of a search.
+const BACKUP_RELAY_COUNT: u32 = 3;
+/// A search with more rounds has outlasted the restart of a relay.
+const OUTAGE_ROUND_COUNT: u32 = 4;
 /// How many random servers each round but the first tries.
 const RANDOM_RELAY_COUNT: u64 = 3;
 /// Covers the time that aggregation adds to nearly all round trips through a relay.
@@ -113,13 +111,18 @@ impl Layout {
     }
 
     /// Lists the paths that round `round` of a search tries. Round 0 has few, because most searches
-    /// are for a destination that is down.
-    pub fn list_candidates(&self, destination: ReplicaId, round: u32) -> Vec<RelayPath> {
+    /// are for a destination that is down. `live_relay` is the current path's first relay, if it answers.
+    pub fn list_candidates(
+        &self,
+        destination: ReplicaId,
+        round: u32,
+        live_relay: Option<ReplicaId>,
+    ) -> Vec<RelayPath> {
         let mut paths = vec![self.get_preferred_path(destination)];
         if self.is_mesh() {
             self.append_mesh_candidates(&mut paths, destination, round);
         } else {
-            self.append_group_candidates(&mut paths, destination, round);
+            self.append_group_candidates(&mut paths, destination, round, live_relay);
         }
         paths
     }
@@ -149,26 +152,37 @@ impl Layout {
         }
     }
 
-    /// Every candidate passes a relay of the destination's group. If all senders tried other links to
-    /// a destination that is merely congested, their packets would keep it congested.
+    /// A sender opens a link to another relay only if its own is silent. If all senders opened links
+    /// for a destination that is down or congested, their packets would congest the whole group.
     fn append_group_candidates(
         &self,
         paths: &mut Vec<RelayPath>,
         destination: ReplicaId,
         round: u32,
+        live_relay: Option<ReplicaId>,
     ) {
         let group = self.get_group(destination.shard);
-        let first_step =
-            1 + u64::from(round.saturating_sub(OUTAGE_ROUND_COUNT - 1) % BACKUP_SET_COUNT)
-                * BACKUP_RELAY_COUNT;
-        for step in first_step..first_step + BACKUP_RELAY_COUNT {
-            paths.push(self.build_path(&[self.select_relay(group, step)], destination));
+        if let Some(relay) = live_relay {
+            let siblings = self.iter_siblings(Some(destination));
+            paths.push(self.build_path(&[relay], destination));
+            paths.extend(
+                siblings.clone().map(|sibling| self.build_path(&[relay, sibling], destination)),
+            );
+            if siblings.count() > 0 {
+                return;
+            }
+        }
+        let step = 1 + round / 2 % BACKUP_RELAY_COUNT;
+        let backup = self.select_relay(group, step.into());
+        paths.push(self.build_path(&[backup], destination));
+        if round > 0 {
+            let entries = self.iter_siblings(Some(destination)).map(|sibling| [backup, sibling]);
+            paths.extend(entries.map(|relays| self.build_path(&relays, destination)));
         }
         if round >= OUTAGE_ROUND_COUNT {
-            let relay = self.relays[group];
-            let entries = self.iter_siblings(Some(destination)).map(|sibling| [relay, sibling]);
-            let exits = self.iter_siblings(self.sender).map(|sibling| [sibling, relay]);
-            paths.extend(entries.chain(exits).map(|relays| self.build_path(&relays, destination)));
+            let exits =
+                self.iter_siblings(self.sender).map(|sibling| [sibling, self.relays[group]]);
+            paths.extend(exits.map(|relays| self.build_path(&relays, destination)));
         }
     }
 

@@ -15,10 +15,12 @@ const WRITE_INTERVAL: Duration = Duration::from_micros(700);
 /// A client has a third of a relay's links. At a server's rate it would write each of them three times
 /// as often, and the relay would have to receive all those packets.
 const CLIENT_WRITE_INTERVAL: Duration = Duration::from_micros(1700);
+/// The intervals above apply up to this many groups.
+const BASE_GROUP_COUNT: u32 = 11;
 /// How far writes may run ahead of the rate. It exceeds the granularity of a driver's timers.
 const MAX_BURST_TIME: Duration = Duration::from_millis(4);
 /// After this long a link is written whatever the rate.
-const MAX_DELAY: Duration = Duration::from_millis(40);
+const MAX_DELAY: Duration = Duration::from_millis(150);
 /// The same within a shard, where every operation waits for a round trip.
 const MAX_REPLICATION_DELAY: Duration = Duration::from_millis(4);
 
@@ -32,8 +34,12 @@ pub struct Pacer<K> {
 }
 
 impl<K> Pacer<K> {
-    pub fn new(is_client: bool) -> Self {
+    /// Above 128 shards the rate falls with the square root of `shard_count`, because a machine then
+    /// also pays for more idle links and for more failures elsewhere.
+    pub fn new(shard_count: u16, is_client: bool) -> Self {
+        let scale = u32::from(shard_count.isqrt()).max(BASE_GROUP_COUNT);
         let write_interval = if is_client { CLIENT_WRITE_INTERVAL } else { WRITE_INTERVAL };
+        let write_interval = write_interval * scale / BASE_GROUP_COUNT;
         Self { queues: Default::default(), write_interval, scheduled_time: Timestamp(0) }
     }
 
@@ -74,7 +80,7 @@ mod tests {
     /// Sends on 33 links in turn for one second; link 0 replicates. Returns the number of writes and
     /// the longest delays of link 0 and of the others.
     fn simulate_load(messages_per_s: u64) -> (u32, [Duration; 2]) {
-        let (mut pacer, mut first_times) = (Pacer::new(false), [None; 33]);
+        let (mut pacer, mut first_times) = (Pacer::new(64, false), [None; 33]);
         let (mut write_count, mut max_delays) = (0, [Duration::ZERO; 2]);
         for index in 0..messages_per_s {
             let (now, link) =

@@ -20,6 +20,8 @@ const MAX_ROUND_TIMEOUT: Duration = Duration::from_secs(1);
 const SWITCH_DELAY: Duration = Duration::from_millis(40);
 /// A search ends once the sender has stopped querying for this long.
 const QUERY_LIFETIME: Duration = Duration::from_millis(500);
+/// A relay counts as silent after this long without an answer. Queries are repeated more often.
+const RELAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// How often the preferred path is pinged during a detour.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A detour without traffic is forgotten after this long, which ends its pings.
@@ -63,6 +65,13 @@ struct Entry {
     round_trip: Duration,
 }
 
+#[derive(Default)]
+struct RelayTimes {
+    next_ping: Timestamp,
+    /// Of an answer from the relay or through it.
+    last_answer: Option<Timestamp>,
+}
+
 pub struct PathSelector {
     pub layout: Layout,
     /// At most one for each server.
@@ -71,6 +80,8 @@ pub struct PathSelector {
     next_deadline: Timestamp,
     retry_time: Timestamp,
     may_be_searching: bool,
+    /// In a large cluster, for each first relay of a path.
+    relays: BTreeMap<ReplicaId, RelayTimes>,
     actions: VecDeque<SelectorAction>,
 }
 
@@ -83,6 +94,7 @@ impl PathSelector {
             next_deadline: NEVER,
             retry_time: Timestamp(0),
             may_be_searching: false,
+            relays: BTreeMap::new(),
             actions,
         }
     }
@@ -114,10 +126,31 @@ impl PathSelector {
     /// A query was sent, which `destination` answers at once if it is up.
     pub fn expect_answer(&mut self, now: Timestamp, destination: ReplicaId) {
         self.get_entry(now, destination).last_query = Some(now);
-        self.schedule_search(now, destination, ANSWER_TIMEOUT + self.layout.get_batching_delay());
+        self.schedule_search(now, destination, ANSWER_TIMEOUT);
     }
 
+    /// An answer has arrived on `path` from `destination`.
+    pub fn record_answer(&mut self, now: Timestamp, destination: ReplicaId, path: RelayPath) {
+        if !self.layout.is_mesh() {
+            let times = RelayTimes { next_ping: now + ANSWER_TIMEOUT, last_answer: Some(now) };
+            self.relays.insert(path.iter_relays().next().unwrap_or(destination), times);
+        }
+    }
+
+    /// In a large cluster it first pings the path's relay, whose answer restricts the search.
     pub fn schedule_search(&mut self, now: Timestamp, destination: ReplicaId, delay: Duration) {
+        let delay = delay + self.layout.get_batching_delay();
+        if let Some(relay) =
+            self.get_path(destination).iter_relays().next().filter(|_| !self.layout.is_mesh())
+            && let times = self.relays.entry(relay).or_default()
+            && now >= times.next_ping
+        {
+            times.next_ping = now + ANSWER_TIMEOUT;
+            let (path, ping) =
+                (RelayPath::Direct, RelayPayload::Ping { is_search: false, time: now });
+            self.actions.push_back(SelectorAction::Ping { destination: relay, path, ping });
+            self.next_deadline = now;
+        }
         let entry = self.get_entry(now, destination);
         if matches!(entry.state, State::Idle) && !Mutant::NoDetour.is_active() {
             entry.state = State::Searching { round: 0, deadline: now + delay };
@@ -144,6 +177,7 @@ impl PathSelector {
         path: RelayPath,
         ping_time: Timestamp,
     ) {
+        self.record_answer(now, destination, path);
         let Some(entry) = self.entries.get_mut(&destination) else { return };
         let switch_delay = SWITCH_DELAY + self.layout.get_batching_delay() / 2;
         // Traffic does not return to a path that is still congested.
@@ -197,7 +231,11 @@ impl PathSelector {
             if is_retry_due && entry.path != preferred {
                 entry.retry_preferred_path(now, destination, preferred, &mut self.actions);
             }
-            entry.advance_search(now, destination, &self.layout, &mut self.actions);
+            let live_relay = entry.path.iter_relays().next().filter(|relay| {
+                let last_answer = self.relays.get(relay).and_then(|times| times.last_answer);
+                last_answer.is_some_and(|time| now - time < RELAY_SILENCE_TIMEOUT)
+            });
+            entry.advance_search(now, destination, live_relay, &self.layout, &mut self.actions);
             if let State::Searching { deadline, .. } | State::Switching { deadline, .. } =
                 entry.state
             {
@@ -236,6 +274,7 @@ impl Entry {
         &mut self,
         now: Timestamp,
         destination: ReplicaId,
+        live_relay: Option<ReplicaId>,
         layout: &Layout,
         actions: &mut VecDeque<SelectorAction>,
     ) {
@@ -257,8 +296,11 @@ impl Entry {
                     self.state = State::Idle;
                     return;
                 }
-                let mut paths =
-                    layout.list_candidates(destination, round.max(u32::from(!is_search)));
+                let mut paths = layout.list_candidates(
+                    destination,
+                    round.max(u32::from(!is_search)),
+                    live_relay,
+                );
                 paths.push(self.path);
                 paths.sort_unstable();
                 paths.dedup();

@@ -76,7 +76,7 @@ impl Network {
             .listen(address, directory.load_acceptor()?.with_destination(&topology, replica))
             .map_err(|error| ServerError::Listen { address, error })?;
         if is_grouped {
-            endpoint.enable_pacing();
+            endpoint.enable_pacing(topology.shard_count());
         }
         Ok(Self {
             endpoint,

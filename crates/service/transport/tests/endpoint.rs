@@ -267,7 +267,7 @@ fn paced_messages_all_leave_without_further_input() {
     const CONNECTION_COUNT: u32 = 50;
     let server = RepeatServer::start(None);
     let mut client = Endpoint::new().unwrap();
-    client.enable_pacing();
+    client.enable_pacing(64);
     let connector = server.secrets.create_connector(Identity::Client).unwrap();
     let connections: Vec<_> =
         (0..CONNECTION_COUNT).map(|_| client.connect(server.address, &connector)).collect();

@@ -160,9 +160,7 @@ impl ServerCore {
             let is_mutation = request.call.operation.is_mutation();
             self.recorder.counters.mutation_request_count += u64::from(is_mutation);
             self.recorder.counters.read_request_count += u64::from(!is_mutation);
-            let is_overdue =
-                delay.duration > MAX_INPUT_DELAY && delay.frame_number > MIN_SERVED_FRAMES;
-            if is_overdue {
+            if is_overdue(delay) {
                 self.execute_queued_inputs(now);
                 if self.replica.is_serving() {
                     return self.replica.refuse_as_overloaded(connection, request.id);
@@ -231,4 +229,8 @@ impl ServerCore {
             self.route_output(now, output);
         }
     }
+}
+
+fn is_overdue(delay: InputDelay) -> bool {
+    delay.duration > MAX_INPUT_DELAY && delay.frame_number > MIN_SERVED_FRAMES
 }

@@ -1,13 +1,13 @@
 //! Passes messages between the network, the relay layer and the replica.
 
 use flushline_protocol::{
-    AdminReply, ClientMessage, ConnectionId, InputDelay, PeerMessage, Received, ReplicaId,
-    ServerMessage, Timestamp,
+    AdminReply, ClientEnvelope, ClientMessage, ConnectionId, InputDelay, PeerMessage, Received,
+    RelayPayload, ReplicaId, ServerMessage, Timestamp,
 };
 use flushline_relay::{RelayAction, ServerRelay};
 
-use super::ServerCore;
 use super::delivery::PeerDelivery;
+use super::{ServerCore, is_overdue};
 use crate::{Input, Output};
 
 impl ServerCore {
@@ -19,6 +19,9 @@ impl ServerCore {
         delay: InputDelay,
     ) {
         match message {
+            // The client has sent it again by the time that a reply could arrive.
+            ClientMessage::Relay(ClientEnvelope { payload: RelayPayload::Message(_), .. })
+                if is_overdue(delay) => {}
             ClientMessage::Relay(envelope) => {
                 self.relay.handle_client_envelope(connection, envelope)
             }

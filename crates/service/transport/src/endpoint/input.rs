@@ -51,6 +51,8 @@ pub(super) struct InputState {
     client_queue: ReadQueue,
     /// This iteration reads only `priority_queue`.
     is_deferring_clients: bool,
+    /// A paced endpoint reads whole batches, and should not write between them.
+    pub is_paced: bool,
     /// When the last wait for readiness ended.
     pub poll_time: Timestamp,
     /// Of the last frame parsed.
@@ -112,7 +114,7 @@ impl InputState {
         self.client_queue.due_count = self.client_queue.ids.len();
         self.client_budget_bytes = CLIENT_BUDGET_BYTES;
         self.client_budget_frames =
-            if is_sparse { SPARSE_BUDGET_FRAMES } else { CLIENT_BUDGET_FRAMES };
+            if is_sparse || self.is_paced { SPARSE_BUDGET_FRAMES } else { CLIENT_BUDGET_FRAMES };
         self.client_deadline = None;
     }
 

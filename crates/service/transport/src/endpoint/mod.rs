@@ -123,8 +123,9 @@ impl Endpoint {
 
     /// Lets messages wait for a [`Pacer`], except those on admin connections. A server calls it
     /// after [`Self::listen`].
-    pub fn enable_pacing(&mut self) {
-        self.pacer = Some(Pacer::new(self.listener.is_none()));
+    pub fn enable_pacing(&mut self, shard_count: u16) {
+        self.input.is_paced = true;
+        self.pacer = Some(Pacer::new(shard_count, self.listener.is_none()));
     }
 
     pub fn waker(&self) -> Waker {

@@ -105,6 +105,7 @@ pub struct Network {
     pub relay_config: RelayConfig,
     /// Present if the cluster is large enough for its machines to be paced.
     pacers: Option<FxHashMap<Endpoint, (Pacer<Link>, Timer)>>,
+    shard_count: u16,
     unsent_batches: FxHashMap<Link, Batch>,
     random: Random,
     link_arrivals: FxHashMap<Link, Timestamp>,
@@ -124,6 +125,7 @@ impl Network {
         Self {
             relay_config,
             pacers: relay_config.is_grouped(campaign.cluster.shards).then(FxHashMap::default),
+            shard_count: campaign.cluster.shards,
             unsent_batches: FxHashMap::default(),
             rules: Vec::new(),
             filters: BTreeMap::new(),
@@ -205,7 +207,10 @@ impl Network {
             Some(pacers) => {
                 let is_replication = matches!(link, Link::Peer(from, to) if from.shard == to.shard);
                 let (pacer, timer) = pacers.entry(from).or_insert_with(|| {
-                    (Pacer::new(matches!(from, Endpoint::Client(_))), Timer::default())
+                    (
+                        Pacer::new(self.shard_count, matches!(from, Endpoint::Client(_))),
+                        Timer::default(),
+                    )
                 });
                 pacer.schedule_write(queue.now(), link, is_replication);
                 arm_pacer_timer(queue, from, pacer, timer);
