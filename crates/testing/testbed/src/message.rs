@@ -33,7 +33,7 @@ define_requests! {
     StartAudits { config: flushline_checker::Config } -> ();
     /// Returns one chunk per stream. A missing cursor is the start. Audited streams stay on the
     /// agent until `is_final`, which means that all processes have stopped.
-    ReadHistory { cursors: BTreeMap<Source, StreamCursor>, is_final: bool } -> Vec<HistoryChunk>;
+    ReadHistory { cursors: BTreeMap<Source, StreamCursor>, is_final: bool } -> CompressedChunks;
     ListFiles { group: FileGroup } -> Vec<String>;
     /// Skips holes, and returns the next data and its offset. At the end it returns the length of
     /// the file and no bytes.
@@ -64,6 +64,20 @@ pub struct HistoryChunk {
     pub events: Bytes,
     pub cursor: StreamCursor,
     pub watermark: Timestamp,
+}
+
+/// The controller's link carries the history of every machine, so it limits a large run.
+#[derive(Serialize, Deserialize)]
+pub struct CompressedChunks(Bytes);
+
+impl CompressedChunks {
+    pub fn compress(chunks: &[HistoryChunk]) -> std::io::Result<Self> {
+        Ok(Self(zstd::bulk::compress(&codec::encode(chunks), 1)?.into()))
+    }
+
+    pub fn decompress(self) -> anyhow::Result<Vec<HistoryChunk>> {
+        Ok(codec::decode(&zstd::decode_all(&self.0[..])?)?)
+    }
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Copies what other machines record into the controller's run directory.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
@@ -16,6 +16,9 @@ use crate::message::{FileGroup, HistoryChunk, ListFiles, ReadFile, ReadHistory, 
 
 /// The base images of a larger namespace, above about 1 GB, stay on the agents.
 const MAX_DOWNLOADED_NAMESPACE_FILES: u64 = 20_000_000;
+
+/// If all agents of a large run sent at once, some would wait past the timeout for a heartbeat.
+const MAX_CONCURRENT_DOWNLOADS: usize = 64;
 
 /// The streams of one agent.
 pub type Mirrors = BTreeMap<Source, Mirror>;
@@ -78,20 +81,24 @@ impl Testbed {
         let mut mirrors = self.mirrors.lock();
         mirrors.resize_with(self.agents().len(), Mirrors::new);
         let selected = mirrors.iter_mut().enumerate().filter(|&(agent, _)| is_selected(agent));
-        let calls = selected.map(|(agent, mirrors)| {
+        let mut calls = selected.map(|(agent, mirrors)| {
             let cursors = mirrors.iter().map(|(&source, mirror)| (source, mirror.cursor)).collect();
             let request = ReadHistory { cursors, is_final };
             (agent, self.start_call(agent, request), mirrors)
         });
-        let replies = Vec::from_iter(calls)
-            .into_par_iter()
-            .map(|(agent, reply, mirrors)| anyhow::Ok((agent, reply.wait()?, mirrors)));
-        let replies: Vec<_> = replies.collect::<Result<_, _>>()?;
+        let mut pending: VecDeque<_> = calls.by_ref().take(MAX_CONCURRENT_DOWNLOADS).collect();
+        let mut replies = Vec::new();
+        while let Some((agent, reply, mirrors)) = pending.pop_front() {
+            replies.push((agent, reply.wait()?, mirrors));
+            pending.extend(calls.next());
+        }
         // The conversion is final only for times before the latest exchange.
         self.measure_clocks(&is_selected)?;
         replies
             .into_par_iter()
-            .map(|(agent, chunks, mirrors)| self.append_chunks(agent, chunks, mirrors))
+            .map(|(agent, chunks, mirrors)| {
+                self.append_chunks(agent, chunks.decompress()?, mirrors)
+            })
             .sum()
     }
 

@@ -12,7 +12,7 @@ use flushline_history::{RunDirectory, Source, StreamCursor, StreamReader};
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 
-use crate::message::{FileGroup, HistoryChunk};
+use crate::message::{CompressedChunks, FileGroup, HistoryChunk};
 
 const MAX_CHUNK_RECORDS: usize = 32_768;
 const MAX_CHUNK_EVENT_BYTES: usize = 2 << 20;
@@ -68,9 +68,9 @@ pub fn read_history(
     directory: &RunDirectory,
     cursors: &BTreeMap<Source, StreamCursor>,
     is_deferred: impl Fn(Source) -> bool,
-) -> anyhow::Result<Vec<HistoryChunk>> {
+) -> anyhow::Result<CompressedChunks> {
     if !directory.history_directory().exists() {
-        return Ok(Vec::new());
+        return Ok(CompressedChunks::compress(&[])?);
     }
     let read_chunk = |source| {
         let cursor = cursors.get(&source).copied().unwrap_or_default();
@@ -87,7 +87,8 @@ pub fn read_history(
         Ok(HistoryChunk { source, records, events: events.into(), cursor, watermark })
     };
     let sources = directory.open_streams()?.into_iter().map(|stream| stream.source());
-    sources.filter(|&source| !is_deferred(source)).map(read_chunk).collect()
+    let chunks = sources.filter(|&source| !is_deferred(source)).map(read_chunk);
+    Ok(CompressedChunks::compress(&chunks.collect::<anyhow::Result<Vec<_>>>()?)?)
 }
 
 #[cfg(test)]

@@ -31,7 +31,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 pub(crate) use self::files::get_file_path;
 use crate::load::LoadProcess;
-use crate::message::{CallLoad, HistoryChunk, ReadHistory, TestRequest};
+use crate::message::{CallLoad, CompressedChunks, ReadHistory, TestRequest};
 use crate::{LoadProcessConfig, LoadStatus, StarvationMonitor, TestConfig};
 
 struct ManagedLoad {
@@ -198,7 +198,7 @@ impl TestExtension {
         Dataset::new(namespace, machine.context.config.cluster.shards, self.config.seed)
     }
 
-    fn read_history(&self, request: ReadHistory) -> anyhow::Result<Vec<HistoryChunk>> {
+    fn read_history(&self, request: ReadHistory) -> anyhow::Result<CompressedChunks> {
         let mut audits = self.audits.lock();
         if request.is_final {
             audits.drain(..).try_for_each(AuditWriter::finish)?;
