@@ -180,6 +180,8 @@ impl Layout {
             paths.extend(entries.map(|relays| self.build_path(&relays, destination)));
         }
         if round >= OUTAGE_ROUND_COUNT {
+            let substitutes = self.iter_siblings(Some(self.relays[group]));
+            paths.extend(substitutes.map(|relay| self.build_path(&[relay], destination)));
             let exits =
                 self.iter_siblings(self.sender).map(|sibling| [sibling, self.relays[group]]);
             paths.extend(exits.map(|relays| self.build_path(&relays, destination)));

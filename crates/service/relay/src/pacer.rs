@@ -2,7 +2,7 @@
 //!
 //! The links that have unsent messages take turns, at a fixed total rate. Below that rate no message
 //! waits. Above it, each waits for one turn, and batches grow with the load while the packet rate
-//! stays constant. `journal/relays.md` has the measurements.
+//! stays constant.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -78,6 +78,8 @@ pub struct DeliveryMonitor {
     lost_replies: Losses,
     /// Counts transaction messages.
     peers: BTreeMap<ReplicaId, PeerCounts>,
+    /// A leader that reaches any peer has a bad path at worst, which a search replaces.
+    last_peer_progress: Timestamp,
 }
 
 impl DeliveryMonitor {
@@ -143,23 +145,27 @@ impl DeliveryMonitor {
         // Messages sent while the peer was silent may have met a process that was down.
         let was_silent =
             now - std::mem::replace(&mut counts.report_time, now) > FIRST_RETRANSMISSION_TIME;
-        if std::mem::replace(&mut counts.reported_count, received_count) != received_count
-            || was_silent
-        {
+        let has_progressed =
+            std::mem::replace(&mut counts.reported_count, received_count) != received_count;
+        if has_progressed {
+            self.last_peer_progress = now;
+        }
+        if has_progressed || was_silent {
             (counts.unconfirmed, counts.count_at_answer) = Default::default();
         }
         let sent_count = counts.unconfirmed.count;
-        if !is_answer {
-            return if sent_count < MIN_LOST_MESSAGES {
-                PeerDelivery::Normal
-            } else {
-                PeerDelivery::Doubtful
-            };
+        if sent_count < MIN_LOST_MESSAGES {
+            return PeerDelivery::Normal;
+        } else if !is_answer {
+            return PeerDelivery::Doubtful;
         }
         // Until a query has arrived, the cause may be a dead or slow path.
         let lost_count =
             sent_count.saturating_sub(*counts.count_at_answer.get_or_insert(sent_count));
-        if lost_count >= MIN_LOST_MESSAGES && counts.unconfirmed.is_persistent() {
+        if lost_count >= MIN_LOST_MESSAGES
+            && counts.unconfirmed.is_persistent()
+            && now - self.last_peer_progress >= MIN_LOSS_TIME
+        {
             PeerDelivery::Lost
         } else {
             PeerDelivery::Normal
