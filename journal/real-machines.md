@@ -205,3 +205,54 @@ What probably limits this size, in order:
    batches them. By estimate they take 2,400 packets/s beside 1,900 for its clients, and the slowest machines saturated.
 3. **The checker** follows about 0.5 million operations/s on eight cores, and holds everything after the oldest pending
    operation in memory: 3 to 4 GB at a quarter of the rate, and 11 GB when the full-rate run was stopped.
+
+## With relays
+
+`campaigns/scale-out.toml` with default settings, on one-core machines and an eight-core controller. No machine was left
+out, and these are all the runs.
+
+### 192 + 58 machines, 64 shards
+
+| Code | Seed | Rate; Zipf exponent | Healthy p50 | Slowest | Result |
+|---|---|---|---|---|---|
+| `a352690` | 1 | 250,000/s; 0.5 | 49 ms | 16.1 s | Pass in 52 s; 9 spurious elections |
+| `a352690` | 2 | The same | 50 ms | 20 s | `inconclusive`: 9 timeouts and 9,017 refusals; 6 spurious elections |
+| `b58490e` | 1 | The same | 39.9 ms | 7.4 s | Pass in 38 s; 2 handovers of slow leaders |
+| `b58490e` | 2 | The same | 40.2 ms | 6.8 s | Pass in 37 s |
+| `b58490e` | 1 | 100,000/s; 0.99 | 33 ms | 12.7 s | Pass |
+| `b58490e` | 1 | 150,000/s; 0.99 | 37 ms | 18.1 s | Pass |
+| `b58490e` | 1 | 175,000/s; 0.99 | 39 ms | 20 s | `inconclusive`: 63 timeouts; nearly all slow operations were on shard 0 |
+| `b58490e` | 1 | 200,000/s; 0.99 | 40 ms | 20 s | `inconclusive`: 352 timeouts; the same |
+
+The first two runs used other machines. Their elections were false handovers (`relays.md`); the history of the failed one
+was not examined. In the next two, about two thirds of the operations above 3 s were on shard 38, in all directories. One
+of its machines had no idle time and lost 29% of its core to its host. Elected while it was a relay, it sent about 1,500
+replies and up to 9,000 refusals per second, until the next fault moved the leadership.
+
+### 768 + 231 machines, 256 shards, 1,000,000 operations/s
+
+| Code | Seed | Result |
+|---|---|---|
+| `f52b7d0` | 1 | Collapsed, with 12 million operations pending. We interrupted it, and the controller died at 32 GB. It had counted 140 violations, whose rules are unknown; timeouts are the likely ones. |
+| Searches open no links while the relay answers, a lower packet rate, larger reads, and relays drop overdue requests | 1 | No backlog in 44 million operations, but `error`: an agent that was alive was silent for 32 s during the final download. |
+| Also compressed downloads, 64 at a time | 1 | **Pass** in 112 s; 20.1 million operations checked; 37 spurious elections |
+| The same | 2 | **Pass** in 107 s; 19.6 million; 26 spurious elections |
+
+**The collapse.** In the history of 16 load processes, the median was 61 ms in the first 2 s, 183 ms after 4 s and 4 s after
+8 s. A sampled server had 617 connections, 16 MB of unread input and no idle time. Our reading: once round trips passed
+200 ms, every sender searched for every destination, and each new link made the round trips longer. The pacer wrote any link
+after 40 ms, which on 600 links is no limit. The network also reported many dead links of three machines. The four changes
+went in together, so their separate gains are unknown. Afterwards the same server had 219 connections and no unread input.
+
+**The download.** The uncompressed history reached the controller more slowly than it grew, and at the end all agents sent
+at once. With the last change the faults also took 20 s instead of 44.
+
+**What still misses its target.**
+
+- The healthy p50 is 156 and 161 ms, against 100. In the second run it was 83 ms before the faults and about 170 ms during
+  them. The likely cause is that a link with one ping takes the same turn as a link with 50 requests. Turns in proportion
+  to the traffic were not tried.
+- A server still accumulates about 200 connections, against 64. Idle ones are never closed.
+- The verdict comes about 85 and 78 s after the load, against 60: 32 to 37 s for the scan and the download, and 44 s for
+  the check, which had finished only 13% of the operations during the load.
+- The controller peaks at 10 GB, against 4.

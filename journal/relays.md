@@ -1,0 +1,50 @@
+# Relays
+
+One dead link failed its operations indefinitely, and a mesh of 256 shards needs 90,000 links. `docs/routing.md`
+describes the result, and `real-machines.md` has the runs on separate machines.
+
+## Design
+
+| Question | Choice | Rejected, on paper |
+|---|---|---|
+| Where | A layer below the replica and the sessions. A relayed client is a connection, and a new path a reconnection. | Routes in the leader's router and in the sessions: the same policy twice. |
+| Who routes | The source, which tests whole paths with pings. | Hop by hop: relays would need state, and could form loops. |
+| Detection | An unanswered leader query, which senders already send when they miss an answer. | Heartbeats on every link: quadratic traffic. |
+| Envelope | The inner message is opaque bytes. | A recursive type, which lets a client exhaust the decoder's stack. |
+| Aggregation | Links take turns at a fixed packet rate, so nothing waits under light load. | A delay derived from the cluster's size, which an idle cluster would pay too. |
+| Controller | Direct links, with compressed downloads from 64 agents at a time. | A tree of agents: an agent ends its deployment with its connection, so one lost proxy would take 30 machines along. A hop would also widen the clock bounds. |
+
+`campaigns/dead-links.toml` passes in the simulator with 16 client processes (seed 1): 1.6 million operations, the slowest
+in 464 ms. Its one run on processes was `inconclusive`, with 6,727 timeouts. The host had a load average of 49, and
+the healthy p50 was already 73 ms, so that run does not separate the links from the host.
+
+With 36 shards in the simulator, one dead link of a relay costs under 1 s. If the same link is dead on all six relays of a
+group, it costs 2 to 4 s. We had guessed 1.5 s, and the first version of that scenario found no path at all, because every
+backup was such a relay.
+
+## The rehearsal
+
+`campaigns/scale-rehearsal.toml`, seed 1, one run each. A slow machine handles 4,000 packets/s. "Busy" is the 85th
+percentile of the servers' packet rates before the faults, and "links" counts those used by then.
+
+| Shards | Code | Links | Busy | Result |
+|---|---|---|---|---|
+| 64 | A mesh without pacing | 27,000 | 10,600 | 97 machines with a backlog of up to 2.5 s; stopped. This reproduces the earlier failures. |
+| 64 | Groups and pacing | | | Pass; healthy p50 36 ms, p99 1,147 ms |
+| 256 | The same | 121,000 | 5,000 | A message storm ended the run. |
+| 256 | Searches stay on the group's relays | 48,000 | 5,000 | Slow relays fell behind before any fault; stopped. |
+| 256 | Also, clients write less often than servers, and spread evenly | 48,000 | 3,800 | Pass; p50 65 ms, p99 717 ms; 8 spurious elections |
+| 64 | The same | 4,600 | 3,700 | Pass; p50 35 ms, p99 137 ms |
+| 256 | Also, traffic returns only to a prompt relay, and a handover needs a confirmed path | | | Pass; p50 63 ms, p99 401 ms; no spurious election |
+
+The rehearsal was too kind. Nearly that last version collapsed on real machines, where a new link also costs a TLS
+handshake and a tunnel, and a message costs CPU time. The simulator charges only for packets.
+
+## A leader that reaches nobody
+
+Under `drop reply`, the leader hands over after 2.8 s, and with its transaction messages dropped after 2.7 s. The rule for
+peers was wrong twice. First, any peer whose count stood still caused a handover, which a slow path does too: 15 spurious
+elections in two runs on 250 machines. Then a query had to confirm the path, but a confirmation from before a relay's
+failure still counted, which probably caused the 36 such handovers of the first pass on 1,000 machines. Now the
+confirmation must follow the first losses, and no other peer may have reported progress. That last change has run only in
+the simulator.
