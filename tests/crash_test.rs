@@ -120,7 +120,7 @@ fn test_that_cannot_show_anything_does_not_pass() {
         let message = run_command(&mut build_test_command(directory.path(), &text), 2);
         assert!(message.contains(expected_message), "{message}");
     }
-    run_test("filesystem = 'raw'\nworkload = 'true'\ncheck = 'true'", &[], 3);
+    run_test("filesystem = 'ext4'\nworkload = 'true'\ncheck = 'true'", &[], 3);
 }
 
 #[test]

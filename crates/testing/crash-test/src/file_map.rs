@@ -29,7 +29,7 @@ impl FileMap {
         let command = format!("LC_ALL=C find . -type d,f -exec filefrag -e -b{BLOCK_BYTES} {{}} +");
         sandbox
             .start_command(&command, &paths, b"", Some(output.try_clone()?))?
-            .wait_for_exit(config.check_timeout_s)?;
+            .run_to_exit(config.check_timeout_s)?;
         output.rewind()?;
         output.read_to_end(&mut listing)?;
         let mut path = String::new();

@@ -45,6 +45,8 @@ pub struct Recording {
     /// They end before the unmount.
     pub events: Vec<Event>,
     pub output: Vec<u8>,
+    /// Whether `events` has a write besides those of the mounts.
+    pub has_workload_writes: bool,
     /// The disks after the unmount.
     pub final_images: Vec<Image>,
 }
@@ -128,6 +130,7 @@ pub fn record_workload(sandbox: &Sandbox) -> anyhow::Result<Recording> {
         disk_paths.push(mountpoint.join("disk"));
     }
     let mut command = sandbox.start_command(&config.workload, &disk_paths, b"", Some(stdout))?;
+    let mut mount_event_count = 0;
     let (outcome, event_count, output) = std::thread::scope(|scope| {
         scope.spawn(|| {
             let timeout = POLL_INTERVAL.try_into().expect("the interval is short");
@@ -136,7 +139,9 @@ pub fn record_workload(sandbox: &Sandbox) -> anyhow::Result<Recording> {
                 recorder.lock().drain_output();
             }
         });
-        let outcome = command.wait_for_exit(config.workload_timeout_s);
+        let outcome = command.run_after_mounts(config.workload_timeout_s, || {
+            mount_event_count = recorder.lock().events.len()
+        });
         let mut recorder = recorder.lock();
         recorder.drain_output();
         recorder.is_finished = true;
@@ -157,7 +162,9 @@ pub fn record_workload(sandbox: &Sandbox) -> anyhow::Result<Recording> {
         final_images[event.disk].execute_command(event.command.clone())?;
     }
     events.truncate(event_count);
-    Ok(Recording { initial_images, events, output, final_images })
+    let has_workload_writes =
+        events[mount_event_count..].iter().any(|event| event.command != IoCommand::Flush);
+    Ok(Recording { initial_images, events, output, has_workload_writes, final_images })
 }
 
 /// Formats the disks and runs the setup command.
@@ -190,7 +197,7 @@ fn prepare_images(sandbox: &Sandbox) -> anyhow::Result<Vec<Image>> {
     if let Some(setup) = &config.setup {
         sandbox
             .start_command(setup, &paths, b"", None)?
-            .wait_for_exit(config.workload_timeout_s)?
+            .run_to_exit(config.workload_timeout_s)?
             .require_success("setup")?;
     }
     Ok(paths.iter().map(|path| read_image(path)).collect::<io::Result<_>>()?)

@@ -6,7 +6,7 @@
 //! namespace of the tester, whose exit would wait for its own FUSE threads.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::os::unix::net::UnixStream;
@@ -30,9 +30,10 @@ const MAX_OUTPUT_BYTES: u64 = 8 << 10;
 const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const ISOLATION_COMMAND: &str =
     "--pdeathsig KILL unshare --mount --ipc --pid --fork --kill-child --mount-proc";
-/// Follows the mounts. It reports the exit code on the socket that is its input, and keeps the
-/// mounts until the tester closes that socket.
-const RUN_SCRIPT: &str = r#"sh -c "$0" </dev/null; echo $? >&0; read -r _"#;
+/// Follows the mounts. On the socket that is its input, it reports that it is ready, waits for a line,
+/// and reports the exit code. It then keeps the mounts until the tester closes that socket.
+const RUN_SCRIPT: &str =
+    r#"echo >&0; read -r _ || exit; sh -c "$0" </dev/null; echo $? >&0; read -r _"#;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
 pub enum Status {
@@ -121,7 +122,7 @@ impl<'a> Sandbox<'a> {
     pub fn run_check(&self, images: &[Image], acknowledged: &[u8]) -> anyhow::Result<Outcome> {
         let (_directory, paths) = self.export_images(images)?;
         self.start_command(&self.config.check, &paths, acknowledged, None)?
-            .wait_for_exit(self.config.check_timeout_s)
+            .run_to_exit(self.config.check_timeout_s)
     }
 
     /// Starts `command` on the disk files `disk_paths`. By default, `stdout` joins its error output.
@@ -202,17 +203,39 @@ impl Drop for Sandbox<'_> {
 }
 
 impl RunningCommand<'_> {
-    pub fn wait_for_exit(&mut self, timeout_s: u64) -> anyhow::Result<Outcome> {
-        let (start_time, mut line) = (Instant::now(), String::new());
-        let status = loop {
+    pub fn run_to_exit(&mut self, timeout_s: u64) -> anyhow::Result<Outcome> {
+        self.run_after_mounts(timeout_s, || ())
+    }
+
+    /// Returns `None` at `deadline`, and an empty string if the script has ended.
+    fn read_line(&mut self, deadline: Instant) -> anyhow::Result<Option<String>> {
+        let mut line = String::new();
+        while Instant::now() < deadline {
             ensure!(!self.is_interrupted.load(Ordering::Relaxed), "the test was interrupted");
             match self.socket.read_line(&mut line) {
-                Ok(_) => break line.trim().parse().map_or(Status::NotMounted, Status::Exited),
-                Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(error.into()),
-                Err(_) if start_time.elapsed().as_secs() >= timeout_s => break Status::TimedOut,
-                Err(_) => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Ok(result.map(|_| Some(line))?),
             }
-        };
+        }
+        Ok(None)
+    }
+
+    /// Calls `handle_mounted` between the mounts and the start of the command.
+    pub fn run_after_mounts(
+        &mut self,
+        timeout_s: u64,
+        handle_mounted: impl FnOnce(),
+    ) -> anyhow::Result<Outcome> {
+        let deadline = Instant::now() + Duration::from_secs(timeout_s);
+        let mut line = self.read_line(deadline)?;
+        if line.as_deref() == Some("\n") {
+            handle_mounted();
+            self.socket.get_ref().write_all(b"\n")?;
+            line = self.read_line(deadline)?;
+        }
+        let parse_status =
+            |line: String| line.trim().parse().map_or(Status::NotMounted, Status::Exited);
+        let status = line.map_or(Status::TimedOut, parse_status);
         self.has_exited = status != Status::TimedOut;
         let mut output = Vec::new();
         self.output.seek(SeekFrom::Start(

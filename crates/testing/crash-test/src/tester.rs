@@ -71,12 +71,11 @@ pub fn run_test(
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.job_count).build()?;
     let mut tester = Tester { sandbox: &sandbox, pool, report, failure: None };
     tester.check_states(&recording, options)?;
-    let images = recording.initial_images.iter().zip(&recording.final_images);
-    if images
-        .into_iter()
-        .all(|(initial, last)| initial.compute_digest().ok() == last.compute_digest().ok())
-    {
-        tester.report.gaps.push("the workload changed no disk".into());
+    if !recording.has_workload_writes && acknowledged.is_empty() {
+        tester
+            .report
+            .gaps
+            .push("the workload sent no write to a disk and printed no acknowledgement".into());
     }
     if let Some((state, outcome)) = tester.failure.take() {
         (options.report_progress)("reducing the failure");
