@@ -92,6 +92,13 @@ impl JobState {
         match (&mut *self, result) {
             (Self::Traversal(traversal), result) => traversal.apply_result(result),
             (Self::Nesting(nesting), Ok(success)) => nesting.apply_success(&success),
+            // An earlier attempt of the move, whose result never arrived, has taken effect.
+            (
+                Self::Nesting(nesting @ Nesting { step: NestingStep::MoveSource(_), .. }),
+                Err(Errno::ENOENT),
+            ) => {
+                nesting.step = NestingStep::Descend;
+            }
             (Self::Linking, Ok(_)) => {}
             _ => *self = Self::Finished,
         }
@@ -160,5 +167,20 @@ impl Nesting {
             }
             _ => self.step = NestingStep::Descend,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nesting_continues_after_a_move_that_timed_out_but_took_effect() {
+        let step = NestingStep::MoveSource(Name::new("source").unwrap());
+        let mut state =
+            JobState::Nesting(Nesting { deepest: InodeId::ROOT, depth: MAX_DIRECTORY_DEPTH, step });
+        state.apply_result(Err(Failure::TimedOut));
+        state.apply_result(Err(Failure::Errno(Errno::ENOENT)));
+        assert!(matches!(state, JobState::Nesting(Nesting { step: NestingStep::Descend, .. })));
     }
 }
