@@ -5,6 +5,7 @@ use std::io::Write;
 use std::net::TcpStream;
 
 use rustix::process::Signal;
+use serde_json::json;
 
 use super::common::{
     BackgroundProcess, TIMEOUT, TestCluster, build_command, run_command, send_signal, wait_until,
@@ -46,4 +47,27 @@ fn exporter_needs_only_the_monitor_token_and_reports_a_dead_cluster() {
     );
     send_signal(cluster.get_status()["agent_pids"][0].as_u64().unwrap(), Signal::KILL);
     wait_until("both alerts fire", || has_sample("up", "0") && has_sample("serving", "0"));
+}
+
+#[test]
+fn full_filesystem_fires_an_alert() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1 --disk simulated");
+    let has_sample = |value: u8| {
+        let sample = format!(r#"flushline_low_on_space{{shard="0",replica="0"}} {value}"#);
+        cluster.run("cluster metrics").contains(&sample)
+    };
+    assert!(has_sample(0));
+    cluster.run("fault host-full --shard 0 --replica 0");
+    let mut client = cluster.start_batch_client();
+    let mut replies = (0..20_000).map(|index| {
+        let (path, target) = (format!("/{index}"), "a".repeat(4000));
+        client.call(json!({"op": "symlink", "path": path, "target": target, "durability": "async"}))
+    });
+    // The first refusals can end with a checkpoint, whose tables are smaller than the log.
+    wait_until("the alert fires", || {
+        assert_eq!(replies.find(|reply| reply["ok"] != true).unwrap()["error"], "ENOSPC");
+        has_sample(1) && cluster.run("cluster status").contains("s0r0: is low on space")
+    });
+    cluster.run("fault free-disk --shard 0 --replica 0");
+    wait_until("the alert ends", || has_sample(0));
 }

@@ -119,6 +119,9 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
     if let count @ 1.. = replica.integrity.damaged_count {
         details.push(format!("has {count} damaged key ranges or structures that await repair"));
     }
+    if replica.integrity.is_low_on_space {
+        details.push("is low on space; grow its disk, or free space on its filesystem".into());
+    }
     details.extend(replica.rollback.iter().map(ToString::to_string));
     if replica.is_unfit_to_lead {
         details.push("is much slower than its peers or hard to reach, so it avoids leading".into());

@@ -111,6 +111,8 @@ pub struct IntegrityStatus {
     pub repaired_count: u64,
     /// The records that repairs have taken from peers.
     pub fetched_bytes: u64,
+    /// The disk or the filesystem under it is nearly full, so the shard refuses growth.
+    pub is_low_on_space: bool,
 }
 
 /// The progress of [`crate::AdminRequest::Verify`].

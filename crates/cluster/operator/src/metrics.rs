@@ -30,6 +30,7 @@ const GAUGES: &[Metric] = &[
     ("in_doubt_transactions", "Prepares without a decision", |r| r.in_doubt_count as f64),
     ("disk_used_bytes", "Allocated disk space", |r| r.used_bytes as f64),
     ("disk_capacity_bytes", "The size of the disk", |r| r.capacity_bytes as f64),
+    ("low_on_space", "Whether the disk or its host is full", |r| r.integrity.is_low_on_space.into()),
     ("compaction_backlog_bytes", "Data to compact", |r| r.compaction_backlog_bytes as f64),
     ("unrepaired_damage", "Damaged ranges and structures", |r| r.integrity.damaged_count as f64),
     ("resident_memory_bytes", "The resident set size", |r| r.rss_bytes as f64),

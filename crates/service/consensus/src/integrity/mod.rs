@@ -115,6 +115,7 @@ impl Integrity {
             scrubbed_bytes: self.scrubs.scrubbed_bytes,
             fetched_bytes: self.range_fetcher.fetched_bytes,
             compared_range_count: self.comparison.matched_count,
+            is_low_on_space: context.has_data && context.raft.store().is_low_on_space(),
             ..context.raft.store().get_integrity_status()
         }
     }
