@@ -97,7 +97,11 @@ fn rebuild_is_cancelled_when_its_member_returns() {
         cluster.run("cluster status").contains("s0r3: is being built")
     });
     assert!(cluster.run("cluster metrics").contains(r#"rebuild_progress_ratio{shard="0"} 0"#));
+    let is_excluded = |index| cluster.get_replica_status(0, index)["is_excluded"] == true;
+    wait_until("the absent member is excluded", || is_excluded(2));
+    assert!(!is_excluded(0) && cluster.run("cluster status").contains("s0r2: is excluded"));
     agents.restart_agent(2);
+    wait_until("the member is included again", || !is_excluded(2));
     wait_until("the rebuild ends", || {
         count_replicas(&cluster.get_status(), &agents.addresses[3]) == 0
     });

@@ -116,6 +116,9 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
             "has a disk that is not its own, and leaves it untouched; see its log".to_owned(),
         );
     }
+    if replica.is_excluded {
+        details.push("is excluded, and counts in no quorum until it has caught up".into());
+    }
     if let count @ 1.. = replica.integrity.damaged_count {
         details.push(format!("has {count} damaged key ranges or structures that await repair"));
     }

@@ -50,6 +50,8 @@ pub struct ReplicaReport {
     pub is_serving: bool,
     pub is_frozen: bool,
     pub is_unfit_to_lead: bool,
+    /// In the newest membership that any replica of the shard reports.
+    pub is_excluded: bool,
     pub term: Term,
     pub executed_lsn: Lsn,
     pub flushed_lsn: Lsn,
@@ -140,7 +142,14 @@ impl ClusterReport {
                 || !deployment.lacks_private_agent()
                     && !agents.values().all(|agent| matches!(agent, Err(AgentError::NotRunning))),
         };
+        let mut excluded = BTreeSet::new();
         for shard in state.topology.config().list_shards() {
+            let members = state.topology.list_members(shard);
+            let memberships = members.filter_map(|id| Some(&statuses.get(&id)?.log.membership));
+            if let Some(membership) = memberships.max_by_key(|membership| membership.epoch) {
+                excluded
+                    .extend(membership.excluded.iter().map(|&index| ReplicaId { shard, index }));
+            }
             let leader = find_leader(&statuses, shard).filter(|leader| statuses[leader].is_serving);
             let leader = leader.map(|leader| leader.index);
             report.shards.push(ShardReport { shard, leader, replicas: Vec::new() });
@@ -148,6 +157,7 @@ impl ClusterReport {
         for (replica, address) in state.topology.list_replicas() {
             let (status, process) = (statuses.remove(&replica), processes.remove(&replica));
             let mut replica_report = ReplicaReport::new(replica.index, address, status, process);
+            replica_report.is_excluded = excluded.contains(&replica);
             if let Some(AdminReply::Counters(counters)) = counters.remove(&replica) {
                 replica_report.counters = *counters;
             }
@@ -184,6 +194,7 @@ impl ReplicaReport {
             is_serving: status.is_serving,
             is_frozen: status.is_frozen,
             is_unfit_to_lead: status.log.is_unfit_to_lead,
+            is_excluded: false,
             term: status.log.term,
             executed_lsn: status.log.appended,
             flushed_lsn: status.log.flushed,
