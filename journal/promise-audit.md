@@ -2,8 +2,9 @@
 
 The harness's checker shares record types and assumptions with the servers, so one misreading could hide in both.
 `tests/promise_audit` was written from the documents and the public client, without reading either. It uses no log
-position. Three shards of three replicas fail independently under 20 fault scripts. After the load, every replica loses
-power and its cache, and new clients list the result.
+position. Three shards of three replicas fail independently under 38 fault scripts. A second test, on four agents with
+TLS, damages disks until they are repaired and replaces members. The load goes through the library, `fs batch` and two
+mounts. After it, every replica loses power and its cache, and new clients list the result.
 
 ```text
 FLUSHLINE_AUDIT_SECONDS=180 FLUSHLINE_AUDIT_SEED=2 cargo test --all-features --test promise_audit -- --nocapture
@@ -25,16 +26,24 @@ A seed fixes the order and parameters of the first faults, not the scheduling.
 | `unique_ids` | No id repeats, lost creates included. Ranges have 32 ids. |
 | `namespace` | Concurrent directory moves add up to the reachable tree, and `fsck` passes. |
 | `liveness` | No timeout or eviction, and no loss without a competitor. Lock, waiter and in-doubt counts return to 0. |
+| fsync after timeouts and losses | Sessions with a timeout of 100 ms repeat fsync until it succeeds. A create has an effect exactly if its session was told that it is saved, as a competitor, a later lookup and the final listing show. No fsync confirms a create within an outage, or names a resolved one. |
+| `fs batch` and the mount have the same semantics; calls that race on two mounts have local outcomes | The writers also run through both, and the create and rename races on two mounts, under the same checks. |
+| Dead and one-way links, a paused leader and a leader's failed disk cost only time | New clients complete two cross-shard operations while the fault lasts. |
+| Exclusion | The two other replicas restart and serve without the excluded one. Nothing is saved or read if the excluded one returns while another is down, also with an old or empty disk on the third. |
+| A foreign disk takes no part | Its peers serve, and it forms no quorum with a lagging replica. |
+| Repair | Each of `bit-flip`, `read-error` and `corrupt-block` repeats until the replica counts a repair. All other checks hold meanwhile. |
+| Replacement causes no client error | An automatic rebuild, a drain and the removal of a killed machine each replace members under all other checks. |
 
 Not audited: `reachability` and the barrier of a single replica, which a client cannot observe; the three scale
-failures; open files, xattrs, permissions and the mount; eviction and the maintenance commands; corrupt or full disks;
-1 or 5 replicas; real files, TLS and several machines; the documented timings. The stores stay small, so compaction is
-hardly exercised.
+failures; open files, xattrs, permissions and times; eviction, session release and pauses beyond the timeouts; a fault
+during a replacement; damage on several replicas at once; `ENOSPC`; restored shards, upgrades and secret rotation; 1 or 5
+replicas; relays of large clusters; real files; the documented timings. The stores stay small, so compaction is hardly
+exercised.
 
 ## Can the checks fail?
 
-Every run damages its own record in 16 ways, and the responsible check must reject each. That proves little about the
-workload, so 12 mutants also ran for the default duration on seed 1, through a temporary edit of the `server` command.
+Every run damages its own record in 24 ways, and the responsible check must reject each. That proves little about the
+workload, so 12 mutants also ran against the first 20 scripts, for the default duration on seed 1, through a temporary edit of the `server` command.
 
 | Mutant | First failed check |
 |---|---|
@@ -63,6 +72,14 @@ On a shared 32-core machine under heavy load, in the dev profile:
 | 6 to 8, with the fsync check | 240 | 915 | 3,358,076 | 488 | 0 |
 | 9 to 11, final workload, commit d1df22b | 150 | 554 | 1,377,676 | 101 | 0 |
 | 1, the same, on 2 cores | 15 | 20 | 45,081 | 7 | 0 |
+
+## Mistakes in the check of fsync
+
+- It required every lookup after an fsync to equal the final entry. But after a lost create, the competitor's mkdir can
+  follow the lookup. The kept cluster had the competitor's directory under that name. The check now uses the mkdir's time.
+- It expected fsync to name a failed mutation with `Failure::Lost`, as the documents then said. A call that timed out and
+  failed on the shard is named with its errno. That is a definite result, so the documents changed. The check accepts
+  `EEXIST` only for such a call, and still requires that it has no effect.
 
 ## Review of test changes
 

@@ -14,19 +14,21 @@ use anyhow::{Context, Result, bail, ensure};
 
 pub type Check = fn(&Record) -> Result<()>;
 
-pub const CHECKS: [(&str, Check); 9] = [
+pub const CHECKS: [(&str, Check); 11] = [
     ("linearizability, atomicity", check_linearizability),
     ("durability, exactly_once", check_durability),
     ("dependency", check_dependencies),
+    ("fsync", crate::fsync::check_fsync_outcomes),
     ("watch", check_watches),
     ("barrier", check_outages),
     ("unique_ids", check_unique_ids),
     ("namespace", check_namespace),
     ("liveness of operations", check_definite_results),
+    ("liveness during tolerated faults", check_probes),
     ("liveness of locks", |record| check_idle_status(&record.idle_status)),
 ];
 
-fn select_histories<'a>(
+pub fn select_histories<'a>(
     record: &'a Record,
     workloads: &'a [Workload],
 ) -> impl Iterator<Item = &'a History> {
@@ -183,7 +185,10 @@ pub fn is_affected(call: &Call, outage: &Outage) -> bool {
         | Request::LookupParent(id)
         | Request::Getattr(id)
         | Request::List(id) => [id.shard(); 2],
-        Request::Mkdir(key, shard) => [key.0.shard(), shard],
+        // A mount ignores the requested shard.
+        Request::Mkdir(key, shard) => {
+            [key.0.shard(), call.get_saved_inode().map_or(shard, InodeId::shard)]
+        }
         Request::Link(key, id) => [key.0.shard(), id.shard()],
         Request::Rename { source, target, .. } => [source.0.shard(), target.0.shard()],
         Request::Fsync => return false,
@@ -263,7 +268,8 @@ pub fn check_namespace(record: &Record) -> Result<()> {
 
 /// Every fault is far shorter than the client's timeout, and only competing creates can conflict.
 pub fn check_definite_results(record: &Record) -> Result<()> {
-    for history in &record.histories {
+    for history in record.histories.iter().filter(|history| history.workload != Workload::Timeouts)
+    {
         for call in &history.calls {
             let is_valid = match &call.result {
                 Ok(_) | Err(Error::Errno(_)) => true,
@@ -278,6 +284,10 @@ pub fn check_definite_results(record: &Record) -> Result<()> {
         }
     }
     Ok(())
+}
+
+pub fn check_probes(record: &Record) -> Result<()> {
+    record.probe_results.iter().cloned().try_for_each(|result| result.map_err(anyhow::Error::msg))
 }
 
 pub fn check_idle_status(status: &Value) -> Result<()> {

@@ -1,13 +1,18 @@
 //! Negative controls: each check must reject a damaged copy of a record that it accepted.
 
-use flushline_client::{Errno, Error, Failure, WatchEvent};
+use flushline_client::{Errno, Error, Failure, InodeId, WatchEvent};
 
 use crate::checks::{self, Check};
-use crate::record::{Call, History, OutageKind, Record, Reply, Request, Workload};
+use crate::common::TIMEOUT;
+use crate::fsync::check_fsync_outcomes;
+use crate::interfaces::Mount;
+use crate::record::{
+    Call, History, Interface, Outage, OutageKind, Record, Reply, Request, Workload,
+};
 
 type Damage = fn(&mut Record);
 
-const CONTROLS: [(&str, Check, Damage); 16] = [
+const CONTROLS: [(&str, Check, Damage); 24] = [
     ("stale read", checks::check_linearizability, |record| {
         let calls = &mut get_history(record, Workload::RenameRace).calls;
         let is_nonempty = |call: &&Call| matches!(&call.result, Ok(Reply::Entries(entries)) if !entries.is_empty());
@@ -60,6 +65,41 @@ const CONTROLS: [(&str, Check, Damage); 16] = [
     ("timeout", checks::check_definite_results, |record| {
         find_create(record, Workload::CreateRace).result = Err(Error::Failed(Failure::TimedOut));
     }),
+    ("stale read by fs batch", checks::check_linearizability, |record| {
+        repeat_first_lookup(record, Interface::Batch);
+    }),
+    ("stale read on a mount", checks::check_linearizability, |record| {
+        repeat_first_lookup(record, Interface::Mount);
+    }),
+    ("unavailable shard", checks::check_probes, |record| {
+        record.probe_results.push(Err("ETIMEDOUT".into()));
+    }),
+    ("successful fsync after a create that never executed", check_fsync_outcomes, |record| {
+        let create = Call {
+            request: Request::Create((InodeId::ROOT, 0)),
+            result: Err(Error::Failed(Failure::TimedOut)),
+            ..find_create(record, Workload::Timeouts).clone()
+        };
+        get_history(record, Workload::Timeouts).calls.insert(0, create);
+    }),
+    ("executed create that was reported as unsent", check_fsync_outcomes, |record| {
+        find_create(record, Workload::Timeouts).result = Err(Error::Failed(Failure::Unavailable));
+    }),
+    ("fsync that names a resolved create", check_fsync_outcomes, |record| {
+        let calls = &mut get_history(record, Workload::Timeouts).calls;
+        let failure = calls.iter().find(|call| matches!(call.result, Err(Error::Unsaved(_))));
+        calls.push(failure.unwrap().clone());
+    }),
+    ("outcome that stays unknown", check_fsync_outcomes, |record| {
+        get_history(record, Workload::Timeouts).calls.retain(|call| call.request != Request::Fsync);
+    }),
+    ("fsync without a flush", check_fsync_outcomes, |record| {
+        let create = find_create(record, Workload::Timeouts);
+        create.is_provisional = true;
+        let (shard, start) = (create.get_saved_inode().unwrap().shard(), create.start);
+        record.outages =
+            vec![Outage { kind: OutageKind::NoFlush, shard, start, end: start + TIMEOUT }];
+    }),
     (
         "leaked lock",
         |record| checks::check_idle_status(&record.idle_status),
@@ -71,6 +111,9 @@ const CONTROLS: [(&str, Check, Damage); 16] = [
 
 pub fn assert_damage_is_detected(record: &Record) {
     for (description, check, apply_damage) in CONTROLS {
+        if description.ends_with("on a mount") && !Mount::is_supported() {
+            continue;
+        }
         let mut damaged_record = record.clone();
         apply_damage(&mut damaged_record);
         assert!(check(&damaged_record).is_err(), "not detected: {description}");
@@ -86,6 +129,20 @@ fn find_create(record: &mut Record, workload: Workload) -> &mut Call {
         matches!(call.request, Request::Create(_)) && call.result.is_ok() && !call.is_provisional
     };
     get_history(record, workload).calls.iter_mut().find(is_saved_create).unwrap()
+}
+
+/// Repeats the first successful lookup after the final listings.
+fn repeat_first_lookup(record: &mut Record, interface: Interface) {
+    let is_match = |call: &&Call| {
+        call.interface == interface
+            && matches!(call.request, Request::Lookup(_))
+            && call.result.is_ok()
+    };
+    for History { calls, .. } in &mut record.histories {
+        let Call { start, end, .. } = *calls.last().unwrap();
+        let stale = calls.iter().find(is_match).map(|call| Call { start, end, ..call.clone() });
+        calls.extend(stale);
+    }
 }
 
 fn move_create_into_outage(record: &mut Record, kind: OutageKind) {

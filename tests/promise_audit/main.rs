@@ -1,14 +1,17 @@
 //! A black-box audit of the promises in `docs/semantics.md`, under faults on all shards at once.
 //!
-//! It uses only the public client and the `cluster`, `fault` and `fsck` commands, and shares no code
-//! with the harness or its checker. `FLUSHLINE_AUDIT_SECONDS` sets the minimum duration, and
-//! `FLUSHLINE_AUDIT_SEED` the random choices. Every fault script runs at least once.
+//! It uses only the public client, `fs batch`, two mounts and the operator's commands, and shares no
+//! code with the harness or its checker. `FLUSHLINE_AUDIT_SECONDS` sets the minimum duration, and
+//! `FLUSHLINE_AUDIT_SEED` the random choices. Every fault occurs at least once.
 
 mod checks;
 #[path = "../common/mod.rs"]
 mod common;
 mod damage;
 mod faults;
+mod fsync;
+mod interfaces;
+mod maintenance;
 mod model;
 mod record;
 mod workloads;
@@ -18,31 +21,44 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use common::{TIMEOUT, TestCluster};
-use flushline_client::{Client, Cluster, Config, InodeId, ShardId, WatchEvent};
+use common::{TIMEOUT, TestAgents, TestCluster};
+use flushline_client::{Client, Cluster, Config, Failure, InodeId, ShardId, WatchEvent};
 use flushline_random::Random;
+use interfaces::Mount;
 use record::{
-    History, Outage, OutageKind, Record, Recorder, Reply, Request, SHARD_COUNT, Workload,
-    format_name,
+    FaultLog, History, Interface, OutageKind, Record, Recorder, Reply, Request, SHARD_COUNT,
+    Workload, format_name, get_command_result,
 };
 use tokio::task::JoinSet;
 
-const WORKLOADS: [Workload; 9] = [
-    Workload::SyncWriter,
-    Workload::SyncWriter,
-    Workload::AsyncWriter,
-    Workload::AsyncWriter,
-    Workload::AsyncWriter,
-    Workload::AsyncWriter,
-    Workload::CreateRace,
-    Workload::RenameRace,
-    Workload::DirectoryMoves,
+const WORKLOADS: &[(Workload, Interface)] = &[
+    (Workload::SyncWriter, Interface::Library),
+    (Workload::SyncWriter, Interface::Library),
+    (Workload::AsyncWriter, Interface::Library),
+    (Workload::AsyncWriter, Interface::Library),
+    (Workload::AsyncWriter, Interface::Library),
+    (Workload::AsyncWriter, Interface::Library),
+    (Workload::CreateRace, Interface::Library),
+    (Workload::RenameRace, Interface::Library),
+    (Workload::DirectoryMoves, Interface::Library),
+    (Workload::Timeouts, Interface::Library),
+    (Workload::Timeouts, Interface::Library),
+    (Workload::Timeouts, Interface::Library),
+    (Workload::SyncWriter, Interface::Batch),
+    (Workload::AsyncWriter, Interface::Batch),
+    (Workload::SyncWriter, Interface::Mount),
+    (Workload::CreateRace, Interface::Mount),
+    (Workload::RenameRace, Interface::Mount),
 ];
 
 fn read_variable(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |text| {
         text.parse().unwrap_or_else(|_| panic!("{name} is {text:?}, expected an integer"))
     })
+}
+
+fn format_cluster_options() -> String {
+    format!("--shards {SHARD_COUNT} --replicas 3 --disk simulated")
 }
 
 fn connect_client(cluster_directory: &Path, operation_timeout: Duration) -> Client {
@@ -55,18 +71,27 @@ fn connect_client(cluster_directory: &Path, operation_timeout: Duration) -> Clie
 async fn start_workloads(
     cluster: &TestCluster,
     clients: &[Client],
+    mounts: &[Mount],
     is_running: &Arc<AtomicBool>,
     random: &mut Random,
 ) -> JoinSet<History> {
     let mut tasks = JoinSet::new();
-    for (index, workload) in WORKLOADS.into_iter().enumerate() {
+    for (index, &(workload, interface)) in WORKLOADS.iter().enumerate() {
+        if interface == Interface::Mount && mounts.is_empty() {
+            continue;
+        }
+        let first_name = (index * SHARD_COUNT) as u64;
         let mut directories = [InodeId::ROOT; SHARD_COUNT];
         for (shard, directory) in directories.iter_mut().enumerate() {
-            let name = format_name((index * SHARD_COUNT + shard) as u64);
+            let name = format_name(first_name + shard as u64);
             let reply = clients[0].mkdir(InodeId::ROOT, name, 0o755, Some(ShardId(shard as u16)));
             *directory = reply.await.unwrap().value.id;
         }
         let context = workloads::Context {
+            interface,
+            mountpoints: mounts.iter().map(|mount| mount.path().to_owned()).collect(),
+            session_count: AtomicUsize::new(0),
+            directory_names: directories.into_iter().zip(first_name..).collect(),
             cluster_directory: cluster.path().to_owned(),
             clients: clients.to_vec(),
             directories,
@@ -80,29 +105,33 @@ async fn start_workloads(
 }
 
 /// One thread for each shard takes scripts from a shared, shuffled cycle.
-fn inject_faults(cluster: &TestCluster, duration: Duration, random: &mut Random) -> Vec<Outage> {
-    let (start, next_index, mut scripts) = (Instant::now(), AtomicUsize::new(0), faults::SCRIPTS);
+fn run_scripts(
+    cluster: &TestCluster,
+    scripts: &[&str],
+    duration: Duration,
+    random: &mut Random,
+) -> Vec<FaultLog> {
+    let (start, next_index, mut scripts) = (Instant::now(), AtomicUsize::new(0), scripts.to_vec());
     random.shuffle(&mut scripts);
-    let outages = Mutex::new(Vec::new());
-    let run_scripts = |shard, mut random: Random| loop {
+    let logs = Mutex::new(Vec::new());
+    let run_on_shard = |shard, mut random: Random| loop {
         let index = next_index.fetch_add(1, Ordering::Relaxed);
         if index >= scripts.len() && start.elapsed() >= duration {
             break;
         }
         std::thread::sleep(Duration::from_millis(random.sample_between(300, 2500)));
         let script = scripts[index % scripts.len()];
-        println!("{:?} shard {shard}: {script}", Instant::now());
-        let new_outages = faults::run_script(cluster, shard, script, &mut random);
-        outages.lock().unwrap().extend(new_outages);
+        println!("fault: {:?} shard {shard}: {script}", Instant::now());
+        let log = faults::run_script(cluster, shard, script, &mut random);
+        logs.lock().unwrap().push(log);
     };
     std::thread::scope(|scope| {
         for shard in 0..SHARD_COUNT {
             let random = Random::new(random.next_u64());
-            scope.spawn(move || run_scripts(shard, random));
+            scope.spawn(move || run_on_shard(shard, random));
         }
     });
-    println!("fault scripts: {}", next_index.into_inner() - SHARD_COUNT);
-    outages.into_inner().unwrap()
+    logs.into_inner().unwrap()
 }
 
 /// Returns the first idle status, or the last one at the timeout.
@@ -133,7 +162,20 @@ async fn list_final_entries(client: Client, history: &mut History) {
     }
 }
 
-fn record_run(cluster: &TestCluster, duration: Duration, mut random: Random) -> Record {
+/// `inject_faults` runs during the load, for at least the duration that it is given.
+fn record_run(
+    cluster: &TestCluster,
+    inject_faults: impl FnOnce(Duration, &mut Random) -> Vec<FaultLog>,
+) -> Record {
+    let duration = Duration::from_secs(read_variable("FLUSHLINE_AUDIT_SECONDS", 15));
+    let mut random = Random::new(read_variable("FLUSHLINE_AUDIT_SEED", 1));
+    faults::create_probe_directories(cluster);
+    let mounts = if Mount::is_supported() {
+        vec![Mount::start(cluster), Mount::start(cluster)]
+    } else {
+        common::report_skipped_test("the audit of mounts needs access to /dev/fuse");
+        Vec::new()
+    };
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(2)
         .enable_time()
@@ -143,10 +185,13 @@ fn record_run(cluster: &TestCluster, duration: Duration, mut random: Random) -> 
     let clients =
         [(); 3].map(|()| connect_client(cluster.path(), Config::DEFAULT_OPERATION_TIMEOUT));
     let is_running = Arc::new(AtomicBool::new(true));
-    let tasks = runtime.block_on(start_workloads(cluster, &clients, &is_running, &mut random));
-    let outages = inject_faults(cluster, duration, &mut random);
+    let tasks =
+        runtime.block_on(start_workloads(cluster, &clients, &mounts, &is_running, &mut random));
+    let logs = inject_faults(duration, &mut random);
     is_running.store(false, Ordering::Relaxed);
     let mut histories = runtime.block_on(tasks.join_all());
+    // Restores the order of `WORKLOADS`, in which the directories were created.
+    histories.sort_by_key(|history| history.directories);
     let idle_status = wait_for_idle_status(cluster);
     for action in ["power-off --strategy lose-all", "power-on"] {
         for shard in 0..SHARD_COUNT {
@@ -159,9 +204,10 @@ fn record_run(cluster: &TestCluster, duration: Duration, mut random: Random) -> 
             history,
         ));
     }
-    let output = cluster.build_command("fsck").output().unwrap();
-    let fsck_result = if output.status.success() { Ok(()) } else { Err(format!("{output:?}")) };
-    Record { histories, outages, idle_status, fsck_result }
+    let fsck_result = get_command_result(cluster, "fsck");
+    let outages = logs.iter().flat_map(|log| log.outages.clone()).collect();
+    let probe_results = logs.into_iter().flat_map(|log| log.probe_results).collect();
+    Record { histories, outages, probe_results, idle_status, fsck_result }
 }
 
 /// Prints what the run exercised, and fails if a check had nothing to examine.
@@ -175,8 +221,16 @@ fn assert_coverage(record: &Record) {
     };
     let watches = record.histories.iter().flat_map(|history| &history.watches);
     let events = watches.flat_map(|watch| &watch.1);
+    let count_fsync_failures = |expected| {
+        let histories = checks::select_histories(record, &[Workload::Timeouts]);
+        let failures =
+            histories.flat_map(|history| &history.calls).flat_map(fsync::list_unsaved_creates);
+        failures.filter(|(_, failure)| *failure == expected).count()
+    };
     for (description, count) in [
         ("calls", record.list_calls().count()),
+        ("calls by fs batch", count_calls(&|call| call.interface == Interface::Batch)),
+        ("unknown outcomes in an fsync", count_fsync_failures(Failure::TimedOut)),
         (
             "renames",
             count_calls(&|call| {
@@ -193,21 +247,41 @@ fn assert_coverage(record: &Record) {
         assert!(count > 0, "the run had no {description}");
     }
     // A loss needs a competitor to precede the replay, which a short run cannot guarantee.
-    println!("lost provisional mutations: {}", count_calls(&|call| call.is_lost));
+    println!("lost creates of sessions with timeouts: {}", count_fsync_failures(Failure::Lost));
+    let races = checks::select_histories(record, &[Workload::CreateRace]);
+    let lost_calls = races.flat_map(|history| &history.calls).filter(|call| call.is_lost);
+    println!("lost provisional mutations: {}", lost_calls.count());
+    println!("calls on mounts: {}", count_calls(&|call| call.interface == Interface::Mount));
+}
+
+fn assert_promises_hold(record: &Record) {
+    let violations: Vec<_> = checks::CHECKS
+        .iter()
+        .filter_map(|(promise, check)| Some(format!("{promise}: {}", check(record).err()?)))
+        .collect();
+    assert!(violations.is_empty(), "violations:\n{}", violations.join("\n"));
+    assert_coverage(record);
+    damage::assert_damage_is_detected(record);
 }
 
 #[test]
 fn promises_hold_under_faults() {
-    let duration = Duration::from_secs(read_variable("FLUSHLINE_AUDIT_SECONDS", 15));
-    let random = Random::new(read_variable("FLUSHLINE_AUDIT_SEED", 1));
-    let cluster =
-        TestCluster::start(&format!("--shards {SHARD_COUNT} --replicas 3 --disk simulated"));
-    let record = record_run(&cluster, duration, random);
-    let violations: Vec<_> = checks::CHECKS
-        .iter()
-        .filter_map(|(promise, check)| Some(format!("{promise}: {}", check(&record).err()?)))
-        .collect();
-    assert!(violations.is_empty(), "violations:\n{}", violations.join("\n"));
-    assert_coverage(&record);
-    damage::assert_damage_is_detected(&record);
+    let cluster = TestCluster::start(&format_cluster_options());
+    assert_promises_hold(&record_run(&cluster, |duration, random| {
+        run_scripts(&cluster, faults::SCRIPTS, duration, random)
+    }));
+}
+
+#[test]
+fn promises_hold_during_repairs_and_replacements() {
+    let mut agents = TestAgents::start(4);
+    let cluster = agents.start_cluster(&format_cluster_options());
+    assert_promises_hold(&record_run(&cluster, |duration, random| {
+        let (start, mut logs) = (Instant::now(), Vec::new());
+        while logs.is_empty() || start.elapsed() < duration {
+            maintenance::run_maintenance(&cluster, &mut agents, random);
+            logs.extend(run_scripts(&cluster, faults::OUTAGE_SCRIPTS, Duration::ZERO, random));
+        }
+        logs
+    }));
 }

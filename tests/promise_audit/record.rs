@@ -9,6 +9,9 @@ use flushline_client::{
     WatchEvent,
 };
 
+use crate::common::TestCluster;
+use crate::interfaces::{DirectoryNames, PathClient};
+
 pub const SHARD_COUNT: usize = 3;
 
 /// The directories of one workload, indexed by shard.
@@ -34,14 +37,19 @@ pub enum Request {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
+    /// A success without a value. Removals and renames by path have it too.
     Done,
     Inode(InodeId),
-    Counts { link_count: u32, size: u64 },
+    Counts {
+        link_count: u32,
+        size: u64,
+    },
     Entries(BTreeMap<u64, InodeId>),
 }
 
 #[derive(Clone, Debug)]
 pub struct Call {
+    pub interface: Interface,
     pub request: Request,
     pub result: Result<Reply, Error>,
     pub start: Instant,
@@ -63,7 +71,7 @@ impl Call {
 
     pub fn has_result(&self, expected: &Result<Reply, Errno>) -> bool {
         match (&self.result, expected) {
-            (Ok(reply), Ok(expected)) => reply == expected,
+            (Ok(reply), Ok(expected)) => reply == expected || *reply == Reply::Done,
             (Err(Error::Errno(errno)), Err(expected)) => errno == expected,
             _ => false,
         }
@@ -77,6 +85,14 @@ pub enum Workload {
     CreateRace,
     RenameRace,
     DirectoryMoves,
+    Timeouts,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Interface {
+    Library,
+    Batch,
+    Mount,
 }
 
 #[derive(Clone)]
@@ -107,10 +123,18 @@ pub struct Outage {
     pub end: Instant,
 }
 
+/// What one fault script observed.
+pub struct FaultLog {
+    pub outages: Vec<Outage>,
+    pub probe_results: Vec<Result<(), String>>,
+}
+
 #[derive(Clone)]
 pub struct Record {
     pub histories: Vec<History>,
     pub outages: Vec<Outage>,
+    /// The results of mutations during faults that must leave their shard available.
+    pub probe_results: Vec<Result<(), String>>,
     /// `cluster status --json` after the load, before the final power loss.
     pub idle_status: serde_json::Value,
     pub fsck_result: Result<(), String>,
@@ -125,23 +149,40 @@ impl Record {
 /// A session that appends each of its calls to `calls`.
 pub struct Recorder {
     client: Client,
+    /// It takes precedence over `client` for the requests that it can express.
+    pub path_client: Option<(PathClient, DirectoryNames)>,
     calls: Arc<Mutex<Vec<Call>>>,
     provisional_calls: Vec<Call>,
 }
 
 impl Recorder {
     pub fn new(client: Client, calls: Arc<Mutex<Vec<Call>>>) -> Self {
-        Self { client, calls, provisional_calls: Vec::new() }
+        Self { client, path_client: None, calls, provisional_calls: Vec::new() }
     }
 
     pub async fn execute_request(&mut self, request: Request) -> Call {
         let start = Instant::now();
-        let result = send_request(&self.client, request).await;
+        let path_result = self.path_client.as_mut().and_then(|(client, names)| {
+            tokio::task::block_in_place(|| client.send_request(names, request))
+        });
+        let (interface, result) = match (path_result, self.path_client.as_mut()) {
+            (Some(result), Some((PathClient::Batch(..), _))) => (Interface::Batch, result),
+            (Some(result), _) => (Interface::Mount, result),
+            (None, _) => (Interface::Library, send_request(&self.client, request).await),
+        };
         let end = Instant::now();
         let is_provisional = result.as_ref().is_ok_and(|reply| !reply.is_saved);
         let result = result.map(|reply| reply.value);
-        let call =
-            Call { request, result, start, end, is_provisional, confirmation: end, is_lost: false };
+        let call = Call {
+            interface,
+            request,
+            result,
+            start,
+            end,
+            is_provisional,
+            confirmation: end,
+            is_lost: false,
+        };
         let mut calls = self.calls.lock().unwrap();
         if request == Request::Fsync {
             // Lost mutations are promised to be a suffix. If they are not, the model disagrees.
@@ -156,6 +197,11 @@ impl Recorder {
         if is_provisional { &mut self.provisional_calls } else { &mut *calls }.push(call.clone());
         call
     }
+}
+
+pub fn get_command_result(cluster: &TestCluster, arguments: &str) -> Result<(), String> {
+    let output = cluster.build_command(arguments).output().unwrap();
+    if output.status.success() { Ok(()) } else { Err(format!("{arguments}: {output:?}")) }
 }
 
 pub fn format_name(number: u64) -> Name {

@@ -1,7 +1,7 @@
 //! The load. Each workload has its own directories, so its history can be checked alone.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -9,11 +9,12 @@ use flushline_client::{Client, Durability, InodeId, ShardId, WatchEvent, Watcher
 use flushline_random::Random;
 use tokio::task::JoinSet;
 
-use crate::common::TIMEOUT;
+use crate::common::{BackgroundProcess, TIMEOUT, build_command};
 use crate::connect_client;
+use crate::interfaces::{DirectoryNames, PathClient};
 use crate::record::{
-    Call, Directories, EntryKey, History, Recorder, Reply, Request, SHARD_COUNT, Workload,
-    parse_name,
+    Call, Directories, EntryKey, History, Interface, Recorder, Reply, Request, SHARD_COUNT,
+    Workload, parse_name,
 };
 
 /// Small, so that errors and replacing renames are frequent.
@@ -22,8 +23,15 @@ const NAMES_PER_DIRECTORY: u64 = 3;
 const DEPENDENT_OFFSET: u64 = 1 << 32;
 /// A notice of this name or a greater one ends a watcher.
 const FIRST_SENTINEL: u64 = 1 << 33;
+/// Shorter than every outage.
+const SHORT_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub struct Context {
+    pub interface: Interface,
+    /// Sessions use them in turn.
+    pub mountpoints: Vec<PathBuf>,
+    pub session_count: AtomicUsize,
+    pub directory_names: DirectoryNames,
     pub cluster_directory: PathBuf,
     /// Each has its own connections and id ranges.
     pub clients: Vec<Client>,
@@ -61,7 +69,29 @@ impl Context {
 
     fn open_session(&self, durability: Durability) -> Recorder {
         let client = self.sample_element(&self.clients).open_session();
-        Recorder::new(client.with_durability(durability), Arc::clone(&self.calls))
+        let mut session = Recorder::new(client.with_durability(durability), self.calls.clone());
+        session.path_client =
+            self.open_path_client(durability).map(|client| (client, self.directory_names.clone()));
+        session
+    }
+
+    fn open_path_client(&self, durability: Durability) -> Option<PathClient> {
+        match self.interface {
+            Interface::Library => None,
+            Interface::Batch => {
+                let mut command = build_command("fs batch --cluster");
+                let process = BackgroundProcess::spawn(command.arg(&self.cluster_directory));
+                Some(PathClient::Batch(process, durability))
+            }
+            Interface::Mount => {
+                let index = self.session_count.fetch_add(1, Ordering::Relaxed);
+                Some(PathClient::Mount(self.mountpoints[index % self.mountpoints.len()].clone()))
+            }
+        }
+    }
+
+    fn supports_inode_ids(&self) -> bool {
+        self.interface == Interface::Library
     }
 
     async fn sleep_below(&self, bound_ms: u64) {
@@ -81,6 +111,7 @@ pub async fn run_workload(workload: Workload, context: Arc<Context>) -> History 
             (0..3).for_each(|_| _ = tasks.spawn(run_reader(context.clone())));
         }
         Workload::CreateRace => watches = run_create_races(&context).await,
+        Workload::Timeouts => run_timeouts(&context).await,
         Workload::RenameRace => {
             session.execute_request(Request::Create(context.get_key(0))).await;
             (0..4).for_each(|_| _ = tasks.spawn(move_token(context.clone())));
@@ -120,6 +151,11 @@ async fn run_writer(context: Arc<Context>, durability: Durability) {
             12..15 => Request::SetSize(inode, size),
             _ => Request::Fsync,
         };
+        if matches!(request, Request::Link(..) | Request::SetSize(..))
+            && !context.supports_inode_ids()
+        {
+            continue;
+        }
         inode = session.execute_request(request).await.get_saved_inode().unwrap_or(inode);
         context.sleep_below(2).await;
     }
@@ -132,14 +168,17 @@ async fn run_reader(context: Arc<Context>) {
         let key = context.sample_key();
         let requests = [Request::Lookup(key), Request::List(key.0), Request::Getattr(key.0)];
         let call = session.execute_request(context.sample_element(&requests)).await;
-        if let Some(inode) = call.get_saved_inode() {
+        if let Some(inode) = call.get_saved_inode()
+            && context.supports_inode_ids()
+        {
             session.execute_request(Request::Getattr(inode)).await;
         }
         context.sleep_below(3).await;
     }
 }
 
-/// An open loop, so that requests also start during each fault.
+/// An open loop, so that requests also start during each fault. On mounts, where each pending call
+/// blocks a thread, it is a closed loop.
 async fn run_create_races(context: &Arc<Context>) -> Vec<(InodeId, Vec<(Instant, WatchEvent)>)> {
     let (mut tasks, mut watchers, mut watches) = (JoinSet::new(), Vec::new(), Vec::new());
     for directory in context.directories {
@@ -148,7 +187,12 @@ async fn run_create_races(context: &Arc<Context>) -> Vec<(InodeId, Vec<(Instant,
     }
     for name in (0..).take_while(|_| context.is_running()) {
         tasks.spawn(create_name(context.clone(), name, 1));
-        tasks.spawn(create_name(context.clone(), name, context.sample_element(&[1, 50, 1000])));
+        if context.interface == Interface::Mount {
+            create_name(context.clone(), name, 1).await;
+            tasks.join_next().await.unwrap().unwrap();
+        } else {
+            tasks.spawn(create_name(context.clone(), name, context.sample_element(&[1, 50, 1000])));
+        }
         context.sleep_below(20).await;
     }
     tasks.join_all().await;
@@ -192,6 +236,34 @@ async fn create_name(context: Arc<Context>, name: u64, max_delay_ms: u64) {
     }
     context.sleep_below(max_delay_ms).await;
     session.execute_request(Request::Fsync).await;
+}
+
+/// Creates names with [`SHORT_TIMEOUT`], and repeats fsync until it knows their outcomes.
+async fn run_timeouts(context: &Arc<Context>) {
+    let client = connect_client(&context.cluster_directory, SHORT_TIMEOUT);
+    let mut tasks = JoinSet::new();
+    let mut spawn_request = |request| {
+        let mut session = context.open_session(Durability::Sync);
+        tasks.spawn(async move { session.execute_request(request).await });
+    };
+    for first_name in (0..).step_by(2).take_while(|_| context.is_running()) {
+        let durability = context.sample_element(&[Durability::Sync, Durability::Async]);
+        let mut session = Recorder::new(client.with_durability(durability), context.calls.clone());
+        let keys = [first_name, first_name + 1].map(|name| (context.sample_key().0, name));
+        for key in keys {
+            session.execute_request(Request::Create(key)).await;
+            if context.sample_below(2) == 0 {
+                spawn_request(Request::Mkdir(key, key.0.shard()));
+            }
+        }
+        let start = Instant::now();
+        while let Err(error) = session.execute_request(Request::Fsync).await.result {
+            assert!(start.elapsed() < TIMEOUT, "fsync still fails with {error:?}");
+        }
+        keys.into_iter().map(Request::Lookup).for_each(&mut spawn_request);
+        context.sleep_below(10).await;
+    }
+    tasks.join_all().await;
 }
 
 /// Finds the workload's only file, and increments its name, which moves it to the next shard.
