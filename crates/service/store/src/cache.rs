@@ -16,7 +16,7 @@ use flushline_device::IoId;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::verify_checksum;
+use crate::encoding::{CHECKSUM_BYTES, verify_checksum};
 use crate::io::{IoQueue, Purpose};
 use crate::space::Extent;
 use crate::{CacheMiss, ReadToken, StoreOutput};
@@ -83,7 +83,7 @@ struct CachedBlock {
     last_used_round: Cell<u64>,
 }
 
-/// A command that callers wait for: a read, or the write of `extent` if `handles` is empty.
+/// A read in flight.
 struct PendingCommand {
     extent: Arc<Extent>,
     handles: Vec<BlockHandle>,
@@ -153,6 +153,15 @@ impl BlockCache {
         });
     }
 
+    /// Returns a block of a table whose write is in flight. A reader must not wait for that write,
+    /// which on a full host is repeated until space is freed.
+    pub fn load_unwritten_block(&mut self, io: &IoQueue, extent: &Extent, handle: BlockHandle) -> Option<&Bytes> {
+        let (id, range) = (BlockId::new(extent, handle), handle.to_range());
+        let data = io.find_unwritten_data(extent.id).filter(|_| !self.bad_blocks.contains(&id))?;
+        self.insert_block(id, &data[range.start..range.end - CHECKSUM_BYTES]);
+        self.get_block(id)
+    }
+
     /// Starts loading the adjacent blocks `handles`, of which the caller needs the first.
     pub fn request_blocks(
         &mut self,
@@ -168,11 +177,6 @@ impl BlockCache {
         let start_round = Some(self.round);
         let id = if let Some(id) = self.loading.get(&first_id).or(limiting_id) {
             *id
-        } else if let Some(id) = io.find_extent_write(extent.id) {
-            let (extent, handles) = (extent.clone(), Vec::new());
-            let command = PendingCommand { extent, handles, start_round, tick_count: 0 };
-            self.pending.entry(id).or_insert(command);
-            id
         } else {
             self.submit_read(io, extent.clone(), handles, start_round)
         };
@@ -206,7 +210,7 @@ impl BlockCache {
         id
     }
 
-    /// Handles the completion of a block read or an extent write. `data` is empty if a read failed.
+    /// Handles the completion of a block read. `data` is empty if it failed.
     pub fn handle_completion(
         &mut self,
         io: &mut IoQueue,
@@ -267,7 +271,7 @@ impl BlockCache {
     /// Fails the reads that have timed out.
     pub fn handle_tick(&mut self, io: &mut IoQueue) -> Vec<BlockReport> {
         let mut expired_ids = Vec::new();
-        for (id, read) in self.pending.iter_mut().filter(|(_, read)| !read.handles.is_empty()) {
+        for (id, read) in self.pending.iter_mut() {
             read.tick_count += 1;
             expired_ids.extend((read.tick_count == READ_TIMEOUT_TICKS).then_some(*id));
         }

@@ -190,6 +190,13 @@ impl IoQueue {
         self.iter_extent_writes().find(|(_, extent)| extent.id == extent_id).map(|(id, _)| id)
     }
 
+    pub fn find_unwritten_data(&self, extent_id: u64) -> Option<&Bytes> {
+        let IoCommand::Write { data, .. } = &self.writes[&self.find_extent_write(extent_id)?] else {
+            unreachable!("`writes` holds only writes")
+        };
+        Some(data)
+    }
+
     pub fn iter_extent_writes(&self) -> impl Iterator<Item = (IoId, &Extent)> {
         self.in_flight.iter().filter_map(|(id, purpose)| match purpose {
             Purpose::ExtentWrite(extent) => Some((*id, &**extent)),

@@ -52,7 +52,10 @@ impl Volume {
         handle: BlockHandle,
         inspect: impl FnOnce(&Bytes) -> T,
     ) -> Result<T, CacheMiss> {
-        let result = self.cache.get_block(BlockId::new(&table.extent, handle)).map(inspect);
+        if let Some(block) = self.cache.get_block(BlockId::new(&table.extent, handle)) {
+            return Ok(inspect(block));
+        }
+        let result = self.cache.load_unwritten_block(&self.io, &table.extent, handle).map(inspect);
         result.ok_or_else(|| self.cache.request_blocks(&mut self.io, &table.extent, vec![handle]))
     }
 
@@ -65,6 +68,9 @@ impl Volume {
     ) -> Result<Bytes, CacheMiss> {
         let mut handle = self.require_decoded(table, Ok(decode_handle(index.value())))?;
         if let Some(block) = self.cache.get_block(BlockId::new(&table.extent, handle)) {
+            return Ok(block.clone());
+        }
+        if let Some(block) = self.cache.load_unwritten_block(&self.io, &table.extent, handle) {
             return Ok(block.clone());
         }
         let (mut index, mut handles) = (index.clone(), vec![handle]);

@@ -1,6 +1,7 @@
 //! The effect of lookups on the tree.
 
-use flushline_store::{BlockingStore, StoreConfig};
+use flushline_device::{BlockDevice, IoCommand, IoCompletion, IoError, IoRequest};
+use flushline_store::{BlockingStore, Store, StoreConfig, StoreOutput};
 
 use crate::fixture::{VALUE, build_config, list_keys, load_image, put_record};
 
@@ -20,5 +21,30 @@ fn many_lookups_compact_the_runs_that_fit_in_the_cache() {
         store.run_until_idle().unwrap();
         assert_eq!(store.store.used_bytes() < used_bytes, expects_compaction);
         assert_eq!(list_keys(&mut store).unwrap(), Vec::from_iter(0..200));
+    }
+}
+
+#[test]
+fn a_lookup_does_not_wait_for_a_table_write_that_lacks_space() {
+    let config = StoreConfig { cache_bytes: 0, ..build_config() };
+    let BlockingStore { mut store, mut device } = BlockingStore::open(load_image(0), config).unwrap();
+    let mut run_commands = |store: &mut Store| {
+        store.advance();
+        while let Some(output) = store.poll_output() {
+            let StoreOutput::Io(IoRequest { id, command }) = output else { continue };
+            let result = match command {
+                IoCommand::Write { offset, .. } if offset >= config.log_bytes => Err(IoError::NoSpace),
+                command => device.execute_command(command),
+            };
+            store.handle_completion(IoCompletion { id, result });
+        }
+    };
+    for key in 0..80 {
+        put_record(&mut store, key);
+        run_commands(&mut store);
+    }
+    assert!(store.has_deferred_writes());
+    for key in 0..80u64 {
+        assert_eq!(store.get(&key.to_be_bytes()).ok().flatten().as_deref(), Some(&VALUE[..]));
     }
 }
