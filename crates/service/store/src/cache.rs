@@ -155,7 +155,12 @@ impl BlockCache {
 
     /// Returns a block of a table whose write is in flight. A reader must not wait for that write,
     /// which on a full host is repeated until space is freed.
-    pub fn load_unwritten_block(&mut self, io: &IoQueue, extent: &Extent, handle: BlockHandle) -> Option<&Bytes> {
+    pub fn load_unwritten_block(
+        &mut self,
+        io: &IoQueue,
+        extent: &Extent,
+        handle: BlockHandle,
+    ) -> Option<&Bytes> {
         let (id, range) = (BlockId::new(extent, handle), handle.to_range());
         let data = io.find_unwritten_data(extent.id).filter(|_| !self.bad_blocks.contains(&id))?;
         self.insert_block(id, &data[range.start..range.end - CHECKSUM_BYTES]);

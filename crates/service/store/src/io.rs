@@ -191,7 +191,8 @@ impl IoQueue {
     }
 
     pub fn find_unwritten_data(&self, extent_id: u64) -> Option<&Bytes> {
-        let IoCommand::Write { data, .. } = &self.writes[&self.find_extent_write(extent_id)?] else {
+        let IoCommand::Write { data, .. } = &self.writes[&self.find_extent_write(extent_id)?]
+        else {
             unreachable!("`writes` holds only writes")
         };
         Some(data)

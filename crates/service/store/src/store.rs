@@ -130,7 +130,7 @@ impl Store {
             }
             (Purpose::RecoveryRead { .. }, result) => self.handle_recovery_read(result)?,
             // No checksum matches empty data, so an unreadable sector counts as a corrupt one.
-(Purpose::BlockRead, result) => {
+            (Purpose::BlockRead, result) => {
                 let Volume { cache, io, .. } = &mut self.volume;
                 let reports = cache.handle_completion(io, id, &result.unwrap_or_default());
                 reports.into_iter().for_each(|report| self.handle_block_report(report));
@@ -140,7 +140,7 @@ impl Store {
                 self.complete_reservation(end_offset, result.is_ok())
             }
             (_, Err(error)) => return Err(error.into()),
-(Purpose::ExtentWrite(_), _) => self.extend_reservation(),
+            (Purpose::ExtentWrite(_), _) => self.extend_reservation(),
             (Purpose::OpeningWrite, _) => self.complete_opening_write(),
             (Purpose::IdentityWrite, _) => {}
             (Purpose::LogWrite, _) => self.log_writer.complete_write(),

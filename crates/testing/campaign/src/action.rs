@@ -148,6 +148,8 @@ impl Action {
             Self::Resume(_) => state == Paused,
             // These concern the medium, which needs no power.
             Self::SaveDisk(_) | Self::ReplaceMember(_) => true,
+            // A full host outlasts a power loss, so skipping this would leave it full for good.
+            Self::SetDiskFull { is_full: false, .. } => true,
             _ if self.damages_sector() => true,
             _ if self.to_admin_request().is_some() => state == Running,
             _ => state != PoweredOff,

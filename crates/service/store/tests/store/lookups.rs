@@ -27,13 +27,16 @@ fn many_lookups_compact_the_runs_that_fit_in_the_cache() {
 #[test]
 fn a_lookup_does_not_wait_for_a_table_write_that_lacks_space() {
     let config = StoreConfig { cache_bytes: 0, ..build_config() };
-    let BlockingStore { mut store, mut device } = BlockingStore::open(load_image(0), config).unwrap();
+    let BlockingStore { mut store, mut device } =
+        BlockingStore::open(load_image(0), config).unwrap();
     let mut run_commands = |store: &mut Store| {
         store.advance();
         while let Some(output) = store.poll_output() {
             let StoreOutput::Io(IoRequest { id, command }) = output else { continue };
             let result = match command {
-                IoCommand::Write { offset, .. } if offset >= config.log_bytes => Err(IoError::NoSpace),
+                IoCommand::Write { offset, .. } if offset >= config.log_bytes => {
+                    Err(IoError::NoSpace)
+                }
                 command => device.execute_command(command),
             };
             store.handle_completion(IoCompletion { id, result });
