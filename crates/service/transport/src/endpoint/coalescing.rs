@@ -13,7 +13,7 @@ use rustc_hash::FxBuildHasher;
 
 /// The bounds of the interval at which a server reads its clients. Each batch of requests costs a read
 /// round, an append and three flushes.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_micros(1500);
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(3);
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(32);
 /// Peers and the disk are polled more often, because a transaction waits for a poll at each hop.
 const MIN_PEER_POLL_INTERVAL: Duration = Duration::from_millis(1);
