@@ -150,3 +150,47 @@ An operation causes 1.23 replies and about 0.5 other messages from servers. The 
 - Unix sockets would make sends cheaper, but the nightly would no longer test the transport that real clusters use.
 - Holding requests while a leader is silent would save an estimated 2%, but no fsync would then reach a frozen server.
 - Comparing the scan pages of a shard's replicas as bytes would save about 1%.
+
+## Batches that follow CPU pressure
+
+The batch interval now grows while the thread waits for a core for more than a fifth of the time. A follower's first answer
+to a batch ends the leader's sleep, since all reads of the batch wait for it. On a machine without spare cores the checker
+starts after the load. The gains of the last two were not measured by themselves.
+
+The shortened nightly on idle VMs, seeds 1 to 3; single figures are seed 1. Each group had its own VM. "8 cores" is `taskset`.
+
+| Group | Cores | Batch interval, ms | CPU per operation, µs | Healthy p50, ms | Healthy p99, ms |
+|---|---|---|---|---|---|
+| E | 32 | 4fa8b89, seed 1 twice | 184, 162 | 5.8, 5.7 | 20, 16 |
+| E | 32 | 1.5 | 180 | 2.9 | 28 |
+| E | 32 | 1.5 to 12 | 186 | 3.0 | 50 |
+| E | 32 | 3, without the early wakeup | 166 | 5.1 | 31 |
+| E | 32 | 12 | 138 | 16.1 | 39 |
+| E | 8 | 4fa8b89 | 122 | 18.6 | 334 |
+| E | 8 | 1.5 to 12; `inconclusive`, 481 timeouts | 107 | 117 | 1,581 |
+| E | 8 | 30 | 100 | 54.5 | 754 |
+| F | 32 | 4fa8b89, seeds 1 and 3 | 161, 157 | 5.6, 5.6 | 16, 16 |
+| F | 32 | 1.5 to 32, seeds 1 and 3 | 172, 173 | 2.8, 2.8 | 32, 34 |
+| F | 8 | 4fa8b89; seed 1 `inconclusive` | 138, 120, 120 | 170, 11, 9 | 4,489, 100, 90 |
+| F | 8 | 1.5 to 32 | 106, 110, 108 | 39, 30, 36 | 485, 187, 631 |
+| G | 32 | 1.5 to 32 | 195, 174, 183 | 2.9, 2.8, 2.9 | 45, 15, 19 |
+| G | 32 | **3 to 32** | 159, 161, 164 | 4.6, 4.6, 4.7 | 17, 18, 22 |
+
+The failed run of group E had readers that never yield and no pings ([convoys.md](convoys.md)); its cause was not isolated.
+A minimum of 1.5 ms costs 13% more CPU time than 3 ms, and still misses the p50 target of 2.5 ms.
+
+The full nightly, one run each; all passed:
+
+| Cores | Build | Seed | To verdict, s | CPU per operation, µs | In servers | Slowest operation, s |
+|---|---|---|---|---|---|---|
+| 32 | 4fa8b89 | 2 | 86 | 132 | 74 | 6.2 |
+| 32 | 1.5 to 32 ms, on a host that was then busy | 2 | 89 | 188 | 110 | 6.9 |
+| 32 | 3 to 32 ms, on another VM | 2 | 88 | 162 | 94 | 6.5 |
+| 8 | 1.5 to 32 ms | 1, 2 | 127, 121 | 107, 104 | 56, 54 | 16.9, 12.1 |
+
+The full run costs a fifth more than at 4fa8b89, although the shortened one costs the same. The cause is not known.
+
+Batching cannot reach 70 µs: even 30 ms leave 100. In a profile of a quarter-size nightly on a busy machine, `sendto` took
+19%, page faults 9%, opening connections 6% and receiving 7%, and no function of ours 1%. Standby connections would move the
+handshakes without removing any, because every restarted server needs new ones. Datagrams would save an estimated quarter,
+but need keys that outlast a server process. Neither was built.
