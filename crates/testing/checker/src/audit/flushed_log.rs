@@ -79,8 +79,11 @@ impl FlushedLog {
             self.abandon_pending_frames();
             self.highest_position = LogPosition::default();
             self.check_recovery(time, &mark, findings);
-        } else if previous.is_none_or(|frame| frame.mark.frame_number + 1 != mark.frame_number) {
-            // Recovery writes old frames again, which adds nothing to the log.
+        } else if previous.is_none_or(|frame| frame.mark.frame_number + 1 != mark.frame_number)
+            || self.pending.is_empty() && self.abandoned.iter().any(|frame| frame.mark == mark)
+        {
+            // Recovery writes old frames again, which adds nothing to the log. That holds even for
+            // the frame after `durable`, because the abandoned frames after it may have survived too.
             return;
         }
         self.pending.push_back(Frame { submitted: time, write_index, mark });

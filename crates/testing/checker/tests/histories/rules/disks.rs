@@ -18,6 +18,7 @@ super::define_scenarios! {
     WrongRecovery: recover_less_than_flushed,
     WrongRecovery: format_intact_disk,
     WrongRecovery: recover_unwritten_entry,
+    WrongRecovery: recover_beyond_rewritten_frame,
     UnreachableState: restore_replaced_version,
     UnreachableState: leave_wrong_content,
     UnreachableState: change_sector_between_crashes,
@@ -112,6 +113,16 @@ fn format_intact_disk(history: &mut History, is_faulty: bool) {
 fn recover_unwritten_entry(history: &mut History, is_faulty: bool) {
     write_frame(history, (1, 1), 1, to_position(1, 2));
     write_frame(history, (2, 0), 1, to_position(1, 2 + u64::from(is_faulty)));
+}
+
+fn recover_beyond_rewritten_frame(history: &mut History, is_faulty: bool) {
+    write_frame(history, (1, 1), 1, to_position(1, 2));
+    write_frame(history, (1, 2), 1, to_position(1, 3));
+    let last_write = history.write_sector(FOLLOWER, 0, None);
+    history.cut_power(FOLLOWER, last_write, last_write);
+    write_frame(history, (1, 1), 1, to_position(1, 2));
+    history.flush_disk(FOLLOWER);
+    write_frame(history, (2, 0), 1, to_position(1, 3 + u64::from(is_faulty)));
 }
 
 fn restore_replaced_version(history: &mut History, is_faulty: bool) {
