@@ -249,7 +249,12 @@ impl<T> Session<T> {
         let window = self.windows.get_mut(&shard).expect("a pinned window exists");
         let admitted = window.remove_pin(pinned);
         if window.first_sequence().is_none() {
+            let needs_resend = window.needs_resend;
             self.windows.remove(&shard);
+            // Reads that a cancellation held back pin no window, so the timer would not find them.
+            if needs_resend {
+                self.resend_requests(shared, shard);
+            }
         }
         for sequence in admitted {
             self.send_request(shared, sequence);

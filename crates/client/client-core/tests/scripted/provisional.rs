@@ -204,6 +204,19 @@ fn eviction_fails_the_session_permanently() {
 }
 
 #[test]
+fn read_that_waited_for_the_last_cancellation_is_sent() {
+    let mut fixture = Fixture::new();
+    let [lost, dependent] = [(); 2].map(|()| fixture.execute_provisional(0));
+    fixture.fail_over(0);
+    fixture.send_reply(&lost, Outcome::Lost);
+    let read = fixture.submit_sync(build_read(0));
+    assert!(fixture.take_all_requests().iter().all(|request| request.id.sequence != read));
+    fixture.send_reply(&dependent, Outcome::Lost);
+    let [request] = fixture.take_requests();
+    assert_eq!(request.id.sequence, read);
+}
+
+#[test]
 fn concurrent_mutation_survives_a_loss_once_the_dependents_are_cancelled() {
     let mut fixture = Fixture::new();
     let concurrent = fixture.submit_sync(build_mutation(0));
