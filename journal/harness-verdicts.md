@@ -49,3 +49,11 @@ during a repair; and `unsaved-retirement`. After adding leadership transfers on 
 stalls, one run of each of the three was a violation. Nothing was added for the third, so its detection is a matter of
 chance. `no-detour`, `uncommitted-exclusion-counts` and `released-copy-executes` remain undetected by this campaign; the
 simulator or a scenario covers each.
+
+A second pass over 46 mutants detected 41. Besides those three it missed `timeout-counts-pause` and
+`change-time-only-grows`; a clock jump of 400 s instead of 100 s then detected the latter.
+
+Runs without a mutant found two faults of the harness. The job that reaches `ELOOP` ended early in 4 of 7 runs, probably
+by repeating a move that had timed out but taken effect. And one run was a false `wrong-recovery`: the log had wrapped
+inside its unflushed tail, so recovery rewrote the first unflushed frame separately, and the checker took that frame for a
+new one.
