@@ -52,9 +52,8 @@ fn spills_do_not_change_a_passing_report() {
 fn spills_do_not_change_the_violations_of_a_mutant() {
     use strum::IntoEnumIterator;
 
-    let check_mutant = |mutant| check_with_and_without_spills(1, Some(mutant)).violations;
-    let violations = Mutant::iter().par_bridge().flat_map_iter(check_mutant);
-    // Many mutants need a rare schedule, so the share that one seed detects says little.
-    let rules: std::collections::BTreeSet<_> = violations.map(|violation| violation.rule).collect();
-    assert!(rules.len() >= 15, "the reports were compared only for {rules:?}");
+    let is_detected =
+        |&mutant: &Mutant| !check_with_and_without_spills(1, Some(mutant)).violations.is_empty();
+    let detected_count = Mutant::iter().par_bridge().filter(is_detected).count();
+    assert!(2 * detected_count > Mutant::iter().count(), "only {detected_count} were detected");
 }

@@ -1,5 +1,7 @@
 //! Quorums and the changes between them. Nothing here uses the service's own quorum arithmetic.
 
+use std::collections::BTreeSet;
+
 use flushline_protocol::{Configuration, Membership, ReplicaIndex};
 use smallvec::SmallVec;
 
@@ -46,6 +48,8 @@ pub(super) fn find_change_error(
     } else if count_copies(next) < replica_count.into() || next.voters.len() < get_quorum_size(next)
     {
         Some("which has too few members")
+    } else if next.iter_members().count() > BTreeSet::from_iter(next.iter_members()).len() {
+        Some("which gives a member two roles")
     } else if next.index_count < current.index_count || next.iter_members().any(is_reused) {
         Some("which lets a member's index be used twice")
     } else {

@@ -148,6 +148,12 @@ impl OutputAudit {
     }
 
     pub fn apply_entry(&mut self, time: Timestamp, position: LogPosition, findings: &mut Findings) {
+        let adopted = self.process.configuration.position;
+        if adopted.lsn == position.lsn && adopted != position {
+            let step = self.build_step(time, format!("applies {position}"));
+            let reason = format!("but keeps the configuration of the overwritten entry {adopted}");
+            findings.report_step(Rule::WrongMembership, self.replica.shard, step, &reason, []);
+        }
         self.process.applied = position.lsn;
         if position.term != self.process.term_start.term {
             self.process.term_start = position;

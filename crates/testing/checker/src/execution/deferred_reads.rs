@@ -110,16 +110,16 @@ impl DeferredReads {
         observers.flatten().filter(is_affected).map(|(_, id)| id).collect()
     }
 
-    /// `model` includes `execution`.
+    /// `model` includes `execution`, which its client's reads after `provisional` must observe.
     pub fn update_calls(
         &mut self,
         ids: FxHashSet<RequestId>,
         execution: &Execution,
+        provisional: Option<Timestamp>,
         model: &ShardModel,
     ) {
         let Execution { entry, prepare, request, .. } = execution;
         for id in ids {
-            let provisional = request.provisional.as_ref().map(|reply| reply.time);
             let writer = Writer { id: request.id, prepare: *prepare, provisional };
             self.remove_observer(id);
             self.add_version(id, entry.position.lsn, writer, model);

@@ -327,6 +327,7 @@ impl Executor {
         if !self.prepares.is_empty() {
             model.accesses.record_reads(access, footprint);
         }
+        let provisional = self.own_writes.find_reply_time(request.id);
         verdicts.report_mismatch(self.own_writes.remove_provisional(request, writes));
         self.mutations.check_deferred(request.id, Some(entry), &self.log, verdicts);
         let affected_calls = self.reads.deferred.list_affected_calls(footprint);
@@ -346,7 +347,7 @@ impl Executor {
         if matches!(entry.label, EntryLabel::Executed(_)) {
             self.sessions.add_request(request);
         }
-        self.reads.deferred.update_calls(affected_calls, &execution, model);
+        self.reads.deferred.update_calls(affected_calls, &execution, provisional, model);
         model.add_execution(execution);
         if self.spill_timer.poll_deadline(time) {
             model.state.spill_records();

@@ -55,6 +55,11 @@ impl OwnWriteAudit {
                 .is_some_and(|overtaken| overtaken.mutations[0].0 <= invoked)
     }
 
+    /// Returns the time of the provisional reply to `id`, unless the mutation has timed out since.
+    pub fn find_reply_time(&self, id: RequestId) -> Option<Timestamp> {
+        Some(self.clients.get(&id.client)?.mutations.iter().find(|mutation| mutation.1 == id)?.0)
+    }
+
     pub fn add_read(&mut self, read: Box<Request>, objects: &[Object]) {
         if let Some(overtaken) = self.clients.get_mut(&read.id.client)
             && overtaken.mutations[0].0 < read.invoked

@@ -17,6 +17,8 @@ super::define_scenarios! {
     WrongMembership: leave_unsaved_joint_configuration,
     WrongMembership: shrink_below_replica_count,
     WrongMembership: reuse_removed_index,
+    WrongMembership: exclude_voter,
+    WrongMembership: keep_overwritten_configuration,
     WrongElection: vote_for_shorter_log,
     WrongElection: vote_twice,
     WrongElection: lead_without_quorum,
@@ -171,4 +173,20 @@ fn vote_before_all_answers(history: &mut History, is_faulty: bool) {
 fn vote_in_reported_term(history: &mut History, is_faulty: bool) {
     restart_replica(history, 0..2);
     grant_vote(history, DISKLESS, LEADER.index, Term(3 - u64::from(is_faulty)));
+}
+
+fn exclude_voter(history: &mut History, is_faulty: bool) {
+    let next = build_membership(1, if is_faulty { &[0, 1, 2] } else { &[0, 1] });
+    let next = Membership { excluded: [ReplicaIndex(2)].into(), ..next };
+    append_configuration(history, Membership::new(3), Some(next));
+}
+
+fn keep_overwritten_configuration(history: &mut History, is_faulty: bool) {
+    append_configuration(history, Membership::new(3), Some(build_membership(1, &[0, 1, 3])));
+    if !is_faulty {
+        history
+            .record_server(LEADER, ServerEvent::ConfigurationAdopted(Configuration::new(3).into()));
+    }
+    let (position, entry) = (to_position(2, 2), EntryLabel::Internal);
+    history.record_server(LEADER, ServerEvent::Applied { position, entry });
 }

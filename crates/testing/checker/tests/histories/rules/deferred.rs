@@ -147,3 +147,15 @@ fn statfs_conflicts_with_no_transaction() {
     history.send_reply(id, to_position(1, 2), Ok(usage));
     assert_eq!(history.list_broken_rules(), []);
 }
+
+#[test]
+fn read_may_miss_own_write_that_timed_out() {
+    let mut history = History::new();
+    let (id, _) = history.execute_provisionally(1, (build_unlink(A, "f"), REMOVED));
+    history.complete_operation(id, Completion::TimedOut);
+    let read = history.invoke_sync(build_lookup(A, "f"));
+    history.commit_log(S0);
+    history.drain_pipeline();
+    history.send_reply(read, to_position(1, 1), build_found(A));
+    assert_eq!(history.list_broken_rules(), []);
+}
