@@ -22,3 +22,16 @@ The first version gave each window its whole share of the budget in order, and f
 
 A check that fails beside other checks is run again alone before it counts, since a shared resource or a loaded machine must not
 produce a violation.
+
+## Writeback after the workload
+
+The recording first ended with the workload. So `echo new > next && mv next file` passed a check for an empty `file` in "all"
+of its 2 states, because nothing had left the page cache. With `sleep 7` appended, it failed: ext4 had committed its journal.
+
+| Option | Result |
+|---|---|
+| Wait for the kernel's timers | It would add over 30 s to every test. Not built. |
+| `syncfs` alone, or recording the unmount | Both write the data before they commit the journal, which should hide the bug. Not built. |
+| `fsync` of the root directory, then `syncfs` | Chosen. Any process may make these calls, so the states are real. It finds the bug in 5 states on ext4, and also on XFS. |
+
+The last window is then fully flushed, so a small budget now favours the window after the last acknowledgement instead.

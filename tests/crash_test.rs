@@ -83,6 +83,49 @@ fn failure_is_reduced_to_one_write_of_a_named_file() {
 }
 
 #[test]
+fn power_loss_during_writeback_after_the_workload_is_checked() {
+    let text = r#"
+        filesystem = "ext4"
+        size_mib = 32
+        workload = "echo new > next && $FLUSH next && mv next file && echo done"
+        check = "[ ! -e file ] || grep -q new file"
+    "#;
+    if has_prerequisites() {
+        run_test(text, &[("FLUSH", "true")], 1);
+        run_test(text, &[("FLUSH", "sync")], 0);
+    }
+}
+
+#[test]
+fn smallest_budget_checks_the_window_after_the_last_acknowledgement() {
+    let text = r#"
+        filesystem = "ext4"
+        size_mib = 32
+        workload = "echo old > file && sync -f . && echo new >> file && echo done"
+        check = '! grep -q done "$FLUSHLINE_ACKNOWLEDGED" || grep -q new file'
+    "#;
+    if has_prerequisites() {
+        let directory = TempDir::new().unwrap();
+        fs::write(directory.path().join("test.toml"), text).unwrap();
+        run_command(build_command("crash-test test.toml --states 1").current_dir(&directory), 1);
+    }
+}
+
+#[test]
+fn raw_disk_keeps_its_size_if_setup_truncates_it() {
+    let text = r#"
+        filesystem = "raw"
+        size_mib = 1
+        setup = "printf a > disk"
+        workload = "printf b | dd of=disk seek=1000"
+        check = '[ $(head -c 1 disk) = a ] && [ $(wc -c < disk) = 1048576 ]'
+    "#;
+    if has_prerequisites() {
+        run_test(text, &[], 0);
+    }
+}
+
+#[test]
 fn raw_disks_share_one_cut_with_the_acknowledgements() {
     let build_text = |conversion: &str| {
         format!(
@@ -114,13 +157,18 @@ fn test_that_cannot_show_anything_does_not_pass() {
         ("workload = 'sleep 99'\ncheck = 'true'\nworkload_timeout_s = 1", "workload timed out"),
         ("workload = 'true'\ncheck = 'true'\ndisks = 0", "disks: expected 1 to 16"),
         ("workload = 'true'\nchek = 'true'", "line 3"),
+        ("workload = 'echo a > disk'\ncheck = 'mkdir $OUTSIDE/a'", "second run without a crash"),
+        ("setup = 'echo >> disk'\nworkload = 'true'\ncheck = 'true'", "size_mib is 512"),
     ];
     for (keys, expected_message) in cases {
         let (directory, text) = (TempDir::new().unwrap(), format!("filesystem = 'raw'\n{keys}"));
-        let message = run_command(&mut build_test_command(directory.path(), &text), 2);
+        let message = run_command(
+            build_test_command(directory.path(), &text).env("OUTSIDE", directory.path()),
+            2,
+        );
         assert!(message.contains(expected_message), "{message}");
     }
-    run_test("filesystem = 'ext4'\nworkload = 'true'\ncheck = 'true'", &[], 3);
+    run_test("filesystem = 'ext4'\nworkload = 'echo done'\ncheck = 'true'", &[], 3);
 }
 
 #[test]

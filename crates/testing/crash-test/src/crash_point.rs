@@ -80,6 +80,13 @@ impl<'a> Replayer<'a> {
         recording.events.iter().filter(|event| event.makes_writes_durable()).count() + 1
     }
 
+    /// Returns the index of the first point that has every acknowledgement.
+    pub fn find_fully_acknowledged_point(recording: &Recording) -> usize {
+        let length = recording.get_acknowledgements(recording.output.len()).len();
+        let events = recording.events.iter().take_while(|event| event.output_length < length);
+        events.filter(|event| event.makes_writes_durable()).count()
+    }
+
     /// `index` must exceed that of the previous call.
     pub fn advance_to_point(&mut self, index: usize) -> anyhow::Result<CrashPoint<'a>> {
         while let Some(event) = self.events.next() {

@@ -20,7 +20,7 @@ use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use rustix::termios::{OptionalActions, tcgetattr, tcsetattr};
 
 use crate::sandbox::Sandbox;
-use crate::{Filesystem, InvalidTest};
+use crate::{Filesystem, InvalidTest, TestConfig};
 
 /// Limits the writes and the output of a workload together, since both stay in memory.
 const MAX_RECORDED_BYTES: usize = 4 << 30;
@@ -32,6 +32,8 @@ pub struct Event {
     pub command: IoCommand,
     /// The length of the output before the completion.
     pub output_length: usize,
+    /// Whether the write continues the previous one's system call, inside its last sector.
+    is_continuation: bool,
 }
 
 impl Event {
@@ -68,6 +70,16 @@ struct Recorder {
 }
 
 impl Recorder {
+    fn new(terminal: File) -> Self {
+        Self {
+            terminal,
+            events: Vec::new(),
+            output: Vec::new(),
+            recorded_bytes: 0,
+            is_finished: false,
+        }
+    }
+
     fn drain_output(&mut self) {
         let (length, limit) =
             (self.output.len(), MAX_RECORDED_BYTES.saturating_sub(self.recorded_bytes));
@@ -80,11 +92,8 @@ impl Recorder {
         if self.recorded_bytes >= MAX_RECORDED_BYTES {
             return;
         }
-        if let Some(sector) = joined_sector
-            && let Some(previous) = self.events.iter_mut().rfind(|event| event.disk == disk)
-            && let IoCommand::Write { data, .. } = &mut previous.command
-        {
-            *data = [&data[..data.len() - sector.len()], sector].concat().into();
+        if let Some(sector) = joined_sector {
+            self.join_sector(disk, sector);
         }
         if let IoCommand::Write { data, .. } = command {
             self.recorded_bytes += data.len();
@@ -94,7 +103,19 @@ impl Recorder {
             disk,
             command: command.clone(),
             output_length: self.output.len(),
+            is_continuation: joined_sector.is_some(),
         });
+    }
+
+    /// Puts `sector` into each earlier request of the current system call that ended inside it.
+    fn join_sector(&mut self, disk: usize, sector: &[u8]) {
+        for event in self.events.iter_mut().rev().filter(|event| event.disk == disk) {
+            let IoCommand::Write { data, .. } = &mut event.command else { break };
+            *data = [&data[..data.len() - sector.len()], sector].concat().into();
+            if !event.is_continuation || data.len() > sector.len() {
+                break;
+            }
+        }
     }
 }
 
@@ -102,13 +123,7 @@ pub fn record_workload(sandbox: &Sandbox) -> anyhow::Result<Recording> {
     let (config, initial_images) = (sandbox.config, prepare_images(sandbox)?);
     let (terminal, stdout) = open_terminal().context("cannot open a pseudo-terminal")?;
     let polled_terminal = terminal.try_clone()?;
-    let recorder = Arc::new(Mutex::new(Recorder {
-        terminal,
-        events: Vec::new(),
-        output: Vec::new(),
-        recorded_bytes: 0,
-        is_finished: false,
-    }));
+    let recorder = Arc::new(Mutex::new(Recorder::new(terminal)));
     let (directory, mut sessions, mut disk_paths) =
         (sandbox.create_directory()?, Vec::new(), Vec::new());
     for (index, image) in initial_images.iter().enumerate() {
@@ -129,7 +144,8 @@ pub fn record_workload(sandbox: &Sandbox) -> anyhow::Result<Recording> {
         );
         disk_paths.push(mountpoint.join("disk"));
     }
-    let mut command = sandbox.start_command(&config.workload, &disk_paths, b"", Some(stdout))?;
+    let script = build_workload_script(config)?;
+    let mut command = sandbox.start_command(&script, &disk_paths, b"", Some(stdout))?;
     let mut mount_event_count = 0;
     let (outcome, event_count, output) = std::thread::scope(|scope| {
         scope.spawn(|| {
@@ -167,6 +183,18 @@ pub fn record_workload(sandbox: &Sandbox) -> anyhow::Result<Recording> {
     Ok(Recording { initial_images, events, output, has_workload_writes, final_images })
 }
 
+/// Follows the workload with the writeback that the kernel would do within the next minute, because
+/// a power loss can interrupt that too. The order is the kernel's: an `fsync` of the root directory
+/// commits the journal, and only then `syncfs` writes the dirty pages.
+fn build_workload_script(config: &TestConfig) -> anyhow::Result<String> {
+    if config.filesystem == Filesystem::Raw {
+        return Ok(config.workload.clone());
+    }
+    let workload = shlex::try_quote(&config.workload)?;
+    let roots = if config.disks == 1 { "." } else { "disk*" };
+    Ok(format!("sh -c {workload} || exit; sync {roots}; sync -f {roots}"))
+}
+
 /// Formats the disks and runs the setup command.
 fn prepare_images(sandbox: &Sandbox) -> anyhow::Result<Vec<Image>> {
     let config = sandbox.config;
@@ -200,14 +228,21 @@ fn prepare_images(sandbox: &Sandbox) -> anyhow::Result<Vec<Image>> {
             .run_to_exit(config.workload_timeout_s)?
             .require_success("setup")?;
     }
-    Ok(paths.iter().map(|path| read_image(path)).collect::<io::Result<_>>()?)
+    paths.iter().map(|path| read_image(path, config.size_mib)).collect()
 }
 
 /// The image has no base file, so its crash records are self-contained.
-fn read_image(path: &Path) -> io::Result<Image> {
+fn read_image(path: &Path, size_mib: u64) -> anyhow::Result<Image> {
     const ZEROS: [u8; 1 << 14] = [0; _];
-    let (file, mut buffer) = (File::open(path)?, ZEROS);
-    let mut image = Image::new(file.metadata()?.len());
+    let (file, mut buffer) = (File::options().read(true).write(true).open(path)?, ZEROS);
+    let (length, mut image) = (file.metadata()?.len(), Image::new(size_mib << 20));
+    if length > image.capacity_bytes() {
+        let message =
+            format!("setup extended a disk to {length} bytes, but size_mib is {size_mib}");
+        return Err(InvalidTest(message).into());
+    }
+    // During `setup` a raw disk is a regular file, which `dd` and `>` truncate.
+    file.set_len(image.capacity_bytes())?;
     for offset in (0..image.capacity_bytes()).step_by(buffer.len()) {
         file.read_exact_at(&mut buffer, offset)?;
         if buffer != ZEROS {
@@ -228,4 +263,33 @@ fn open_terminal() -> io::Result<(File, File)> {
     tcsetattr(&slave, OptionalActions::Now, &settings)?;
     rustix::io::ioctl_fionbio(&master, true)?;
     Ok((master.into(), slave.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_split_several_times_inside_a_sector_records_only_whole_sectors() {
+        let mut recorder = Recorder::new(tempfile::tempfile().unwrap());
+        // Sectors have 4 bytes. The second call, which writes "abcdef", arrives as 4 requests.
+        let requests = [
+            (0, "x...", false),
+            (0, "a...", false),
+            (0, "ab..", true),
+            (0, "abcde...", true),
+            (4, "ef..", true),
+        ];
+        let build_write =
+            |offset, data: &'static str| IoCommand::Write { offset, data: data.into(), fua: false };
+        for (offset, data, is_continuation) in requests {
+            let joined_sector = is_continuation.then(|| &data.as_bytes()[..4]);
+            recorder.record_command(0, &build_write(offset, data), joined_sector);
+        }
+        let expected = [(0, "x..."), (0, "abcd"), (0, "abcd"), (0, "abcdef.."), (4, "ef..")];
+        assert_eq!(
+            Vec::from_iter(recorder.events.into_iter().map(|event| event.command)),
+            expected.map(|(offset, data)| build_write(offset, data))
+        );
+    }
 }

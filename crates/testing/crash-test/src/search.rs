@@ -91,6 +91,7 @@ pub fn visit_crash_states<'a>(
     let (mut known_states, mut has_sampled) = (HashSet::<(usize, Vec<ImageDigest>)>::new(), false);
     // The first pass visits only the extremes, which show most failures.
     let mut pass_limit = 2 * cursors.len() as u64;
+    let fully_acknowledged_point = Replayer::find_fully_acknowledged_point(recording);
     loop {
         let open_cursors = Vec::from_iter(
             cursors.iter_mut().enumerate().filter(|(_, cursor)| !cursor.is_exhausted),
@@ -102,8 +103,11 @@ pub fn visit_crash_states<'a>(
         }
         let budget = budget.min(std::mem::replace(&mut pass_limit, u64::MAX));
         let mut replayer = Replayer::new(config, recording);
-        for (rank, (index, cursor)) in (0..).zip(open_cursors) {
-            // Rounding down gives the last point a state, however small the budget is.
+        // Rounding down gives rank `open_count - 1` a state, however small the budget is. That rank
+        // goes to the point after the last acknowledgement.
+        let position = open_cursors.partition_point(|(index, _)| *index < fully_acknowledged_point);
+        let first_rank = (open_count - 1).saturating_sub(position as u64);
+        for (rank, (index, cursor)) in (first_rank..).zip(open_cursors) {
             let mut quota = (rank + 1) * budget / open_count - rank * budget / open_count;
             if quota == 0 {
                 continue;

@@ -71,13 +71,14 @@ pub fn run_test(
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.job_count).build()?;
     let mut tester = Tester { sandbox: &sandbox, pool, report, failure: None };
     tester.check_states(&recording, options)?;
-    if !recording.has_workload_writes && acknowledged.is_empty() {
-        tester
-            .report
-            .gaps
-            .push("the workload sent no write to a disk and printed no acknowledgement".into());
+    if !recording.has_workload_writes {
+        tester.report.gaps.push("the workload sent no write to a disk".into());
     }
     if let Some((state, outcome)) = tester.failure.take() {
+        // A check that leaves files outside its disks, or a failing machine, fails on any state.
+        sandbox
+            .run_check(&recording.final_images, acknowledged)?
+            .require_success("on its second run without a crash, check")?;
         (options.report_progress)("reducing the failure");
         let (state, outcome) = tester.reduce_failure(state, outcome)?;
         tester.record_failure(&recording, &state, outcome, directory)?;
