@@ -74,3 +74,64 @@ within 400.
 | 38 | `client-core/session/resolve.rs` | A loss does not cancel its immediate dependents | A mutation survives the loss of its dependency | Seed 2: `dependency` (client-order) |
 | 39 | `client-core/subscription.rs` | An interruption does not mark a gap | A subscriber misses changes silently | Seed 0: `linearizability` (hidden-gap) |
 | 40 | `client-core/id_pool.rs` | A granted range includes its end | A client uses an id that it was not granted | Seed 0: `unique_ids` (reused-id) |
+
+## Batch 2, at b00d032
+
+**32 of 40 bugs were detected (80%), which misses the target.** 22 were detected within 16 seeds, 28 within 100 and 32
+within 400. The campaign and the later seeds detected no further bug.
+
+- The author had not seen batch 1, but was the same model, and 15 bugs repeat or nearly repeat one of it. 14 of those
+  were detected, and **only 18 of the other 25**. Bug 12 is the undetected bug 9 of batch 1, which seed 0 now
+  detects. Bugs 38 and 40 resemble mutants, and the filter left a fragment of the latter's branch visible.
+- The control took 283 CPU-seconds for the seeds 0..400 on the same overloaded machine, in a build with
+  `--features mutants`, which makes the allowance 2,710 seeds. **The eight undetected bugs got only 38% of it**: each ran
+  at least the seeds 0..1030. The campaign ran concurrently with the seeds from 400 on.
+- The control passed the seeds 0..1050 and the campaign.
+- The campaign passed for 9, 13, 36 and 39. It was inconclusive for 15, 16 and 37, because it did not reach `ELOOP`, and
+  for 19, because it had 140 timeouts where 100 are allowed. Each ran once.
+- No run demonstrated the predicted effect of an undetected bug. Bugs 9, 13, 15, 16, 36 and 39 each need a rare
+  coincidence. Bug 19 corrupts the membership at every inclusion, so a rule that voters and excluded members are disjoint
+  would detect it without one. Bug 37 leaks what bug 34 of batch 1 leaks.
+
+| Bug | Crate and file | Change | Predicted effect | In batch 1 | First violation |
+|---|---|---|---|---|---|
+| 1 | `store/compaction.rs` | A compaction drops tombstones although one older run remains | Deleted records return | 1 | Seed 1: `linearizability` (wrong-result) |
+| 2 | `store/compaction.rs` | A checkpoint takes the position of the newest immutable memtable, not of the newest that it wrote | A crash loses saved writes | 4 | Seed 131: `linearizability` (wrong-result) |
+| 3 | `store/empty_ranges.rs` | A put leaves its key in the known range of tombstones | A scan or readdir omits the record | 5 | Seed 33: `exactly_once` (repeated-execution) |
+| 4 | `store/store/opening.rs` | Recovery ignores the suspect ranges of the manifest | A crash just after a repair leaves records missing | 7 | Seed 162: `durability` (wrong-scan) |
+| 5 | `store/store/repair.rs` | The range of a damaged block excludes its last key | A repair loses one record | 8 | Seed 9: `exactly_once` (repeated-execution) |
+| 6 | `store/store/ranges.rs` | A peer stops a page at its own damage only if the page starts in it | With two damaged replicas, a repair deletes records | No | Seed 17: `durability` (wrong-scan) |
+| 7 | `store/store/snapshot.rs` | A snapshot includes only one immutable memtable | A rebuilt replica lacks saved writes | 6 | Seed 2: `durability` (wrong-scan) |
+| 8 | `store/store/commit.rs` | A flush counts for a manifest whose writes are still in flight | After a power loss the superblock names unwritten data | No | Seed 0: `liveness` (server-exit) |
+| 9 | `store/recovery.rs` | Recovery does not check the chain of frame checksums | A frame of an earlier incarnation replaces flushed entries | No | **None** |
+| 10 | `store/merge.rs` | A cached older run overwrites the cache miss of a newer one | Scans and compactions omit a run | No | Seed 0: `linearizability` (wrong-result) |
+| 11 | `consensus/read_rounds.rs` | A read joins the round that is in flight | A deposed leader returns a stale read | 10 | Seed 0: `linearizability` (unconfirmed-read) |
+| 12 | `consensus/follower.rs` | After its first match, a follower acknowledges its whole flushed log | A divergent suffix counts toward a quorum | 9 | Seed 0: `durability` (unflushed-claim) |
+| 13 | `consensus/adapter/configurations.rs` | A configuration survives a truncation at exactly its LSN | A replica applies a membership that never committed | No | **None** |
+| 14 | `consensus/adapter/mod.rs` | The configuration of a snapshot is not stored | After a restart the replica counts by an old membership | No | Seed 10: `liveness` (recovery-timeout) |
+| 15 | `consensus/leader/mod.rs` | A leader keeps counting the acknowledgement of a restarted peer | An entry is saved with one copy if that disk was replaced | No | **None** |
+| 16 | `consensus/restart.rs` | The floor of the restart rule compares LSNs without terms | An old disk elects a long stale log, which loses saved entries | No | **None** |
+| 17 | `consensus/restart.rs` | A replica below the floor campaigns unless it knows that it lost data | An old disk leads and loses saved entries | No | Seed 19: `durability` (wrong-election) |
+| 18 | `consensus/leader/mod.rs` | A leader serves once the first entry of its term is flushed locally | It executes without the last entries of its predecessor | 15 | Seed 0: `linearizability` (stale-read) |
+| 19 | `consensus/membership.rs` | An included member also stays excluded | The quorum grows to three of three, so one failure stops the shard | No | **None** |
+| 20 | `consensus/snapshot.rs` | A retransmission omits the first unacknowledged chunk | One lost chunk stalls a rebuild | No | Seed 5: `liveness` (recovery-timeout) |
+| 21 | `namespace/rename.rs` | Rename checks the target against the sticky bit of the source directory | A wrong success or a wrong `EPERM` | 20 | Seed 6: `linearizability` (wrong-result) |
+| 22 | `namespace/context.rs` | A replaced directory is not subtracted from its parent's links | A wrong link count | 18 | Seed 0: `namespace` (link-count) |
+| 23 | `namespace/entries.rs` | Rmdir does not lock the contents of the directory | A provisional rmdir depends on another client's unsaved unlink | No | Seed 34: `dependency` (early-provisional-reply) |
+| 24 | `namespace/entries.rs` | Link accepts an open file without links | A success instead of `ENOENT` | 23 | Seed 6: `linearizability` (wrong-result) |
+| 25 | `namespace/attributes.rs` | A truncation by the owner keeps setuid | A wrong mode | No | Seed 6: `linearizability` (wrong-result) |
+| 26 | `replica/leader/locks.rs` | The lock range of a readdir excludes the first name beyond its page | `is_last` shows half of a transaction | No | Seed 110: `atomicity` (in-doubt-conflict) |
+| 27 | `replica/leader/locks.rs` | A shared lock is not upgraded within a lock set | In a sticky directory, a transaction changes an inode that others read or change | No | Seed 125: `atomicity` (in-doubt-conflict) |
+| 28 | `replica/leader/sessions.rs` | Reply records do not store `acknowledged_below` | After a failover a delayed copy executes again | No | Seed 18: `exactly_once` (repeated-execution) |
+| 29 | `replica/leader/transactions.rs` | The oldest prepare is taken to be that with the lowest transaction id | A decision retires early, and a participant aborts a committed transaction | No | Seed 9: `atomicity` (wrong-retirement) |
+| 30 | `replica/leader/transactions.rs` | A new leader does not reserve the slots of stored prepares | A prepare is overwritten, and a second failover loses it | No | Seed 0: `atomicity` (wrong-retirement) |
+| 31 | `replica/leader/participant.rs` | An origin in the middle of the chain does not report its reply record | A transaction on three shards executes twice | No | Seed 9: `exactly_once` (repeated-execution) |
+| 32 | `replica/leader/scheduler.rs` | A waiter that leaves the lock queues does not wake its successor | The successor waits forever | No | Seed 0: `liveness` (unexplained-timeout) |
+| 33 | `replica/leader/entry.rs` | An entry creates one notice for each directory | A rename within a directory lacks a notice, without a gap | 33 | Seed 0: `linearizability` (skipped-notice) |
+| 34 | `replica/leader/requests.rs` | Only mutations count as activity of a session | A live client that only reads is evicted and loses its handles | No | Seed 47: `liveness` (unjustified-eviction) |
+| 35 | `replica/gate/mod.rs` | Reads that await a round survive the loss of the leadership | A later term confirms a stale read | No | Seed 3: `durability` (early-reply) |
+| 36 | `relay/virtual_connections.rs` | A virtual connection keeps its first return path | Replies take a dead link after the client has found a detour | No | **None** |
+| 37 | `relay/server.rs` | The replica is not told that a relayed client has closed | Its subscriptions leak | 34 | **None** |
+| 38 | `client-core/session/resolve.rs` | A loss does not cancel the mutations submitted directly after its reply | A mutation survives the loss of one that it depends on | 38 | Seed 2: `dependency` (client-order) |
+| 39 | `client-core/session.rs` | A client accepts a provisional reply of a term that it knows to be over | Replays take effect after later mutations | No | **None** |
+| 40 | `client-core/session/fsync.rs` | Only one fsync names a mutation that timed out | The next fsync succeeds although the outcome is unknown | No | Seed 3: `durability` (wrong-fsync) |
