@@ -15,8 +15,9 @@ describes the result, and `real-machines.md` has the runs on separate machines.
 | Controller | Direct links, with compressed downloads from 64 agents at a time. | A tree of agents: an agent ends its deployment with its connection, so one lost proxy would take 30 machines along. A hop would also widen the clock bounds. |
 
 `campaigns/dead-links.toml` passes in the simulator with 16 client processes (seed 1): 1.6 million operations, the slowest
-in 464 ms. Its one run on processes was `inconclusive`, with 6,727 timeouts. The host had a load average of 49, and
-the healthy p50 was already 73 ms, so that run does not separate the links from the host.
+in 464 ms. Its three runs on processes, with development builds on a shared 32-core host, were all `inconclusive`. At load averages
+of 49 and 64 to 112 they had 6,727 and 109,142 timeouts. At 35 to 58 there was none, but the slowest operation took 2.8 s.
+The healthy p50 was 49 to 73 ms, so these runs do not separate the links from the host.
 
 With 36 shards in the simulator, one dead link of a relay costs under 1 s. If the same link is dead on all six relays of a
 group, it costs 2 to 4 s. We had guessed 1.5 s, and the first version of that scenario found no path at all, because every
@@ -36,15 +37,18 @@ percentile of the servers' packet rates before the faults, and "links" counts th
 | 256 | Also, clients write less often than servers, and spread evenly | 48,000 | 3,800 | Pass; p50 65 ms, p99 717 ms; 8 spurious elections |
 | 64 | The same | 4,600 | 3,700 | Pass; p50 35 ms, p99 137 ms |
 | 256 | Also, traffic returns only to a prompt relay, and a handover needs a confirmed path | | | Pass; p50 63 ms, p99 401 ms; no spurious election |
+| 256 | With the changes that passed on 1,000 machines | | | Pass; p50 97 ms, p99 537 ms; 5 spurious elections |
 
-The rehearsal was too kind. Nearly that last version collapsed on real machines, where a new link also costs a TLS
+The rehearsal was too kind. Nearly the version before the last collapsed on real machines, where a new link also costs a TLS
 handshake and a tunnel, and a message costs CPU time. The simulator charges only for packets.
 
 ## A leader that reaches nobody
 
-Under `drop reply`, the leader hands over after 2.8 s, and with its transaction messages dropped after 2.7 s. The rule for
+Under `drop reply`, the leader hands over after 2.8 s, and with its transaction messages dropped after 2.7 to 3.8 s. The rule for
 peers was wrong twice. First, any peer whose count stood still caused a handover, which a slow path does too: 15 spurious
 elections in two runs on 250 machines. Then a query had to confirm the path, but a confirmation from before a relay's
-failure still counted, which probably caused the 36 such handovers of the first pass on 1,000 machines. Now the
-confirmation must follow the first losses, and no other peer may have reported progress. That last change has run only in
-the simulator.
+failure still counted. Now the confirmation must follow the first losses, and no other peer may have reported progress.
+
+We guessed that this explained the 36 false handovers of the first pass on 1,000 machines. It does not: the rehearsal
+went only from 5 to 4. Their cause is not shown. The log does not say which of the two rules fired, and the rule for
+replies has not been examined.
