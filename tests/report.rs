@@ -196,3 +196,20 @@ fn comparison_shows_changes_in_verdict_figures_and_coverage() {
     }
     run_command(build_command("compare missing").arg(first.path()), 2);
 }
+
+#[cfg(feature = "mutants")]
+#[test]
+fn page_of_a_recorded_run_leads_to_the_reexecuted_violation() {
+    common::cores::reserve_cores();
+    let directory = TempDir::new().unwrap();
+    let arguments = "run --record-inputs --mutant early-sync-reply --output";
+    run_command(build_command(arguments).arg(directory.path()), 1);
+    let page = read_file(&directory, "report.html");
+    let section = page.split_once("id=\"early-reply\"").unwrap().1;
+    let find_text = |start, end| section.split_once(start).unwrap().1.split_once(end).unwrap().0;
+    let (client, sequence) = find_text("reply to c", ' ').split_once('#').unwrap();
+    let mut command = build_command(&format!("replay --replica {}", find_text("--replica ", '<')));
+    let trace = run_command(command.arg(directory.path()), 0);
+    let request = format!("ClientId({client}), sequence: Sequence({sequence})");
+    assert!(trace.lines().any(|line| line.contains(&request) && line.contains("class: Succeeded")));
+}

@@ -1,7 +1,7 @@
 //! The commands that examine a run further.
 
 use flushline_campaign::Report;
-use flushline_checker::Violation;
+use flushline_checker::{Actor, Violation};
 use flushline_history::RunDirectory;
 use maud::{Markup, html};
 
@@ -38,6 +38,16 @@ pub fn render_next_steps(
         commands.push((
             "Rebuild the crashed disk",
             format!("flushline replay {path} --crash {id} --image {path}/crash-{id}.img"),
+        ));
+    }
+    let last_server = violation.evidence.iter().rev().find_map(|step| match step.actor {
+        Actor::Server(replica) => Some(replica),
+        _ => None,
+    });
+    if let Some(replica) = last_server.filter(|replica| directory.input_path(*replica).exists()) {
+        commands.push((
+            "Re-execute the server",
+            format!("flushline replay {path} --replica {replica} --trace"),
         ));
     }
     if !report.command.starts_with("flushline scenario") {
