@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 
 /// The 99th percentile of the standard normal distribution.
 const NORMAL_P99: f64 = 2.326_347_874;
+/// An unbounded sample would be a stall that no fault explains.
+const MAX_P99_MULTIPLE: u32 = 10;
 
-/// A log-normal distribution. It is constant if `p99` does not exceed `median`.
+/// A truncated log-normal distribution. It is constant if `p99` does not exceed `median`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Latency {
     pub median: Duration,
@@ -31,6 +33,6 @@ impl Latency {
         let radius = (-2.0 * (1.0 - random.sample_fraction()).ln()).sqrt();
         let normal = radius * (std::f64::consts::TAU * random.sample_fraction()).cos();
         let factor = self.p99.div_duration_f64(self.median).powf(normal / NORMAL_P99);
-        Duration::from_nanos((self.median.as_nanos() as f64 * factor) as u64)
+        Duration::from_nanos((self.median.as_nanos() as f64 * factor) as u64).min(MAX_P99_MULTIPLE * self.p99)
     }
 }
