@@ -156,3 +156,17 @@ fn replay_exports_images_and_fails_on_any_difference() {
     assert!(fixture.run_command("replay . --crash 2", 1).contains("1.crash: the file is damaged"));
     assert!(fixture.run_command("disk count crashes/1.crash", 2).contains("damaged"));
 }
+
+#[test]
+fn exploration_refuses_a_disk_without_a_store() {
+    use flushline_disk::{AtomicUnit, CrashWriter, DiskModel, Image};
+
+    let directory = tempfile::tempdir().unwrap();
+    let disk = DiskModel::new(Image::new(8 << 20), AtomicUnit::Bytes512);
+    let mut writer = CrashWriter::new(directory.path().join("crashes"));
+    writer.write_crash(&disk.sample_crash(1, 1, None).unwrap()).unwrap();
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_flushline"));
+    let output = command.arg("explore").arg(directory.path()).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("holds no Flushline store"));
+}

@@ -143,3 +143,9 @@ fn failed_process_run_is_bundled_and_found_in_the_simulator() {
     let output = run_in_directory(&directory, "minimize unpacked --max-seeds 2", 3);
     assert!(output.contains("no reproducer found: 0 of 2"), "{output}");
 }
+
+#[test]
+fn exploration_recovers_with_the_mutant_of_the_run() {
+    let directory = record_failed_seed(Mutant::StaleLogTail);
+    run_in_directory(&directory, "explore failed --states 50", 1);
+}

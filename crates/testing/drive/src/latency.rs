@@ -33,6 +33,7 @@ impl Latency {
         let radius = (-2.0 * (1.0 - random.sample_fraction()).ln()).sqrt();
         let normal = radius * (std::f64::consts::TAU * random.sample_fraction()).cos();
         let factor = self.p99.div_duration_f64(self.median).powf(normal / NORMAL_P99);
-        Duration::from_nanos((self.median.as_nanos() as f64 * factor) as u64).min(MAX_P99_MULTIPLE * self.p99)
+        Duration::from_nanos((self.median.as_nanos() as f64 * factor) as u64)
+            .min(MAX_P99_MULTIPLE * self.p99)
     }
 }
