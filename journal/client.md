@@ -70,3 +70,16 @@ lookup --count 300000`, alternately), the driver took 2.0, 1.9 and 2.1 µs of CP
 A wrong guess: running each `fs batch` request on the I/O thread should save two wakeups per path component. For 1,000
 stats at depth 12 (dev profile) it took 1.49, 1.09 and 1.75 s, against 1.50, 0.94 and 1.06 s without. It was removed. The
 load average was above 50, so an idle machine, where each wakeup ends a core's idle state, may give another result.
+
+## One scan per timeout
+
+An overloaded simulation ran for over 12 CPU-minutes, mostly in the session's timer: `sim --seed 2282391950 --set
+'network.latency_ms={median=1,p99=100}' --set 'store.preset="production"' --set load.ops_per_s=3000`. The timer fires at each
+deadline, and each run scanned all pending operations twice. Release 0.1.0 has the same scans, but there this seed
+samples 6 faults instead of 20 and offers 37,435 operations instead of about 317,000.
+
+A minimum timer interval of 1 ms per 1,000 operations did not help: it still visits a million operations per second,
+scan and session. Now a cursor finds the expired operations, and a session with more than 256 operations scans for due
+retries only every 200 ms. Timeouts stay exact, and smaller sessions behave as before. The seed takes 44 s (dev profile,
+one run). With `faults=[]` and one phase of 30 s, user CPU time fell from 13.6, 12.2 and 15.3 s to 10.1, 9.0 and 10.0 s
+(concurrent runs on 32 loaded cores). The two changes were not measured separately.

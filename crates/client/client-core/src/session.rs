@@ -52,6 +52,10 @@ pub(crate) struct Session<T> {
     is_evicted: bool,
     leases: Leases,
     timer: Option<Timestamp>,
+    /// Exactly the operations from this sequence on have a `deadline`.
+    first_unexpired: Sequence,
+    /// The latest time for the next scan for due retries.
+    next_retry_scan: Timestamp,
 }
 
 struct PendingOperation<T> {
@@ -157,6 +161,8 @@ impl<T> Session<T> {
             is_evicted: false,
             leases: Leases::default(),
             timer: None,
+            first_unexpired: Sequence(1),
+            next_retry_scan: Timestamp::default(),
         }
     }
 
@@ -270,8 +276,9 @@ impl<T> Session<T> {
     pub(crate) fn handle_timer(&mut self, shared: &mut Shared<T>) {
         self.timer = None;
         let now = shared.now;
-        let is_due = |deadline| deadline <= now;
-        for sequence in self.find_operations(|operation| operation.deadline.is_some_and(is_due)) {
+        let expired = self.list_deadlines().take_while(|(_, deadline)| *deadline <= now);
+        for (sequence, _) in Vec::from_iter(expired) {
+            self.first_unexpired = Sequence(sequence.0 + 1);
             self.expire_operation(shared, sequence);
         }
         let windows = self.windows.iter_mut();
@@ -281,17 +288,12 @@ impl<T> Session<T> {
         for shard in Vec::from_iter(shards) {
             self.resend_requests(shared, shard);
         }
-        for sequence in self.find_operations(|operation| operation.retry_time <= now) {
-            self.retry_if_due(shared, sequence);
-        }
+        self.retry_due_operations(shared);
         self.complete_fsyncs(shared);
         self.renew_leases(shared);
         if !self.operations.is_empty() {
-            let deadlines = self.operations.values().filter_map(|operation| operation.deadline);
-            self.schedule_timer(
-                shared,
-                deadlines.take(1).fold(now + RETRANSMIT_CHECK_INTERVAL, Ord::min),
-            );
+            let deadlines = self.list_deadlines().map(|(_, deadline)| deadline);
+            self.schedule_timer(shared, deadlines.take(1).fold(self.next_retry_scan, Ord::min));
         }
     }
 
@@ -314,6 +316,12 @@ impl<T> Session<T> {
 
     fn schedule_timer(&mut self, shared: &mut Shared<T>, time: Timestamp) {
         self.timer = Some(shared.schedule_timer(Timer::Session(self.client), self.timer, time));
+    }
+
+    /// In ascending order, because all operations have the same timeout.
+    fn list_deadlines(&self) -> impl Iterator<Item = (Sequence, Timestamp)> {
+        let unexpired = self.operations.range(self.first_unexpired..);
+        unexpired.filter_map(|(sequence, operation)| Some((*sequence, operation.deadline?)))
     }
 
     fn find_operations(&self, predicate: impl Fn(&PendingOperation<T>) -> bool) -> Vec<Sequence> {

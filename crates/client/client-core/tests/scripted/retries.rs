@@ -346,3 +346,27 @@ fn a_pause_expires_the_known_lsn_but_no_operation() {
     fixture.submit_sync(build_mutation(0));
     assert_eq!(fixture.take_requests().map(|request| request.sent_after), [None]);
 }
+
+#[test]
+fn large_session_expires_operations_on_time_without_a_retry_scan_per_deadline() {
+    let mut fixture = Fixture::new();
+    let mut sequences = Vec::new();
+    for _ in 0..1000 {
+        sequences.push(fixture.submit_sync(build_read(0)));
+        fixture.advance_ms(1);
+    }
+    fixture.advance_ms(TIMEOUT_MS - 1001);
+    fixture.take_all_requests();
+    assert_eq!(fixture.take_observed(), []);
+
+    let mut scan_count = 0;
+    for sequence in sequences {
+        fixture.advance_ms(1);
+        assert_eq!(fixture.take_observed(), [Observed::Failed(sequence, Failure::TimedOut)]);
+        scan_count += usize::from(!fixture.take_all_requests().is_empty());
+        // From 400 ms on, one of these reads is due for a retransmission at every deadline.
+        fixture.submit_sync(build_read(0));
+        fixture.take_requests::<1>();
+    }
+    assert_eq!(scan_count, 3, "expected retransmissions only at 400, 600 and 800 ms");
+}
