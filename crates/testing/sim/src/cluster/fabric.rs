@@ -1,10 +1,11 @@
 //! The lasting limits of a simulated network, as opposed to injected faults: dead links, the packet
 //! rate of each machine, and the time to set up a link.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_campaign::{Campaign, NetworkConfig};
-use flushline_protocol::{Endpoint, Timestamp};
+use flushline_protocol::{Endpoint, ReplicaId, Timestamp};
 use flushline_random::{Random, derive_seed};
 use rustc_hash::FxHashMap;
 
@@ -16,6 +17,8 @@ const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
 pub struct Fabric {
     config: NetworkConfig,
     replica_count: u64,
+    /// For each member that replaced another, the index of the original member whose links it has.
+    original_indexes: BTreeMap<ReplicaId, u64>,
     seed: u64,
     random: Random,
     machines: FxHashMap<Endpoint, PacketQueue>,
@@ -35,6 +38,7 @@ impl Fabric {
     pub fn new(campaign: &Campaign, seed: u64) -> Self {
         Self {
             config: campaign.network.clone(),
+            original_indexes: BTreeMap::new(),
             replica_count: campaign.cluster.replicas.into(),
             seed,
             random: Random::new(seed),
@@ -78,12 +82,20 @@ impl Fabric {
         now.max(*ready_time.or_insert_with(|| now + setup.sample_duration(&mut self.random)))
     }
 
+    pub fn replace_member(&mut self, replaced: ReplicaId, successor: ReplicaId) {
+        self.original_indexes.insert(successor, self.get_original_index(replaced));
+    }
+
+    fn get_original_index(&self, replica: ReplicaId) -> u64 {
+        self.original_indexes.get(&replica).copied().unwrap_or(replica.index.0.into())
+    }
+
     /// A machine has at most one dead link to each other shard, and none to its own. So there is a
     /// path to every healthy shard, and the checker can demand that it is found.
     pub fn is_link_dead(&self, from: Endpoint, to: Endpoint) -> bool {
         let [(from_group, from_index), (to_group, to_index)] = [from, to].map(|end| match end {
             Endpoint::Client(client) => (!client.0, 0),
-            Endpoint::Replica(id) => (id.shard.0.into(), u64::from(id.index.0)),
+            Endpoint::Replica(id) => (id.shard.0.into(), self.get_original_index(id)),
         });
         if self.config.dead_links_percent == 0.0
             || self.replica_count == 1
@@ -97,5 +109,32 @@ impl Fabric {
             && random.sample_below(self.replica_count) == (from_index + to_index) % self.replica_count
             // Half of the dead links still work in one direction.
             && random.sample_below(4) != u64::from(from_group < to_group)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flushline_protocol::{ReplicaIndex, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn a_machine_has_at_most_one_dead_link_to_a_shard_of_replaced_members() {
+        let text = "[network]\ndead_links_percent = 30";
+        let campaign = Campaign::parse_text("", text, &[]).unwrap();
+        let build_id =
+            |shard, index| ReplicaId { shard: ShardId(shard), index: ReplicaIndex(index) };
+        let dead_counts = (0..20).map(|seed| {
+            let (mut fabric, members) =
+                (Fabric::new(&campaign, seed), [3, 6, 9].map(|index| build_id(1, index)));
+            (0..)
+                .zip(members)
+                .for_each(|(index, member)| fabric.replace_member(build_id(1, index), member));
+            let is_dead = |member: &ReplicaId| {
+                fabric.is_link_dead(Endpoint::Replica(build_id(0, 0)), Endpoint::Replica(*member))
+            };
+            members.into_iter().filter(is_dead).count()
+        });
+        assert_eq!(dead_counts.max(), Some(1));
     }
 }

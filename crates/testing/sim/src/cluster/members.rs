@@ -46,6 +46,7 @@ impl<T> Cluster<T> {
         config.node.index = member;
         self.add_machine(config, Image::new(config.node.store.capacity_bytes));
         let replica = ReplicaId { shard, index: member };
+        self.network.fabric.replace_member(replaced, replica);
         Arc::make_mut(&mut self.map).set_address(replica, ([0; 4], 0).into());
         self.start_process(replica, Vec::new());
         self.distribute_map();

@@ -101,7 +101,7 @@ pub struct Network {
     /// When every packet that has left its sender will have arrived.
     pub last_arrival: Timestamp,
     latency: Latency,
-    fabric: Fabric,
+    pub(super) fabric: Fabric,
     pub relay_config: RelayConfig,
     /// Present if the cluster is large enough for its machines to be paced.
     pacers: Option<FxHashMap<Endpoint, (Pacer<Link>, Timer)>>,
