@@ -40,3 +40,53 @@ which the service did not route around. At 1,000,000 operations/s the cluster fe
 
 `abort-on-timeout` took 5.5 s from seed 0 in a release build. From another first seed it took 82 s, in a dev build at
 a load average of 80.
+
+## 3 billion files with release 0.1.0
+
+`flushline run campaigns/nightly.toml --set namespace.files=3000000000 --inventory FILE` passes on
+48 four-core servers, 48 two-core load machines and an eight-core controller. Each client has its own TLS connections.
+
+| Measure | Result |
+|---|---|
+| Command to verdict | 1,061 s: 154 s of bulk load, 105 s of load and faults, 791 s of final scan and shutdown, 11 s of checking |
+| Final scan of one replica | Median 238 s. One machine whose host was overloaded took over 770 s; the others at most 418 s. |
+| Checked | 400 failovers, no spurious election; 8.0 million operations from 4,000 clients at 79,300/s; 3,243 more were refused |
+| Stall | p50 333 ms, p99 798 ms |
+| Latency, starting with cold block caches | Healthy: p50 19 ms, p99 1.0 s. All: p50 50 ms, p99 3.7 s, maximum 16.2 s against a deadline of 20 s |
+| Per server | 63 bytes per file, at most 642 MiB of memory and 3 threads |
+
+The page cache still held nearly all of each image from the bulk load, so these latencies include few device reads.
+One run with the page cache dropped before the load used 2 shards of the same size on 6 + 6 such machines, with 4,000
+clients, 10,000 operations/s and 50 failovers. Healthy latency was p50 23 ms and p99 823 ms, and the stall p50 402 ms, at
+up to 3,000 device reads per second and server. It was **`inconclusive`**: 3% of the load was refused, and 554 operations
+timed out.
+
+## Mutants of release 0.1.0 in seeds 0 to 149
+
+| Mutant | Promise | Seeds that detect it | Median seeds to detection | Maximum |
+|---|---|---:|---:|---:|
+| `early-sync-reply` | `durability` | 100% | 1 | 1 |
+| `early-lock-release` | `dependency` | 93% | 1 | 3 |
+| `early-id-grant` | `unique_ids` | 100% | 1 | 1 |
+| `early-notice` | `dependency` | 100% | 1 | 1 |
+| `early-vote` | `dependency` | 100% | 1 | 1 |
+| `early-decision` | `dependency` | 100% | 1 | 1 |
+| `hop-checks-executed-lsn` | `dependency` | 71% | 1 | 4 |
+| `frontier-at-flush-completion` | `durability` | 100% | 1 | 1 |
+| `acknowledge-before-flush` | `durability` | 79% | 1 | 4 |
+| `unflushed-vote` | `durability` | 79% | 1 | 4 |
+| `no-flush-after-recovery` | `durability` | 72% | 1 | 4 |
+| `manifest-before-data` | `durability` | 47% | 2 | 10 |
+| `stale-log-tail` | `durability` | 45% | 2 | 11 |
+| `failed-flush-counts` | `durability` | 22% | 3 | 17 |
+| `prepare-lost-at-truncation` | `atomicity` | 37% | 2 | 9 |
+| `abort-on-timeout` | `atomicity` | 89% | 1 | 4 |
+| `reply-not-persisted` | `exactly_once` | 99% | 1 | 2 |
+| `no-cycle-check` | `namespace` | 64% | 1 | 5 |
+| `stale-read` | `linearizability` | 41% | 2 | 18 |
+| `success-while-frozen` | `barrier` | 15% | 5 | 14 |
+| `waiter-leaks-lock` | `liveness` | 7% | 10 | 56 |
+| `old-disk-votes` | `durability` | 16% | 4 | 19 |
+| `reordered-overwrite` | `reachability` | 97% | 1 | 3 |
+| `late-copy-executes` | `exactly_once` | 6% | 13 | 47 |
+| `unsaved-retirement` | `atomicity` | 8% | 8 | 33 |

@@ -32,3 +32,33 @@ operations/s and 24 faults, at commit 078bd80 with seed 1:
 | Cold | Shared | 4.2 s, reused | 34 s | 346 ms | 16.8 s | `pass` |
 
 In the first run, the one server that we watched read 14 to 20 MB/s and was 70% idle. So neither its device nor its CPU was the limit.
+
+## The nightly with 3 billion files
+
+One set of 48 four-core servers and 48 two-core load machines, with `namespace.seed = 1`. No run broke a safety promise, and none passed.
+
+| Build | Seed | Page cache | Load, scan, total | Timeouts | Stall p50 | Verdict |
+|---|---|---|---|---|---|---|
+| b00d032 | 1 | Cold | 82 s, 87 s, 285 s | 39,844 | 341 ms | `inconclusive` |
+| b00d032 | 2 | Cold | 6 s, 69 s, 186 s | 18,569 | 337 ms | `inconclusive` |
+| Experiment 1 | 1 | Cold | Ended after 230 failovers | 13,072 | 399 ms | `liveness` violation on shard 0 |
+| Experiment 1 | 1 | Warm | 1 s, 51 s, 160 s | 579 | 327 ms | `inconclusive` |
+| Experiment 2 | 1 | Warm | 1 s, 50 s, 155 s | 1,397 | 303 ms | `inconclusive` |
+| Experiment 2 | 1 | Cold | Ended after 288 failovers | 31,084 | 329 ms | `liveness` violation on shard 0 |
+
+In the histories of three load machines of the first run, nearly all timeouts were on shard 0, which has the most popular
+directory. Its median lookup took 0.5 to 5.8 s in every interval of the run. One of its three machines lost 26% of its CPU
+time to its host, and handed over the leadership three times.
+
+The devices were not the limit: they served up to 1,900 reads/s, in 0.1 to 1.4 ms each. The thread of a busy leader was running
+in nearly every sample. In the third run, shard 0's leader sent at most 17,600 successful replies a second, and lost its
+leadership every few seconds. Most of its successors then refused tens of thousands of resent requests in their first second, one of them 116,000.
+Each also had to accept 4,000 TLS connections. So the shard's capacity between failovers is below its load.
+
+- Experiment 1 sent the 32 reads after a page cache miss straight to the reader threads, since a non-blocking read that misses
+  still submits the device read on the event loop. It showed no gain, and was not kept.
+- Experiment 2 resumed one session of a backlog per step instead of four, and five times more slowly during refusals. The warm
+  run's p99 latency fell from 8.4 s to 6.4 s, but its timeouts did not. It was not kept.
+
+What remains is to take socket writes and TLS off the leader's thread, to keep connections to followers open, and to warm a
+follower's cache.

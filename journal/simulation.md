@@ -76,3 +76,10 @@ report the gap. A notice now names its subscription, which also lets the checker
 Refreshing the mutant table showed that `stale-read` had fallen from 22% of seeds to 2 of 150, probably because new
 leaders now announce themselves to clients. A `deposed-leader` fault that also drops the successor's messages to clients
 raised it to 44%. The rarest mutants are found by 5% of seeds, so the test's 500 seeds expect 25 detections.
+
+## Dead links after replacements
+
+Seed 2034837 of `simulation-membership.toml` gave the only violation in 1,057,899 failovers at e8dcab7: no message of shard 1
+reached shard 0. `dead_links_percent` selected links by member index modulo the replica count. After replacements the members
+were 2, 11 and 14 against 4, 10 and 13, so all nine links were dead, although the setting promises at most one per machine and
+shard. A replacement now has the links of the member that it replaces.
