@@ -60,5 +60,9 @@ Each also had to accept 4,000 TLS connections. So the shard's capacity between f
 - Experiment 2 resumed one session of a backlog per step instead of four, and five times more slowly during refusals. The warm
   run's p99 latency fell from 8.4 s to 6.4 s, but its timeouts did not. It was not kept.
 
+Release 0.1.0 had passed this campaign with a warm page cache on other machines. On this set, with seed 1 and a warm cache, its
+load took 147 s, and its clients recorded 893 timeouts and about 46,000 refused operations. We stopped it before its scan. So these
+machines are too slow for both versions.
+
 What remains is to take socket writes and TLS off the leader's thread, to keep connections to followers open, and to warm a
 follower's cache.
