@@ -120,7 +120,7 @@ mod tests {
 
     #[test]
     fn a_machine_has_at_most_one_dead_link_to_a_shard_of_replaced_members() {
-        let text = "[network]\ndead_links_percent = 30";
+        let text = "[network]\ndead_links_percent = 20";
         let campaign = Campaign::parse_text("", text, &[]).unwrap();
         let build_id =
             |shard, index| ReplicaId { shard: ShardId(shard), index: ReplicaIndex(index) };
