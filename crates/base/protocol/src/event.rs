@@ -73,6 +73,16 @@ pub enum ClientEvent {
         id: RequestId,
         completion: Completion,
     },
+    /// Precedes every request of the resolution.
+    PathInvoked {
+        id: crate::ResolutionId,
+        call: Box<crate::PathCall>,
+    },
+    /// Once per resolution, unless the client dies. `None` if a step got no definite result.
+    PathCompleted {
+        id: crate::ResolutionId,
+        completion: Option<Box<crate::PathCompletion>>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

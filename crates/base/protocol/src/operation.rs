@@ -154,6 +154,18 @@ pub enum Operation {
     GetPermissions {
         inode: InodeId,
     },
+    /// A lookup that also reports whether its result has held from `since` on. That is the position
+    /// of an earlier saved reply about this entry, or the default if the client has none.
+    Traverse {
+        parent: InodeId,
+        name: Name,
+        since: crate::LogPosition,
+    },
+    /// Like [`Self::Traverse`], for `..`.
+    TraverseParent {
+        directory: InodeId,
+        since: crate::LogPosition,
+    },
 }
 
 impl OperationKind {
@@ -186,7 +198,9 @@ impl Operation {
         use OperationKind::*;
         match self.kind() {
             Lookup | LookupParent | Getattr | Readdir | Readlink | Getxattr | Listxattr
-            | Statfs | Watch | Unwatch | Fsync | GetPermissions => false,
+            | Statfs | Watch | Unwatch | Fsync | GetPermissions | Traverse | TraverseParent => {
+                false
+            }
             Setattr | Create | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Setxattr
             | Removexattr | Open | Close | GrantIds => true,
         }
@@ -205,6 +219,7 @@ impl Operation {
         match self {
             Self::Statfs { shard } | Self::Fsync { shard } | Self::GrantIds { shard, .. } => *shard,
             Self::Lookup { parent, .. }
+            | Self::Traverse { parent, .. }
             | Self::Create { parent, .. }
             | Self::Mkdir { parent, .. }
             | Self::Symlink { parent, .. }
@@ -213,6 +228,7 @@ impl Operation {
             | Self::Rmdir { parent, .. }
             | Self::Rename { parent, .. } => parent.shard(),
             Self::LookupParent { directory }
+            | Self::TraverseParent { directory, .. }
             | Self::Readdir { directory, .. }
             | Self::Watch { directory }
             | Self::Unwatch { directory } => directory.shard(),
@@ -305,4 +321,5 @@ pub enum Success {
     /// The provisional result of setattr, link, setxattr and removexattr. It has no attributes,
     /// because other clients may change them before a replay.
     Changed(Child),
+    Traversed(Box<crate::Traversal>),
 }

@@ -101,14 +101,14 @@ impl<V: View> Context<'_, V> {
         match operation {
             Operation::Lookup { parent, name } => self.execute_lookup(*parent, name),
             Operation::LookupParent { directory } => self.execute_lookup_parent(*directory),
+            Operation::Traverse { parent, name, .. } => self.execute_traverse(*parent, Some(name)),
+            Operation::TraverseParent { directory, .. } => self.execute_traverse(*directory, None),
             Operation::Getattr { inode } => {
                 Ok(Success::Attributes(self.read_whole_inode(*inode, Shared)?.attributes))
             }
-            Operation::GetPermissions { inode } => {
-                let Attributes { id, kind, mode, uid, gid, .. } =
-                    self.read_inode(*inode, Shared)?.attributes;
-                Ok(Success::Permissions(Permissions { id, kind, mode, uid, gid }))
-            }
+            Operation::GetPermissions { inode } => Ok(Success::Permissions(Permissions::from(
+                self.read_inode(*inode, Shared)?.attributes,
+            ))),
             Operation::Readdir { directory, after, limit } => {
                 self.execute_readdir(*directory, after.as_ref(), *limit)
             }

@@ -11,6 +11,7 @@ mod execute;
 pub mod key;
 mod permissions;
 mod rename;
+mod traversal;
 pub mod value;
 mod xattrs;
 

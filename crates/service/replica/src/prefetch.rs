@@ -43,6 +43,7 @@ impl Replica {
 fn append_named_keys(keys: &mut Vec<Key>, operation: &Operation) -> Option<InodeId> {
     match operation {
         Operation::Lookup { parent, name }
+        | Operation::Traverse { parent, name, .. }
         | Operation::Unlink { parent, name }
         | Operation::Rename { parent, name, .. } => {
             keys.push(Key::for_entry(*parent, name));

@@ -22,9 +22,10 @@ pub(crate) fn describe_child(child: Option<Child>) -> String {
 pub(crate) fn describe_operation(operation: &Operation) -> String {
     use Operation::*;
     let arguments = match operation {
-        Lookup { parent, name } | Unlink { parent, name } | Rmdir { parent, name } => {
-            describe_entry(*parent, name)
-        }
+        Lookup { parent, name }
+        | Traverse { parent, name, .. }
+        | Unlink { parent, name }
+        | Rmdir { parent, name } => describe_entry(*parent, name),
         Create { parent, name, id, .. }
         | Mkdir { parent, name, id, .. }
         | Symlink { parent, name, id, .. }
@@ -42,6 +43,7 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
             format!("{} {}", describe_inode(*inode), name.escape_ascii())
         }
         LookupParent { directory: inode }
+        | TraverseParent { directory: inode, .. }
         | Readdir { directory: inode, .. }
         | Watch { directory: inode }
         | Unwatch { directory: inode }

@@ -118,6 +118,8 @@ impl Generator {
                 after: random.sample_bool(0.5).then_some(name),
                 limit: sample_count(random, MAX_PAGE_ENTRIES as usize) as u32,
             },
+            Kind::Traverse => Traverse { parent, name, since: Default::default() },
+            Kind::TraverseParent => TraverseParent { directory: inode, since: Default::default() },
             Kind::Readlink => Readlink { inode },
             Kind::Getxattr => Getxattr { inode, name: sample_xattr_name(random) },
             Kind::Listxattr => Listxattr { inode },

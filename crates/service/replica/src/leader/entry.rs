@@ -12,6 +12,7 @@ use flushline_store::WriteBatchBuilder;
 use serde::Serialize;
 
 use super::overlay::{ObjectHash, ObjectHashes};
+use super::path_versions::changes_version;
 use super::state::ExecutedState;
 use super::tasks::{Stop, TaskResult, Wait};
 use crate::gate::{Dependency, Message};
@@ -31,6 +32,7 @@ pub struct DraftEntry {
     pub replaying_client: Option<ClientId>,
     buffers: DraftBuffers,
     changed_objects: ObjectHashes,
+    versioned_objects: ObjectHashes,
     watched_changes: Vec<(InodeId, Name, Option<Child>)>,
 }
 
@@ -81,6 +83,7 @@ impl ExecutedState {
             replaying_client: None,
             buffers: std::mem::take(&mut host.draft_buffers),
             changed_objects: ObjectHashes::new(),
+            versioned_objects: ObjectHashes::new(),
             watched_changes: Vec::new(),
         };
         let (shard, store) = (host.config.shard, host.node.store_mut());
@@ -110,6 +113,9 @@ impl ExecutedState {
             }
             if let Some(key) = Key::for_object(&object) {
                 draft.write_effect(&key, effect);
+            }
+            if changes_version(effect, &self.overlay, store)? {
+                draft.versioned_objects.push(ObjectHash::new(&object));
             }
             draft.changed_objects.push(ObjectHash::new(&object));
         }
@@ -141,6 +147,7 @@ impl ExecutedState {
         {
             self.first_mutation.get_or_insert(position.lsn);
         }
+        self.path_versions.record_changes(position.lsn, draft.versioned_objects);
         self.overlay.push_entry(position.lsn, batch, draft.changed_objects, draft.replaying_client);
 
         let dependency = Dependency::from(position).drop_if_active(Mutant::EarlyNotice);

@@ -38,7 +38,7 @@ impl<T> IndexedQueue<T> {
         self.items.push_back((key_hash, item));
     }
 
-    pub fn pop_front_while(&mut self, predicate: impl Fn(&T) -> bool) {
+    pub fn pop_front_while(&mut self, mut predicate: impl FnMut(&T) -> bool) {
         while let Some((key_hash, _)) = self.items.pop_front_if(|(_, item)| predicate(item)) {
             if let Ok(entry) = self.index.find_entry(key_hash, |it| *it == self.first_number) {
                 entry.remove();

@@ -10,6 +10,7 @@ mod locks;
 mod origin;
 mod overlay;
 mod participant;
+mod path_versions;
 mod peers;
 mod reads;
 mod release;

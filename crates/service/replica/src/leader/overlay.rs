@@ -21,7 +21,7 @@ use super::unsaved_writes::UnsavedWrites;
 pub struct IndependenceProof(());
 
 /// Stands for an object in dependency tracking. A collision only adds a needless dependency.
-pub struct ObjectHash(u64);
+pub struct ObjectHash(pub u64);
 
 pub type ObjectHashes = SmallVec<[ObjectHash; 4]>;
 

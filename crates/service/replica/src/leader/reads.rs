@@ -40,6 +40,10 @@ pub fn run_read(
     scheduler.acquire_locks(host, task_id, id, set, Instant)?;
     let mut result = execution.expect("a read stays on its origin shard").result;
     let mut position = state.overlay.find_read_position(host.node.frontier(), &locks);
+    if let Ok(Success::Traversed(traversal)) = &mut result {
+        traversal.is_unchanged =
+            state.path_versions.is_unchanged(&call.operation, traversal, position);
+    }
     match call.operation {
         _ if result.is_err() => {}
         Operation::Statfs { .. } => {

@@ -14,6 +14,7 @@ use flushline_store::Store;
 
 use super::locks::{NameRange, merge_lock};
 use super::overlay::Overlay;
+use super::path_versions::PathVersions;
 use super::rollback::RollbackDetector;
 use super::sessions::{Session, Sessions};
 use super::tasks::{Stop, TaskResult};
@@ -34,6 +35,7 @@ pub struct Evaluation {
 #[derive(Default)]
 pub struct ExecutedState {
     pub overlay: Overlay,
+    pub path_versions: PathVersions,
     pub sessions: Sessions,
     pub watches: Watches,
     pub rollback_detector: RollbackDetector,

@@ -140,6 +140,7 @@ impl ClientInput {
                 Self::Watch(client, directory, WatchInterruption::End)
             }
             ClientEvent::Stalled(duration) => Self::Stalled(duration),
+            ClientEvent::PathInvoked { .. } | ClientEvent::PathCompleted { .. } => return None,
             ClientEvent::SessionOpened(_) => {
                 *version = HistoryVersion::Current;
                 return None;

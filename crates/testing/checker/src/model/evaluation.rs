@@ -77,6 +77,8 @@ impl<'a> Evaluation<'a> {
         match operation {
             Lookup { parent, name } => self.lookup(*parent, name),
             LookupParent { directory } => self.lookup_parent(*directory),
+            Traverse { parent, name, .. } => self.traverse(*parent, Some(name)),
+            TraverseParent { directory, .. } => self.traverse(*directory, None),
             Getattr { inode } => self.getattr(*inode),
             GetPermissions { inode } => {
                 let Attributes { id, kind, mode, uid, gid, .. } =
@@ -122,6 +124,24 @@ impl<'a> Evaluation<'a> {
             Close { inode, handle } => self.close(*inode, *handle),
             GrantIds { shard, count } => self.grant_ids(*shard, *count),
         }
+    }
+
+    fn traverse(&mut self, directory: InodeId, name: Option<&Name>) -> Checked {
+        self.read_directory(directory, EXECUTE)?;
+        let permissions = self.read_inode(directory)?.attributes.into();
+        let lookup = match name {
+            Some(name) => self.lookup(directory, name),
+            None => self.lookup_parent(directory),
+        };
+        let (child, attributes) = match lookup {
+            Ok(Success::Found { child, attributes }) => (Some(child), attributes),
+            Err(Failure::Errno(ENOENT)) => (None, None),
+            result => return result,
+        };
+        let is_unchanged = false;
+        Ok(Success::Traversed(
+            flushline_protocol::Traversal { permissions, child, attributes, is_unchanged }.into(),
+        ))
     }
 
     pub fn get_state(&self, shard: ShardId) -> Checked<&'a ShardState> {

@@ -142,6 +142,7 @@ impl Transcriber {
             Lookup { parent, name } | Unlink { parent, name } | Rmdir { parent, name } => {
                 vec![command, Entry((parent, name))]
             }
+            Traverse { parent, name, .. } => vec![to_word("lookup"), Entry((parent, name))],
             Getattr { inode }
             | GetPermissions { inode }
             | Readlink { inode }
@@ -149,8 +150,10 @@ impl Transcriber {
             | Open { inode, .. }
             | Close { inode, .. } => vec![command, Inode(inode)],
             Readdir { directory, .. } | Watch { directory } => vec![command, Inode(directory)],
-            // Scenarios lack these two, so another read of the same inode stands for them.
-            LookupParent { directory } | Unwatch { directory } => {
+            // Scenarios lack these, so another read of the same inode stands for them.
+            LookupParent { directory }
+            | TraverseParent { directory, .. }
+            | Unwatch { directory } => {
                 vec![to_word("getattr"), Inode(directory)]
             }
             Getxattr { inode, .. } | Removexattr { inode, .. } => {

@@ -1,0 +1,28 @@
+//! The lookups of a path resolution.
+
+use flushline_protocol::{Errno, InodeId, Name, Success, Traversal};
+
+use crate::context::{Context, Step, Stop, View};
+use crate::permissions::EXECUTE;
+
+impl<V: View> Context<'_, V> {
+    /// Looks up `name`, or without one the parent. Only the leader can set `is_unchanged`.
+    pub fn execute_traverse(
+        &mut self,
+        directory: InodeId,
+        name: Option<&Name>,
+    ) -> Step<Success, V> {
+        let permissions = self.read_directory(directory, EXECUTE)?.into();
+        let lookup = match name {
+            Some(name) => self.execute_lookup(directory, name),
+            None => self.execute_lookup_parent(directory),
+        };
+        let (child, attributes) = match lookup {
+            Ok(Success::Found { child, attributes }) => (Some(child), attributes),
+            Err(Stop::Failed(Errno::ENOENT)) => (None, None),
+            result => return result,
+        };
+        let traversal = Traversal { permissions, child, attributes, is_unchanged: false };
+        Ok(Success::Traversed(Box::new(traversal)))
+    }
+}
