@@ -36,6 +36,24 @@ fn run_under_load(cluster: &TestCluster, procedure: impl FnOnce() + Send) {
     assert_eq!(cluster.list_names("/"), json!(names));
 }
 
+/// In a container, the ids of the inherited session and process group can be 0.
+#[test]
+fn cluster_runs_in_a_pid_namespace() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let build_command = |script: &str| {
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--pid", "--fork", "--mount-proc", "sh", "-ec", script]);
+        command.arg(env!("CARGO_BIN_EXE_flushline")).env("FLUSHLINE_CLUSTER", directory.path());
+        command
+    };
+    if !build_command("true").output().is_ok_and(|output| output.status.success()) {
+        return common::report_skipped_test("needs root and unshare");
+    }
+    let script =
+        r#""$0" cluster up --shards 1 >&2; "$0" fs mkdir /a; "$0" fs ls /; "$0" cluster down >&2"#;
+    assert_eq!(common::run_command(&mut build_command(script), 0), "a\n");
+}
+
 #[test]
 fn data_and_clients_survive_down_and_up() {
     // Another test could bind the ports of the stopped cluster, which its client would not follow.

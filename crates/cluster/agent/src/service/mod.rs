@@ -132,9 +132,10 @@ pub(crate) fn lock_directory(
 
 impl Agent {
     pub fn open(mut config: AgentConfig) -> anyhow::Result<Self> {
-        if config.is_private && rustix::process::getsid(None)? != rustix::process::getpid() {
-            // Signals from the terminal then reach only the controller.
-            rustix::process::setsid()?;
+        if config.is_private {
+            // Signals from the terminal then reach only the controller. The call fails only in the
+            // leader of a process group, such as an agent that has executed a new binary.
+            let _ = rustix::process::setsid();
         }
         std::sync::LazyLock::force(&crate::process::EXECUTABLE);
         config.directory = std::path::absolute(&config.directory)?;
