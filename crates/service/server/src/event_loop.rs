@@ -105,14 +105,12 @@ impl Server {
         loop {
             let start_time = read_clock();
             self.run_iteration()?;
-            self.network.endpoint.flush();
-
-            let now = read_clock();
+            let now = self.network.finish_iteration(start_time)?;
             self.event_sink.iter_mut().for_each(|sink| sink.advance_watermark(now));
             self.iteration_count += 1;
             self.max_iteration_time = self.max_iteration_time.max(now - start_time);
             self.log_role_change(now);
-            self.network.endpoint.wait(Some(self.get_timeout(now)))?;
+            self.network.wait_for_input(self.get_timeout(now))?;
         }
     }
 
@@ -199,7 +197,7 @@ impl Server {
                     if let ServerEvent::Frozen { crash_point } = event {
                         // Batching must not move an earlier output behind the barrier.
                         self.submit_disk_requests()?;
-                        self.network.endpoint.flush_all();
+                        self.network.flush_all();
                         tracing::info!(?crash_point, "frozen");
                     }
                     self.record_event(event)?;
@@ -211,11 +209,12 @@ impl Server {
     }
 
     fn send_admin_reply(&mut self, connection: ConnectionId, mut reply: AdminReply) {
+        let connection_count = self.network.count_connections();
         let endpoint = &mut self.network.endpoint;
         if let AdminReply::Counters(counters) = &mut reply {
             counters.loop_iteration_count = self.iteration_count;
             counters.max_loop_iteration = self.max_iteration_time;
-            counters.open_connection_count = endpoint.connection_count() as u64;
+            counters.open_connection_count = connection_count as u64;
             counters.peer_connection_count = endpoint.count_server_connections() as u64;
         }
         endpoint.send(connection, &reply);

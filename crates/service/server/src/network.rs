@@ -1,6 +1,7 @@
 //! Turns frames into replica inputs and messages into frames, through the injected network faults.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::time::Duration;
 
 use flushline_protocol::codec::{self, DecodeError};
@@ -12,11 +13,13 @@ use flushline_protocol::{
 use flushline_relay::RelayConfig;
 use flushline_replica::{Input, ServerInput};
 use flushline_transport::{
-    CloseReason, ClusterDirectory, Connector, Endpoint, Event, Identity, Topology, read_clock,
+    ClientBudget, CloseReason, ClusterDirectory, Connector, Endpoint, Event, Identity, Topology,
+    read_clock,
 };
 use rustc_hash::FxHashMap;
 
 use crate::ServerError;
+use crate::io_threads::{ClientInput, IoThreads};
 
 /// After a connection to a peer fails, messages to it are dropped for this long. A peer that
 /// restarts connects by itself, and that connection is used at once.
@@ -44,6 +47,9 @@ enum PeerLink {
 
 pub(crate) struct Network {
     pub endpoint: Endpoint,
+    io_threads: IoThreads,
+    /// What `io_threads` may still deliver in this iteration.
+    thread_budget: ClientBudget,
     filter: NetworkFilter,
     replica: ReplicaId,
     topology: Topology,
@@ -80,6 +86,8 @@ impl Network {
         }
         Ok(Self {
             endpoint,
+            io_threads: IoThreads::new(std::thread::available_parallelism().map_or(1, usize::from)),
+            thread_budget: ClientBudget::default(),
             filter: NetworkFilter::new(seed),
             replica,
             topology,
@@ -120,12 +128,53 @@ impl Network {
         self.delayed_transfers.keys().next().map(|&(time, _)| time)
     }
 
+    pub fn count_connections(&self) -> usize {
+        self.endpoint.connection_count() + self.io_threads.connection_count()
+    }
+
+    /// Sends the messages of the iteration that began at `start_time`, and returns when it ended.
+    pub fn finish_iteration(&mut self, start_time: Timestamp) -> io::Result<Timestamp> {
+        self.io_threads.flush(&mut self.endpoint);
+        self.endpoint.flush();
+        let now = read_clock();
+        self.io_threads.adapt_to_load(&mut self.endpoint, now, now - start_time)?;
+        Ok(now)
+    }
+
+    /// Returns once every thread has passed all queued messages to their sockets.
+    pub fn flush_all(&mut self) {
+        self.io_threads.flush(&mut self.endpoint);
+        self.endpoint.flush_all();
+        self.io_threads.wait_for_writes();
+    }
+
+    /// Blocks until the next iteration is due, for at most `timeout`.
+    pub fn wait_for_input(&mut self, timeout: Duration) -> io::Result<()> {
+        self.endpoint.set_external_input(self.io_threads.has_input());
+        self.endpoint.wait(Some(timeout))?;
+        self.thread_budget = self.endpoint.get_client_budget();
+        Ok(())
+    }
+
     /// Returns the next input of this loop iteration.
     pub fn poll_input(&mut self) -> Option<ServerInput> {
         while self.next_deadline().is_some_and(|time| time <= read_clock()) {
             let (_, transfer) = self.delayed_transfers.pop_first()?;
             if let Some(input) = self.deliver_transfer(transfer) {
                 return Some(input);
+            }
+        }
+        while let Some(input) = self.io_threads.poll_input(&mut self.thread_budget) {
+            let input = match input {
+                ClientInput::Message(id, message, delay) => {
+                    self.handle_client_message(id, message, delay)
+                }
+                ClientInput::Closed(id, reason) => {
+                    self.handle_closed(id, Identity::Client, &reason)
+                }
+            };
+            if input.is_some() {
+                return input;
             }
         }
         loop {
@@ -210,13 +259,16 @@ impl Network {
         match transfer {
             Transfer::FromClient(connection, message, delay) => {
                 // The replica must not see a request after the close of its connection.
-                let is_open = self.endpoint.is_open(connection);
+                let is_open =
+                    self.endpoint.is_open(connection) || self.io_threads.has_connection(connection);
                 return is_open.then_some(ServerInput::Client { connection, message, delay });
             }
             Transfer::FromPeer(from, message, delay) => {
                 return Some(ServerInput::Peer { from, message, delay });
             }
-            Transfer::ToClient(connection, message) => self.endpoint.send(connection, &message),
+            Transfer::ToClient(connection, message) => {
+                self.io_threads.send_message(&mut self.endpoint, connection, message)
+            }
             Transfer::ToPeer(peer, message) => {
                 let connection = self.connect_peer(peer)?;
                 self.endpoint.send(connection, &message);
@@ -265,30 +317,42 @@ impl Network {
         let delay = self.endpoint.get_frame_delay();
         match result {
             Ok(Input::Client { connection, mut message }) => {
-                match &mut message {
-                    ClientMessage::Request(request) => {
-                        self.endpoint.record_session_input(connection, request.id.client)
-                    }
-                    ClientMessage::ReportLink(link) => {
-                        link.client = self.endpoint.get_remote_address(connection)
-                    }
-                    ClientMessage::Identify(process) => {
-                        self.client_processes.insert(connection, *process);
-                        return None;
-                    }
-                    _ => {}
+                add_client_address(&self.endpoint, connection, &mut message);
+                // One pacer must see all writes of a grouped server.
+                if !self.is_grouped && matches!(message, ClientMessage::Request(_)) {
+                    self.io_threads.offer_connection(connection);
                 }
-                self.submit_transfer(Transfer::FromClient(connection, message, delay))
+                self.handle_client_message(connection, message, delay)
             }
             Ok(Input::Peer { from, message }) => {
                 self.submit_transfer(Transfer::FromPeer(from, message, delay))
             }
             Ok(input) => Some(input.into()),
             Err(error) => {
-                self.endpoint.reject(connection, format!("invalid message: {error}"));
+                reject_message(&mut self.endpoint, connection, &error);
                 None
             }
         }
+    }
+
+    fn handle_client_message(
+        &mut self,
+        connection: ConnectionId,
+        message: ClientMessage,
+        delay: InputDelay,
+    ) -> Option<ServerInput> {
+        match &message {
+            ClientMessage::Request(request) => {
+                self.io_threads.count_request();
+                self.endpoint.record_session_input(connection, request.id.client);
+            }
+            ClientMessage::Identify(process) => {
+                self.client_processes.insert(connection, *process);
+                return None;
+            }
+            _ => {}
+        }
+        self.submit_transfer(Transfer::FromClient(connection, message, delay))
     }
 
     fn handle_closed(
@@ -315,6 +379,24 @@ impl Network {
         *link = PeerLink::Closed { retry_time: read_clock() + RECONNECT_DELAY };
         is_remote_close.then_some(ServerInput::Local(Input::PeerReset(peer)))
     }
+}
+
+pub(crate) fn add_client_address(
+    endpoint: &Endpoint,
+    connection: ConnectionId,
+    message: &mut ClientMessage,
+) {
+    if let ClientMessage::ReportLink(link) = message {
+        link.client = endpoint.get_remote_address(connection);
+    }
+}
+
+pub(crate) fn reject_message(
+    endpoint: &mut Endpoint,
+    connection: ConnectionId,
+    error: &DecodeError,
+) {
+    endpoint.reject(connection, format!("invalid message: {error}"));
 }
 
 /// The authenticated role alone selects the message type, so no role can send another's messages.

@@ -13,9 +13,8 @@ use std::thread::JoinHandle;
 use mio::net::TcpListener;
 
 use super::listener::{Listener, MAX_PENDING_HANDSHAKES};
-use super::{Endpoint, Event, Waker};
+use super::{DetachedConnection, Endpoint, Event, Waker};
 use crate::Acceptor;
-use crate::connection::Connection;
 
 const THREAD_COUNT: usize = 2;
 /// The threads block while this many authenticated connections wait for the event loop.
@@ -24,7 +23,7 @@ const MAX_QUEUED_CONNECTIONS: usize = 256;
 /// Dropping it ends the threads, which closes their copies of the listening socket.
 pub(super) struct HandshakePool {
     /// Dropped before `threads`, which unblocks a thread that waits for space in the queue.
-    connections: Receiver<Connection>,
+    connections: Receiver<DetachedConnection>,
     _threads: Vec<HandshakeThread>,
 }
 
@@ -49,7 +48,7 @@ impl HandshakePool {
         Ok(Self { connections, _threads: threads })
     }
 
-    pub fn take_connection(&self) -> Option<Connection> {
+    pub fn take_connection(&self) -> Option<DetachedConnection> {
         self.connections.try_recv().ok()
     }
 }
@@ -57,7 +56,7 @@ impl HandshakePool {
 impl HandshakeThread {
     fn start(
         mut endpoint: Endpoint,
-        sender: SyncSender<Connection>,
+        sender: SyncSender<DetachedConnection>,
         receiver_waker: Waker,
     ) -> io::Result<Self> {
         let (waker, is_stopping) = (endpoint.waker(), Arc::new(AtomicBool::new(false)));
@@ -68,7 +67,8 @@ impl HandshakeThread {
                     endpoint.wait(None).expect("the epoll descriptor is valid");
                     continue;
                 };
-                if sender.send(endpoint.detach_connection(connection)).is_ok() {
+                if endpoint.detach_connection(connection).is_some_and(|it| sender.send(it).is_ok())
+                {
                     receiver_waker.wake();
                 }
             }

@@ -5,27 +5,18 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
 use flushline_protocol::{ConnectionId, InputDelay, Timestamp};
 
-use super::{Endpoint, Event, queue_write};
+use super::{ClientBudget, Endpoint, Event, queue_write};
 use crate::connection::{Connection, Origin};
 use crate::frame::{self, HEADER_BYTES};
-use crate::{CloseReason, Identity, read_clock};
+use crate::{CloseReason, Identity};
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
 const CLIENT_BUDGET_BYTES: usize = 64 << 10;
 /// The part of the budget that a read uses in addition to its bytes.
 const READ_COST_BYTES: usize = 128;
-/// Includes the caller's time between events. Bytes alone do not bound that: a `readdir` request
-/// of 25 bytes can list 1,024 entries.
-const CLIENT_BUDGET_TIME: Duration = Duration::from_millis(4);
-/// Without this limit, all requests of a closed loop travel as one batch, and the leader, the
-/// followers and the client take turns. Smaller batches overlap; each costs a few system calls.
-const CLIENT_BUDGET_FRAMES: usize = 128;
-/// Sparse traffic is not a closed loop, so only the system calls count.
-const SPARSE_BUDGET_FRAMES: usize = 512;
 /// The most that a connection may send without authenticating, its TLS handshake included.
 const MAX_HANDSHAKE_BYTES: usize = 4 << 10;
 const MAX_HANDSHAKE_READS_PER_ITERATION: usize = 64;
@@ -58,9 +49,10 @@ pub(super) struct InputState {
     /// Of the last frame parsed.
     delay: InputDelay,
     client_budget_bytes: usize,
-    client_budget_frames: usize,
-    /// Set by the first client input of an iteration.
-    client_deadline: Option<Timestamp>,
+    client_budget: ClientBudget,
+    initial_budget: ClientBudget,
+    /// See [`Endpoint::set_external_input`].
+    has_external_input: bool,
     /// The connection whose bytes are being parsed.
     current: Option<ConnectionId>,
     /// Shared by all connections. Frames are parsed in it unless `assembly_buffer` is in use.
@@ -80,7 +72,9 @@ impl InputState {
     }
 
     pub fn has_client_input(&self) -> bool {
-        !self.handshake_queue.ids.is_empty() || !self.client_queue.ids.is_empty()
+        self.has_external_input
+            || !self.handshake_queue.ids.is_empty()
+            || !self.client_queue.ids.is_empty()
     }
 
     /// Whether client input exceeded the budget of this iteration.
@@ -113,15 +107,14 @@ impl InputState {
             self.handshake_queue.ids.len().min(MAX_HANDSHAKE_READS_PER_ITERATION);
         self.client_queue.due_count = self.client_queue.ids.len();
         self.client_budget_bytes = CLIENT_BUDGET_BYTES;
-        self.client_budget_frames =
-            if is_sparse || self.is_paced { SPARSE_BUDGET_FRAMES } else { CLIENT_BUDGET_FRAMES };
-        self.client_deadline = None;
+        self.client_budget = ClientBudget::new(is_sparse || self.is_paced);
+        self.initial_budget = if reads_clients { self.client_budget } else { Default::default() };
     }
 
-    fn is_client_budget_exhausted(&mut self) -> bool {
-        let now = read_clock();
-        now >= *self.client_deadline.get_or_insert(now + CLIENT_BUDGET_TIME)
-            || self.client_budget_frames == 0
+    /// Returns the unparsed input of `id` if that connection is being parsed.
+    pub fn stop_parsing(&mut self, id: ConnectionId) -> Option<Vec<u8>> {
+        self.current.take_if(|current| *current == id)?;
+        Some(self.take_unparsed_bytes())
     }
 
     fn pop_due(&mut self) -> Option<ConnectionId> {
@@ -160,6 +153,16 @@ impl Endpoint {
         self.input.delay
     }
 
+    /// Returns this iteration's budget for a source of client input outside this endpoint.
+    pub fn get_client_budget(&self) -> ClientBudget {
+        self.input.initial_budget
+    }
+
+    /// While such a source has input, [`Self::wait`] returns when clients are next to be read.
+    pub fn set_external_input(&mut self, has_input: bool) {
+        self.input.has_external_input = has_input;
+    }
+
     /// Returns the next event of this iteration. The caller may send and close between events.
     pub fn next_event(&mut self) -> Option<Event<'_>> {
         loop {
@@ -186,20 +189,6 @@ impl Endpoint {
             }
             self.input.current = None;
             self.input.assembly_buffer = None;
-        }
-    }
-
-    /// Removes the connection of the last event, with its unparsed input, for another endpoint.
-    pub(super) fn detach_connection(&mut self, id: ConnectionId) -> Connection {
-        assert_eq!(self.input.current.take(), Some(id));
-        let Connection { mut stream, tls, origin, .. } =
-            self.remove_connection(id).expect("the current connection is open");
-        self.poll.registry().deregister(&mut stream).expect("an open connection is registered");
-        let unparsed_input = self.input.take_unparsed_bytes();
-        Connection {
-            unparsed_input,
-            is_parse_suspended: true,
-            ..Connection::new(stream, tls, origin)
         }
     }
 
@@ -244,7 +233,7 @@ impl Endpoint {
 
     fn parse_input(&mut self, id: ConnectionId) -> Result<Parsed, CloseReason> {
         let Some(connection) = self.connections.get_mut(&id) else { return Ok(Parsed::Nothing) };
-        if connection.has_read_budget() && self.input.is_client_budget_exhausted() {
+        if connection.has_read_budget() && self.input.client_budget.is_exhausted() {
             self.input.client_budget_bytes = 0;
             self.input.continue_read(id, connection);
             connection.unparsed_input = self.input.take_unparsed_bytes();
@@ -271,7 +260,9 @@ impl Endpoint {
             connection.origin = Origin::Accepted(identity);
             Parsed::Hello(identity)
         } else {
-            self.input.client_budget_frames -= usize::from(connection.has_read_budget());
+            if connection.has_read_budget() {
+                self.input.client_budget.count_frame();
+            }
             Parsed::Frame(connection.origin.to_identity(), start..end)
         };
         self.input.parse_offset = end;
@@ -284,8 +275,10 @@ impl Endpoint {
 mod tests {
     use std::io::Write;
     use std::net::{TcpListener, TcpStream};
+    use std::time::Duration;
 
     use super::*;
+    use crate::endpoint::budget::MAX_FRAMES;
 
     const MAX_INPUT_DELAY: Duration = Duration::from_millis(250);
 
@@ -302,7 +295,7 @@ mod tests {
         endpoint.insert_connection(ConnectionId(1), connection).unwrap();
         let mut overdue_count = 0;
         for _ in 0..10 {
-            let mut frame_count = CLIENT_BUDGET_FRAMES + 1;
+            let mut frame_count = MAX_FRAMES + 1;
             client.write_all(&[0; HEADER_BYTES].repeat(frame_count)).unwrap();
             while frame_count > 0 {
                 endpoint.input.start_iteration(true, false);

@@ -80,17 +80,12 @@ impl Endpoint {
 
     fn attach_authenticated_connections(&mut self) {
         while let Some(Listener { handshake_pool: Some(pool), .. }) = &self.listener
-            && let Some(mut connection) = pool.take_connection()
+            && let Some(connection) = pool.take_connection()
         {
             let id = self.allocate_id();
-            let identity = connection.origin.to_identity().expect("it has authenticated");
-            self.input.queue_read(id, &mut connection);
-            match self.insert_connection(id, connection) {
-                Ok(()) => {
-                    self.queued_events.push_back(Event::Accepted { connection: id, identity })
-                }
-                Err(error) => tracing::warn!(%error, "cannot register a connection"),
-            }
+            let identity = connection.0.origin.to_identity().expect("it has authenticated");
+            self.queued_events.push_back(Event::Accepted { connection: id, identity });
+            self.attach_connection(id, connection);
         }
     }
 

@@ -3,12 +3,13 @@
 //! An iteration is one [`Endpoint::wait`] followed by [`Endpoint::next_event`] until it returns
 //! `None`. It reads each connection at most once, and the next `wait` writes each at most once.
 
+mod budget;
 mod close_order;
 mod coalescing;
 mod handshake_pool;
 mod input;
 mod listener;
-mod run_queue;
+mod migration;
 
 use std::collections::VecDeque;
 use std::io;
@@ -26,15 +27,16 @@ use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags};
 use serde::Serialize;
 
+pub use self::budget::ClientBudget;
 use self::coalescing::Coalescer;
 use self::input::InputState;
 use self::listener::Listener;
-use self::run_queue::read_run_queue_time;
+pub use self::migration::DetachedConnection;
 use crate::connection::{Connection, Origin};
 use crate::tls::TlsSession;
 use crate::{
     CloseReason, Connector, Identity, MAX_CLIENT_OUTPUT_BYTES, MAX_OUTPUT_BYTES, frame, read_clock,
-    socket,
+    read_run_queue_time, socket,
 };
 
 /// While more output than this is blocked for all clients together, a blocked client is

@@ -1,0 +1,228 @@
+//! Takes the clients' sockets off the core thread while that is the bottleneck.
+//!
+//! The threads exist only while [`OffloadPolicy`] wants them. A connection moves to one after its
+//! next request, and all move back when the threads stop. Its messages keep their order in both
+//! directions. The core thread still records every input and output, and a thread sends only what
+//! the core thread has given it, so the history and a replay do not depend on the threads.
+
+mod policy;
+#[cfg(test)]
+mod tests;
+mod worker;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use flushline_protocol::{ConnectionId, ServerMessage, Timestamp};
+use flushline_transport::{ClientBudget, Endpoint, Waker, read_clock, read_run_queue_time};
+use rustc_hash::FxHashMap;
+
+use self::policy::OffloadPolicy;
+pub(crate) use self::worker::ClientInput;
+use self::worker::{Command, InputBatch, Worker};
+
+const MAX_THREAD_COUNT: usize = 3;
+/// The core thread blocks while one thread has this many commands to run.
+const MAX_QUEUED_COMMANDS: usize = 1024;
+
+struct IoThread {
+    commands: SyncSender<Command>,
+    waker: Waker,
+    handle: JoinHandle<io::Result<Endpoint>>,
+    unsent_messages: Vec<(ConnectionId, ServerMessage)>,
+}
+
+impl IoThread {
+    fn send_command(&self, command: Command) {
+        self.commands.send(command).expect("an I/O thread runs until its commands end");
+        self.waker.wake();
+    }
+}
+
+pub(crate) struct IoThreads {
+    policy: OffloadPolicy,
+    /// How many threads run when any do.
+    thread_count: usize,
+    threads: Vec<IoThread>,
+    /// The connections on the threads, until their [`ClientInput::Closed`] is delivered.
+    thread_indexes: FxHashMap<ConnectionId, usize>,
+    next_thread_index: usize,
+    /// Connections that move to the threads at the next flush.
+    migrating_connections: Vec<ConnectionId>,
+    batch_sender: Sender<InputBatch>,
+    batches: Receiver<InputBatch>,
+    queued_count: Arc<AtomicUsize>,
+    /// The rest of the batch that is being delivered, and how long that batch was queued.
+    inputs: VecDeque<ClientInput>,
+    queue_delay: Duration,
+}
+
+impl IoThreads {
+    pub fn new(core_count: usize) -> Self {
+        let (batch_sender, batches) = mpsc::channel();
+        Self {
+            policy: OffloadPolicy::default(),
+            thread_count: (core_count / 2).min(MAX_THREAD_COUNT),
+            threads: Vec::new(),
+            thread_indexes: FxHashMap::default(),
+            next_thread_index: 0,
+            migrating_connections: Vec::new(),
+            batch_sender,
+            batches,
+            queued_count: Arc::default(),
+            inputs: VecDeque::new(),
+            queue_delay: Duration::ZERO,
+        }
+    }
+
+    pub fn has_connection(&self, connection: ConnectionId) -> bool {
+        self.thread_indexes.contains_key(&connection)
+    }
+
+    pub fn connection_count(&self) -> usize {
+        self.thread_indexes.len()
+    }
+
+    pub fn count_request(&mut self) {
+        self.policy.count_request();
+    }
+
+    /// Moves a client's connection off the core thread's endpoint, if the threads run.
+    pub fn offer_connection(&mut self, connection: ConnectionId) {
+        if !self.threads.is_empty() && self.migrating_connections.last() != Some(&connection) {
+            self.migrating_connections.push(connection);
+        }
+    }
+
+    /// Starts or stops the threads after an iteration of the core thread that took `busy_time`.
+    pub fn adapt_to_load(
+        &mut self,
+        endpoint: &mut Endpoint,
+        now: Timestamp,
+        busy_time: Duration,
+    ) -> io::Result<()> {
+        let needs_threads = self.policy.record_iteration(now, busy_time, read_run_queue_time);
+        if !needs_threads {
+            return self.stop_threads(endpoint);
+        }
+        if let Err(error) = self.start_threads(endpoint) {
+            tracing::warn!(%error, "cannot start another I/O thread");
+            self.thread_count = self.threads.len();
+        }
+        Ok(())
+    }
+
+    pub fn has_input(&self) -> bool {
+        !self.inputs.is_empty() || self.queued_count.load(Ordering::Acquire) > 0
+    }
+
+    /// Call it before the endpoint is read: what stopped threads have left is delivered whatever the
+    /// `budget`, because the later input of those connections comes from the endpoint.
+    pub fn poll_input(&mut self, budget: &mut ClientBudget) -> Option<ClientInput> {
+        if !self.has_input() || !self.threads.is_empty() && budget.is_exhausted() {
+            return None;
+        }
+        if self.inputs.is_empty() {
+            let InputBatch { read_time, inputs } = self.batches.try_recv().ok()?;
+            self.queued_count.fetch_sub(inputs.len(), Ordering::AcqRel);
+            (self.inputs, self.queue_delay) = (inputs.into(), read_clock() - read_time);
+        }
+        budget.count_frame();
+        let mut input = self.inputs.pop_front()?;
+        match &mut input {
+            ClientInput::Message(_, _, delay) => delay.duration += self.queue_delay,
+            ClientInput::Closed(connection, _) => _ = self.thread_indexes.remove(connection),
+        }
+        Some(input)
+    }
+
+    /// Queues `message` on the thread that has `connection`, or else on `endpoint`.
+    pub fn send_message(
+        &mut self,
+        endpoint: &mut Endpoint,
+        connection: ConnectionId,
+        message: ServerMessage,
+    ) {
+        match self.thread_indexes.get(&connection).and_then(|&index| self.threads.get_mut(index)) {
+            Some(thread) => thread.unsent_messages.push((connection, message)),
+            None => endpoint.send(connection, &message),
+        }
+    }
+
+    /// Passes the queued messages and the offered connections to the threads.
+    pub fn flush(&mut self, endpoint: &mut Endpoint) {
+        for thread in self.threads.iter_mut().filter(|thread| !thread.unsent_messages.is_empty()) {
+            let next_messages = Vec::with_capacity(thread.unsent_messages.len());
+            let messages = std::mem::replace(&mut thread.unsent_messages, next_messages);
+            thread.send_command(Command::Send(messages));
+        }
+        if !self.migrating_connections.is_empty() {
+            self.migrate_connections(endpoint);
+        }
+    }
+
+    /// Returns once the threads have written all that they were passed.
+    pub fn wait_for_writes(&self) {
+        let (sender, receiver) = mpsc::sync_channel(self.threads.len());
+        self.threads.iter().for_each(|thread| thread.send_command(Command::Flush(sender.clone())));
+        drop(sender);
+        assert_eq!(receiver.iter().count(), self.threads.len(), "an I/O thread has failed");
+    }
+
+    fn migrate_connections(&mut self, endpoint: &mut Endpoint) {
+        let mut shares = Vec::from_iter(self.threads.iter().map(|_| Vec::new()));
+        for id in self.migrating_connections.drain(..) {
+            let Some(connection) = endpoint.detach_connection(id) else { continue };
+            self.next_thread_index = (self.next_thread_index + 1) % shares.len();
+            self.thread_indexes.insert(id, self.next_thread_index);
+            shares[self.next_thread_index].push((id, connection));
+        }
+        for (thread, share) in self.threads.iter().zip(shares) {
+            thread.send_command(Command::Attach(share));
+        }
+    }
+
+    fn start_threads(&mut self, core_endpoint: &Endpoint) -> io::Result<()> {
+        while self.threads.len() < self.thread_count {
+            let (commands, receiver) = mpsc::sync_channel(MAX_QUEUED_COMMANDS);
+            let worker = Worker {
+                endpoint: Endpoint::new()?,
+                commands: receiver,
+                batches: self.batch_sender.clone(),
+                queued_count: Arc::clone(&self.queued_count),
+                core_waker: core_endpoint.waker(),
+            };
+            let waker = worker.endpoint.waker();
+            let handle = std::thread::Builder::new().name("io".into()).spawn(|| worker.run())?;
+            self.threads.push(IoThread { commands, waker, handle, unsent_messages: Vec::new() });
+            if self.threads.len() == self.thread_count {
+                tracing::info!(thread_count = self.thread_count, "I/O threads started");
+            }
+        }
+        Ok(())
+    }
+
+    fn stop_threads(&mut self, core_endpoint: &mut Endpoint) -> io::Result<()> {
+        if self.threads.is_empty() {
+            return Ok(());
+        }
+        self.flush(core_endpoint);
+        for IoThread { commands, waker, handle, .. } in self.threads.drain(..) {
+            drop(commands);
+            waker.wake();
+            let mut endpoint = handle.join().expect("an I/O thread has panicked")?;
+            for id in endpoint.list_connections() {
+                let connection = endpoint.detach_connection(id).expect("it is open");
+                core_endpoint.attach_connection(id, connection);
+                self.thread_indexes.remove(&id);
+            }
+        }
+        tracing::info!("I/O threads stopped");
+        Ok(())
+    }
+}

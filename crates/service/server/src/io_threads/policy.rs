@@ -1,0 +1,115 @@
+//! Decides when a server uses I/O threads. They add two wakeups to each batch, so they pay only
+//! while the core thread is the bottleneck and they take no core from another process.
+
+use std::time::Duration;
+
+use flushline_protocol::Timestamp;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// The threads start when the core thread works for more than this fraction of a sample.
+const START_BUSY_FRACTION: f64 = 0.6;
+/// Far lower, because the threads take most of the work with them.
+const STOP_BUSY_FRACTION: f64 = 0.15;
+/// The fractions of a sample for which the core thread may wait for a core.
+const START_RUN_QUEUE_FRACTION: f64 = 0.1;
+const STOP_RUN_QUEUE_FRACTION: f64 = 0.25;
+/// With fewer requests per iteration, the clients are bound by latency, which a thread would add to.
+const MIN_REQUESTS_PER_ITERATION: u64 = 4;
+/// For how long every sample must speak against the threads before they stop.
+const STOP_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Sample {
+    start: Timestamp,
+    busy_time: Duration,
+    iteration_count: u64,
+    request_count: u64,
+    /// The thread's total at `start`. An idle server does not read it.
+    run_queue_time: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(super) struct OffloadPolicy {
+    sample: Sample,
+    /// Present while the threads are wanted.
+    stop_time: Option<Timestamp>,
+}
+
+impl OffloadPolicy {
+    pub fn count_request(&mut self) {
+        self.sample.request_count += 1;
+    }
+
+    /// Returns whether the threads should run after an iteration that took `busy_time`.
+    pub fn record_iteration(
+        &mut self,
+        now: Timestamp,
+        busy_time: Duration,
+        read_run_queue_time: impl FnOnce() -> Duration,
+    ) -> bool {
+        self.sample.busy_time += busy_time;
+        self.sample.iteration_count += 1;
+        if now - self.sample.start >= SAMPLE_INTERVAL {
+            if self.finish_sample(now, read_run_queue_time) {
+                self.stop_time = Some(now + STOP_DELAY);
+            }
+            self.stop_time.take_if(|time| *time <= now);
+        }
+        self.stop_time.is_some()
+    }
+
+    /// Returns whether the sample speaks for the threads.
+    fn finish_sample(
+        &mut self,
+        now: Timestamp,
+        read_run_queue_time: impl FnOnce() -> Duration,
+    ) -> bool {
+        let sample =
+            std::mem::replace(&mut self.sample, Sample { start: now, ..Sample::default() });
+        let elapsed = now - sample.start;
+        let busy_fraction = sample.busy_time.div_duration_f64(elapsed);
+        if busy_fraction < STOP_BUSY_FRACTION || sample.request_count == 0 {
+            return false;
+        }
+        let total = *self.sample.run_queue_time.insert(read_run_queue_time());
+        let Some(previous_total) = sample.run_queue_time else { return false };
+        let run_queue_fraction = total.saturating_sub(previous_total).div_duration_f64(elapsed);
+        if self.stop_time.is_some() {
+            return run_queue_fraction < STOP_RUN_QUEUE_FRACTION;
+        }
+        busy_fraction > START_BUSY_FRACTION
+            && run_queue_fraction < START_RUN_QUEUE_FRACTION
+            && sample.request_count >= MIN_REQUESTS_PER_ITERATION * sample.iteration_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn threads_run_only_for_a_busy_thread_with_batches_and_spare_cores() {
+        const ITERATION_TIME: Duration = Duration::from_millis(1);
+        let (mut policy, mut now) = (OffloadPolicy::default(), Timestamp(0));
+        let (mut run_queue_time, mut uses_threads) = (Duration::ZERO, false);
+        for phase @ (busy_fraction, run_queue_fraction, request_count, expected) in [
+            (0.4, 0.0, 20, false),
+            (0.7, 0.3, 20, false),
+            (0.9, 0.0, 1, false),
+            (0.9, 0.0, 20, true),
+            (0.3, 0.2, 1, true),
+            (0.1, 0.0, 20, false),
+            (0.9, 0.0, 20, true),
+            (0.6, 0.4, 20, false),
+        ] {
+            for _ in 0..1200 {
+                now = now + ITERATION_TIME;
+                run_queue_time += ITERATION_TIME.mul_f64(run_queue_fraction);
+                (0..request_count).for_each(|_| policy.count_request());
+                let busy_time = ITERATION_TIME.mul_f64(busy_fraction);
+                uses_threads = policy.record_iteration(now, busy_time, || run_queue_time);
+            }
+            assert_eq!(uses_threads, expected, "phase {phase:?}");
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! One I/O thread: it reads, decrypts and decodes the requests of its connections, and encodes,
+//! encrypts and writes their replies. It never blocks on the core thread.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, TryRecvError};
+use std::time::Duration;
+
+use flushline_protocol::{
+    ClientMessage, ConnectionId, InputDelay, ServerMessage, Timestamp, codec,
+};
+use flushline_transport::{CloseReason, DetachedConnection, Endpoint, Event, Waker, read_clock};
+
+use crate::network::{add_client_address, reject_message};
+
+/// The threads read nothing while this many inputs wait for the core thread. TCP then passes the
+/// backpressure to the clients.
+const MAX_QUEUED_INPUTS: usize = 4096;
+const FULL_QUEUE_POLL_INTERVAL: Duration = Duration::from_micros(500);
+
+pub(super) enum Command {
+    Attach(Vec<(ConnectionId, DetachedConnection)>),
+    Send(Vec<(ConnectionId, ServerMessage)>),
+    /// Answered once all earlier messages have been passed to their sockets.
+    Flush(SyncSender<()>),
+}
+
+pub(crate) enum ClientInput {
+    Message(ConnectionId, ClientMessage, InputDelay),
+    Closed(ConnectionId, CloseReason),
+}
+
+pub(super) struct InputBatch {
+    pub read_time: Timestamp,
+    pub inputs: Vec<ClientInput>,
+}
+
+pub(super) struct Worker {
+    pub endpoint: Endpoint,
+    pub commands: Receiver<Command>,
+    pub batches: Sender<InputBatch>,
+    /// The inputs in `batches`, from all threads.
+    pub queued_count: Arc<AtomicUsize>,
+    pub core_waker: Waker,
+}
+
+impl Worker {
+    /// Runs until `commands` closes, and returns the endpoint with the connections that are open.
+    pub fn run(mut self) -> io::Result<Endpoint> {
+        loop {
+            loop {
+                match self.commands.try_recv() {
+                    Ok(command) => self.handle_command(command),
+                    Err(TryRecvError::Empty) => break,
+                    Err(TryRecvError::Disconnected) => {
+                        // This reports the connections that the last commands have closed.
+                        self.read_inputs();
+                        return Ok(self.endpoint);
+                    }
+                }
+            }
+            self.endpoint.flush();
+            let mut timeout = None;
+            if self.queued_count.load(Ordering::Acquire) < MAX_QUEUED_INPUTS {
+                self.read_inputs();
+            } else {
+                timeout = Some(Duration::ZERO);
+                if let Ok(command) = self.commands.recv_timeout(FULL_QUEUE_POLL_INTERVAL) {
+                    self.handle_command(command);
+                }
+            }
+            self.endpoint.wait(timeout)?;
+        }
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::Attach(connections) => {
+                connections.into_iter().for_each(|(id, it)| self.endpoint.attach_connection(id, it))
+            }
+            Command::Send(messages) => {
+                messages.into_iter().for_each(|(id, message)| self.endpoint.send(id, &message))
+            }
+            Command::Flush(sender) => {
+                self.endpoint.flush();
+                sender.send(()).expect("the core thread waits for the answer");
+            }
+        }
+    }
+
+    fn read_inputs(&mut self) {
+        let mut inputs = Vec::new();
+        while let Some(event) = self.endpoint.next_event() {
+            match event {
+                Event::Frame { connection, payload, .. } => match codec::decode(payload) {
+                    Ok(mut message) => {
+                        add_client_address(&self.endpoint, connection, &mut message);
+                        let delay = self.endpoint.get_frame_delay();
+                        inputs.push(ClientInput::Message(connection, message, delay));
+                    }
+                    Err(error) => reject_message(&mut self.endpoint, connection, &error),
+                },
+                Event::Closed { connection, reason, .. } => {
+                    inputs.push(ClientInput::Closed(connection, reason))
+                }
+                Event::Accepted { .. } => unreachable!("an I/O thread has no listener"),
+            }
+        }
+        if inputs.is_empty() {
+            return;
+        }
+        // The core thread does not block while the count is positive.
+        let needs_wakeup = self.queued_count.fetch_add(inputs.len(), Ordering::AcqRel) == 0;
+        if self.batches.send(InputBatch { read_time: read_clock(), inputs }).is_ok() && needs_wakeup
+        {
+            self.core_waker.wake();
+        }
+    }
+}

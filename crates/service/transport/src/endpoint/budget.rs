@@ -1,0 +1,42 @@
+//! Bounds the client input of one iteration, and with it the delay of a peer's message.
+
+use std::time::Duration;
+
+use flushline_protocol::Timestamp;
+
+use crate::read_clock;
+
+/// Includes the caller's time between frames. A count alone does not bound that: a `readdir` request
+/// of 25 bytes can list 1,024 entries.
+const MAX_TIME: Duration = Duration::from_millis(4);
+/// Without this limit, all requests of a closed loop travel as one batch, and the leader, the
+/// followers and the client take turns. Smaller batches overlap; each costs a few system calls.
+pub(super) const MAX_FRAMES: usize = 128;
+/// Sparse traffic is not a closed loop, so only the system calls count.
+const MAX_SPARSE_FRAMES: usize = 512;
+
+/// What one source of client input may still deliver in this iteration. The default is nothing.
+#[derive(Clone, Copy, Default)]
+pub struct ClientBudget {
+    frame_count: usize,
+    /// Set by the first check.
+    deadline: Option<Timestamp>,
+}
+
+impl ClientBudget {
+    pub fn new(is_sparse: bool) -> Self {
+        Self { frame_count: if is_sparse { MAX_SPARSE_FRAMES } else { MAX_FRAMES }, deadline: None }
+    }
+
+    pub fn is_exhausted(&mut self) -> bool {
+        if self.frame_count == 0 {
+            return true;
+        }
+        let now = read_clock();
+        now >= *self.deadline.get_or_insert(now + MAX_TIME)
+    }
+
+    pub fn count_frame(&mut self) {
+        self.frame_count = self.frame_count.saturating_sub(1);
+    }
+}
