@@ -263,3 +263,52 @@ fn fsck_repairs_every_replica_and_reports_damage_without_a_good_copy() {
     let replacement = "cluster replace-replica --shard 0 --replica 1 --timeout 3";
     cluster.assert_fails(replacement, 4, "s0r1 keeps its data");
 }
+
+#[test]
+fn cached_paths_show_every_change_of_another_client() {
+    let cluster = TestCluster::start("--shards 3 --replicas 1");
+    let mut batch = cluster.start_batch_client();
+    let stat =
+        json!({"op": "stat", "path": "/a/b/link/f", "caller": {"uid": 7, "gid": 7, "groups": []}});
+    let root = json!({"uid": 0, "gid": 0, "groups": []});
+    let mut other = cluster.start_batch_client();
+    cluster.run("fs mkdir -p /a/b/new/../../c/./d/");
+    for (mut change, expected_error) in [
+        (json!({"op": "symlink", "path": "/a/b/link", "target": "../c/d"}), json!("ENOENT")),
+        (json!({"op": "create", "path": "/a/c/d/f"}), Value::Null),
+        (json!({"op": "rename", "path": "/a/c", "to": "/moved"}), json!("ENOENT")),
+        (json!({"op": "rename", "path": "/moved", "to": "/a/c"}), Value::Null),
+        (json!({"op": "setattr", "path": "/a/c", "mode": "700"}), json!("EACCES")),
+        (json!({"op": "setattr", "path": "/a/c", "uid": 7}), Value::Null),
+        (json!({"op": "rename", "path": "/a/c/d/f", "to": "/a/b/link"}), json!("ENOTDIR")),
+    ] {
+        change["caller"] = root.clone();
+        assert_eq!(other.call(change.clone())["ok"], true, "{change}");
+        assert_eq!(batch.call(stat.clone())["error"], expected_error, "after {change}");
+    }
+}
+
+#[test]
+fn concurrent_batch_overlaps_independent_requests_and_orders_the_others() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1 --disk simulated");
+    cluster.run("fs mkdir /stalled --shard 1");
+    cluster.run("fault stall-flush --shard 1 --replica all");
+    let mut batch =
+        BackgroundProcess::spawn(&mut cluster.build_command("fs batch --concurrency 8"));
+    for request in [
+        json!({"op": "create", "path": "/stalled/f"}),
+        json!({"op": "mkdir", "path": "/a", "shard": 0}),
+        json!({"op": "create", "path": "/a/f"}),
+        json!({"op": "rename", "path": "/a/f", "to": "/a/g"}),
+        json!({"op": "readdir", "path": "/stalled"}),
+        json!({"op": "invalid"}),
+    ] {
+        batch.send_json(request);
+    }
+    wait_until("the later requests have executed", || cluster.list_names("/a") == json!(["g"]));
+    cluster.run("fault resume-flush --shard 1 --replica all");
+    let replies = [(); 6].map(|()| batch.receive_json());
+    assert!(replies[..4].iter().all(|reply| reply["saved"] == true), "{replies:?}");
+    assert_eq!([&replies[4]["names"], &replies[5]["error"]], [&json!(["f"]), &json!("EINVAL")]);
+    cluster.assert_fails("fs batch --concurrency 0", 2, "1..=1024");
+}

@@ -1,7 +1,7 @@
 //! `fs batch`: one session, and exactly one reply line for each request line.
 
 use std::collections::BTreeMap;
-use std::io::{BufRead, Read, Write, stdin, stdout};
+use std::io::{self, BufRead, Read, Write, stdin, stdout};
 use std::time::Duration;
 
 use flushline_client::{
@@ -9,9 +9,11 @@ use flushline_client::{
     Watcher, XattrMode,
 };
 use futures_util::FutureExt;
+use futures_util::stream::{self, LocalBoxStream, StreamExt};
 use serde_json::{Value, json};
 
 use super::batch_request::{BytePath, Line, Mode, Request, parse_line};
+use super::batch_window::{Footprint, Window};
 use super::format::{
     encode_attributes, encode_bytes, encode_error, encode_usage, encode_watch_event,
 };
@@ -27,15 +29,85 @@ struct Reply {
     fields: Value,
 }
 
+impl From<Result<Value, Error>> for Reply {
+    fn from(result: Result<Value, Error>) -> Self {
+        Self { ok: result.is_ok(), fields: result.unwrap_or_else(|error| encode_error(&error)) }
+    }
+}
+
+/// The inner error describes an invalid line.
+type InputLine = io::Result<Result<Line, String>>;
+
 /// The replies carry the errors. The exit code is 1 only if the implicit fsync at the end fails.
-pub async fn run_batch(client: &Client) -> anyhow::Result<Exit> {
+pub async fn run_batch(client: &Client, concurrency: usize) -> anyhow::Result<Exit> {
     client.prefetch_ids();
-    let mut input = stdin().lock();
-    let mut handles = Handles::default();
-    for line_number in 1u64.. {
+    let mut input = open_input(concurrency);
+    let (mut handles, mut window) = (Handles::default(), Window::new());
+    loop {
+        let line = tokio::select! {
+            biased;
+            line = input.next(), if window.request_count() < concurrency => line,
+            Some(reply) = window.pop_result() => {
+                print_reply(reply)?;
+                continue;
+            }
+        };
+        let footprint = match &line {
+            Some(Ok(Ok(line))) => Footprint::from_request(&line.request),
+            _ => None,
+        };
+        while footprint.is_none()
+            && let Some(reply) = window.pop_result().await
+        {
+            print_reply(reply)?;
+        }
+        let Line { request, durability, caller } = match line.transpose()? {
+            Some(Ok(line)) => line,
+            Some(Err(message)) => {
+                let fields = json!({"error": "EINVAL", "message": message});
+                print_reply(Reply { ok: false, fields })?;
+                continue;
+            }
+            None => break,
+        };
+        let caller = caller.unwrap_or_else(|| client.caller().clone());
+        let client = client.with_caller(caller).with_durability(durability);
+        match footprint {
+            Some(footprint) => window.push_request(footprint, async move {
+                execute_path_request(&client, request).await.into()
+            }),
+            None => print_reply(handles.execute_request(&client, request).await.into())?,
+        }
+    }
+    if let Err(error) = handles.finish_session(client).await {
+        eprintln!("error: at the end of the input: {}", encode_error(&error));
+        return Ok(Exit::Failure);
+    }
+    Ok(Exit::Success)
+}
+
+fn print_reply(reply: Reply) -> io::Result<()> {
+    stdout().write_all((serde_json::to_string(&reply)? + "\n").as_bytes())
+}
+
+/// Replies must not wait for more input, so a thread reads it if requests can be in flight meanwhile.
+fn open_input(concurrency: usize) -> LocalBoxStream<'static, InputLine> {
+    if concurrency == 1 {
+        return stream::iter(read_lines()).boxed_local();
+    }
+    let (sender, mut receiver) = tokio::sync::mpsc::channel(concurrency);
+    std::thread::spawn(move || read_lines().all(|line| sender.blocking_send(line).is_ok()));
+    stream::poll_fn(move |context| receiver.poll_recv(context)).boxed_local()
+}
+
+/// Skips blank lines.
+fn read_lines() -> impl Iterator<Item = InputLine> {
+    let (mut input, mut line_number) = (stdin().lock(), 0u64);
+    let mut read_line = move || loop {
+        line_number += 1;
         let mut text = Vec::new();
         if (&mut input).take(MAX_LINE_BYTES as u64).read_until(b'\n', &mut text)? == 0 {
-            break;
+            return Ok(None);
         }
         let line = if text.len() == MAX_LINE_BYTES && !text.ends_with(b"\n") {
             input.skip_until(b'\n')?;
@@ -46,27 +118,9 @@ pub async fn run_batch(client: &Client) -> anyhow::Result<Exit> {
                 text => parse_line(text),
             }
         };
-        let result = match line {
-            Ok(Line { request, durability, caller }) => {
-                let caller = caller.unwrap_or_else(|| client.caller().clone());
-                let client = client.with_caller(caller).with_durability(durability);
-                handles
-                    .execute_request(&client, request)
-                    .await
-                    .map_err(|error| encode_error(&error))
-            }
-            Err(message) => {
-                Err(json!({"error": "EINVAL", "message": format!("line {line_number}: {message}")}))
-            }
-        };
-        let reply = Reply { ok: result.is_ok(), fields: result.unwrap_or_else(|fields| fields) };
-        stdout().write_all((serde_json::to_string(&reply)? + "\n").as_bytes())?;
-    }
-    if let Err(error) = handles.finish_session(client).await {
-        eprintln!("error: at the end of the input: {}", encode_error(&error));
-        return Ok(Exit::Failure);
-    }
-    Ok(Exit::Success)
+        return Ok(Some(line.map_err(|message| format!("line {line_number}: {message}"))));
+    };
+    std::iter::from_fn(move || read_line().transpose())
 }
 
 #[derive(Default)]

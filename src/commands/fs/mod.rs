@@ -1,5 +1,6 @@
 mod batch;
 mod batch_request;
+mod batch_window;
 mod format;
 
 use std::ffi::OsString;
@@ -47,7 +48,16 @@ enum Command {
     Mutation(Mutation),
     /// Execute one JSON request per input line, in order, and print one JSON reply per line
     #[command(after_help = batch_request::HELP)]
-    Batch,
+    Batch {
+        /// Keep up to N independent requests in flight, from 1 to 1024
+        ///
+        /// Replies stay in the order of the requests. A request waits for an earlier one if either is a
+        /// mutation and a path of one equals, or is below, a path of the other. Paths are compared as
+        /// written, so put an fsync between requests that reach one file through different links.
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        #[arg(value_parser = clap::value_parser!(u16).range(1..=1024))]
+        concurrency: u16,
+    },
 }
 
 #[derive(clap::Args)]
@@ -196,7 +206,9 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
         let client = &self.options.connect_client()?;
         match &self.command {
-            Command::Batch => block_on(batch::run_batch(client)),
+            &Command::Batch { concurrency } => {
+                block_on(batch::run_batch(client, concurrency.into()))
+            }
             Command::Query(query) => block_on(visit_paths(query.list_paths(), async |path| {
                 query.print_result(client, path).await
             })),

@@ -9,9 +9,13 @@ mod client_core;
 mod id_pool;
 mod leader;
 mod mutation_window;
+mod path;
+mod recent_map;
 mod session;
 mod shared;
 mod subscription;
 
 pub use api::*;
 pub use client_core::{ClientCore, CoreHost};
+pub use path::{MissingComponent, PathCache, PathResolver, Progress, Resolution, StepId};
+pub use recent_map::RecentMap;

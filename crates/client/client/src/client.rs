@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use flushline_client_core::{Config, Response, WatchEvent};
+use flushline_client_core::{Config, PathCache, Response, WatchEvent};
 use flushline_protocol::{
     Call, ClientId, Credentials, Durability, FileTime, MAX_GROUP_COUNT, MAX_SYMLINK_BYTES,
     MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Operation,
@@ -14,6 +14,7 @@ use rustix::process::{getegid, geteuid, getgroups};
 use tokio::sync::{broadcast, oneshot};
 
 use crate::io_thread::{Command, IoThread};
+use crate::resolution::PathState;
 use crate::{Cluster, ConnectError, Driver, Error, Result, generate_client_id};
 
 /// A session with a cluster. Clones are cheap and share the session.
@@ -32,17 +33,19 @@ struct Session {
     id: ClientId,
     shard_count: u16,
     io_thread: Arc<IoThread>,
+    path_state: Arc<PathState>,
 }
 
 impl Session {
     fn open(
         io_thread: Arc<IoThread>,
+        path_state: Arc<PathState>,
         shard_count: u16,
         watch_events: Option<broadcast::Sender<WatchEvent>>,
     ) -> Arc<Self> {
         let id = generate_client_id();
         io_thread.send_command(id, Command::OpenSession { watch_events });
-        Arc::new(Self { id, shard_count, io_thread })
+        Arc::new(Self { id, shard_count, io_thread, path_state })
     }
 }
 
@@ -65,8 +68,9 @@ impl Client {
         let groups = getgroups()?.into_iter().map(|group| group.as_raw()).collect();
         let caller = Credentials { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups };
         let shard_count = config.shard_count;
+        let path_state = Arc::new(PathState::new(&config));
         let driver = Driver::new(Config { is_recording: false, ..config }, cluster)?;
-        let session = Session::open(IoThread::spawn(driver)?, shard_count, None);
+        let session = Session::open(IoThread::spawn(driver)?, path_state, shard_count, None);
         Ok(Self { session, caller, durability: Durability::Sync })
     }
 
@@ -113,7 +117,14 @@ impl Client {
         let time = to_file_time(SystemTime::now());
         let mut call = Call { caller: self.caller.clone(), time, operation };
         truncate_arguments(&mut call);
-        Ok(self.call_io_thread(|sender| Command::Submit(call, self.durability, sender)).await??)
+        let path_mutation =
+            PathCache::is_affected_by(&call.operation).then(|| Box::new(call.operation.clone()));
+        let response =
+            self.call_io_thread(|sender| Command::Submit(call, self.durability, sender)).await??;
+        if let Some(operation) = path_mutation {
+            self.path_state().lock_cache().apply_mutation(*operation, &response);
+        }
+        Ok(response)
     }
 
     /// Returns once every mutation of this session that returned provisionally or timed out is saved.
@@ -131,7 +142,15 @@ impl Client {
         watch_events: Option<broadcast::Sender<WatchEvent>>,
     ) -> Self {
         let io_thread = Arc::clone(&self.session.io_thread);
-        Self { session: Session::open(io_thread, self.shard_count(), watch_events), ..self.clone() }
+        let path_state = Arc::clone(&self.session.path_state);
+        Self {
+            session: Session::open(io_thread, path_state, self.shard_count(), watch_events),
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn path_state(&self) -> &PathState {
+        &self.session.path_state
     }
 
     pub(crate) fn get_stop_error(&self) -> Error {

@@ -45,6 +45,7 @@ mod io_thread;
 mod operations;
 mod paths;
 mod provisional_directories;
+mod resolution;
 
 pub use client::{Client, to_file_time};
 pub use driver::{Cluster, Driver, DriverError, generate_client_id};

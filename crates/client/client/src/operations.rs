@@ -64,7 +64,20 @@ impl Client {
 
     /// Returns the attributes of what `name` refers to, in one request if the reply has them.
     pub async fn lookup_attributes(&self, parent: InodeId, name: Name) -> Result<Attributes> {
-        self.fetch_attributes(|| self.lookup_entry(parent, name.clone())).await
+        let mut missing_inode = None;
+        loop {
+            let child = match self.lookup_entry(parent, name.clone()).await? {
+                (_, Some(attributes)) => return Ok(attributes),
+                (child, None) => child,
+            };
+            match self.getattr(child.id).await {
+                // A rename may have replaced the inode, so that the name never stopped existing.
+                Err(Error::Errno(Errno::ENOENT)) if missing_inode != Some(child.id) => {
+                    missing_inode = Some(child.id);
+                }
+                result => return result,
+            }
+        }
     }
 
     /// The root is its own parent.
@@ -150,27 +163,6 @@ impl Client {
             (child, attributes)
         });
         Ok(found.value)
-    }
-
-    /// Returns the attributes of the inode that `lookup` finds.
-    pub(crate) async fn fetch_attributes<F>(&self, lookup: impl Fn() -> F) -> Result<Attributes>
-    where
-        F: Future<Output = Result<(Child, Option<Attributes>)>>,
-    {
-        let mut missing_inode = None;
-        loop {
-            let child = match lookup().await? {
-                (_, Some(attributes)) => return Ok(attributes),
-                (child, None) => child,
-            };
-            match self.getattr(child.id).await {
-                // A rename may have replaced the inode, so that the name never stopped existing.
-                Err(Error::Errno(Errno::ENOENT)) if missing_inode != Some(child.id) => {
-                    missing_inode = Some(child.id);
-                }
-                result => return result,
-            }
-        }
     }
 
     async fn execute_change(&self, operation: Operation) -> Result<Mutation<ChangedInode>> {

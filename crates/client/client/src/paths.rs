@@ -1,23 +1,17 @@
-//! Operations by path. As in POSIX, each component is looked up separately, so a resolution is not
-//! atomic. Every path and absolute symlink target starts at the root of the namespace.
+//! Operations by path. `docs/semantics.md` specifies the resolution, which takes one round trip once
+//! the client has seen the directories. Every path starts at the root of the namespace.
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use bytes::Bytes;
+use flushline_client_core::MissingComponent;
 use flushline_protocol::{
-    Attributes, Child, DirectoryEntry, Durability, Errno, FileKind, InodeId, Name, ShardId,
+    Attributes, Child, DirectoryEntry, Errno, FileKind, InodeId, Name, PathCall, ShardId,
 };
-use futures_util::future::{join, try_join_all};
+use futures_util::future::{OptionFuture, join, join3, try_join_all};
 
-use crate::executor::spawn_inline;
-use crate::io_thread::Command;
-use crate::provisional_directories::DirectoryKey;
 use crate::{ChangedInode, Client, Error, Mutation, Result};
-
-/// One resolution follows at most this many symlinks, as on Linux.
-const MAX_SYMLINK_COUNT: u32 = 40;
-const ROOT: Child = Child { id: InodeId::ROOT, kind: FileKind::Directory };
 
 /// Whether a resolution follows a symlink in the last component.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,26 +33,23 @@ impl Client {
         path: impl AsRef<Path>,
         symlink: FinalSymlink,
     ) -> Result<Child> {
-        Ok(self.walk_components(split_path(to_bytes(path.as_ref()))?, symlink).await?.0)
+        self.resolve_bytes(to_bytes(path.as_ref()), symlink).await
     }
 
     /// Returns the directory that holds the last component of `path`, and that component. It need
     /// not exist. The root, `.` and `..` give `EINVAL`.
     pub async fn resolve_parent(&self, path: impl AsRef<Path>) -> Result<(InodeId, Name)> {
         let path = to_bytes(path.as_ref());
-        let mut components = split_path(path)?;
-        components.retain(|component| !component.is_empty());
-        let name = Name::new(components.pop().ok_or(Errno::EINVAL)?)?;
-        components.push(Bytes::new());
-        let (parent, _) = self.walk_components(components, FinalSymlink::Follow).await?;
-        if path.ends_with(b"/") {
-            match self.lookup(parent.id, name.clone()).await {
-                Ok(child) if child.kind != FileKind::Directory => return Err(Errno::ENOTDIR.into()),
-                Ok(_) | Err(Error::Errno(Errno::ENOENT)) => {}
-                Err(error) => return Err(error),
-            }
+        let (directory, name) = split_last_component(path)?;
+        let entry = OptionFuture::from(path.ends_with(b"/").then(|| self.resolve_entry(path)));
+        let (parent, entry) =
+            join(self.resolve_bytes(directory, FinalSymlink::Follow), entry).await;
+        let parent = parent?.id;
+        match entry.transpose() {
+            Ok(Some(child)) if child.kind != FileKind::Directory => Err(Errno::ENOTDIR.into()),
+            Ok(_) | Err(Error::Errno(Errno::ENOENT)) => Ok((parent, name)),
+            Err(error) => Err(error),
         }
-        Ok((parent.id, name))
     }
 
     pub async fn stat_path(
@@ -66,8 +57,9 @@ impl Client {
         path: impl AsRef<Path>,
         symlink: FinalSymlink,
     ) -> Result<Attributes> {
-        let components = split_path(to_bytes(path.as_ref()))?;
-        self.fetch_attributes(|| self.walk_components(components.clone(), symlink)).await
+        let call = self.build_path_call(to_bytes(path.as_ref()), symlink);
+        let target = self.resolve_call(PathCall { needs_attributes: true, ..call }).await?.result?;
+        Ok(target.attributes.expect("the call needs attributes"))
     }
 
     pub async fn create_file(
@@ -106,22 +98,16 @@ impl Client {
         mode: u16,
         shard: Option<ShardId>,
     ) -> Result<InodeId> {
-        let ancestors = path.as_ref().ancestors().filter(|path| path.file_name().is_some());
-        for ancestor in Vec::from_iter(ancestors).into_iter().rev() {
-            // The lookup keeps an existing ancestor from costing a log entry and a flush.
-            match self.resolve_path(ancestor, FinalSymlink::NoFollow).await {
-                Err(Error::Errno(Errno::ENOENT)) => {}
-                Err(error) => return Err(error),
-                Ok(_) => continue,
-            }
-            match self.create_directory(ancestor, mode, shard).await {
-                Ok(_) | Err(Error::Errno(Errno::EEXIST)) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        match self.resolve_path(path.as_ref(), FinalSymlink::Follow).await? {
-            Child { id, kind: FileKind::Directory } => Ok(id),
-            _ => Err(Errno::EEXIST.into()),
+        let mut call = self.build_path_call(to_bytes(path.as_ref()), FinalSymlink::Follow);
+        loop {
+            let resolution = self.resolve_call(call.clone()).await?;
+            let Some(missing) = resolution.missing_component else {
+                return match resolution.result?.child {
+                    Child { id, kind: FileKind::Directory } => Ok(id),
+                    _ => Err(Errno::EEXIST.into()),
+                };
+            };
+            (call.start, call.path) = self.create_components(missing, mode, shard).await?;
         }
     }
 
@@ -193,12 +179,13 @@ impl Client {
         new_path: impl AsRef<Path>,
         no_replace: bool,
     ) -> Result<Mutation<InodeId>> {
-        let (source, destination) =
-            join(self.resolve_parent(path), self.resolve_parent(new_path.as_ref())).await;
+        let (path, new_path) = (path.as_ref(), new_path.as_ref());
+        let needs_directory = to_bytes(new_path).ends_with(b"/");
+        let moved = OptionFuture::from(needs_directory.then(|| self.resolve_entry(to_bytes(path))));
+        let (source, destination, moved) =
+            join3(self.resolve_parent(path), self.resolve_parent(new_path), moved).await;
         let ((parent, name), (new_parent, new_name)) = (source?, destination?);
-        if to_bytes(new_path.as_ref()).ends_with(b"/")
-            && self.lookup(parent, name.clone()).await?.kind != FileKind::Directory
-        {
+        if moved.transpose()?.is_some_and(|child| child.kind != FileKind::Directory) {
             return Err(Errno::ENOTDIR.into());
         }
         self.rename(parent, name, new_parent, new_name, no_replace).await
@@ -219,65 +206,49 @@ impl Client {
         }
     }
 
-    /// Runs on the I/O thread, which saves two wakeups for each component.
-    async fn walk_components(
+    /// Creates `missing` and the components after it, up to a `..` or one that another client has
+    /// created meanwhile. Returns the last directory and the rest of the path.
+    async fn create_components(
         &self,
-        components: Vec<Bytes>,
-        final_symlink: FinalSymlink,
-    ) -> Result<(Child, Option<Attributes>)> {
-        let client = self.clone();
-        spawn_inline(async move { client.lookup_components(components, final_symlink).await }).await
-    }
-
-    async fn lookup_components(
-        &self,
-        mut components: Vec<Bytes>,
-        final_symlink: FinalSymlink,
-    ) -> Result<(Child, Option<Attributes>)> {
-        components.reverse();
-        let (mut current, mut attributes) = (ROOT, None);
-        let mut symlink_count = 0;
-        while let Some(component) = components.pop() {
-            if current.kind != FileKind::Directory {
-                return Err(Errno::ENOTDIR.into());
-            }
-            let directory = current;
-            match &component[..] {
+        missing: MissingComponent,
+        mode: u16,
+        shard: Option<ShardId>,
+    ) -> Result<(InodeId, Bytes)> {
+        let MissingComponent { mut directory, path_suffix } = missing;
+        let mut offset = 0;
+        for component in path_suffix.split(|&byte| byte == b'/') {
+            match component {
                 b"" | b"." => {}
-                b".." => current.id = self.lookup_parent(directory.id).await?,
-                _ => {
-                    (current, attributes) =
-                        self.lookup_component(directory.id, Name::new(component)?).await?
-                }
+                b".." => return Ok((directory, path_suffix.slice(offset..))),
+                name => match self.mkdir(directory, Name::new(name)?, mode, shard).await {
+                    Err(Error::Errno(Errno::EEXIST)) => {
+                        return Ok((directory, path_suffix.slice(offset..)));
+                    }
+                    result => directory = result?.value.id,
+                },
             }
-            let is_followed = !components.is_empty() || final_symlink == FinalSymlink::Follow;
-            if current.kind == FileKind::Symlink && is_followed {
-                symlink_count += 1;
-                if symlink_count > MAX_SYMLINK_COUNT {
-                    return Err(Errno::ELOOP.into());
-                }
-                let target = self.readlink(current.id).await?;
-                components.extend(split_path(&target)?.into_iter().rev());
-                (current, attributes) =
-                    (if target.starts_with(b"/") { ROOT } else { directory }, None);
-            }
+            offset += component.len() + 1;
         }
-        Ok((current, attributes))
+        Ok((directory, Bytes::from_static(b".")))
     }
 
-    async fn lookup_component(
-        &self,
-        parent: InodeId,
-        name: Name,
-    ) -> Result<(Child, Option<Attributes>)> {
-        if self.durability() == Durability::Async {
-            let key = DirectoryKey { caller: self.caller().clone(), parent, name: name.clone() };
-            let build_command = |sender| Command::FindProvisionalDirectory(key, sender);
-            if let Some(id) = self.call_io_thread(build_command).await? {
-                return Ok((Child { id, kind: FileKind::Directory }, None));
-            }
+    /// Resolves the last component of `path` itself, whatever slashes follow it.
+    async fn resolve_entry(&self, path: &[u8]) -> Result<Child> {
+        self.resolve_bytes(trim_trailing_slashes(path), FinalSymlink::NoFollow).await
+    }
+
+    async fn resolve_bytes(&self, path: &[u8], symlink: FinalSymlink) -> Result<Child> {
+        Ok(self.resolve_call(self.build_path_call(path, symlink)).await?.result?.child)
+    }
+
+    fn build_path_call(&self, path: &[u8], symlink: FinalSymlink) -> PathCall {
+        PathCall {
+            caller: self.caller().clone(),
+            start: InodeId::ROOT,
+            path: Bytes::copy_from_slice(path),
+            follows_final_symlink: symlink == FinalSymlink::Follow,
+            needs_attributes: false,
         }
-        self.lookup_entry(parent, name).await
     }
 }
 
@@ -285,11 +256,18 @@ fn to_bytes(path: &Path) -> &[u8] {
     path.as_os_str().as_bytes()
 }
 
-/// Keeps empty components, so that a trailing slash demands a directory.
-fn split_path(path: &[u8]) -> Result<Vec<Bytes>, Errno> {
+fn trim_trailing_slashes(path: &[u8]) -> &[u8] {
+    &path[..path.iter().rposition(|&byte| byte != b'/').map_or(0, |index| index + 1)]
+}
+
+/// Returns the path of the directory, with a trailing slash, and the name in it.
+fn split_last_component(path: &[u8]) -> Result<(&[u8], Name), Errno> {
     if path.is_empty() {
         return Err(Errno::ENOENT);
     }
-    let path = Bytes::copy_from_slice(path);
-    Ok(path.split(|&byte| byte == b'/').map(|component| path.slice_ref(component)).collect())
+    let path = trim_trailing_slashes(path);
+    match path.iter().rposition(|&byte| byte == b'/') {
+        Some(index) => Ok((&path[..=index], Name::new(&path[index + 1..])?)),
+        None => Ok((b"/", Name::new(path)?)),
+    }
 }

@@ -3,5 +3,6 @@
 mod fixture;
 mod leases;
 mod members;
+mod paths;
 mod provisional;
 mod retries;
