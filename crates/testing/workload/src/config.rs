@@ -39,6 +39,8 @@ pub struct LoadConfig {
     pub conflict_percent: f64,
     /// Of arrivals: any operation by any caller, with arguments at and beyond their limits.
     pub random_call_percent: f64,
+    /// Of arrivals: an operation by path, in a tree that all clients change.
+    pub path_percent: f64,
     pub watching_clients: u32,
     /// How many created files, directories and symlinks, each, a load process keeps addressing.
     pub max_tracked_entries: u32,
@@ -221,6 +223,7 @@ define_overriding_sections! {
     negative_lookup_percent: f64,
     conflict_percent: f64,
     random_call_percent: f64,
+    path_percent: f64,
     mix_percent: BTreeMap<MixOperation, f64>,
     rename_pattern_percent: BTreeMap<RenamePattern, f64>,
     chain_depth: u32,
@@ -243,6 +246,7 @@ impl Default for LoadConfig {
             negative_lookup_percent: 5.0,
             conflict_percent: 3.0,
             random_call_percent: 0.0,
+            path_percent: 0.0,
             watching_clients: 0,
             max_tracked_entries: 1 << 16,
             operation_deadline_s: 20.0,
@@ -332,6 +336,7 @@ impl LoadConfig {
         check_percent("negative_lookup_percent", self.negative_lookup_percent)?;
         check_percent("conflict_percent", self.conflict_percent)?;
         check_percent("random_call_percent", self.random_call_percent)?;
+        check_percent("path_percent", self.path_percent)?;
         for (operation, &percent) in &self.mix_percent {
             check_percent(&format!("mix_percent.{operation}"), percent)?;
         }

@@ -6,13 +6,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flushline_client_core::{AUTOMATIC_ID, Failure, select_shard};
+use flushline_client_core::{AUTOMATIC_ID, Failure, StepId, select_shard};
 use flushline_dataset::Owner;
 use flushline_protocol::{
     AttributeChanges, Attributes, ClientId, Credentials, Errno, FileKind, InodeId, Operation,
-    RequestId, ShardId, Success, TimeChange, XattrMode,
+    RequestId, ResolutionId, ShardId, Success, TimeChange, XattrMode,
 };
 
+use crate::paths::PathOperation;
 use crate::pool::Pool;
 use crate::random_calls::RandomCalls;
 use crate::sampling::sample_weighted;
@@ -67,6 +68,8 @@ pub(crate) enum Effect {
     Handle(InodeId),
     RandomCall,
     Job(WorkerId),
+    Path(Box<PathOperation>),
+    PathStep(ResolutionId, StepId),
 }
 
 pub(crate) struct Generator {
@@ -97,6 +100,10 @@ impl Generator {
         let random_call_percent = self.targets.config.random_call_percent;
         if random_call_percent > 0.0 && self.targets.sample_percent(random_call_percent) {
             return submissions.push(self.build_random_call());
+        }
+        let path_percent = self.targets.config.path_percent;
+        if path_percent > 0.0 && self.targets.sample_percent(path_percent) {
+            return submissions.push(self.build_path_operation());
         }
         let mix = self.targets.config.mix_percent.iter().map(|(&kind, &percent)| (kind, percent));
         let kind = sample_weighted(&mut self.targets.random, mix);

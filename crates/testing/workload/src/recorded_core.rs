@@ -86,6 +86,12 @@ impl<T> RecordedCore<T> {
         id
     }
 
+    /// Records the call or the result of a path resolution, after everything that the core has output.
+    pub(crate) fn record_path_event(&mut self, event: ClientEvent) {
+        self.drain_core();
+        self.record_event(event);
+    }
+
     pub fn poll_output(&mut self) -> Option<Output<T>> {
         self.drain_core();
         self.outputs.pop_front()

@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::generator::{Effect, Generator, Submission, build_fsync};
 use crate::group::{ClientGroup, Submitter, build_groups};
+use crate::paths::PathAction;
+use crate::resolutions::Resolutions;
 use crate::schedule::Step;
 use crate::targets::Targets;
 use crate::workers::{RETRY_DELAY, Workers};
@@ -82,6 +84,12 @@ pub struct Context {
     results_index: Option<usize>,
 }
 
+impl From<Effect> for Context {
+    fn from(effect: Effect) -> Self {
+        Self { effect, ..Self::default() }
+    }
+}
+
 /// Generates the load of one [`LoadShare`].
 ///
 /// A driver creates a core from [`Self::build_client_config`], then calls [`Self::open_sessions`]
@@ -93,6 +101,7 @@ pub struct Workload {
     groups: Vec<ClientGroup>,
     generator: Generator,
     workers: Workers,
+    resolutions: Resolutions<(PathAction, Submitter, Context)>,
     /// The live clients, the watchers first.
     clients: Vec<ClientId>,
     session_count: u64,
@@ -129,6 +138,7 @@ impl Workload {
                 derive_seed(seed, 2),
             ),
             workers: Workers::default(),
+            resolutions: Resolutions::new(),
             clients: Vec::new(),
             session_count: 0,
             start_time: None,
@@ -223,7 +233,7 @@ impl Workload {
                 core.stop_renewals();
             }
         }
-        let pending_count = core.pending_count() as u64;
+        let pending_count = (core.pending_count() + self.resolutions.pending_count()) as u64;
         let results = self.results.iter().filter(|_| request == LoadRequest::Finish);
         let results = results.cloned().collect();
         (LoadStatus { counts: self.counts(), pending_count, results }, closed_groups)
@@ -235,8 +245,9 @@ impl Workload {
 
     /// A deadline in the past means that work remains.
     pub fn next_deadline(&self) -> Option<Timestamp> {
-        let start_time = self.start_time?;
+        let Some(start_time) = self.start_time else { return self.resolutions.next_deadline() };
         let deadlines = [
+            self.resolutions.next_deadline(),
             self.evicted_clients.first().map(|_| start_time),
             self.unsubscribed_watchers.first().map(|_| self.subscription_time),
             self.delayed_submissions.keys().next().copied(),
@@ -248,6 +259,7 @@ impl Workload {
 
     /// Submits the operations that are due.
     pub fn advance(&mut self, now: Timestamp, core: &mut RecordedCore<Context>) {
+        self.advance_resolutions(now, core);
         if self.start_time.is_none() {
             return;
         }
@@ -291,6 +303,13 @@ impl Workload {
     /// Ignores the outputs that are for the driver: messages and records.
     pub fn handle_output(&mut self, now: Timestamp, output: Output<Context>) {
         match output {
+            Output::Returned {
+                context: Context { effect: Effect::PathStep(id, step), .. },
+                result,
+                ..
+            } => {
+                self.resolutions.handle_result(now, id, step, result);
+            }
             Output::Returned { id, context, result } => {
                 let result = result.map(|response| response.success);
                 self.counts.returned += 1;
@@ -321,6 +340,24 @@ impl Workload {
 
     fn config(&self) -> &LoadConfig {
         &self.generator.targets.config
+    }
+
+    fn advance_resolutions(&mut self, now: Timestamp, core: &mut RecordedCore<Context>) {
+        while let Some((resolution, (action, submitter, context))) =
+            self.resolutions.poll_resolution(now, core)
+        {
+            self.counts.returned += 1;
+            self.count_result(now, &context, resolution.result.err());
+            if resolution.result == Err(Failure::Evicted) {
+                self.evicted_clients.push(self.clients[submitter.client_index]);
+            }
+            let sync_percent = self.groups[submitter.group_index].schedule.config().sync_percent;
+            for submission in self.generator.build_path_mutations(action, &resolution) {
+                let durability = self.sample_durability(&submission, sync_percent);
+                let delayed = self.delayed_submissions.entry(now + submission.delay);
+                delayed.or_default().push((submitter, submission, durability));
+            }
+        }
     }
 
     fn count_result(&mut self, now: Timestamp, context: &Context, failure: Option<Failure>) {
@@ -419,7 +456,7 @@ impl Workload {
         &mut self,
         now: Timestamp,
         due: Timestamp,
-        Submitter { client_index, results_index, .. }: Submitter,
+        submitter @ Submitter { client_index, results_index, .. }: Submitter,
         Submission { client, caller, operation, effect, .. }: Submission,
         durability: Durability,
         core: &mut RecordedCore<Context>,
@@ -436,7 +473,11 @@ impl Workload {
         }
         self.counts.offered += 1;
         core.set_schedule_delay(now - due);
-        if matches!(operation, Operation::Fsync { .. }) {
+        if let Effect::Path(operation) = context.effect {
+            let context =
+                (operation.action, submitter, Context { effect: Effect::None, ..context });
+            self.resolutions.start_resolution(now, client, operation.call, context, core);
+        } else if matches!(operation, Operation::Fsync { .. }) {
             core.submit_fsync(now, client, context);
         } else {
             let call = Call { caller, time: self.read_wall_clock(now, client), operation };
@@ -483,6 +524,7 @@ impl Workload {
         let Some(index) = self.clients.iter().position(|&live| live == client) else { return };
         core.abandon_session(client);
         self.generator.remove_handles(client);
+        self.resolutions.handle_client_death(client);
         self.workers.handle_client_death(now, index);
         self.unsubscribed_watchers.retain(|&watcher| watcher != client);
         self.clients[index] = self.open_session(index, core);

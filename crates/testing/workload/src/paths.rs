@@ -1,0 +1,131 @@
+//! Operations by path, in one small tree whose directories keep changing and changing back.
+
+use std::time::Duration;
+
+use flushline_client_core::{AUTOMATIC_ID, MissingComponent, Resolution};
+use flushline_dataset::Owner;
+use flushline_protocol::{AttributeChanges, FileKind, InodeId, Name, Operation, PathCall};
+
+use crate::generator::{Effect, Generator, Submission};
+use crate::sampling::sample_weighted;
+use crate::targets::OwnedInode;
+
+const MAX_DEPTH: u64 = 12;
+const DIRECTORY_NAME: &str = "d";
+const SYMLINK_NAME: &str = "link";
+const FILE_NAME: &str = "file";
+const COMPONENT_WEIGHTS: [(&str, f64); 6] = [
+    (DIRECTORY_NAME, 40.0),
+    (SYMLINK_NAME, 3.0),
+    (FILE_NAME, 2.0),
+    ("..", 3.0),
+    (".", 1.0),
+    ("", 1.0),
+];
+const SYMLINK_TARGETS: [&str; 6] = ["d", "d/d/", "../d", "/paths/d", FILE_NAME, SYMLINK_NAME];
+const MAX_UNDO_DELAY_MS: u64 = 40;
+/// Owns nothing in the tree, so a mode of 700 denies it access.
+const OTHER_USER: Owner = Owner { uid: 999, gid: 999 };
+
+#[derive(Debug)]
+pub(crate) struct PathOperation {
+    pub call: PathCall,
+    pub action: PathAction,
+}
+
+/// What follows the resolution.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PathAction {
+    Stat,
+    /// Creates the component that was missing.
+    Create,
+    /// Removes the symlink in the directory.
+    Unlink,
+    /// Renames the subdirectory away and back.
+    Rename,
+    /// Revokes and restores the search permission of other users.
+    Chmod,
+}
+
+impl Generator {
+    /// The resolver chooses the requests, so the operation of the result is ignored.
+    pub fn build_path_operation(&mut self) -> Submission {
+        use PathAction::*;
+        let random = &mut self.targets.random;
+        let actions = [(Stat, 12.0), (Create, 6.0), (Unlink, 0.5), (Rename, 1.0), (Chmod, 1.0)];
+        let action = sample_weighted(random, actions.into_iter());
+        let mut components = vec!["/paths"];
+        for _ in 0..random.sample_below(MAX_DEPTH) {
+            components.push(sample_weighted(random, COMPONENT_WEIGHTS.into_iter()));
+        }
+        let owner = if action == Stat { OTHER_USER } else { Owner::default() };
+        let submission = Submission::new(owner, Operation::Getattr { inode: InodeId::ROOT });
+        let call = PathCall {
+            caller: submission.caller.clone(),
+            start: InodeId::ROOT,
+            path: components.join("/").into(),
+            follows_final_symlink: random.sample_bool(0.5),
+            needs_attributes: action == Stat,
+        };
+        submission.with_effect(Effect::Path(Box::new(PathOperation { call, action })))
+    }
+
+    /// Returns the mutations that follow `resolution`. They run as root.
+    pub fn build_path_mutations(
+        &mut self,
+        action: PathAction,
+        resolution: &Resolution,
+    ) -> Vec<Submission> {
+        let child = resolution.result.ok().map(|target| target.child);
+        let directory = child.filter(|it| it.kind == FileKind::Directory && it.id != InodeId::ROOT);
+        let operations =
+            match (action, directory.map(|child| child.id)) {
+                (PathAction::Create, _) => Vec::from_iter(
+                    resolution.missing_component.as_ref().and_then(|it| self.build_component(it)),
+                ),
+                (PathAction::Unlink, Some(parent)) => {
+                    vec![Operation::Unlink { parent, name: to_name(SYMLINK_NAME) }]
+                }
+                (PathAction::Rename, Some(parent)) => {
+                    let new_parent = self.targets.random.sample_choice(&[parent, InodeId::ROOT]);
+                    let new_name = self.targets.create_unique_key(OwnedInode::ROOT.into()).name;
+                    let (old, new) = ((parent, to_name(DIRECTORY_NAME)), (new_parent, new_name));
+                    let build_rename = |((parent, name), (new_parent, new_name))| {
+                        Operation::Rename { parent, name, new_parent, new_name, no_replace: false }
+                    };
+                    [(old.clone(), new.clone()), (new, old)].map(build_rename).into()
+                }
+                (PathAction::Chmod, Some(inode)) => {
+                    let to_changes =
+                        |mode| AttributeChanges { mode: Some(mode), ..Default::default() };
+                    [0o700, 0o755]
+                        .map(|mode| Operation::Setattr { inode, changes: to_changes(mode) })
+                        .into()
+                }
+                _ => Vec::new(),
+            };
+        let undo_delay = Duration::from_millis(self.targets.random.sample_below(MAX_UNDO_DELAY_MS));
+        let build_submission = |(operation, delay)| Submission {
+            delay,
+            ..Submission::new(Owner::default(), operation)
+        };
+        operations.into_iter().zip([Duration::ZERO, undo_delay]).map(build_submission).collect()
+    }
+
+    fn build_component(&mut self, missing: &MissingComponent) -> Option<Operation> {
+        let name = Name::new(missing.path_suffix.split(|&byte| byte == b'/').next()?).ok()?;
+        let (parent, id) = (missing.directory, AUTOMATIC_ID);
+        Some(if name == to_name(SYMLINK_NAME) {
+            let target = self.targets.random.sample_choice(&SYMLINK_TARGETS).into();
+            Operation::Symlink { parent, name, id, target }
+        } else if name == to_name(FILE_NAME) {
+            Operation::Create { parent, name, id, kind: FileKind::File, mode: 0o644, device: 0 }
+        } else {
+            Operation::Mkdir { parent, name, id, mode: 0o755 }
+        })
+    }
+}
+
+fn to_name(name: &str) -> Name {
+    Name::new(name).expect("the name is valid")
+}

@@ -1,0 +1,130 @@
+//! Runs path resolvers on a client core, and records their calls and results.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flushline_client_core::{
+    Failure, PathCache, PathResolver, Progress, Resolution, Response, StepId,
+};
+use flushline_protocol::{
+    Call, ClientEvent, ClientId, Durability, FileTime, PathCall, PathCompletion, ResolutionId,
+    Sequence, Timestamp,
+};
+
+use crate::generator::Effect;
+use crate::{Context, RecordedCore};
+
+/// As in the client library.
+const MAX_PREDICTED_STEPS: usize = 1 << 13;
+
+/// `T` is a context that comes back with the result of a resolution.
+pub(crate) struct Resolutions<T> {
+    cache: PathCache,
+    pending: BTreeMap<ResolutionId, PendingResolution<T>>,
+    /// Those that have a new result, and its time. May name resolutions that have ended.
+    ready: Vec<(Timestamp, ResolutionId)>,
+    started_count: u64,
+}
+
+struct PendingResolution<T> {
+    resolver: PathResolver,
+    /// Indexed by [`StepId`].
+    sequences: Vec<Sequence>,
+    context: T,
+}
+
+impl<T> Resolutions<T> {
+    pub fn new() -> Self {
+        Self {
+            cache: PathCache::default(),
+            pending: BTreeMap::new(),
+            ready: Vec::new(),
+            started_count: 0,
+        }
+    }
+
+    pub fn pending_count(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        self.ready.first().map(|&(time, _)| time)
+    }
+
+    pub fn start_resolution(
+        &mut self,
+        now: Timestamp,
+        client: ClientId,
+        call: PathCall,
+        context: T,
+        core: &mut RecordedCore<Context>,
+    ) {
+        self.started_count += 1;
+        let id = ResolutionId { client, number: self.started_count };
+        core.record_path_event(ClientEvent::PathInvoked { id, call: Box::new(call.clone()) });
+        let resolver = PathResolver::new(call);
+        self.pending.insert(id, PendingResolution { resolver, sequences: Vec::new(), context });
+        self.ready.push((now, id));
+    }
+
+    pub fn handle_result(
+        &mut self,
+        now: Timestamp,
+        id: ResolutionId,
+        step: StepId,
+        result: Result<Response, Failure>,
+    ) {
+        if let Some(pending) = self.pending.get_mut(&id) {
+            pending.resolver.handle_result(step, result);
+            self.ready.push((now, id));
+        }
+    }
+
+    pub fn handle_client_death(&mut self, client: ClientId) {
+        self.pending.retain(|id, _| id.client != client);
+    }
+
+    /// Submits the rounds that are due, until a resolution finishes.
+    pub fn poll_resolution(
+        &mut self,
+        now: Timestamp,
+        core: &mut RecordedCore<Context>,
+    ) -> Option<(Resolution, T)> {
+        loop {
+            let (_, id) = self.ready.pop()?;
+            let Some(pending) = self.pending.get_mut(&id) else { continue };
+            let max_predicted_steps = MAX_PREDICTED_STEPS.saturating_sub(core.pending_count());
+            match pending.resolver.poll_progress(&mut self.cache, max_predicted_steps) {
+                Progress::Pending => {}
+                Progress::Round(requests) => {
+                    core.set_schedule_delay(Duration::ZERO);
+                    for (step, operation) in requests {
+                        let caller = pending.resolver.call().caller.clone();
+                        let call = Call { caller, time: FileTime(0), operation };
+                        let context = Context::from(Effect::PathStep(id, step));
+                        let request = core.submit(now, id.client, call, Durability::Sync, context);
+                        pending.sequences.push(request.sequence);
+                    }
+                }
+                Progress::Finished(resolution) => {
+                    let completion = build_completion(&resolution, &pending.sequences);
+                    core.record_path_event(ClientEvent::PathCompleted { id, completion });
+                    return Some((resolution, self.pending.remove(&id)?.context));
+                }
+            }
+        }
+    }
+}
+
+fn build_completion(
+    resolution: &Resolution,
+    sequences: &[Sequence],
+) -> Option<Box<PathCompletion>> {
+    let result = match resolution.result {
+        Ok(target) => Ok(target),
+        Err(Failure::Errno(errno)) => Err(errno),
+        Err(_) => return None,
+    };
+    let steps = resolution.steps.iter().map(|step| sequences[step.0]).collect();
+    Some(Box::new(PathCompletion { result, steps }))
+}
