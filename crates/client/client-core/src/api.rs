@@ -37,7 +37,8 @@ pub struct Config {
     /// retrying them. This keeps throughput near its peak when arrivals do not wait for results. It
     /// is off because a caller that does wait would only get errors. See `journal/overload.md`.
     pub sheds_load: bool,
-    /// The number of inode ids per grant. The next grant is requested when half are left.
+    /// The number of inode ids per grant, unless more operations wait for one. The next grant is
+    /// requested when half are left.
     pub ids_per_grant: u32,
     /// Whether to emit [`Output::Record`] and [`Output::ErrorPosition`].
     pub is_recording: bool,

@@ -145,6 +145,11 @@ impl LeaderTracker {
         self.saved_lsn = Some((known_lsn.max(lsn), known_time.max(submission_time)));
     }
 
+    /// The shard's clock may have run ahead of the driver's, which then takes an old LSN as recent.
+    pub(crate) fn discard_saved_lsn(&mut self) {
+        self.saved_lsn = None;
+    }
+
     pub(crate) fn get_recent_lsn(&self, driver_time: Timestamp) -> Option<Lsn> {
         self.saved_lsn.filter(|(_, time)| driver_time - *time < MAX_LSN_AGE).map(|(lsn, _)| lsn)
     }

@@ -197,6 +197,7 @@ impl<T> Session<T> {
             }
             Refusal::Evicted => {
                 self.is_evicted = true;
+                shared.leader_mut(operation.shard).discard_saved_lsn();
                 self.fail_unsent_mutations(shared, 0, Failure::Evicted);
                 self.resolve_operation(shared, sequence, Resolution::Failed(Failure::Evicted));
                 self.end_leases(shared);
