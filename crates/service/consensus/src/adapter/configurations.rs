@@ -1,7 +1,7 @@
 //! The configurations in the log. One takes effect when it is appended, and ends with its entry if
 //! that is truncated.
 
-use flushline_protocol::{Configuration, Lsn};
+use flushline_protocol::{Configuration, LogPosition, Lsn};
 use flushline_store::LogEntry;
 
 use crate::payload::decode_configuration;
@@ -35,9 +35,10 @@ impl ConfigurationLog {
         self.0.extend(decode_configuration(entry.position, &entry.payload));
     }
 
-    /// Returns the configuration of the entry at `lsn`, if it has one.
-    pub fn apply_entry(&mut self, lsn: Lsn) -> Option<&Configuration> {
-        self.0.get(1).filter(|unapplied| unapplied.position.lsn == lsn)?;
+    /// Returns the configuration of the entry at `position`, if it has one.
+    pub fn apply_entry(&mut self, position: LogPosition) -> Option<&Configuration> {
+        let next = self.0.get(1).filter(|unapplied| unapplied.position.lsn <= position.lsn)?;
+        assert_eq!(next.position, position, "a configuration has outlived its entry");
         self.0.remove(0);
         Some(self.applied())
     }

@@ -189,7 +189,7 @@ impl RaftAdapter {
         log.store.extend_backlog(&entry);
         let (label, batch) =
             decode_payload(entry.payload).ok_or(NodeError::MalformedEntry(entry.position))?;
-        if let Some(configuration) = self.configurations.apply_entry(entry.position.lsn) {
+        if let Some(configuration) = self.configurations.apply_entry(entry.position) {
             log.store.store.apply_configuration(configuration.clone());
         }
         log.store.store.apply(entry.position, &batch);

@@ -3,6 +3,7 @@
 //! A configuration entry is appended only once the previous one is applied, and only by a leader
 //! that has committed an entry of its own term.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flushline_faults::Mutant;
@@ -124,6 +125,11 @@ impl Leader {
         membership: &Membership,
         next: Option<&Membership>,
     ) {
+        let latest = next.unwrap_or(membership);
+        assert!(
+            BTreeSet::from_iter(latest.iter_members()).len() == latest.iter_members().count(),
+            "a member has two roles in {latest}"
+        );
         self.reconfiguration.proposed = self.next_position(context).lsn;
         self.queue_proposal(encode_configuration(membership, next));
     }
