@@ -36,8 +36,8 @@ pub(crate) struct Traversal {
 
 /// Nests directories, and moves another one into the last two. The second move is too deep.
 pub(crate) struct Nesting {
-    deepest: InodeId,
-    depth: usize,
+    /// The nested directories, from the outermost one.
+    directories: Vec<InodeId>,
     step: NestingStep,
 }
 
@@ -57,11 +57,9 @@ impl JobState {
                 stride: worker_count.into(),
                 ..Traversal::default()
             }),
-            Job::Nest => Self::Nesting(Nesting {
-                deepest: InodeId::ROOT,
-                depth: 0,
-                step: NestingStep::Descend,
-            }),
+            Job::Nest => {
+                Self::Nesting(Nesting { directories: Vec::new(), step: NestingStep::Descend })
+            }
             Job::Link => Self::Linking,
         }
     }
@@ -92,11 +90,9 @@ impl JobState {
         match (&mut *self, result) {
             (Self::Traversal(traversal), result) => traversal.apply_result(result),
             (Self::Nesting(nesting), Ok(success)) => nesting.apply_success(&success),
-            // An earlier attempt of the move, whose result never arrived, has taken effect.
-            (
-                Self::Nesting(nesting @ Nesting { step: NestingStep::MoveSource(_), .. }),
-                Err(Errno::ENOENT),
-            ) => {
+            // An attempt of the move took effect without a result, or a provisional mkdir was lost.
+            (Self::Nesting(nesting), Err(Errno::ENOENT)) => {
+                nesting.directories.pop();
                 nesting.step = NestingStep::Descend;
             }
             (Self::Linking, Ok(_)) => {}
@@ -136,10 +132,12 @@ impl Nesting {
     /// Each attempt has a new name, because an earlier one may have taken effect.
     fn build_operation(&mut self, targets: &mut Targets) -> Operation {
         let name = targets.create_unique_key(OwnedInode::ROOT.into()).name;
-        let shard = ShardId(((self.depth / LEVELS_PER_SHARD) as u64 % targets.shard_count) as u16);
+        let (depth, deepest) = (self.directories.len(), self.directories.last());
+        let deepest = deepest.copied().unwrap_or(InodeId::ROOT);
+        let shard = ShardId(((depth / LEVELS_PER_SHARD) as u64 % targets.shard_count) as u16);
         let (id, mode) = (select_shard(shard), 0o755);
         match &mut self.step {
-            NestingStep::Descend => Operation::Mkdir { parent: self.deepest, name, id, mode },
+            NestingStep::Descend => Operation::Mkdir { parent: deepest, name, id, mode },
             NestingStep::CreateSource(source) => {
                 *source = Some(name.clone());
                 Operation::Mkdir { parent: InodeId::ROOT, name, id, mode }
@@ -147,7 +145,7 @@ impl Nesting {
             NestingStep::MoveSource(source) => Operation::Rename {
                 parent: InodeId::ROOT,
                 name: source.clone(),
-                new_parent: self.deepest,
+                new_parent: deepest,
                 new_name: name,
                 no_replace: true,
             },
@@ -157,8 +155,8 @@ impl Nesting {
     fn apply_success(&mut self, success: &Success) {
         match (&mut self.step, success) {
             (NestingStep::Descend, Success::Attributes(directory)) => {
-                (self.deepest, self.depth) = (directory.id, self.depth + 1);
-                if self.depth >= MAX_DIRECTORY_DEPTH {
+                self.directories.push(directory.id);
+                if self.directories.len() >= MAX_DIRECTORY_DEPTH {
                     self.step = NestingStep::CreateSource(None);
                 }
             }
@@ -175,12 +173,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn nesting_continues_after_a_move_that_timed_out_but_took_effect() {
+    fn nesting_continues_above_a_directory_that_does_not_exist() {
         let step = NestingStep::MoveSource(Name::new("source").unwrap());
         let mut state =
-            JobState::Nesting(Nesting { deepest: InodeId::ROOT, depth: MAX_DIRECTORY_DEPTH, step });
+            JobState::Nesting(Nesting { directories: [5, 6, 7].map(InodeId).into(), step });
         state.apply_result(Err(Failure::TimedOut));
         state.apply_result(Err(Failure::Errno(Errno::ENOENT)));
-        assert!(matches!(state, JobState::Nesting(Nesting { step: NestingStep::Descend, .. })));
+        state.apply_result(Err(Failure::Errno(Errno::ENOENT)));
+        assert!(
+            matches!(state, JobState::Nesting(Nesting { step: NestingStep::Descend, directories })
+            if directories == [InodeId(5)])
+        );
     }
 }
