@@ -154,18 +154,6 @@ impl Mutant {
         Ok(result)
     }
 
-    /// Whether it takes a longer outage or a larger clock error than a simulated campaign has.
-    pub fn needs_scenario(self) -> bool {
-        matches!(
-            self,
-            Self::UncommittedExclusionCounts
-                | Self::FsyncForgetsTimeout
-                | Self::TimeoutCountsPause
-                | Self::ChangeTimeOnlyGrows
-                | Self::ReleasedCopyExecutes
-        )
-    }
-
     /// The promise that the checker must report as violated.
     pub fn violated_promise(self) -> Promise {
         match self {

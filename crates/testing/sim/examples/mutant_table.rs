@@ -12,7 +12,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let campaign = Campaign::parse_text("simulation.toml", EMBEDDED_CAMPAIGN, &[])?;
     println!("| Mutant | Promise | Seeds that detect it | Median seeds to detection | Maximum |");
     println!("|---|---|---:|---:|---:|");
-    for mutant in Mutant::iter().filter(|mutant| !mutant.needs_scenario()) {
+    for mutant in Mutant::iter() {
         let is_detected = |&seed: &u64| is_mutant_detected(&campaign, seed, mutant);
         let detections: Vec<_> = (0..seed_count).into_par_iter().filter(is_detected).collect();
         // The number of seeds to the next detection from each start, wrapping around at the end.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flushline_campaign::{
-    Action, ActionId, Campaign, CoverageGroup, Trigger, Verdict, is_shard_idle,
+    Action, ActionId, Campaign, CoverageGroup, PROFILES_KEY, Trigger, Verdict, is_shard_idle,
 };
 use flushline_client_core::Config;
 use flushline_dataset::Dataset;
@@ -28,6 +28,17 @@ fn simulation_campaigns_pass() {
         assert_eq!(sweep.verdict, Verdict::Pass, "{sweep}");
         assert!(sweep.failover_count > 300 && sweep.operations.provisional_lost > 0, "{sweep}");
     }
+}
+
+/// The shard releases sessions while the clients still take their last LSN as recent.
+#[test]
+fn sessions_that_replace_refused_ones_are_served_after_clock_jumps() {
+    let mut campaign = read_campaign("simulation", &[]);
+    let profiles = campaign.vary.get_mut(PROFILES_KEY).unwrap();
+    profiles.retain(|profile| profile["name"].as_str() == Some("simulation: released sessions"));
+    profiles[0]["percent"] = 100.into();
+    let sweep = run_seeds(&campaign, 0..12, &RunOptions::default(), |_| {}).unwrap();
+    assert_eq!(sweep.verdict, Verdict::Pass, "{sweep}");
 }
 
 #[test]
@@ -133,9 +144,7 @@ fn every_mutant_breaks_its_promise_within_500_seeds() {
     use strum::IntoEnumIterator;
 
     let campaign = read_campaign("simulation", &[]);
-    let is_undetected = |&mutant: &Mutant| {
-        !mutant.needs_scenario()
-            && !(0..500).any(|seed| is_mutant_detected(&campaign, seed, mutant))
-    };
+    let is_undetected =
+        |&mutant: &Mutant| !(0..500).any(|seed| is_mutant_detected(&campaign, seed, mutant));
     assert_eq!(Mutant::iter().par_bridge().filter(is_undetected).collect::<Vec<_>>(), []);
 }

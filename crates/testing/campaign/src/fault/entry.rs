@@ -61,6 +61,8 @@ pub struct FaultConfig {
     pub jitter_percent: Option<f64>,
     /// Other faults may hit the same shards meanwhile.
     pub background: Option<bool>,
+    /// If false, the service must mask the fault: the checker is not told of it.
+    pub excuses_timeouts: Option<bool>,
     /// The targets complete no flush from this long before the fault.
     pub flush_stall_s: Option<f64>,
     /// The targets' peers stall their flushes too, until the targets are frozen.
@@ -137,6 +139,10 @@ impl FaultConfig {
         self.background == Some(true)
     }
 
+    pub(crate) fn is_recorded(&self) -> bool {
+        self.excuses_timeouts != Some(false)
+    }
+
     pub(crate) fn is_candidate(&self, shard: ShardId) -> bool {
         self.shards.as_ref().is_none_or(|shards| shards.contains(&shard.0))
     }
@@ -188,7 +194,8 @@ impl FaultConfig {
         use Fault::*;
         let Self { kind, target, .. } = self;
         let loss = self.get_power_loss();
-        let is_sequence = self.is_maintenance() || matches!(kind, DeposedLeader { .. });
+        let is_sequence = self.is_maintenance()
+            || matches!(kind, DeposedLeader { .. } | DivergentLog { .. } | RandomSequence { .. });
         let is_instant = self.spares_servers() || *kind == TransferLeadership {};
         let is_freeze = matches!(kind, Freeze { .. }) || loss.freeze_s.is_some();
         let cuts_power = matches!(kind, PowerLoss(_) | CorruptBlock {});
@@ -253,6 +260,11 @@ impl FaultConfig {
                 "kind",
                 matches!(kind, DeposedLeader { .. }) && *target != Target::Transaction,
                 "target \"transaction\"",
+            ),
+            (
+                "kind",
+                matches!(kind, DivergentLog { .. }) && *target != Target::Shard,
+                "target \"shard\"",
             ),
         ];
         match rules.into_iter().find(|(_, is_invalid, _)| *is_invalid) {

@@ -109,6 +109,18 @@ pub enum Fault {
     #[command(skip)]
     DeposedLeader { affects_clients: Option<bool> },
     #[command(skip)]
+    DivergentLog {
+        #[serde(default)]
+        disk: DiskContent,
+        pause_s: Option<f64>,
+    },
+    #[command(skip)]
+    RandomSequence {
+        length: u16,
+        #[serde(default)]
+        disk: DiskContent,
+    },
+    #[command(skip)]
     ClientDeath {},
     #[command(skip)]
     ClientEviction { max_client_id: NonZeroU32 },
@@ -281,6 +293,8 @@ impl Fault {
             | Self::Drop(_)
             | Self::Duplicate(_)
             | Self::DeposedLeader { .. }
+            | Self::DivergentLog { .. }
+            | Self::RandomSequence { .. }
             | Self::ClientDeath {}
             | Self::ClientEviction { .. }
             | Self::AdminRequests {}
@@ -311,6 +325,11 @@ impl Fault {
             Self::Duplicate(duplication) => {
                 check_message_types("message_type", std::slice::from_ref(&duplication.message_type))
             }
+            Self::DivergentLog { disk: DiskContent::Foreign, .. }
+            | Self::RandomSequence { disk: DiskContent::Foreign, .. } => {
+                reject_key("disk", "expected same, empty or old, found foreign")
+            }
+            Self::DivergentLog { pause_s, .. } => check_seconds("pause_s", *pause_s),
             Self::ClockJump { jump_s } => check_seconds("jump_s", *jump_s),
             _ => Ok(()),
         }

@@ -303,7 +303,7 @@ impl Scheduler {
         }
         let (fault_id, description) = (record.id, record.description.clone());
         let event = HarnessEvent::FaultStarted { fault_id, description, shards };
-        outputs.push_back(SchedulerOutput::Record(event));
+        outputs.extend(fault.is_recorded().then_some(SchedulerOutput::Record(event)));
 
         let duration = queued.duration;
         let planner = Planner {
@@ -335,7 +335,9 @@ impl Scheduler {
             shard.stable_since = self.now;
         }
         let event = HarnessEvent::FaultEnded { fault_id: record.id };
-        self.context.outputs.push_back(SchedulerOutput::Record(event));
+        self.context
+            .outputs
+            .extend(queued.config.is_recorded().then_some(SchedulerOutput::Record(event)));
 
         record.end_s = self.get_load_time().as_secs_f64();
         record.failover_count = if queued.config.can_cause_failover() { failover_count } else { 0 };

@@ -1,5 +1,7 @@
 //! Expands each fault kind into steps for the interpreter.
 
+mod sequences;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -70,6 +72,8 @@ impl Planner<'_> {
             Fault::DeposedLeader { affects_clients } => {
                 self.plan_deposed_leader(affects_clients == Some(true));
             }
+            Fault::DivergentLog { disk, pause_s } => self.plan_divergent_log(disk, pause_s),
+            Fault::RandomSequence { length, disk } => self.plan_random_sequence(length, disk),
             Fault::ClientDeath {} => self.kill_clients(self.fault.killed_clients.or(Some(1))),
             Fault::ClientEviction { max_client_id } => {
                 let client = ClientId(self.random.sample_between(1, max_client_id.get().into()));
@@ -90,7 +94,7 @@ impl Planner<'_> {
         }
         if self.fault.get_power_loss().disk == Some(DiskContent::Foreign) {
             self.add_sleep(self.duration);
-            for replica in self.select_damaged() {
+            for replica in self.select_damaged(DiskContent::Foreign) {
                 self.apply_action(Action::Kill(replica));
                 let (disk, crash_points) = (DiskContent::Empty, Vec::new());
                 self.apply_action(Action::PowerOn { replica, disk, crash_points });
@@ -264,10 +268,10 @@ impl Planner<'_> {
         self.restart_after(self.duration);
     }
 
-    /// Returns as many targets as may return with another disk. An old one must be the only damage.
-    fn select_damaged(&self) -> Vec<ReplicaId> {
+    /// Returns as many targets as may return with `disk`. An old one must be the only damage.
+    fn select_damaged(&self, disk: DiskContent) -> Vec<ReplicaId> {
         let mut damaged = select_expendable(&self.targets, self.monitor);
-        if self.fault.get_power_loss().disk == Some(DiskContent::Old) {
+        if disk == DiskContent::Old {
             let mut shards = std::collections::BTreeSet::new();
             damaged.retain(|&target| {
                 let mut replicas = self.monitor.get_shard(target.shard).replicas.iter();
@@ -279,8 +283,8 @@ impl Planner<'_> {
     }
 
     fn plan_damaged_return(&mut self) {
-        let expendable = self.select_damaged();
         let damaged_disk = self.fault.get_power_loss().disk;
+        let expendable = self.select_damaged(damaged_disk.unwrap_or_default());
         self.apply_to_targets(|replica| {
             let disk = damaged_disk.filter(|_| expendable.contains(&replica)).unwrap_or_default();
             Action::PowerOn { replica, disk, crash_points: Vec::new() }
