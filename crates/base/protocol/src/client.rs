@@ -109,6 +109,8 @@ pub enum Outcome {
     /// A replay conflicted, or the request named by `after` was lost. The mutation has no effect,
     /// now or later.
     Lost,
+    /// A read of all stripes of a directory succeeded. It is never stored.
+    StripedRead(Box<crate::StripedRead>),
 }
 
 impl From<Result<Success, Errno>> for Outcome {
@@ -154,8 +156,9 @@ pub struct Notice {
     pub since: LogPosition,
     /// Counts the notices of this subscription from 1, so that the client can detect a gap.
     pub number: u64,
-    /// The entry that applied the change on the shard of `directory`.
+    /// The entry that applied the change on the shard that stores `name`.
     pub position: LogPosition,
+    /// On the wire, the stripe of `name`. The client replaces it by the directory.
     pub directory: InodeId,
     pub name: Name,
     /// What `name` now refers to; `None` if it was removed.

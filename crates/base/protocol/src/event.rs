@@ -83,6 +83,11 @@ pub enum ClientEvent {
         id: crate::ResolutionId,
         completion: Option<Box<crate::PathCompletion>>,
     },
+    /// Precedes the success of a read of all stripes of a directory, with its position on each.
+    StripesRead {
+        id: RequestId,
+        positions: Vec<LogPosition>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,6 +25,7 @@ mod received;
 mod relay;
 mod sent;
 mod stored_proposal;
+mod stripes;
 mod time;
 
 pub use admin::*;
@@ -47,4 +48,5 @@ pub use received::Received;
 pub use relay::*;
 pub use sent::{ReplyClass, Sent};
 pub use stored_proposal::StoredProposal;
+pub use stripes::*;
 pub use time::*;

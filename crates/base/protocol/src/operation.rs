@@ -91,7 +91,7 @@ pub enum Operation {
         mode: u16,
         device: u32,
     },
-    /// The shard of `id` places the directory.
+    /// `id` places the directory, and gives its [stripe count](InodeId::stripe_count).
     Mkdir {
         parent: InodeId,
         name: Name,
@@ -218,15 +218,15 @@ impl Operation {
     pub fn origin_shard(&self) -> ShardId {
         match self {
             Self::Statfs { shard } | Self::Fsync { shard } | Self::GrantIds { shard, .. } => *shard,
-            Self::Lookup { parent, .. }
-            | Self::Traverse { parent, .. }
-            | Self::Create { parent, .. }
-            | Self::Mkdir { parent, .. }
-            | Self::Symlink { parent, .. }
-            | Self::Link { parent, .. }
-            | Self::Unlink { parent, .. }
-            | Self::Rmdir { parent, .. }
-            | Self::Rename { parent, .. } => parent.shard(),
+            Self::Lookup { parent, name }
+            | Self::Traverse { parent, name, .. }
+            | Self::Create { parent, name, .. }
+            | Self::Mkdir { parent, name, .. }
+            | Self::Symlink { parent, name, .. }
+            | Self::Link { parent, name, .. }
+            | Self::Unlink { parent, name }
+            | Self::Rmdir { parent, name }
+            | Self::Rename { parent, name, .. } => parent.find_stripe(name).shard(),
             Self::LookupParent { directory }
             | Self::TraverseParent { directory, .. }
             | Self::Readdir { directory, .. }

@@ -67,6 +67,8 @@ pub enum TransactionMessage {
     /// Asks whether the receiver's shard has a serving leader.
     Ping,
     Pong,
+    StripeRequest(crate::StripeRequest),
+    StripeResponse(crate::StripeResponse),
 }
 
 /// A unit of locking and of dependency tracking.

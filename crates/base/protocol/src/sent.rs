@@ -2,8 +2,8 @@
 
 use crate::{
     ClientId, ConsensusClaim, ConsensusMessage, LogPosition, Lsn, Outcome, PeerMessage, ReadRound,
-    ReplicaId, ReplicaIndex, RequestId, ServerMessage, ShardId, Success, Term, TransactionId,
-    TransactionMessage, VoteRequest,
+    ReplicaId, ReplicaIndex, RequestId, ServerMessage, ShardId, StripeResult, Success, Term,
+    TransactionId, TransactionMessage, VoteRequest,
 };
 use serde::{Deserialize, Serialize};
 
@@ -56,7 +56,8 @@ pub enum Sent {
         to: ShardId,
         transaction: TransactionId,
     },
-    /// The position of a [`ServerEvent::FactsSent`](crate::ServerEvent::FactsSent).
+    /// The position of a [`ServerEvent::FactsSent`](crate::ServerEvent::FactsSent), or of the
+    /// contents of a stripe.
     Facts {
         position: LogPosition,
     },
@@ -83,7 +84,7 @@ impl Sent {
                 let class = match reply.outcome {
                     Outcome::Provisional(_) => ReplyClass::Provisional,
                     Outcome::Succeeded(Success::Granted { .. }) => ReplyClass::IdGrant,
-                    Outcome::Succeeded(_) => ReplyClass::Succeeded,
+                    Outcome::Succeeded(_) | Outcome::StripedRead(_) => ReplyClass::Succeeded,
                     Outcome::Failed(_) => ReplyClass::Failed,
                     Outcome::Lost => ReplyClass::Lost,
                 };
@@ -133,7 +134,12 @@ impl Sent {
                 Self::PreparesResolved { lsn, position }
             }
             &TransactionMessage::Retired(transaction) => Self::Retired { to, transaction },
+            TransactionMessage::StripeResponse(response) => match &response.result {
+                StripeResult::Read(contents) => Self::Facts { position: contents.position },
+                _ => Self::Advisory,
+            },
             TransactionMessage::Fetch { .. }
+            | TransactionMessage::StripeRequest(_)
             | TransactionMessage::Fetched { .. }
             | TransactionMessage::Begin(..)
             | TransactionMessage::GrantSaved(_)

@@ -3,18 +3,36 @@
 use std::time::Duration;
 
 use flushline_protocol::{
-    ClientEvent, ClientId, ClientMessage, Errno, InodeId, LogPosition, Notice, Operation,
-    ReplicaId, RequestId, Sequence, ShardId, Success,
+    ClientEvent, ClientId, ClientMessage, Errno, InodeId, LogPosition, MAX_SHARD_COUNT,
+    MAX_STRIPE_COUNT, Notice, Operation, ReplicaId, RequestId, Sequence, ShardId, Success,
 };
 use flushline_relay::RelayConfig;
 
 /// As the `id` of a create, symlink or mkdir: the core takes a granted id. A file goes to the shard
-/// of its parent, and a directory to a shard chosen by a hash of its parent and name.
+/// of its entry, and a directory to a shard chosen by a hash of its parent and name.
 pub const AUTOMATIC_ID: InodeId = InodeId(u64::MAX);
 
 /// Returns the `id` for a mkdir that makes the core take a granted id of `shard`.
 pub const fn select_shard(shard: ShardId) -> InodeId {
     InodeId::new(shard, 0)
+}
+
+/// In the id of a striped directory, this first shard makes the core choose one.
+const AUTOMATIC_SHARD: ShardId = ShardId(MAX_SHARD_COUNT - MAX_STRIPE_COUNT);
+
+/// Like [`AUTOMATIC_ID`], for a mkdir of a directory with `stripe_count` stripes. Returns `None` unless
+/// that is from 1 to [`MAX_STRIPE_COUNT`]. To choose the first shard, apply [`InodeId::to_striped`] to
+/// the result of [`select_shard`] instead.
+pub fn select_stripes(stripe_count: u16) -> Option<InodeId> {
+    match stripe_count {
+        1 => Some(AUTOMATIC_ID),
+        _ => select_shard(AUTOMATIC_SHARD).to_striped(stripe_count),
+    }
+}
+
+/// Whether the core replaces `id` in a create, symlink or mkdir by a granted id.
+pub fn is_placeholder(id: InodeId) -> bool {
+    id == AUTOMATIC_ID || id.to_granted().number() == 0
 }
 
 #[derive(Clone, Debug)]

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use flushline_protocol::{
     Call, ClientId, ClientMessage, ClusterConfig, ClusterMap, Credentials, Durability, LeaderHint,
-    MAX_GRANT_IDS, MemberRecord, Operation, Outcome, Refusal, ReplicaId, RequestId, ServerMessage,
-    ShardId, Timestamp,
+    MemberRecord, Operation, Outcome, Refusal, ReplicaId, RequestId, ServerMessage, ShardId,
+    Timestamp,
 };
 use flushline_random::derive_seed;
 use flushline_relay::{ClientRelay, ClientRelayAction};
@@ -390,10 +390,8 @@ impl<T> ClientCore<T> {
             self.shared.config.grant_client = client;
             self.open_session(client, ConnectionGroup::default());
         }
-        // One grant is in flight at a time, so a fixed size would limit the rate of creates. As many
-        // operations as wait now may arrive before the reply.
-        let demand = (2 * self.shared.id_pool_mut(shard).waiters.len()).min(MAX_GRANT_IDS as usize);
-        let count = self.shared.config.ids_per_grant.max(demand as u32);
+        let ids_per_grant = self.shared.config.ids_per_grant;
+        let count = self.shared.id_pool_mut(shard).choose_grant_size(ids_per_grant);
         let operation = Operation::GrantIds { shard, count };
         let session = self.sessions.get_mut(&client).expect("the grant session is open");
         session.submit_internal(&mut self.shared, Credentials::default(), operation);

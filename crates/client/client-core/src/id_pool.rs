@@ -3,15 +3,19 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-use flushline_protocol::{InodeId, Operation, RequestId, ShardId};
+use flushline_protocol::{
+    InodeId, MAX_GRANT_IDS, Operation, RequestId, STRIPED_ID_ALIGNMENT, ShardId,
+};
 use flushline_random::derive_seed;
 
-use crate::{AUTOMATIC_ID, select_shard};
+use crate::{is_placeholder, select_shard, select_stripes};
 
 #[derive(Default)]
 pub(crate) struct IdPool {
     ranges: VecDeque<Range<u64>>,
     pub(crate) is_grant_pending: bool,
+    /// Whether the next grant must be large enough to contain the id of a striped directory.
+    needs_aligned_id: bool,
     /// Operations that found the pool empty.
     pub(crate) waiters: BTreeSet<RequestId>,
 }
@@ -21,13 +25,32 @@ impl IdPool {
         self.ranges.push_back(first.0..first.0.saturating_add(count.into()));
     }
 
-    pub(crate) fn take_id(&mut self) -> Option<InodeId> {
-        loop {
-            match self.ranges.front_mut()?.next() {
-                Some(id) => return Some(InodeId(id)),
-                None => self.ranges.pop_front(),
+    /// For a striped directory, it discards the ids before the next aligned one.
+    pub(crate) fn take_id(&mut self, stripe_count: u16) -> Option<InodeId> {
+        while let Some(range) = self.ranges.front_mut() {
+            let id = match stripe_count {
+                1 => range.next().map(InodeId),
+                _ => range.find_map(|id| InodeId(id).to_striped(stripe_count)),
             };
+            if id.is_some() {
+                return id;
+            }
+            self.ranges.pop_front();
         }
+        self.needs_aligned_id |= stripe_count > 1;
+        None
+    }
+
+    pub(crate) fn choose_grant_size(&mut self, ids_per_grant: u32) -> u32 {
+        let needs_aligned_id = std::mem::take(&mut self.needs_aligned_id);
+        // One grant is in flight at a time, so a fixed size would limit the rate of creates. As many
+        // operations as wait now may arrive before the reply.
+        let demand = (2 * self.waiters.len()).min(MAX_GRANT_IDS as usize);
+        ids_per_grant.max(demand as u32).max(if needs_aligned_id {
+            STRIPED_ID_ALIGNMENT as u32
+        } else {
+            0
+        })
     }
 
     pub(crate) fn count_ids(&self) -> u64 {
@@ -38,21 +61,30 @@ impl IdPool {
 /// Replaces a placeholder `id` in `operation` by [`select_shard`] of the shard that must grant it.
 pub(crate) fn choose_shard(operation: &mut Operation, shard_count: u16) {
     match operation {
-        Operation::Create { parent, id, .. } | Operation::Symlink { parent, id, .. }
-            if *id == AUTOMATIC_ID || id.number() == 0 =>
+        Operation::Create { parent, name, id, .. }
+        | Operation::Symlink { parent, name, id, .. }
+            if is_placeholder(*id) =>
         {
-            *id = select_shard(parent.shard());
+            *id = select_shard(parent.find_stripe(name).shard());
         }
-        Operation::Mkdir { parent, name, id, .. } if *id == AUTOMATIC_ID => {
+        Operation::Mkdir { parent, name, id, .. }
+            if Some(*id) == select_stripes(id.stripe_count()) =>
+        {
             let bytes = name.as_bytes().iter();
             let hash = bytes.fold(parent.0, |hash, &byte| derive_seed(hash, byte.into()));
-            *id = select_shard(ShardId((hash % u64::from(shard_count)) as u16));
+            // Directories with equal stripe counts take disjoint runs of shards, but for the last run.
+            let stripe_count = id.stripe_count();
+            let run_index = (hash % u64::from(shard_count.div_ceil(stripe_count))) as u16;
+            let first_shard =
+                (run_index * stripe_count).min(shard_count.saturating_sub(stripe_count));
+            let unstriped = select_shard(ShardId(first_shard));
+            *id = unstriped.to_striped(stripe_count).unwrap_or(unstriped);
         }
         _ => {}
     }
 }
 
-/// Returns the `id` of `operation` if it names only a shard.
+/// Returns the `id` of `operation` if it names only a shard and a stripe count.
 pub(crate) fn find_unassigned_id(operation: &mut Operation) -> Option<&mut InodeId> {
-    operation.new_id_mut().filter(|id| id.number() == 0)
+    operation.new_id_mut().filter(|id| is_placeholder(**id))
 }

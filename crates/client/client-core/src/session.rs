@@ -23,7 +23,8 @@ use std::time::Duration;
 use flushline_faults::Mutant;
 use flushline_protocol::{
     Call, ClientEvent, ClientId, Credentials, Durability, FileTime, LogPosition, Lsn, Operation,
-    OperationResult, Outcome, Reply, RequestId, Sequence, ShardId, Success, Term, Timestamp,
+    OperationResult, Outcome, Reply, RequestId, Sequence, ShardId, StripedRead, Success, Term,
+    Timestamp,
 };
 use rustc_hash::FxHashMap;
 
@@ -109,6 +110,16 @@ enum Resolution {
     /// A saved result from the server.
     Finished(LogPosition, OperationResult),
     Failed(Failure),
+}
+
+/// Whether `operation` must follow its session's provisional mutations outside its origin shard.
+fn depends_on_other_shards(operation: &Operation) -> bool {
+    match *operation {
+        Operation::Getattr { inode } | Operation::Readdir { directory: inode, .. } => {
+            inode.is_striped()
+        }
+        _ => operation.is_mutation(),
+    }
 }
 
 fn allocate_ordinal(next_ordinal: &mut u64) -> u64 {
@@ -258,6 +269,13 @@ impl<T> Session<T> {
             Outcome::Succeeded(success) => Resolution::Finished(position, Ok(success)),
             Outcome::Failed(errno) => Resolution::Finished(position, Err(errno)),
             Outcome::Lost => Resolution::Failed(Failure::Lost),
+            Outcome::StripedRead(read) => {
+                let StripedRead { success, positions } = *read;
+                if self.operations.contains_key(&id.sequence) {
+                    shared.record_event(|| ClientEvent::StripesRead { id, positions });
+                }
+                Resolution::Finished(position, Ok(success))
+            }
         };
         if let Some(operation) = self.operations.get(&id.sequence) {
             shared
@@ -338,7 +356,8 @@ impl<T> Session<T> {
         if self.is_evicted {
             Some(Failure::Evicted)
         } else if !shared.has_shard(operation.origin_shard())
-            || find_unassigned_id(operation).is_some_and(|id| !shared.has_shard(id.shard()))
+            || find_unassigned_id(operation)
+                .is_some_and(|id| !shared.has_shard(id.last_stripe().shard()))
         {
             Some(Failure::NoSuchShard)
         } else {
@@ -352,15 +371,25 @@ impl<T> Session<T> {
         let Some(operation) = self.operations.get_mut(&sequence) else { return };
         let id = RequestId { client: self.client, sequence };
         if let Some(inode) = find_unassigned_id(&mut operation.call.operation) {
-            let Some(granted) = shared.take_id(inode.shard()) else {
+            let Some(granted) = shared.take_id(*inode) else {
                 shared.id_pool_mut(inode.shard()).waiters.insert(id);
                 return;
             };
             *inode = granted;
         }
         operation.record_invocation(shared, id);
-        if operation.call.operation.is_mutation()
-            && self.unsettled_ordinals.len() > self.windows[&operation.shard].unsettled_count
+        if let Operation::Watch { directory } | Operation::Unwatch { directory } =
+            operation.call.operation
+            && directory.is_striped()
+            && !operation.is_internal()
+        {
+            return self.extend_to_stripes(shared, sequence, directory);
+        }
+        let count_own_shard =
+            || self.windows.get(&operation.shard).map_or(0, |window| window.unsettled_count);
+        if !self.unsettled_ordinals.is_empty()
+            && depends_on_other_shards(&operation.call.operation)
+            && self.unsettled_ordinals.len() > count_own_shard()
         {
             operation.stage = Stage::AwaitingOtherShards;
             self.order_waiters.push_back((self.next_ordinal, sequence));

@@ -162,9 +162,9 @@ impl<T> Shared<T> {
         self.outputs.push_back(Output::Send { route, message });
     }
 
-    pub(crate) fn take_id(&mut self, shard: ShardId) -> Option<InodeId> {
-        let id = self.id_pool_mut(shard).take_id();
-        self.refill_id_pool(shard);
+    pub(crate) fn take_id(&mut self, placeholder: InodeId) -> Option<InodeId> {
+        let id = self.id_pool_mut(placeholder.shard()).take_id(placeholder.stripe_count());
+        self.refill_id_pool(placeholder.shard());
         id
     }
 

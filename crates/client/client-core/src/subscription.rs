@@ -1,4 +1,4 @@
-//! Gap detection for one watched directory.
+//! Gap detection for one watched directory, or for one of its stripes.
 
 use flushline_protocol::{Credentials, LogPosition, Notice};
 
@@ -14,7 +14,7 @@ pub(crate) struct Subscription {
     /// The server's notice count in the previous reply. The count in the latest one proves no
     /// loss, because those notices may still wait for a flush.
     announced_count: u64,
-    has_unreported_gap: bool,
+    pub(crate) has_unreported_gap: bool,
 }
 
 #[derive(PartialEq, Eq)]

@@ -10,10 +10,10 @@ use crate::permissions::{Caller, GROUP_EXECUTE, MODE_MASK, SETGID, SETUID, WRITE
 
 impl<V: View> Context<'_, V> {
     pub fn execute_setattr(&mut self, id: InodeId, changes: &AttributeChanges) -> Step<Success, V> {
-        let mut inode = self.read_whole_inode(id, LockMode::Exclusive)?;
-        check_changes(self.caller, &inode.attributes, changes)?;
-        apply_changes(self.caller, &mut inode.attributes, changes, self.time);
-        Ok(Success::Attributes(self.touch_inode(inode)))
+        let mut whole = self.read_whole_inode(id, LockMode::Exclusive)?;
+        check_changes(self.caller, &whole.inode.attributes, changes)?;
+        apply_changes(self.caller, &mut whole.inode.attributes, changes, self.time);
+        Ok(Success::Attributes(self.touch_inode(whole)))
     }
 }
 

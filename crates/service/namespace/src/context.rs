@@ -7,6 +7,7 @@ use flushline_protocol::{
 };
 
 use crate::permissions::{Caller, EXECUTE, require};
+use crate::stripes::{WholeInode, count_change};
 use crate::value::{self, MalformedRecord};
 
 /// A ctime that is further ahead of a call shows that one of the two clocks was wrong.
@@ -68,48 +69,64 @@ impl<V: View> Context<'_, V> {
         self.view.read_object(object, mode).map_err(Stop::Interrupted)
     }
 
+    /// Reads the record of an inode or of a hidden stripe.
+    pub fn read_stored_inode(&mut self, id: InodeId, mode: LockMode) -> Step<Option<Inode>, V> {
+        let value = self.read_object(Object::Inode(id), mode)?;
+        Ok(value.map(|value| value::decode_inode(id, value)).transpose()?)
+    }
+
     /// Reads an inode. Of a directory, the parts in [`Object::Contents`] must not be used.
     pub fn read_inode(&mut self, id: InodeId, mode: LockMode) -> Step<Inode, V> {
-        let value = self.read_object(Object::Inode(id), mode)?.ok_or(Errno::ENOENT)?;
-        Ok(value::decode_inode(id, value)?)
+        require(id.stripe_index() == 0, Errno::ENOENT)?;
+        Ok(self.read_stored_inode(id, mode)?.ok_or(Errno::ENOENT)?)
     }
 
     /// Reads an inode with all its attributes.
-    pub fn read_whole_inode(&mut self, id: InodeId, mode: LockMode) -> Step<Inode, V> {
+    pub fn read_whole_inode(&mut self, id: InodeId, mode: LockMode) -> Step<WholeInode, V> {
         let inode = self.read_inode(id, mode)?;
         if inode.attributes.kind == FileKind::Directory {
             self.view.lock_object(Object::Contents(id), LockMode::Shared);
+            if id.is_striped() && inode.attributes.link_count > 0 {
+                return self.read_stripes(inode, mode);
+            }
         }
-        Ok(inode)
+        Ok(inode.into())
     }
 
     /// Share-locks a live directory on which the caller has the permission `bits`.
     pub fn read_directory(&mut self, id: InodeId, bits: u16) -> Step<Attributes, V> {
         let attributes = self.read_inode(id, LockMode::Shared)?.attributes;
-        require(attributes.kind == FileKind::Directory, Errno::ENOTDIR)?;
-        require(attributes.link_count > 0, Errno::ENOENT)?;
-        self.caller.check_access(&attributes, bits)?;
+        check_directory(self.caller, &attributes, bits)?;
         Ok(attributes)
     }
 
-    pub fn read_entry(
-        &mut self,
-        parent: InodeId,
-        name: &Name,
-        mode: LockMode,
-    ) -> Step<Option<Child>, V> {
-        let value = self.read_object(Object::Entry(parent, name.clone()), mode)?;
-        Ok(value.map(|value| value::decode_child(parent, value)).transpose()?)
+    /// Like [`Self::read_directory`], for any one stripe.
+    pub fn read_stripe(&mut self, stripe: InodeId, bits: u16) -> Step<Attributes, V> {
+        let inode = self.read_stored_inode(stripe, LockMode::Shared)?.ok_or(Errno::ENOENT)?;
+        check_directory(self.caller, &inode.attributes, bits)?;
+        Ok(inode.attributes)
     }
 
-    /// Returns the searchable directory `parent` and its entry `name`.
+    /// Like [`Self::read_directory`] for a search, on the stripe of `name` or else on stripe 0.
+    pub fn read_searchable_stripe(
+        &mut self,
+        directory: InodeId,
+        name: Option<&Name>,
+    ) -> Step<Attributes, V> {
+        require(directory.stripe_index() == 0, Errno::ENOENT)?;
+        self.read_stripe(name.map_or(directory, |name| directory.find_stripe(name)), EXECUTE)
+    }
+
+    /// Returns the stripe for `name` of the searchable directory `parent`, and its entry `name`.
     pub fn search_directory(
         &mut self,
         parent: InodeId,
         name: &Name,
         mode: LockMode,
     ) -> Step<(Attributes, Option<Child>), V> {
-        Ok((self.read_directory(parent, EXECUTE)?, self.read_entry(parent, name, mode)?))
+        let stripe = self.read_searchable_stripe(parent, Some(name))?;
+        let value = self.read_object(Object::Entry(stripe.id, name.clone()), mode)?;
+        Ok((stripe, value.map(|value| value::decode_child(stripe.id, value)).transpose()?))
     }
 
     /// Share-locks and returns the parent pointer of `directory`.
@@ -130,10 +147,11 @@ impl<V: View> Context<'_, V> {
         attributes
     }
 
-    /// Like [`Self::write_inode`], after advancing the inode's ctime.
-    pub fn touch_inode(&mut self, mut inode: Inode) -> Attributes {
-        inode.attributes.ctime = compute_change_time(inode.attributes.ctime, self.time);
-        self.write_inode(inode)
+    /// Like [`Self::write_whole_inode`], after advancing the inode's ctime.
+    pub fn touch_inode(&mut self, mut whole: WholeInode) -> Attributes {
+        let attributes = &mut whole.inode.attributes;
+        attributes.ctime = compute_change_time(attributes.ctime, self.time);
+        self.write_whole_inode(whole)
     }
 
     /// Changes an exclusively locked entry from `old` to `new`, and updates its directory.
@@ -144,13 +162,14 @@ impl<V: View> Context<'_, V> {
         old: Option<Child>,
         new: Option<Child>,
     ) {
+        let parent = parent.find_stripe(name);
         let count_links = |child: Option<Child>| {
             i8::from(child.is_some_and(|child| child.kind == FileKind::Directory))
         };
         self.view.lock_object(Object::Contents(parent), LockMode::Update);
         let mut size_change = i8::from(new.is_some()) - i8::from(old.is_some());
         let mut link_change = count_links(new) - count_links(old);
-        // A rename within one directory updates it once.
+        // A rename within one stripe updates it once.
         if let Some(Effect::UpdateContents { size_change: size, link_change: links, .. }) =
             self.effects.pop_if(|effect| effect.to_object() == Object::Contents(parent))
         {
@@ -173,6 +192,12 @@ impl<V: View> Context<'_, V> {
     }
 }
 
+pub fn check_directory(caller: Caller, attributes: &Attributes, bits: u16) -> Result<(), Errno> {
+    require(attributes.kind == FileKind::Directory, Errno::ENOTDIR)?;
+    require(attributes.link_count > 0, Errno::ENOENT)?;
+    caller.check_access(attributes, bits)
+}
+
 /// Applies an [`Effect::UpdateContents`] to the attributes of its directory.
 pub fn update_contents(
     directory: &mut Attributes,
@@ -184,6 +209,7 @@ pub fn update_contents(
     directory.link_count = directory.link_count.saturating_add_signed(link_change.into());
     directory.ctime = compute_change_time(directory.ctime, time);
     directory.mtime = directory.ctime;
+    count_change(directory);
 }
 
 /// Returns the ctime after a change at `call_time`. It always differs from `ctime`, and is earlier

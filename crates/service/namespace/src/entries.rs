@@ -14,7 +14,8 @@ use crate::value;
 impl<V: View> Context<'_, V> {
     pub fn execute_lookup(&mut self, parent: InodeId, name: &Name) -> Step<Success, V> {
         let child = self.search_directory(parent, name, Shared)?.1.ok_or(Errno::ENOENT)?;
-        let is_local_file = child.kind != FileKind::Directory && child.id.shard() == parent.shard();
+        let is_local_file = child.kind != FileKind::Directory
+            && child.id.shard() == parent.find_stripe(name).shard();
         let inode = is_local_file.then(|| self.read_inode(child.id, Shared)).transpose()?;
         Ok(Success::Found { child, attributes: inode.map(|inode| inode.attributes) })
     }
@@ -34,6 +35,10 @@ impl<V: View> Context<'_, V> {
         require((1..=MAX_PAGE_ENTRIES).contains(&limit), Errno::EINVAL)?;
         self.read_directory(directory, READ)?;
         self.view.lock_object(Object::Contents(directory), Shared);
+        if directory.is_striped() {
+            // No view has another shard's stripe, so this interrupts. Only a snapshot can answer.
+            self.read_whole_inode(directory, Shared)?;
+        }
         let limit = limit as usize;
         let mut entries =
             self.view.list_entries(directory, after, limit + 1).map_err(Stop::Interrupted)?;
@@ -99,9 +104,10 @@ impl<V: View> Context<'_, V> {
         let attributes = &mut inode.attributes;
         let child = Child { id: attributes.id, kind: attributes.kind };
         let is_directory = child.kind == FileKind::Directory;
-        require(is_directory || child.id.shard() == parent.shard(), Errno::EINVAL)?;
+        let is_local = child.id.shard() == parent.find_stripe(name).shard();
+        require(is_directory || is_local, Errno::EINVAL)?;
         let directory = self.check_absent(parent, name)?;
-        self.check_fresh(child.id)?;
+        self.check_fresh(child)?;
 
         if directory.mode & SETGID != 0 {
             attributes.gid = directory.gid;
@@ -109,6 +115,7 @@ impl<V: View> Context<'_, V> {
         if is_directory {
             attributes.mode |= directory.mode & SETGID;
             self.write_parent(child.id, Some(parent));
+            self.create_stripes(*attributes);
         } else if !self.caller.is_member_or_root(attributes.gid) {
             attributes.mode &= !SETGID;
         }
@@ -127,7 +134,7 @@ impl<V: View> Context<'_, V> {
         require(link_count < MAX_LINK_COUNT, Errno::EMLINK)?;
         inode.attributes.link_count += 1;
         self.write_entry(parent, name, None, Some(Child { id, kind }));
-        Ok(Success::Attributes(self.touch_inode(inode)))
+        Ok(Success::Attributes(self.touch_inode(inode.into())))
     }
 
     /// Executes rmdir if `expects_directory`, and otherwise unlink.
@@ -153,13 +160,16 @@ impl<V: View> Context<'_, V> {
         Ok(directory)
     }
 
-    fn check_fresh(&mut self, id: InodeId) -> Step<(), V> {
+    fn check_fresh(&mut self, Child { id, kind }: Child) -> Step<(), V> {
+        require(kind == FileKind::Directory || !id.is_striped(), Errno::EINVAL)?;
         // The counter only grows, so this check commutes with later grants.
         let next_number = self.read_object(Object::NextNumber(id.shard()), Update)?;
         let granted_numbers = 1..value::decode_counter(next_number)?;
-        require(granted_numbers.contains(&id.number()), Errno::EINVAL)?;
-        let existing = self.read_object(Object::Inode(id), Exclusive)?;
-        Ok(require(existing.is_none(), Errno::EINVAL)?)
+        require(granted_numbers.contains(&id.to_granted().number()), Errno::EINVAL)?;
+        for stripe in id.iter_stripes() {
+            require(self.read_object(Object::Inode(stripe), Exclusive)?.is_none(), Errno::EINVAL)?;
+        }
+        Ok(())
     }
 
     pub fn check_removable(&mut self, directory: &Attributes, child: Child) -> Step<(), V> {
@@ -173,12 +183,12 @@ impl<V: View> Context<'_, V> {
 
     /// Accounts for the removal of an entry that refers to `child`.
     pub fn release_link(&mut self, child: Child) -> Step<(), V> {
-        let mut inode = match self.read_whole_inode(child.id, Exclusive) {
+        let mut whole = match self.read_whole_inode(child.id, Exclusive) {
             // Its shard was restored from an older copy. The entry must stay removable.
             Err(Stop::Failed(Errno::ENOENT)) => return Ok(()),
             result => result?,
         };
-        let attributes = &mut inode.attributes;
+        let attributes = &mut whole.inode.attributes;
         if child.kind == FileKind::Directory {
             require(attributes.size == 0, Errno::ENOTEMPTY)?;
             attributes.link_count = 0;
@@ -187,7 +197,7 @@ impl<V: View> Context<'_, V> {
             // A prediction can pair an entry with a later value of its inode.
             attributes.link_count = attributes.link_count.saturating_sub(1);
         }
-        self.touch_inode(inode);
+        self.touch_inode(whole);
         Ok(())
     }
 }

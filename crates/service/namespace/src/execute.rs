@@ -66,9 +66,9 @@ pub fn needs_space(operation: &Operation, shard: ShardId) -> bool {
         | Operation::Symlink { .. }
         | Operation::Link { .. }
         | Operation::Setxattr { .. } => operation.origin_shard() == shard,
-        Operation::Mkdir { parent, id, .. } => parent.shard() == shard || id.shard() == shard,
-        Operation::Rename { parent, new_parent, .. } => {
-            new_parent.shard() == shard && parent.shard() != shard
+        Operation::Mkdir { id, .. } => operation.origin_shard() == shard || id.has_stripe_on(shard),
+        Operation::Rename { new_parent, new_name, .. } => {
+            new_parent.find_stripe(new_name).shard() == shard && operation.origin_shard() != shard
         }
         _ => false,
     }
@@ -78,7 +78,9 @@ pub fn needs_space(operation: &Operation, shard: ShardId) -> bool {
 pub fn can_grow_shard(operation: &Operation, shard: ShardId) -> bool {
     match operation {
         Operation::Open { .. } | Operation::Setattr { .. } => operation.origin_shard() == shard,
-        Operation::Rename { new_parent, .. } => new_parent.shard() == shard,
+        Operation::Rename { new_parent, new_name, .. } => {
+            new_parent.find_stripe(new_name).shard() == shard
+        }
         _ => needs_space(operation, shard),
     }
 }
@@ -89,7 +91,8 @@ pub fn list_named_objects(operation: &Operation) -> Vec<Object> {
     match operation {
         Operation::Mkdir { id, .. } => vec![Object::NextNumber(id.shard()), Object::Inode(*id)],
         Operation::Rename { new_parent, new_name, .. } => {
-            vec![Object::Inode(*new_parent), Object::Entry(*new_parent, new_name.clone())]
+            let stripe = new_parent.find_stripe(new_name);
+            vec![Object::Inode(stripe), Object::Entry(stripe, new_name.clone())]
         }
         _ => Vec::new(),
     }
@@ -104,7 +107,7 @@ impl<V: View> Context<'_, V> {
             Operation::Traverse { parent, name, .. } => self.execute_traverse(*parent, Some(name)),
             Operation::TraverseParent { directory, .. } => self.execute_traverse(*directory, None),
             Operation::Getattr { inode } => {
-                Ok(Success::Attributes(self.read_whole_inode(*inode, Shared)?.attributes))
+                Ok(Success::Attributes(self.read_whole_inode(*inode, Shared)?.inode.attributes))
             }
             Operation::GetPermissions { inode } => Ok(Success::Permissions(Permissions::from(
                 self.read_inode(*inode, Shared)?.attributes,
@@ -123,7 +126,7 @@ impl<V: View> Context<'_, V> {
                 Ok(Success::XattrNames(xattrs.into_keys().collect()))
             }
             Operation::Watch { directory } => {
-                self.read_directory(*directory, READ).map(|_| Success::Done)
+                self.read_stripe(*directory, READ).map(|_| Success::Done)
             }
             Operation::Statfs { .. } | Operation::Unwatch { .. } | Operation::Fsync { .. } => {
                 Ok(Success::Done)
@@ -186,7 +189,7 @@ impl<V: View> Context<'_, V> {
         require((1..=MAX_GRANT_IDS).contains(&count), Errno::EINVAL)?;
         let first = value::decode_counter(self.read_object(Object::NextNumber(shard), Update)?)?;
         let number = first + u64::from(count);
-        require(number >> InodeId::NUMBER_BITS == 0, Errno::ENOSPC)?;
+        require(number < InodeId::GRANTED_NUMBER_LIMIT, Errno::ENOSPC)?;
         self.effects.push(Effect::SetNextNumber { shard, number });
         Ok(Success::Granted { first: InodeId::new(shard, first), count })
     }

@@ -11,9 +11,11 @@ mod execute;
 pub mod key;
 mod permissions;
 mod rename;
+mod stripes;
 mod traversal;
 pub mod value;
 mod xattrs;
 
 pub use context::{View, update_contents};
 pub use execute::{Execution, can_grow_shard, execute_call, list_named_objects, needs_space};
+pub use stripes::{check_listable, merge_attributes, merge_pages};

@@ -1,9 +1,8 @@
 //! The lookups of a path resolution.
 
-use flushline_protocol::{Errno, InodeId, Name, Success, Traversal};
+use flushline_protocol::{Errno, InodeId, Name, Permissions, Success, Traversal};
 
 use crate::context::{Context, Step, Stop, View};
-use crate::permissions::EXECUTE;
 
 impl<V: View> Context<'_, V> {
     /// Looks up `name`, or without one the parent. Only the leader can set `is_unchanged`.
@@ -12,7 +11,8 @@ impl<V: View> Context<'_, V> {
         directory: InodeId,
         name: Option<&Name>,
     ) -> Step<Success, V> {
-        let permissions = self.read_directory(directory, EXECUTE)?.into();
+        let stripe = self.read_searchable_stripe(directory, name)?;
+        let permissions = Permissions { id: directory, ..stripe.into() };
         let lookup = match name {
             Some(name) => self.execute_lookup(directory, name),
             None => self.execute_lookup_parent(directory),

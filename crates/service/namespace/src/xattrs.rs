@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use flushline_protocol::{
-    Errno, FileKind, Inode, InodeId, LockMode, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Success,
-    XattrMode,
+    Errno, FileKind, InodeId, LockMode, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Success, XattrMode,
 };
 
 use crate::context::{Context, Step, View};
 use crate::permissions::{READ, WRITE, require};
+use crate::stripes::WholeInode;
 
 const USER_PREFIX: &[u8] = b"user.";
 const TRUSTED_PREFIX: &[u8] = b"trusted.";
@@ -38,27 +38,28 @@ impl<V: View> Context<'_, V> {
         value: &Bytes,
         mode: XattrMode,
     ) -> Step<Success, V> {
-        let mut inode = self.read_inode_to_change_xattr(id, name)?;
+        let mut whole = self.read_inode_to_change_xattr(id, name)?;
         require(value.len() <= MAX_XATTR_BYTES, Errno::E2BIG)?;
-        match inode.xattrs.insert(name.clone(), value.clone()) {
+        match whole.inode.xattrs.insert(name.clone(), value.clone()) {
             Some(_) => require(mode != XattrMode::Create, Errno::EEXIST)?,
             None => require(mode != XattrMode::Replace, Errno::ENODATA)?,
         }
         let total_bytes: usize =
-            inode.xattrs.iter().map(|(name, value)| name.len() + value.len()).sum();
+            whole.inode.xattrs.iter().map(|(name, value)| name.len() + value.len()).sum();
         require(total_bytes <= MAX_XATTR_BYTES, Errno::ENOSPC)?;
-        Ok(Success::Attributes(self.touch_inode(inode)))
+        Ok(Success::Attributes(self.touch_inode(whole)))
     }
 
     pub fn execute_removexattr(&mut self, id: InodeId, name: &Bytes) -> Step<Success, V> {
-        let mut inode = self.read_inode_to_change_xattr(id, name)?;
-        inode.xattrs.remove(name).ok_or(Errno::ENODATA)?;
-        Ok(Success::Attributes(self.touch_inode(inode)))
+        let mut whole = self.read_inode_to_change_xattr(id, name)?;
+        whole.inode.xattrs.remove(name).ok_or(Errno::ENODATA)?;
+        Ok(Success::Attributes(self.touch_inode(whole)))
     }
 
-    fn read_inode_to_change_xattr(&mut self, id: InodeId, name: &[u8]) -> Step<Inode, V> {
+    fn read_inode_to_change_xattr(&mut self, id: InodeId, name: &[u8]) -> Step<WholeInode, V> {
         check_name(name)?;
-        let inode = self.read_whole_inode(id, LockMode::Exclusive)?;
+        let whole = self.read_whole_inode(id, LockMode::Exclusive)?;
+        let inode = &whole.inode;
         if name.starts_with(USER_PREFIX) {
             require(
                 matches!(inode.attributes.kind, FileKind::File | FileKind::Directory),
@@ -68,6 +69,6 @@ impl<V: View> Context<'_, V> {
         } else {
             require(self.caller.is_root(), Errno::EPERM)?;
         }
-        Ok(inode)
+        Ok(whole)
     }
 }

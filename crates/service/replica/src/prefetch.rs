@@ -46,12 +46,14 @@ fn append_named_keys(keys: &mut Vec<Key>, operation: &Operation) -> Option<Inode
         | Operation::Traverse { parent, name, .. }
         | Operation::Unlink { parent, name }
         | Operation::Rename { parent, name, .. } => {
-            keys.push(Key::for_entry(*parent, name));
-            Some(*parent)
+            let stripe = parent.find_stripe(name);
+            keys.push(Key::for_entry(stripe, name));
+            Some(stripe)
         }
         Operation::Create { parent, name, id, .. } => {
-            keys.extend([Key::for_entry(*parent, name), Key::for_inode(*id)]);
-            Some(*parent)
+            let stripe = parent.find_stripe(name);
+            keys.extend([Key::for_entry(stripe, name), Key::for_inode(*id)]);
+            Some(stripe)
         }
         Operation::Getattr { inode } | Operation::Setattr { inode, .. } => {
             keys.push(Key::for_inode(*inode));

@@ -9,8 +9,8 @@ use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use flushline_client_core::{
-    AUTOMATIC_ID, ClientCore, Config, ConnectionGroup, CoreHost, Failure, Output, Response,
-    WatchEvent,
+    ClientCore, Config, ConnectionGroup, CoreHost, Failure, Output, Response, WatchEvent,
+    is_placeholder,
 };
 use flushline_protocol::{
     Call, ClientEvent, ClientId, ClientMessage, Completion, Durability, LogPosition, RequestId,
@@ -71,7 +71,7 @@ impl<T> RecordedCore<T> {
         self.drain_core();
         let id = self.core.submit(now, client, call.clone(), durability, context);
         let inode = call.operation.new_id_mut();
-        if inode.is_some_and(|inode| *inode == AUTOMATIC_ID || inode.number() == 0) {
+        if inode.is_some_and(|inode| is_placeholder(*inode)) {
             self.unassigned_calls.insert(id);
         }
         let schedule_delay = self.schedule_delay;

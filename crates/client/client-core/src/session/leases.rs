@@ -9,7 +9,7 @@ use flushline_protocol::{
     Timestamp,
 };
 
-use super::Session;
+use super::{Session, Stage};
 use crate::shared::Shared;
 use crate::subscription::{NoticeOrder, Subscription};
 use crate::{Failure, Output, Response, WatchEvent};
@@ -20,6 +20,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(SESSION_TIMEOUT.as_secs
 
 #[derive(Default)]
 pub(super) struct Leases {
+    /// One for each stripe of a watched directory.
     subscriptions: BTreeMap<InodeId, Subscription>,
     next_renewal: Timestamp,
     handles: BTreeSet<(InodeId, Sequence)>,
@@ -30,28 +31,92 @@ impl Leases {
     /// Notices can precede the reply to a watch, so a subscription starts at submission.
     pub(super) fn handle_submission(&mut self, call: &Call) {
         match call.operation {
-            Operation::Watch { directory } => {
-                let entry = self.subscriptions.entry(directory);
-                entry.or_insert_with(|| Subscription::new(call.caller.clone())).is_renewing = true;
-            }
-            Operation::Unwatch { directory } => {
-                self.subscriptions.remove(&directory);
-            }
+            Operation::Watch { directory } => self.start_renewal(directory, &call.caller),
+            Operation::Unwatch { directory } => self.remove_subscriptions(directory),
             _ => {}
         }
+    }
+
+    fn start_renewal(&mut self, stripe: InodeId, caller: &Credentials) {
+        let entry = self.subscriptions.entry(stripe);
+        entry.or_insert_with(|| Subscription::new(caller.clone())).is_renewing = true;
+    }
+
+    fn remove_subscriptions(&mut self, directory: InodeId) {
+        for stripe in directory.iter_stripes() {
+            self.subscriptions.remove(&stripe);
+        }
+    }
+
+    fn is_established(&self, stripe: InodeId) -> bool {
+        self.subscriptions.get(&stripe).is_some_and(|subscription| subscription.is_established)
+    }
+
+    fn is_subscribing(&self, stripe: InodeId) -> bool {
+        self.subscriptions.get(&stripe).is_some_and(|it| it.is_renewing && !it.is_established)
+    }
+
+    /// Returns the directory that the application watches through `stripe`.
+    fn find_watched_directory(&self, stripe: InodeId) -> InodeId {
+        let directory = stripe.to_directory();
+        if self.subscriptions.contains_key(&directory) { directory } else { stripe }
     }
 }
 
 impl<T> Session<T> {
     pub(crate) fn handle_notice(&mut self, shared: &mut Shared<T>, notice: Notice) {
-        let directory = notice.directory;
-        let Some(subscription) = self.leases.subscriptions.get_mut(&directory) else { return };
+        let (stripe, leases) = (notice.directory, &mut self.leases);
+        let directory = leases.find_watched_directory(stripe);
+        let Some(subscription) = leases.subscriptions.get_mut(&stripe) else { return };
         match subscription.handle_notice(&notice) {
             NoticeOrder::Duplicate => return,
-            NoticeOrder::AfterGap => self.emit_watch_event(shared, directory, WatchEvent::Gap),
+            NoticeOrder::AfterGap => self.report_gap(shared, stripe),
             NoticeOrder::Next => {}
         }
-        self.emit_watch_event(shared, directory, WatchEvent::Changed(notice));
+        self.emit_watch_event(
+            shared,
+            directory,
+            WatchEvent::Changed(Notice { directory, ..notice }),
+        );
+    }
+
+    /// Repeats the application's watch or unwatch `sequence` on each hidden stripe of `directory`. A
+    /// watch goes to stripe 0 last, so it returns only when every stripe has answered.
+    pub(super) fn extend_to_stripes(
+        &mut self,
+        shared: &mut Shared<T>,
+        sequence: Sequence,
+        directory: InodeId,
+    ) {
+        let pending = self.operations.get_mut(&sequence).expect("the operation is pending");
+        let (caller, hidden_stripes) =
+            (pending.call.caller.clone(), directory.iter_stripes().skip(1));
+        if pending.call.operation == (Operation::Watch { directory }) {
+            pending.stage = Stage::AwaitingOtherShards;
+            // A submission can fail at once, which must not release the watch early.
+            hidden_stripes.clone().for_each(|stripe| self.leases.start_renewal(stripe, &caller));
+            for directory in hidden_stripes {
+                self.submit_internal(shared, caller.clone(), Operation::Watch { directory });
+            }
+        } else {
+            pending.stage = Stage::Ready;
+            self.send_request(shared, sequence);
+            for directory in hidden_stripes {
+                self.submit_internal(shared, caller.clone(), Operation::Unwatch { directory });
+            }
+        }
+    }
+
+    fn release_striped_watches(&mut self, shared: &mut Shared<T>, directory: InodeId) {
+        if directory.iter_stripes().skip(1).any(|stripe| self.leases.is_subscribing(stripe)) {
+            return;
+        }
+        for sequence in self.find_operations(|pending| {
+            pending.stage == Stage::AwaitingOtherShards
+                && pending.call.operation == Operation::Watch { directory }
+        }) {
+            self.release_operation(shared, sequence);
+        }
     }
 
     /// Handles the final `result` of any operation.
@@ -65,6 +130,9 @@ impl<T> Session<T> {
         match (operation, success) {
             (&Operation::Watch { directory }, _) => {
                 self.handle_watch_result(shared, directory, success);
+                if directory.stripe_index() > 0 {
+                    self.release_striped_watches(shared, directory.to_directory());
+                }
             }
             (&Operation::Open { inode, .. }, Ok(&Success::Opened { handle })) => {
                 if self.leases.handles.is_empty() {
@@ -140,38 +208,46 @@ impl<T> Session<T> {
     fn handle_watch_result(
         &mut self,
         shared: &mut Shared<T>,
-        directory: InodeId,
+        stripe: InodeId,
         result: Result<&Success, &Failure>,
     ) {
         let is_only_subscription = self.leases.subscriptions.len() == 1;
-        let Some(subscription) = self.leases.subscriptions.get_mut(&directory) else { return };
+        let directory = self.leases.find_watched_directory(stripe);
+        let is_established = self.leases.is_established(directory);
+        let Some(subscription) = self.leases.subscriptions.get_mut(&stripe) else { return };
         subscription.is_renewing = false;
         match result {
             Ok(&Success::Watching { since, notice_count }) => {
                 subscription.is_established = true;
                 if subscription.handle_renewal(since, notice_count) {
-                    self.emit_watch_event(shared, directory, WatchEvent::Gap);
+                    self.report_gap(shared, stripe);
                 }
                 if is_only_subscription {
                     self.leases.next_renewal = shared.now + WATCH_RENEWAL_INTERVAL;
                 }
             }
             // The application gets this failure as the result of its watch.
-            Err(_) if !subscription.is_established => {
-                self.leases.subscriptions.remove(&directory);
+            Err(_) if !is_established && stripe == directory => {
+                self.leases.remove_subscriptions(directory);
             }
+            // Stripe 0 decides that result. If it is a success, a renewal tries this stripe again.
+            Err(_) if !is_established => subscription.has_unreported_gap = true,
             Ok(_) | Err(Failure::TimedOut | Failure::Unavailable | Failure::QueueFull) => {}
             Err(&failure) => {
-                self.leases.subscriptions.remove(&directory);
+                self.leases.remove_subscriptions(directory);
                 self.emit_watch_event(shared, directory, WatchEvent::Ended(failure));
             }
         }
     }
 
-    fn emit_watch_event(&self, shared: &mut Shared<T>, directory: InodeId, event: WatchEvent) {
-        if event == WatchEvent::Gap && Mutant::HiddenWatchGap.is_active() {
-            return;
+    fn report_gap(&self, shared: &mut Shared<T>, stripe: InodeId) {
+        let directory = self.leases.find_watched_directory(stripe);
+        if !Mutant::HiddenWatchGap.is_active() {
+            self.emit_watch_event(shared, directory, WatchEvent::Gap);
         }
+    }
+
+    fn emit_watch_event(&self, shared: &mut Shared<T>, directory: InodeId, event: WatchEvent) {
         shared.outputs.push_back(Output::Watch { client: self.client, directory, event });
     }
 }

@@ -266,10 +266,15 @@ impl<T> Session<T> {
             && self.is_settled_below(ordinal_limit)
         {
             self.order_waiters.pop_front();
-            if let Some(operation) = self.operations.get_mut(&sequence) {
-                operation.stage = Stage::Ready;
-                self.send_request(shared, sequence);
-            }
+            self.release_operation(shared, sequence);
+        }
+    }
+
+    /// Sends an operation that waited for other shards, if it is still pending.
+    pub(super) fn release_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+        if let Some(operation) = self.operations.get_mut(&sequence) {
+            operation.stage = Stage::Ready;
+            self.send_request(shared, sequence);
         }
     }
 }

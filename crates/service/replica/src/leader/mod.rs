@@ -20,6 +20,7 @@ mod router;
 mod scheduler;
 mod sessions;
 mod state;
+mod stripes;
 mod tasks;
 mod transactions;
 mod unsaved_writes;
@@ -46,6 +47,7 @@ use self::requests::{Origin, RequestTask, is_for_other_term};
 use self::router::{Exchange, Router};
 use self::scheduler::Scheduler;
 use self::state::ExecutedState;
+use self::stripes::run_stripe_step;
 use self::tasks::Wait::{Block, LockRelease, LogSpace, Pong};
 use self::tasks::{Stop, Task, TaskId, Wait};
 use self::transactions::{ProposalKey, Transactions, find_deciding_shard};
@@ -198,16 +200,18 @@ impl Leader {
             self.run_task(host, task_id, task);
             self.run_spawned_tasks(host);
         }
+        self.advance_stripes(host);
     }
 
     pub fn next_deadline(&self, now: Timestamp) -> Timestamp {
-        if self.scheduler.has_runnable() {
+        let deadline = if self.scheduler.has_runnable() {
             now
         } else if self.scheduler.parked_count() > 0 || !self.transactions.prepared.is_empty() {
             self.tick_deadline.min(self.cleanup_deadline)
         } else {
             self.cleanup_deadline
-        }
+        };
+        self.state.stripes.next_deadline(now).map_or(deadline, |other| other.min(deadline))
     }
 
     fn is_overloaded(&self, host: &Host) -> bool {
@@ -267,6 +271,7 @@ impl Leader {
             Task::Participate(proposal, checks) => {
                 self.as_participant(host).run_participant(task_id, proposal, checks)
             }
+            Task::Stripe(task) => run_stripe_step(host, state, scheduler, task_id, task),
             Task::Resolve(id, decision) => {
                 self.as_participant(host).resolve_transaction(*id, decision.as_ref())
             }

@@ -6,7 +6,11 @@ use std::ops::ControlFlow;
 
 use flushline_consensus::SavedPosition;
 use flushline_faults::Mutant;
-use flushline_protocol::{ClientId, Lock, LockMode, LogPosition, Lsn, Object, codec};
+use flushline_namespace::key::Key;
+use flushline_namespace::value::decode_entry;
+use flushline_protocol::{
+    ClientId, DirectoryEntry, InodeId, Lock, LockMode, LogPosition, Lsn, Name, Object, codec,
+};
 use flushline_store::{CacheMiss, Store, WriteBatch};
 use rustc_hash::FxBuildHasher;
 use serde::de::DeserializeOwned;
@@ -117,6 +121,29 @@ impl Overlay {
         key: &[u8],
     ) -> TaskResult<Option<T>> {
         Ok(self.get(store, key)?.map(codec::decode).transpose()?)
+    }
+
+    /// Returns up to `limit` entries of `directory` with names greater than `after`.
+    pub fn list_entries(
+        &mut self,
+        store: &mut Store,
+        directory: InodeId,
+        after: Option<&Name>,
+        limit: usize,
+    ) -> TaskResult<Vec<DirectoryEntry>> {
+        let prefix = Key::for_directory(directory);
+        let start =
+            after.map_or(prefix.clone(), |name| Key::for_entry(directory, name).into_successor());
+        let mut entries = Vec::new();
+        self.scan(store, &prefix, &start, |key, value| {
+            entries.push(decode_entry(key, value)?);
+            Ok(if entries.len() < limit {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            })
+        })?;
+        Ok(entries)
     }
 
     /// Visits in order the records from `start` on whose keys begin with `prefix`.

@@ -54,7 +54,8 @@ impl PathVersions {
     ) -> bool {
         let (directory, link, since) = match *operation {
             Operation::Traverse { parent, ref name, since } => {
-                (parent, Object::Entry(parent, name.clone()), since)
+                let stripe = parent.find_stripe(name);
+                (stripe, Object::Entry(stripe, name.clone()), since)
             }
             Operation::TraverseParent { directory, since } => {
                 (directory, Object::Parent(directory), since)

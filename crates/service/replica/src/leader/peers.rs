@@ -16,6 +16,7 @@ use super::participant::Participant;
 use super::requests::build_reply_lock;
 use super::rollback::get_grant_witness;
 use super::router::Exchange;
+use super::stripes::StripeTask;
 use super::tasks::{Task, TaskResult, Wait};
 use super::transactions::list_participants;
 use crate::gate::{Dependency, Message};
@@ -62,6 +63,13 @@ impl Leader {
                 host.gate.send_when_saved(Dependency::None, Message::Transaction(from, answer));
             }
             TransactionMessage::Pong => {}
+            TransactionMessage::StripeRequest(request) => {
+                let task = StripeTask::new(Some(from), request, host.now);
+                self.scheduler.spawn_task(Task::Stripe(task))
+            }
+            TransactionMessage::StripeResponse(response) => {
+                self.handle_stripe_response(host, response)
+            }
             TransactionMessage::QueryKnownLsn => {
                 let answer = TransactionMessage::KnownLsn(detector.get_peer_lsn(from.shard)).into();
                 host.gate.send_when_saved(Dependency::None, Message::Transaction(from, answer));

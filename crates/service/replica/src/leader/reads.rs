@@ -3,7 +3,7 @@
 use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_counter;
-use flushline_protocol::{Lock, LockMode, Object, Operation, Refusal, Request, Success};
+use flushline_protocol::{Operation, Refusal, Request, Success};
 
 use super::locks::LockDuration::Instant;
 use super::locks::LockSet;
@@ -11,6 +11,7 @@ use super::overlay::Overlay;
 use super::requests::RequestTask;
 use super::scheduler::Scheduler;
 use super::state::{Evaluation, ExecutedState};
+use super::stripes::list_directory_locks;
 use super::tasks::{TaskId, TaskResult};
 use crate::gate::Dependency;
 use crate::host::Host;
@@ -27,8 +28,7 @@ pub fn run_read(
         && let Some(range) = scheduler.locks.get_range(task_id).cloned()
     {
         // A waiter runs again at each release, and must not scan its page each time.
-        let locks = [Object::Inode(directory), Object::Contents(directory)]
-            .map(|object| Lock { object, mode: LockMode::Shared });
+        let locks = list_directory_locks(directory);
         let set = LockSet { locks: &locks, range: Some(&range) };
         scheduler.acquire_locks(host, task_id, id, set, Instant)?;
     }
@@ -36,9 +36,12 @@ pub fn run_read(
     let needs_locks = !state.overlay.is_empty() || scheduler.locks.object_count() > 0;
     let Evaluation { locks, range, execution } =
         state.evaluate_call(host, id, call, &[], needs_locks)?;
+    let Ok(execution) = execution else {
+        return state.stripes.wait_for_snapshot(host, task_id, task);
+    };
     let set = LockSet { locks: &locks, range: range.as_ref() };
     scheduler.acquire_locks(host, task_id, id, set, Instant)?;
-    let mut result = execution.expect("a read stays on its origin shard").result;
+    let mut result = execution.result;
     let mut position = state.overlay.find_read_position(host.node.frontier(), &locks);
     if let Ok(Success::Traversed(traversal)) = &mut result {
         traversal.is_unchanged =

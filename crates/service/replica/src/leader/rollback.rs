@@ -33,7 +33,7 @@ const GRANT_DELAY: Duration = Duration::from_secs(1);
 /// A leader that grants with a check pending first skips between this many ids and twice as many.
 const MIN_SKIPPED_IDS: u64 = 1 << 38;
 /// From this inode number on, grants wait for the checks instead, so skips never use up the ids.
-const MAX_NUMBER_TO_SKIP: u64 = 1 << (InodeId::NUMBER_BITS - 1);
+const MAX_NUMBER_TO_SKIP: u64 = InodeId::GRANTED_NUMBER_LIMIT / 2;
 /// An accepted rollback skips the ids that this many entries could grant, beyond the known ones.
 const MAX_UNKNOWN_GRANTS: u64 = 1 << 24;
 const MAX_EMPTY_ENTRIES_PER_RUN: usize = 8192;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flushline_protocol::{
-    Decision, LeaderHint, ReplicaId, RequestId, ShardId, Timestamp, TransactionId,
+    Decision, InodeId, LeaderHint, ReplicaId, RequestId, ShardId, Timestamp, TransactionId,
     TransactionMessage,
 };
 
@@ -28,6 +28,8 @@ pub enum Exchange {
     /// Only the latest one is repeated.
     GrantReport,
     Ping(ShardId),
+    /// The latest request of a snapshot to this stripe.
+    Stripe(InodeId),
 }
 
 struct Unanswered {

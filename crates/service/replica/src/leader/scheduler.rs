@@ -49,14 +49,14 @@ impl Scheduler {
 
     pub fn take_spawned(&mut self, now: Timestamp) -> Option<(TaskId, Task)> {
         let (task, id) = (self.spawned.pop_front()?, self.allocate_id());
-        match &task {
+        let age_ms = match &task {
             Task::Request(RequestTask { request, .. })
-            | Task::Participate(Proposal { request, .. }, _) => {
-                let age_ns = request.age_ms.saturating_mul(NANOS_PER_MILLI);
-                Some((TaskId((now.0 as i64).saturating_sub_unsigned(age_ns), id.1), task))
-            }
-            _ => Some((id, task)),
-        }
+            | Task::Participate(Proposal { request, .. }, _) => request.age_ms,
+            Task::Stripe(task) => task.request.age_ms,
+            _ => return Some((id, task)),
+        };
+        let age_ns = age_ms.saturating_mul(NANOS_PER_MILLI);
+        Some((TaskId((now.0 as i64).saturating_sub_unsigned(age_ns), id.1), task))
     }
 
     pub fn park(&mut self, id: TaskId, task: Task, wait: Wait) {
@@ -110,6 +110,7 @@ impl Scheduler {
             }
             // An origin that still waits has repeated its fetch by then.
             Task::Fetch { arrival_time, .. } => host.now - *arrival_time >= BEGIN_TIMEOUT,
+            Task::Stripe(task) => host.now - task.arrival_time >= BEGIN_TIMEOUT,
             Task::Evict(connection, _) => is_closed(*connection),
             _ => false,
         };
@@ -119,6 +120,14 @@ impl Scheduler {
 
     pub fn parked_count(&self) -> usize {
         self.parked.len()
+    }
+
+    pub fn is_parked(&self, id: TaskId) -> bool {
+        self.parked.contains_key(&id)
+    }
+
+    pub fn take_parked(&mut self, id: TaskId) -> Option<Task> {
+        self.parked.remove(&id)
     }
 
     pub fn find_parked_request(&mut self, id: RequestId) -> Option<(TaskId, &mut RequestTask)> {

@@ -1,10 +1,8 @@
 //! The executed state of a shard, and the evaluation of a call on it and on facts about others.
 
-use std::ops::ControlFlow;
-
 use bytes::Bytes;
 use flushline_namespace::key::Key;
-use flushline_namespace::value::{MalformedRecord, decode_entry, decode_record};
+use flushline_namespace::value::{MalformedRecord, decode_record};
 use flushline_namespace::{Execution, View, execute_call};
 use flushline_protocol::{
     Call, ClientId, DirectoryEntry, Fact, InodeId, Lock, LockMode, Lsn, Name, Object, RequestId,
@@ -17,6 +15,7 @@ use super::overlay::Overlay;
 use super::path_versions::PathVersions;
 use super::rollback::RollbackDetector;
 use super::sessions::{Session, Sessions};
+use super::stripes::Stripes;
 use super::tasks::{Stop, TaskResult};
 use super::watches::Watches;
 use crate::host::Host;
@@ -37,6 +36,7 @@ pub struct ExecutedState {
     pub overlay: Overlay,
     pub path_versions: PathVersions,
     pub sessions: Sessions,
+    pub stripes: Stripes,
     pub watches: Watches,
     pub rollback_detector: RollbackDetector,
     /// The first entry in which this leader executed a client's mutation.
@@ -138,20 +138,12 @@ impl View for ShardView<'_> {
         after: Option<&Name>,
         limit: usize,
     ) -> Result<Vec<DirectoryEntry>, Interrupt> {
-        let prefix = Key::for_directory(directory);
-        let start =
-            after.map_or(prefix.clone(), |name| Key::for_entry(directory, name).into_successor());
-        let mut entries = Vec::new();
-        let result = self.overlay.scan(self.store, &prefix, &start, |key, value| {
-            entries.push(decode_entry(key, value)?);
-            Ok(if entries.len() < limit {
-                ControlFlow::Continue(())
-            } else {
-                ControlFlow::Break(())
-            })
-        });
+        let entries = self
+            .overlay
+            .list_entries(self.store, directory, after, limit)
+            .map_err(Interrupt::Stop)?;
         let last = entries.get(limit - 1).map(|entry| entry.name.clone());
         self.range = Some(NameRange { directory, after: after.cloned(), last });
-        result.map(|()| entries).map_err(Interrupt::Stop)
+        Ok(entries)
     }
 }

@@ -11,6 +11,7 @@ use flushline_store::{CacheMiss, ReadToken};
 
 use super::availability::AvailabilityChecks;
 use super::requests::RequestTask;
+use super::stripes::StripeTask;
 
 pub const NANOS_PER_MILLI: u64 = 1_000_000;
 
@@ -61,6 +62,8 @@ pub enum Task {
     FinishPeerCheck(ShardId, Lsn),
     AcceptRollback(Option<ConnectionId>),
     StorePeerLsn(ReplicaId),
+    /// One step of a snapshot of a striped directory.
+    Stripe(StripeTask),
 }
 
 /// What a parked task waits for. Waking a task early is always harmless.

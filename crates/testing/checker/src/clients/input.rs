@@ -140,7 +140,9 @@ impl ClientInput {
                 Self::Watch(client, directory, WatchInterruption::End)
             }
             ClientEvent::Stalled(duration) => Self::Stalled(duration),
-            ClientEvent::PathInvoked { .. } | ClientEvent::PathCompleted { .. } => return None,
+            ClientEvent::PathInvoked { .. }
+            | ClientEvent::PathCompleted { .. }
+            | ClientEvent::StripesRead { .. } => return None,
             ClientEvent::SessionOpened(_) => {
                 *version = HistoryVersion::Current;
                 return None;

@@ -1,0 +1,149 @@
+//! A striped directory as a whole: its attributes and pages, merged from those of its stripes.
+//!
+//! The `device` field of a stripe is its change count. `docs/stripes.md` gives the stored form.
+
+use flushline_protocol::{
+    Attributes, Credentials, DirectoryEntry, Effect, Errno, FileTime, Inode, InodeId, LockMode,
+    Object, Success,
+};
+
+use crate::context::{Context, Step, View, check_directory};
+use crate::permissions::{Caller, READ};
+
+/// An inode with all its attributes.
+pub struct WholeInode {
+    pub inode: Inode,
+    /// The stored attributes of each stripe that exists. Empty unless it is a live striped directory.
+    stripes: Vec<Attributes>,
+}
+
+impl From<Inode> for WholeInode {
+    fn from(inode: Inode) -> Self {
+        Self { inode, stripes: Vec::new() }
+    }
+}
+
+impl<V: View> Context<'_, V> {
+    /// Reads the hidden stripes of the live directory whose stripe 0 is `inode`.
+    pub fn read_stripes(&mut self, mut inode: Inode, mode: LockMode) -> Step<WholeInode, V> {
+        let mut stripes = vec![inode.attributes];
+        for stripe in inode.attributes.id.iter_stripes().skip(1) {
+            self.view.lock_object(Object::Contents(stripe), LockMode::Shared);
+            // A shard that was restored from an older copy may lack its stripe.
+            stripes.extend(self.read_stored_inode(stripe, mode)?.map(|stripe| stripe.attributes));
+        }
+        inode.attributes = merge_attributes(&stripes);
+        Ok(WholeInode { inode, stripes })
+    }
+
+    /// Like [`Self::write_inode`], and copies the attributes of a striped directory to its stripes.
+    pub fn write_whole_inode(&mut self, whole: WholeInode) -> Attributes {
+        let WholeInode { mut inode, stripes } = whole;
+        let directory = inode.attributes;
+        if let Some((first, hidden)) = stripes.split_first() {
+            let update_stripe = |&Attributes { id, size, link_count, .. }: &Attributes| {
+                Attributes { id, size, link_count, ..directory }
+            };
+            if directory.link_count == 0 {
+                self.effects.extend(hidden.iter().map(|stripe| Effect::DeleteInode(stripe.id)));
+            } else {
+                inode.attributes = update_stripe(first);
+                let hidden = hidden.iter();
+                self.effects.extend(hidden.map(|it| Effect::UpdateInode(update_stripe(it).into())));
+            }
+        }
+        self.write_inode(inode);
+        directory
+    }
+
+    /// Creates the hidden stripes, if any, of a new `directory`.
+    pub fn create_stripes(&mut self, directory: Attributes) {
+        let create_stripe = |id| Effect::CreateInode(Attributes { id, ..directory }.into());
+        self.effects.extend(directory.id.iter_stripes().skip(1).map(create_stripe));
+    }
+}
+
+/// Counts an update of the entries of `stripe`, if it belongs to a striped directory.
+pub(crate) fn count_change(stripe: &mut Attributes) {
+    if stripe.id.number() >= InodeId::GRANTED_NUMBER_LIMIT {
+        stripe.device = stripe.device % u32::MAX + 1;
+    }
+}
+
+/// Returns the attributes of the live directory that consists of `stripes`, with stripe 0 first.
+pub fn merge_attributes(stripes: &[Attributes]) -> Attributes {
+    let mut directory = Attributes { size: 0, link_count: 2, device: 0, ..stripes[0] };
+    let mut change_count = 0;
+    for stripe in stripes {
+        directory.size = directory.size.saturating_add(stripe.size);
+        let subdirectory_count = stripe.link_count.saturating_sub(2);
+        directory.link_count = directory.link_count.saturating_add(subdirectory_count);
+        directory.ctime = directory.ctime.max(stripe.ctime);
+        change_count += i64::from(stripe.device);
+    }
+    // The latest ctime alone would hide a change whose time is behind that of another stripe.
+    if change_count > 0 {
+        directory.ctime = FileTime(directory.ctime.0.saturating_add(change_count));
+        directory.mtime = directory.ctime;
+    }
+    directory
+}
+
+/// Fails unless `caller` may list the directory whose stripe 0 has `attributes`.
+pub fn check_listable(caller: &Credentials, attributes: &Attributes) -> Result<(), Errno> {
+    check_directory(Caller(caller), attributes, READ)
+}
+
+/// Returns the page of up to `limit` entries, given the first `stripe_limit` entries of each stripe
+/// after its cursor. Returns `None` if an entry beyond those could belong to the page, which cannot
+/// happen if `stripe_limit` exceeds `limit`.
+pub fn merge_pages(
+    pages: &[&[DirectoryEntry]],
+    stripe_limit: usize,
+    limit: usize,
+) -> Option<Success> {
+    let complete_up_to = pages.iter().filter_map(|page| page.get(stripe_limit - 1));
+    let complete_up_to = complete_up_to.map(|entry| &entry.name).min();
+    let mut entries = Vec::from_iter(pages.iter().copied().flatten());
+    entries.retain(|entry| complete_up_to.is_none_or(|last| entry.name <= *last));
+    let is_last = entries.len() <= limit;
+    if is_last && complete_up_to.is_some() {
+        return None;
+    }
+    // The stable sort merges the sorted runs.
+    entries.sort_by_key(|entry| &entry.name);
+    Some(Success::Page { entries: entries.into_iter().take(limit).cloned().collect(), is_last })
+}
+
+#[cfg(test)]
+mod tests {
+    use flushline_protocol::{Child, FileKind, Name};
+
+    use super::*;
+
+    #[test]
+    fn a_merged_page_is_the_page_of_the_whole_directory_or_is_refused() {
+        let child = Child { id: InodeId::ROOT, kind: FileKind::File };
+        let entries = Vec::from_iter(
+            (b'a'..=b'f').map(|byte| DirectoryEntry { name: Name::new([byte]).unwrap(), child }),
+        );
+        for assignment in 0..1 << entries.len() {
+            let mut stripes = [Vec::new(), Vec::new()];
+            for (index, entry) in entries.iter().enumerate() {
+                stripes[assignment >> index & 1].push(entry.clone());
+            }
+            for (limit, stripe_limit) in (1..8).flat_map(|it| (1..9).map(move |other| (it, other)))
+            {
+                let pages = stripes.each_ref().map(|all| &all[..all.len().min(stripe_limit)]);
+                let expected = Success::Page {
+                    entries: entries.iter().take(limit).cloned().collect(),
+                    is_last: entries.len() <= limit,
+                };
+                match merge_pages(&pages, stripe_limit, limit) {
+                    Some(page) => assert_eq!(page, expected),
+                    None => assert!(stripe_limit <= limit),
+                }
+            }
+        }
+    }
+}

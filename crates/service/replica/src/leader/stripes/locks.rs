@@ -1,0 +1,190 @@
+//! The part of one stripe in a snapshot: its lock, which exists only in memory, and its read.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flushline_namespace::key::Key;
+use flushline_namespace::value::decode_inode;
+use flushline_protocol::{
+    InodeId, Lock, LockMode, MAX_PAGE_ENTRIES, Object, PageQuery, ReplicaId, ServerEvent,
+    SnapshotId, StripeContents, StripeLockId, StripeRequest, StripeResponse, StripeResult,
+    StripeStep, Timestamp, TransactionMessage,
+};
+
+use crate::gate::{Dependency, Message};
+use crate::host::Host;
+use crate::leader::locks::LockDuration::{Instant, UntilResolved};
+use crate::leader::locks::LockSet;
+use crate::leader::overlay::Overlay;
+use crate::leader::scheduler::Scheduler;
+use crate::leader::state::ExecutedState;
+use crate::leader::tasks::{TaskId, TaskResult, Wait};
+
+/// How long a lock lasts while its read waits for a block of the disk.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct StripeTask {
+    /// `None` if this replica is the coordinator.
+    from: Option<ReplicaId>,
+    pub request: StripeRequest,
+    pub arrival_time: Timestamp,
+    has_run: bool,
+}
+
+impl StripeTask {
+    pub fn new(from: Option<ReplicaId>, request: StripeRequest, now: Timestamp) -> Self {
+        Self { from, request, arrival_time: now, has_run: false }
+    }
+}
+
+/// A lock that is held or waited for.
+struct StripeLock {
+    snapshot: SnapshotId,
+    owner: TaskId,
+    deadline: Timestamp,
+}
+
+impl StripeLock {
+    fn get_id(&self, host: &Host) -> StripeLockId {
+        StripeLockId { term: host.node.term(), number: self.owner.1 }
+    }
+
+    fn release(self, scheduler: &mut Scheduler) {
+        if scheduler.locks.is_holding(self.owner) {
+            scheduler.locks.release(self.owner);
+            scheduler.wake_waiters(Wait::LockRelease(self.owner));
+        } else {
+            scheduler.wake_task(self.owner);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct StripeLocks(BTreeMap<InodeId, StripeLock>);
+
+impl StripeLocks {
+    pub fn next_deadline(&self) -> Option<Timestamp> {
+        self.0.values().map(|lock| lock.deadline).min()
+    }
+
+    pub fn release_expired(&mut self, scheduler: &mut Scheduler, now: Timestamp) {
+        let expired = self.0.extract_if(.., |_, lock| lock.deadline <= now);
+        expired.for_each(|(_, lock)| lock.release(scheduler));
+    }
+
+    fn release_if(
+        &mut self,
+        scheduler: &mut Scheduler,
+        stripe: InodeId,
+        predicate: impl Fn(SnapshotId) -> bool,
+    ) {
+        let locks = self.0.extract_if(stripe..=stripe, |_, lock| predicate(lock.snapshot));
+        locks.for_each(|(_, lock)| lock.release(scheduler));
+    }
+}
+
+/// The locks of a read of all attributes and entries of `directory`, or of one stripe.
+pub fn list_directory_locks(directory: InodeId) -> [Lock; 2] {
+    [Object::Inode(directory), Object::Contents(directory)]
+        .map(|object| Lock { object, mode: LockMode::Shared })
+}
+
+pub fn run_stripe_step(
+    host: &mut Host,
+    state: &mut ExecutedState,
+    scheduler: &mut Scheduler,
+    task_id: TaskId,
+    task: &mut StripeTask,
+) -> TaskResult {
+    let StripeRequest { stripe, snapshot, reader, ref step, .. } = task.request;
+    if stripe.shard() != host.config.shard || state.rollback_detector.find_rollback().is_some() {
+        return Ok(());
+    }
+    let (stripe_locks, locks) = (&mut state.stripes.locks, list_directory_locks(stripe));
+    let (set, has_run) = (LockSet::new(&locks), std::mem::replace(&mut task.has_run, true));
+    stripe_locks.release_if(scheduler, stripe, |other| other < snapshot);
+    let result = match *step {
+        StripeStep::Probe => {
+            scheduler.acquire_locks(host, task_id, reader, set, Instant)?;
+            StripeResult::Probed
+        }
+        StripeStep::Unlock => {
+            stripe_locks.release_if(scheduler, stripe, |other| other == snapshot);
+            return Ok(());
+        }
+        StripeStep::Lock { may_wait, timeout_ms } => match stripe_locks.0.get(&stripe) {
+            Some(lock) if lock.snapshot == snapshot && scheduler.locks.is_holding(lock.owner) => {
+                StripeResult::Locked(lock.get_id(host))
+            }
+            // The request is outdated or repeats one that waits, or its own wait was cancelled.
+            lock if lock.map_or(has_run, |lock| lock.owner != task_id) => return Ok(()),
+            _ if !may_wait
+                && scheduler.locks.find_blocker(task_id, set, UntilResolved).is_some() =>
+            {
+                StripeResult::Busy
+            }
+            _ => {
+                let deadline = task.arrival_time + Duration::from_millis(timeout_ms.into());
+                let lock = StripeLock { snapshot, owner: task_id, deadline };
+                let id = lock.get_id(host);
+                stripe_locks.0.insert(stripe, lock);
+                scheduler.acquire_locks(host, task_id, reader, set, UntilResolved)?;
+                if scheduler.locks.hold(task_id, reader, &locks) {
+                    host.record_event(ServerEvent::LockWaitEnded { waiter: reader });
+                }
+                StripeResult::Locked(id)
+            }
+        },
+        StripeStep::Read { lock: id, ref queries } => match stripe_locks.0.get_mut(&stripe) {
+            Some(lock) if lock.get_id(host) == id => {
+                lock.deadline = host.now + READ_TIMEOUT;
+                let contents = read_contents(host, &mut state.overlay, stripe, queries)?;
+                stripe_locks.release_if(scheduler, stripe, |_| true);
+                StripeResult::Read(contents)
+            }
+            _ => StripeResult::LockLost,
+        },
+    };
+    let response = StripeResponse { stripe, snapshot, result };
+    match task.from {
+        Some(coordinator) => send_response(host, coordinator, response),
+        None => state.stripes.local_responses.push_back(response),
+    }
+    Ok(())
+}
+
+fn read_contents(
+    host: &mut Host,
+    overlay: &mut Overlay,
+    stripe: InodeId,
+    queries: &[PageQuery],
+) -> TaskResult<StripeContents> {
+    let position = overlay.find_read_position(host.node.frontier(), &list_directory_locks(stripe));
+    let store = host.node.store_mut();
+    let value = overlay.get(store, &Key::for_inode(stripe))?;
+    let inode = value.map(|value| decode_inode(stripe, value)).transpose()?;
+    let pages = queries.iter().map(|PageQuery { after, limit }| {
+        let limit = (*limit).clamp(1, MAX_PAGE_ENTRIES + 1) as usize;
+        overlay.list_entries(store, stripe, after.as_ref(), limit)
+    });
+    let pages = pages.collect::<TaskResult<_>>()?;
+    Ok(StripeContents { position, attributes: inode.map(|inode| inode.attributes), pages })
+}
+
+fn send_response(host: &mut Host, coordinator: ReplicaId, response: StripeResponse) {
+    let read_dependency = match &response.result {
+        StripeResult::Read(contents) => Some(Dependency::Entry(contents.position.lsn)),
+        // The answer to a repeated read must not overtake the contents at the gate.
+        StripeResult::LockLost => Some(host.node.executed_position().into()),
+        StripeResult::Probed | StripeResult::Locked(_) | StripeResult::Busy => None,
+    };
+    let message = Box::new(TransactionMessage::StripeResponse(response));
+    let message = Message::Transaction(coordinator, message);
+    match read_dependency {
+        Some(dependency) => {
+            let round = host.node.request_read_round();
+            host.gate.send_when_confirmed_and_saved(round, dependency, message);
+        }
+        None => host.gate.send_when_saved(Dependency::None, message),
+    }
+}

@@ -1,0 +1,93 @@
+//! Getattr and readdir of a striped directory, as one snapshot of all its stripes.
+//!
+//! Invariant: the coordinator asks for the contents of the stripes only once it knows all of them to be
+//! locked, and a stripe gives them only if it has held that same lock ever since. So all contents were
+//! current at one instant. Every timeout here only ends an attempt. `docs/stripes.md` gives the steps.
+
+mod coordinator;
+mod locks;
+mod readers;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use flushline_protocol::{InodeId, Refusal, SnapshotId, StripeResponse, Timestamp};
+
+use self::coordinator::{Coordinator, Messenger};
+use self::locks::StripeLocks;
+pub use self::locks::{StripeTask, list_directory_locks, run_stripe_step};
+use self::readers::Reader;
+use super::Leader;
+use super::requests::RequestTask;
+use super::tasks::{Stop, Task, TaskId, TaskResult, Wait};
+use crate::gate::Dependency;
+use crate::host::Host;
+
+#[derive(Default)]
+pub struct Stripes {
+    /// For the directories of this shard that were read recently.
+    coordinators: BTreeMap<InodeId, Coordinator>,
+    last_snapshot: SnapshotId,
+    locks: StripeLocks,
+    /// From stripe 0, which is on the coordinator's own shard.
+    local_responses: VecDeque<StripeResponse>,
+}
+
+impl Stripes {
+    /// Parks the read `task` until a snapshot answers it.
+    pub fn wait_for_snapshot(
+        &mut self,
+        host: &mut Host,
+        task_id: TaskId,
+        task: &RequestTask,
+    ) -> TaskResult {
+        let (directory, reader) = Reader::from_request(&task.request);
+        if directory.iter_stripes().any(|stripe| stripe.shard().0 >= host.config.shard_count) {
+            return task.refuse(host, Refusal::Interrupted);
+        }
+        let coordinator = self.coordinators.entry(directory);
+        coordinator.or_insert_with(|| Coordinator::new(directory)).add_reader(task_id, reader);
+        Err(Stop::Wait(Wait::Message))
+    }
+
+    pub fn next_deadline(&self, now: Timestamp) -> Option<Timestamp> {
+        let deadlines = self.coordinators.values().filter_map(Coordinator::next_deadline);
+        let response_time = self.local_responses.front().map(|_| now);
+        deadlines.chain(self.locks.next_deadline()).chain(response_time).min().map(|it| it.max(now))
+    }
+}
+
+impl Leader {
+    pub(super) fn advance_stripes(&mut self, host: &mut Host) {
+        let Self { state, scheduler, router, .. } = self;
+        let Stripes { coordinators, last_snapshot, locks, .. } = &mut state.stripes;
+        locks.release_expired(scheduler, host.now);
+        let messenger = &mut Messenger { host, scheduler, router, last_snapshot };
+        coordinators.retain(|_, coordinator| coordinator.advance(messenger));
+        self.run_spawned_tasks(host);
+        while let Some(response) = self.state.stripes.local_responses.pop_front() {
+            self.handle_stripe_response(host, response);
+            self.run_spawned_tasks(host);
+        }
+    }
+
+    pub(super) fn handle_stripe_response(&mut self, host: &mut Host, response: StripeResponse) {
+        let Self { state, scheduler, router, .. } = self;
+        let Stripes { coordinators, last_snapshot, .. } = &mut state.stripes;
+        let Some(coordinator) = coordinators.get_mut(&response.stripe.to_directory()) else {
+            return;
+        };
+        let messenger = &mut Messenger { host, scheduler, router, last_snapshot };
+        for (task_id, position, outcome) in coordinator.handle_response(messenger, response) {
+            let Some(ref task @ Task::Request(ref read)) = self.scheduler.take_parked(task_id)
+            else {
+                continue;
+            };
+            // The other stripes have passed their own gates.
+            let (round, reply) =
+                (host.node.request_read_round(), read.build_reply(position, outcome));
+            host.gate.send_when_confirmed_and_saved(round, Dependency::Entry(position.lsn), reply);
+            self.scheduler.leave_lock_queues(host, task_id);
+            self.finish_task(host, task_id, task);
+        }
+    }
+}

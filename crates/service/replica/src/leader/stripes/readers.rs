@@ -1,0 +1,124 @@
+//! The reads that share one snapshot, and their results.
+
+use std::collections::BTreeMap;
+
+use flushline_namespace::{check_listable, merge_attributes, merge_pages};
+use flushline_protocol::{
+    Credentials, Errno, InodeId, LogPosition, Operation, Outcome, PageQuery, Request, RequestId,
+    StripeContents, StripedRead, Success,
+};
+
+use crate::leader::tasks::TaskId;
+
+/// A batch is full once it asks each stripe for this many entries, which it scans while locked.
+const MAX_STRIPE_ENTRIES: u32 = 1024;
+/// A batch is also full once its results have this many entries or attributes.
+const MAX_RESULT_ITEMS: u32 = 16_384;
+
+/// Oldest first.
+pub type Readers = BTreeMap<TaskId, Reader>;
+
+/// The reply to a reader. The position is that of stripe 0.
+pub type Answer = (TaskId, LogPosition, Outcome);
+
+pub struct Reader {
+    pub request: RequestId,
+    /// `None` for a getattr.
+    listing: Option<Listing>,
+}
+
+struct Listing {
+    caller: Credentials,
+    limit: u32,
+    /// What to ask of each stripe.
+    query: PageQuery,
+}
+
+impl Reader {
+    pub fn from_request(request: &Request) -> (InodeId, Self) {
+        let (directory, listing) = match request.call.operation {
+            Operation::Getattr { inode } => (inode, None),
+            Operation::Readdir { directory, ref after, limit } => {
+                // The mean share of a stripe, plus four standard deviations.
+                let share = limit / u32::from(directory.stripe_count());
+                let stripe_limit = (share + 4 * share.isqrt() + 8).min(limit + 1);
+                let query = PageQuery { after: after.clone(), limit: stripe_limit };
+                (directory, Some(Listing { caller: request.call.caller.clone(), limit, query }))
+            }
+            _ => unreachable!("every other read stays on its origin shard"),
+        };
+        (directory, Self { request: request.id, listing })
+    }
+}
+
+#[derive(Default)]
+pub struct Batch {
+    pub readers: Readers,
+    pub queries: Vec<PageQuery>,
+}
+
+impl Batch {
+    /// Takes the oldest of `waiting` until the batch is full.
+    pub fn take_from(waiting: &mut Readers) -> Self {
+        let (mut batch, mut stripe_entries, mut result_items) = (Self::default(), 0, 0);
+        while stripe_entries < MAX_STRIPE_ENTRIES
+            && result_items < MAX_RESULT_ITEMS
+            && let Some((task_id, reader)) = waiting.pop_first()
+        {
+            result_items += reader.listing.as_ref().map_or(1, |listing| listing.limit);
+            if let Some(Listing { query, .. }) = &reader.listing
+                && !batch.queries.contains(query)
+            {
+                stripe_entries += query.limit;
+                batch.queries.push(query.clone());
+            }
+            batch.readers.insert(task_id, reader);
+        }
+        batch
+    }
+
+    /// Returns to `waiting` each reader whose page needs more entries than a stripe has sent.
+    pub fn into_answers(self, stripes: &[StripeContents], waiting: &mut Readers) -> Vec<Answer> {
+        let mut answers = Vec::new();
+        for (task_id, mut reader) in self.readers {
+            let result = compute_outcome(reader.listing.as_ref(), &self.queries, stripes);
+            if let Some(result) = result.transpose() {
+                answers.push((
+                    task_id,
+                    stripes[0].position,
+                    result.unwrap_or_else(Outcome::Failed),
+                ));
+            } else if let Some(listing) = &mut reader.listing {
+                listing.query.limit = listing.limit + 1;
+                waiting.insert(task_id, reader);
+            }
+        }
+        answers
+    }
+}
+
+fn compute_outcome(
+    listing: Option<&Listing>,
+    queries: &[PageQuery],
+    stripes: &[StripeContents],
+) -> Result<Option<Outcome>, Errno> {
+    let first = stripes[0].attributes.ok_or(Errno::ENOENT)?;
+    let success = match listing {
+        Some(Listing { caller, limit, query }) => {
+            check_listable(caller, &first)?;
+            let index = queries.iter().position(|other| other == query);
+            let index = index.expect("a batch has the query of each reader");
+            let pages = Vec::from_iter(stripes.iter().map(|stripe| &stripe.pages[index][..]));
+            merge_pages(&pages, query.limit as usize, *limit as usize)
+        }
+        None if first.link_count == 0 => {
+            return Ok(Some(Outcome::Succeeded(Success::Attributes(first))));
+        }
+        None => {
+            let attributes = Vec::from_iter(stripes.iter().filter_map(|stripe| stripe.attributes));
+            Some(Success::Attributes(merge_attributes(&attributes)))
+        }
+    };
+    let positions = stripes.iter().map(|stripe| stripe.position).collect();
+    Ok(success.map(|success| Outcome::StripedRead(Box::new(StripedRead { success, positions }))))
+}
