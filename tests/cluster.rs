@@ -1,5 +1,7 @@
 //! The `cluster` command on real processes.
 
+#[path = "cluster/backup.rs"]
+mod backup;
 mod common;
 #[path = "cluster/machines.rs"]
 mod machines;

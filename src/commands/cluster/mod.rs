@@ -1,3 +1,4 @@
+mod backup;
 mod machines;
 mod maintenance;
 mod status;
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use flushline_agent::{AgentError, Deployment};
+use flushline_operator::backup::BackupError;
 use flushline_operator::{ClusterReport, Operator, encode_metrics, serve_metrics};
 use flushline_transport::{ClusterDirectory, Secrets, TlsIdentity};
 
@@ -53,6 +55,8 @@ enum Command {
     },
     /// Stop all processes and keep the data
     Down,
+    Backup(backup::BackupArguments),
+    Restore(backup::RestoreArguments),
     /// Print Prometheus metrics, or serve them
     Metrics {
         /// Serve HTTP on this loopback address; the bearer token is that in monitor.token
@@ -91,6 +95,8 @@ impl Command {
             Self::Status { json: false } => status::format_report(&collect_running_report()?),
             Self::Machines => status::format_machines(&collect_report()?),
             Self::Down => stop_cluster(&directory)?.into(),
+            Self::Backup(arguments) => arguments.write_backup(options)?,
+            Self::Restore(arguments) => arguments.restore_cluster(&directory, options.timeout)?,
             Self::Metrics { listen: None } => encode_metrics(&collect_report()?),
             Self::Metrics { listen: Some(address) } => {
                 Deployment::observe(&directory)?;
@@ -120,8 +126,12 @@ impl OperatorOptions {
 
 /// Gives exit code 2 to the errors that the user's arguments caused.
 pub fn classify_error(error: anyhow::Error) -> anyhow::Error {
-    match error.downcast_ref() {
-        Some(AgentError::InvalidRequest(_)) => reject_input(error),
+    match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(AgentError::InvalidRequest(_)), _)
+        | (
+            _,
+            Some(BackupError::Invalid { .. } | BackupError::Agent(AgentError::InvalidRequest(_))),
+        ) => reject_input(error),
         _ => error,
     }
 }

@@ -6,7 +6,7 @@ use clap::value_parser;
 use flushline_agent::{ClusterSettings, Deployment, DeploymentConfig, Inventory};
 use flushline_campaign::Campaign;
 use flushline_operator::Operator;
-use flushline_protocol::MAX_SHARD_COUNT;
+use flushline_protocol::{ClusterConfig, MAX_SHARD_COUNT};
 use flushline_testbed::TestConfig;
 use flushline_transport::{ClusterDirectory, FileError};
 
@@ -21,13 +21,20 @@ pub struct Arguments {
     /// [default: 3]
     #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=MAX_SHARD_COUNT as i64))]
     shards: Option<u16>,
+    /// [default: file]
+    #[arg(long, value_name = "KIND")]
+    disk: Option<DiskKind>,
+    #[command(flatten)]
+    options: StartOptions,
+}
+
+// What `up` and `restore` have in common.
+#[derive(clap::Args)]
+pub struct StartOptions {
     /// Per shard [default: 3]
     #[arg(long, value_name = "N")]
     #[arg(value_parser = PossibleValuesParser::new(["1", "3", "5"]).try_map(|text| text.parse::<u8>()))]
     replicas: Option<u8>,
-    /// [default: file]
-    #[arg(long, value_name = "KIND")]
-    disk: Option<DiskKind>,
     /// The size of each disk, which is a sparse file [default: 16]
     #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(CAPACITY_GIB_RANGE))]
     capacity_gib: Option<u64>,
@@ -54,10 +61,18 @@ impl Arguments {
         directory: &ClusterDirectory,
         timeout: Duration,
     ) -> anyhow::Result<String> {
-        let inventory = self.inventory.as_deref().map(Inventory::read_file).transpose();
-        let inventory = inventory.map_err(reject_input)?;
-        let mut deployment = match Deployment::load_config(directory).map_err(reject_input)? {
-            None => Deployment::start(directory, self.build_config(), inventory.as_ref())?,
+        let inventory = self.options.read_inventory()?;
+        let deployment = match Deployment::load_config(directory).map_err(reject_input)? {
+            None => {
+                let mut cluster = ClusterConfig::default();
+                cluster.shards = self.shards.unwrap_or(cluster.shards);
+                let config = self.options.build_config(
+                    cluster,
+                    None,
+                    self.disk == Some(DiskKind::Simulated),
+                );
+                Deployment::start(directory, config, inventory.as_ref())?
+            }
             Some(mut config) => {
                 let test_config = TestConfig::from_deployment(&config)?;
                 if test_config.records_history {
@@ -65,11 +80,38 @@ impl Arguments {
                     return Err(reject_input(FileError::new(directory.path(), message)));
                 }
                 self.check_unchanged(&config, &test_config, Deployment::load_settings(directory)?)?;
-                let allows_faults = self.allow_faults || test_config.drive.is_some();
+                let allows_faults = self.options.allow_faults || test_config.drive.is_some();
                 TestConfig { allows_faults, ..test_config }.store_in(&mut config);
                 Deployment::resume(directory, config, inventory.as_ref())?
             }
         };
+        self.options.wait_until_serving(deployment, timeout)
+    }
+
+    fn check_unchanged(
+        &self,
+        config: &DeploymentConfig,
+        test_config: &TestConfig,
+        settings: ClusterSettings,
+    ) -> anyhow::Result<()> {
+        let disk = if test_config.drive.is_some() { DiskKind::Simulated } else { DiskKind::File };
+        check_option("--shards", self.shards, config.cluster.shards)?;
+        check_option("--replicas", self.options.replicas, config.cluster.replicas)?;
+        check_option("--disk", self.disk, disk)?;
+        check_option("--capacity-gib", self.options.capacity_gib, settings.capacity_bytes >> 30)
+    }
+}
+
+impl StartOptions {
+    pub fn read_inventory(&self) -> anyhow::Result<Option<Inventory>> {
+        self.inventory.as_deref().map(Inventory::read_file).transpose().map_err(reject_input)
+    }
+
+    pub fn wait_until_serving(
+        &self,
+        mut deployment: Deployment,
+        timeout: Duration,
+    ) -> anyhow::Result<String> {
         // Before the wait, so that a cluster which fails to serve can be inspected and repaired.
         deployment.detach()?;
         let cluster = deployment.config().cluster;
@@ -94,30 +136,24 @@ impl Arguments {
         ))
     }
 
-    fn build_config(&self) -> DeploymentConfig {
-        let mut campaign = Campaign::default();
-        campaign.cluster.shards = self.shards.unwrap_or(campaign.cluster.shards);
-        campaign.cluster.replicas = self.replicas.unwrap_or(campaign.cluster.replicas);
-        campaign.disk.capacity_bytes = self.capacity_gib.map(|gib| gib << 30);
-        let is_simulated = self.disk == Some(DiskKind::Simulated);
+    /// The options override the replica count of `cluster`, and `capacity_bytes`.
+    pub fn build_config(
+        &self,
+        cluster: ClusterConfig,
+        capacity_bytes: Option<u64>,
+        is_simulated: bool,
+    ) -> DeploymentConfig {
+        let mut campaign = Campaign { cluster, ..Campaign::default() };
+        campaign.cluster.replicas = self.replicas.unwrap_or(cluster.replicas);
+        let capacity_gib =
+            self.capacity_gib.or(capacity_bytes.map(|bytes| bytes.div_ceil(1 << 30)));
+        let (min_gib, max_gib) = CAPACITY_GIB_RANGE.into_inner();
+        campaign.disk.capacity_bytes = capacity_gib.map(|gib| gib.clamp(min_gib, max_gib) << 30);
         let drive = TestConfig::from_campaign(&campaign).drive.filter(|_| is_simulated);
         let allows_faults = is_simulated || self.allow_faults;
         let mut config = DeploymentConfig::new(campaign.cluster, campaign.build_store_config());
         TestConfig { drive, allows_faults, ..Default::default() }.store_in(&mut config);
         config
-    }
-
-    fn check_unchanged(
-        &self,
-        config: &DeploymentConfig,
-        test_config: &TestConfig,
-        settings: ClusterSettings,
-    ) -> anyhow::Result<()> {
-        let disk = if test_config.drive.is_some() { DiskKind::Simulated } else { DiskKind::File };
-        check_option("--shards", self.shards, config.cluster.shards)?;
-        check_option("--replicas", self.replicas, config.cluster.replicas)?;
-        check_option("--disk", self.disk, disk)?;
-        check_option("--capacity-gib", self.capacity_gib, settings.capacity_bytes >> 30)
     }
 }
 

@@ -52,6 +52,7 @@ pub enum AdminRequest {
     MergeClusterMap(ClusterMap),
     /// Makes a leader that has detected a [`Rollback`] serve again.
     AcceptRollback,
+    Backup(crate::BackupRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +82,7 @@ pub enum AdminReply {
     Labels(Box<LabelPage>),
     Digest { applied: Lsn, digest: u64, counts: crate::InternalRecordCounts },
     Verification(Verification),
+    Backup(crate::BackupReply),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -249,6 +249,8 @@ pub enum EntryLabel {
     Released(ClientId),
     /// Raises the shard's next inode number by this count.
     IdsSkipped(u64),
+    /// Changes nothing. Every replica keeps a snapshot of its state here, for a backup.
+    BackupCut,
 }
 
 impl EntryLabel {

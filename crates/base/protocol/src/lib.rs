@@ -3,6 +3,7 @@
 //! `docs/protocol.md` explains how the messages fit together.
 
 mod admin;
+mod backup;
 mod client;
 mod cluster_map;
 pub mod codec;
@@ -29,6 +30,7 @@ mod stripes;
 mod time;
 
 pub use admin::*;
+pub use backup::*;
 pub use client::*;
 pub use cluster_map::*;
 pub use consensus::*;

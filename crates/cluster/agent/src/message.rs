@@ -169,6 +169,12 @@ define_requests! {
     StopServers {} -> ();
     RestartServer { replica: ReplicaId, mode: RestartMode } -> ();
     GetStatus {} -> AgentStatus;
+    /// Starts to write the disks of one shard of a new cluster from the file that `summary` describes.
+    BeginRestore { summary: flushline_backup::ShardSummary } -> ();
+    /// Passes the next part of that file. An empty `chunk` ends it, and waits for the disks.
+    ContinueRestore { shard: ShardId, chunk: Bytes } -> ();
+    /// Gives the restored disks their final names.
+    CommitRestores {} -> ();
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Status, metrics and maintenance procedures for a running cluster.
 
+pub mod backup;
 mod exporter;
 pub mod fsck;
 mod machines;

@@ -1,6 +1,6 @@
 //! A replica that has satisfied the restart rule: routes messages to its current role.
 
-use flushline_protocol::{ConsensusMessage, ReplicaIndex, Role, Term, Timestamp};
+use flushline_protocol::{ConsensusMessage, EntryLabel, ReplicaIndex, Role, Term, Timestamp};
 use flushline_store::StoreError;
 
 use crate::adapter::{ElectionPhase, StateRole};
@@ -202,10 +202,15 @@ impl Member {
         let unapplied_count = context.raft.committed_lsn().0 - context.raft.applied_lsn().0;
         for _ in 0..unapplied_count.min(MAX_APPLIED_PER_ADVANCE) {
             let (position, label) = context.raft.apply_next_entry()?;
+            let is_backup_cut = EntryLabel::is_backup_cut(&label);
             context.outputs.push_back(NodeOutput::Applied { position, label });
             let applied = context.raft.configurations().applied();
             if applied.position == *position && applied.next.is_none() {
                 announce_membership(context);
+            }
+            // The caller takes its snapshot before the next `advance` applies more.
+            if is_backup_cut {
+                break;
             }
         }
         if let Some(follower) = &mut self.follower {

@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use flushline_protocol::{ClientId, InodeId, Name, Object, RecordKey, Sequence};
+use flushline_protocol::{ClientId, Effect, InodeId, Name, Object, RecordKey, Sequence};
 use smallvec::SmallVec;
 
 use crate::value::MalformedRecord;
@@ -89,6 +89,15 @@ impl Key {
             RecordKey::Entry(parent, name) => Self::for_entry(*parent, name),
             RecordKey::Inode(id) => Self::for_inode(*id),
             RecordKey::Parent(directory) => Self::for_parent(*directory),
+        }
+    }
+
+    /// Returns the key of the one record that `effect` changes.
+    #[inline]
+    pub fn for_effect(effect: &Effect) -> Self {
+        match effect.to_object() {
+            Object::Contents(directory) => Self::for_inode(directory),
+            object => Self::for_object(&object).expect("no effect changes a reply"),
         }
     }
 

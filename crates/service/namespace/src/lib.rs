@@ -6,6 +6,7 @@
 
 mod attributes;
 mod context;
+pub mod effects;
 mod entries;
 mod execute;
 pub mod key;
@@ -16,6 +17,6 @@ mod traversal;
 pub mod value;
 mod xattrs;
 
-pub use context::{View, update_contents};
+pub use context::View;
 pub use execute::{Execution, can_grow_shard, execute_call, list_named_objects, needs_space};
 pub use stripes::{check_listable, merge_attributes, merge_pages};

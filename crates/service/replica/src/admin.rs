@@ -34,6 +34,10 @@ impl Replica {
                 AdminReply::Done
             }
             AdminRequest::Checkpoint => refuse("this replica has no data"),
+            AdminRequest::Backup(request) => {
+                let Some(reply) = self.handle_backup_request(connection, request) else { return };
+                reply
+            }
             AdminRequest::Verify => self.scans.poll_verification(host, connection),
             AdminRequest::ReadLabels { after } => AdminReply::Labels(Box::new(LabelPage {
                 process_id: host.config.node.seed,

@@ -39,6 +39,8 @@ pub struct Host {
     /// restarted together.
     pub has_seen_service: bool,
     pub draft_buffers: DraftBuffers,
+    /// Until then the leader appends nothing, so that a backup can cut all shards at one instant.
+    pub pause_deadline: Option<Timestamp>,
 }
 
 impl Host {
@@ -55,6 +57,11 @@ impl Host {
     /// Sends `message` once every entry of this serving leader is saved.
     pub fn send_when_all_saved(&mut self, message: Message) {
         self.gate.send_when_saved(self.node.executed_position().into(), message);
+    }
+
+    /// Whether this replica leads and may start an entry now.
+    pub fn can_append(&self) -> bool {
+        self.node.has_capacity() && self.pause_deadline.is_none_or(|deadline| self.now >= deadline)
     }
 
     /// Whether this shard is too low on space for `operation`.

@@ -8,6 +8,7 @@
 
 mod admin;
 mod announcer;
+mod backup;
 mod deferred;
 mod gate;
 mod host;

@@ -13,6 +13,7 @@ use flushline_protocol::{
 use rustc_hash::FxHashSet;
 
 use crate::announcer::Announcer;
+use crate::backup::BackupSnapshots;
 use crate::deferred::{DeferredInputs, get_fsync_requester};
 use crate::gate::{CrashScope, Gate, Requester};
 use crate::host::Host;
@@ -34,6 +35,7 @@ pub struct Replica {
     /// Everything that is dropped with leadership.
     pub(crate) leader: Option<Box<Leader>>,
     pub(crate) scans: Scans,
+    pub(crate) backup_snapshots: BackupSnapshots,
     /// A reused buffer.
     pub(crate) prefetch_keys: Vec<Key>,
     /// The admin connection whose membership change is in progress.
@@ -69,9 +71,11 @@ impl Replica {
                 cluster_map: ClusterMap::without_addresses(cluster).into(),
                 has_seen_service: false,
                 draft_buffers: Default::default(),
+                pause_deadline: None,
             },
             leader: None,
             scans: Scans::default(),
+            backup_snapshots: BackupSnapshots::default(),
             prefetch_keys: Vec::new(),
             membership_requester: None,
             announcer: Announcer::default(),
@@ -123,6 +127,7 @@ impl Replica {
             leader.advance(&mut self.host);
         }
         self.resume_deferred_inputs();
+        self.backup_snapshots.release_expired(&self.host);
         self.host.node.advance(now);
         self.drain_node();
         self.announcer.announce_election(&mut self.host);
@@ -297,6 +302,9 @@ impl Replica {
                     host.has_seen_service |= !label.is_empty()
                         && position.term == host.node.term()
                         && host.node.leader().is_some();
+                    if EntryLabel::is_backup_cut(&label) {
+                        self.backup_snapshots.pin_snapshot(host, *position);
+                    }
                     host.gate.advance_frontier(position);
                     if let Some(leader) = &mut self.leader {
                         leader.advance_frontier(position);
@@ -333,6 +341,7 @@ impl Replica {
                 }
                 NodeOutput::BlockLoaded(token) => {
                     self.scans.handle_block_loaded(host, token);
+                    self.backup_snapshots.handle_block_loaded(host, token);
                     if let Some(leader) = &mut self.leader {
                         leader.handle_block_loaded(token);
                     }
@@ -363,6 +372,7 @@ impl Replica {
         self.deferred.unwind_abandoned(host.now, is_closed, &mut host.gate);
         self.announcer.clients.retain(|&connection| !is_closed(connection));
         self.scans.unwind_abandoned(host, is_closed);
+        self.backup_snapshots.unwind_abandoned(host, is_closed);
         if let Some(leader) = &mut self.leader {
             leader.unwind_abandoned(host, is_closed);
         }

@@ -246,6 +246,9 @@ impl Router {
             }
             HarnessEvent::ClocksCompared { .. } => {}
             HarnessEvent::RecordsLost { reason } => self.findings.report_gap(reason),
+            HarnessEvent::BackupStarted { .. }
+            | HarnessEvent::BackupCut { .. }
+            | HarnessEvent::BackupRestored { .. } => {}
             HarnessEvent::FaultEnded { fault_id } => self.faults.end_fault(time, fault_id),
             HarnessEvent::FinalStatus { replica, status } => {
                 self.final_statuses.add_status(time, replica, *status)

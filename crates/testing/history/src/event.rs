@@ -99,11 +99,21 @@ pub struct SectorState {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HarnessEvent {
     /// `shards` may be unavailable from now until the matching `FaultEnded`.
-    FaultStarted { fault_id: u32, description: String, shards: Vec<ShardId> },
+    FaultStarted {
+        fault_id: u32,
+        description: String,
+        shards: Vec<ShardId>,
+    },
     /// One step of a fault, such as `power-off`, for explanations and timelines.
-    ActionApplied { fault_id: u32, replica: ReplicaId, action: ActionKind },
+    ActionApplied {
+        fault_id: u32,
+        replica: ReplicaId,
+        action: ActionKind,
+    },
     /// Every replica of the fault's shards has caught up.
-    FaultEnded { fault_id: u32 },
+    FaultEnded {
+        fault_id: u32,
+    },
     /// Taken after faults and load have ended and the cluster has had time to become idle.
     FinalStatus {
         replica: ReplicaId,
@@ -112,9 +122,26 @@ pub enum HarnessEvent {
     },
     /// Across machines, a cause may appear up to `uncertainty` after its effect. The largest value
     /// in the stream applies to the whole history.
-    ClocksCompared { uncertainty: Duration },
+    ClocksCompared {
+        uncertainty: Duration,
+    },
     /// Some streams end early or are missing, for example because an agent was lost.
-    RecordsLost { reason: String },
+    RecordsLost {
+        reason: String,
+    },
+    /// Precedes the first request of the backup with this number.
+    BackupStarted {
+        backup: u32,
+    },
+    /// The cut entry of each shard is saved. If a backup has several cuts, it contains the last.
+    BackupCut {
+        backup: u32,
+        positions: Vec<flushline_protocol::LogPosition>,
+    },
+    BackupRestored {
+        backup: u32,
+        shards: Vec<crate::RestoredShard>,
+    },
 }
 
 /// The final scan reads every record of an idle replica, and reports how they differ from the

@@ -2,6 +2,7 @@
 //!
 //! A history is a set of streams. Each has one [`Source`] and is ordered by time.
 
+mod backup;
 mod event;
 mod initial;
 mod log_mark;
@@ -9,6 +10,7 @@ mod run_directory;
 mod stored_status;
 mod stream;
 
+pub use backup::{RestoredShard, hash_record};
 pub use event::*;
 pub use flushline_protocol::{
     ClientEvent, Completion, EntryLabel, PageDigest, ReplyClass, Sent, ServerEvent,

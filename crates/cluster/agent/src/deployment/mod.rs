@@ -4,6 +4,7 @@ mod disk_upgrade;
 mod lifecycle;
 mod links;
 mod manifest;
+mod restore;
 mod servers;
 mod synchronization;
 

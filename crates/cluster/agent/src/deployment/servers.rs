@@ -1,12 +1,15 @@
 //! Admin requests, which go to the servers directly.
 
 use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use flushline_protocol::{
     AdminReply, AdminRequest, MonitorRequest, ReplicaId, ReplicaStatus, codec,
 };
-use flushline_transport::{BlockingConnection, Endpoint, Event, Identity, read_running_clock};
+use flushline_transport::{
+    BlockingConnection, Connector, Endpoint, Event, Identity, read_running_clock,
+};
 
 use super::Deployment;
 use crate::AgentError;
@@ -14,14 +17,19 @@ use crate::AgentError;
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Deployment {
+    /// Returns what opens an admin connection to `replica`.
+    pub fn locate_server(&self, replica: ReplicaId) -> Result<(SocketAddr, Connector), AgentError> {
+        let topology = &self.get_state().topology;
+        let address = topology.get_address(replica).ok_or_else(|| self.reject_replica(replica))?;
+        Ok((address, self.connector.with_destination(topology, replica)))
+    }
+
     pub fn create_server_connection(
         &self,
         replica: ReplicaId,
     ) -> Result<BlockingConnection, AgentError> {
-        let topology = &self.get_state().topology;
-        let address = topology.get_address(replica).ok_or_else(|| self.reject_replica(replica))?;
-        BlockingConnection::new(address, &self.connector.with_destination(topology, replica))
-            .map_err(AgentError::from_failure)
+        let (address, connector) = self.locate_server(replica)?;
+        BlockingConnection::new(address, &connector).map_err(AgentError::from_failure)
     }
 
     pub fn call_server(
@@ -55,14 +63,12 @@ impl Deployment {
         request: &AdminRequest,
         timeout: Duration,
     ) -> Result<BTreeMap<ReplicaId, AdminReply>, AgentError> {
-        let (deadline, topology) = (read_running_clock() + timeout, &self.get_state().topology);
+        let deadline = read_running_clock() + timeout;
         let mut endpoint = Endpoint::new().map_err(AgentError::from_failure)?;
         let (mut pending, mut replies) = (HashMap::new(), BTreeMap::new());
         for replica in replicas {
-            let address =
-                topology.get_address(replica).ok_or_else(|| self.reject_replica(replica))?;
-            let connection =
-                endpoint.connect(address, &self.connector.with_destination(topology, replica));
+            let (address, connector) = self.locate_server(replica)?;
+            let connection = endpoint.connect(address, &connector);
             match (self.identity, request) {
                 (Identity::Monitor, AdminRequest::GetCounters) => {
                     endpoint.send(connection, &MonitorRequest::GetCounters)

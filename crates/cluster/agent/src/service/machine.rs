@@ -26,6 +26,7 @@ pub struct Machine {
     pub(super) change_lock: Mutex<()>,
     pub(super) reservations: Mutex<Reservations>,
     pub(super) blocked_rebuilds: Mutex<BTreeMap<ShardId, (ReplicaId, RebuildBlocker)>>,
+    pub(super) restores: Mutex<super::restore::Restores>,
     start_time: Timestamp,
 }
 
@@ -37,6 +38,7 @@ impl Machine {
             change_lock: Mutex::default(),
             reservations: Mutex::default(),
             blocked_rebuilds: Mutex::default(),
+            restores: Mutex::default(),
             start_time: read_clock(),
         });
         machine.start_background_tasks()?;
@@ -120,12 +122,20 @@ impl Machine {
                 call.answer_with(|call| self.get_server(call.replica)?.restart_process(call.mode))
             }
             WorkRequest::GetStatus(call) => call.answer_with(|_| self.get_status()),
+            WorkRequest::BeginRestore(call) => {
+                call.answer_with(|call| self.begin_restore(call.summary))
+            }
+            WorkRequest::ContinueRestore(call) => {
+                call.answer_with(|call| self.continue_restore(call.shard, call.chunk))
+            }
+            WorkRequest::CommitRestores(call) => call.answer_with(|_| self.commit_restores()),
         }
     }
 
     /// Kills and reaps every process.
     pub(super) fn end_processes(&self) -> anyhow::Result<()> {
         self.context.is_ending.store(true, Ordering::SeqCst);
+        self.restores.lock().clear();
         self.context.extension.kill_processes()?;
         // If the servers died one by one, the history would end with unexplained elections.
         for server in self.list_servers() {

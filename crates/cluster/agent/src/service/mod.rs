@@ -11,6 +11,7 @@ mod machine;
 mod monitor;
 mod rebuild;
 mod reconcile;
+mod restore;
 mod resume;
 mod server;
 

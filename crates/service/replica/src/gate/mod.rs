@@ -16,9 +16,9 @@ use flushline_consensus::{NodeError, SavedPosition};
 use flushline_device::IoRequest;
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_protocol::{
-    AdminReply, ClientId, ClusterMap, ConnectionId, ConsensusMessage, LeaderHint, LogPosition, Lsn,
-    Notice, Outcome, PeerMessage, ProcessList, ReadRound, Refusal, ReplicaId, Reply, RequestId,
-    ServerEvent, ServerMessage, ShardId, Success, Timestamp, TransactionMessage,
+    AdminReply, BackupReply, ClientId, ClusterMap, ConnectionId, ConsensusMessage, LeaderHint,
+    LogPosition, Lsn, Notice, Outcome, PeerMessage, ProcessList, ReadRound, Refusal, ReplicaId,
+    Reply, RequestId, ServerEvent, ServerMessage, ShardId, Success, Timestamp, TransactionMessage,
 };
 use smallvec::SmallVec;
 
@@ -43,6 +43,7 @@ pub enum Message {
     Notice(ConnectionId, Notice),
     Transaction(ReplicaId, Box<TransactionMessage>),
     AdminDone(ConnectionId),
+    BackupCut(ConnectionId, LogPosition),
     CrashPoint(CrashPoint, CrashScope),
 }
 
@@ -50,7 +51,9 @@ impl Message {
     fn connection(&self) -> Option<ConnectionId> {
         match self {
             Self::Reply { to, .. } | Self::EvictionRefusal(to) => Some(to.connection),
-            Self::Notice(connection, _) | Self::AdminDone(connection) => Some(*connection),
+            Self::Notice(connection, _)
+            | Self::AdminDone(connection)
+            | Self::BackupCut(connection, _) => Some(*connection),
             Self::Transaction(..) | Self::CrashPoint(..) => None,
         }
     }
@@ -151,6 +154,9 @@ impl Gate {
                 Output::Peer { to, message: PeerMessage::Transaction(message) }
             }
             Message::AdminDone(connection) => Output::Admin { connection, reply: AdminReply::Done },
+            Message::BackupCut(connection, cut) => {
+                Output::Admin { connection, reply: AdminReply::Backup(BackupReply::Cut(cut)) }
+            }
             Message::CrashPoint(point, scope) => {
                 return self.outbox.reach_crash_point(point, scope);
             }
@@ -187,7 +193,9 @@ impl Gate {
                 Message::Reply { to, .. } | Message::EvictionRefusal(to) => {
                     self.send_refusal(to, Refusal::Interrupted)
                 }
-                Message::AdminDone(connection) => self.interrupt_admin_request(connection),
+                Message::AdminDone(connection) | Message::BackupCut(connection, _) => {
+                    self.interrupt_admin_request(connection)
+                }
                 // Subscribers detect the gap, and transaction messages are repeated.
                 Message::Notice(..) | Message::Transaction(..) | Message::CrashPoint(..) => {}
             }

@@ -5,13 +5,14 @@
 
 use flushline_consensus::ExecutedPosition;
 use flushline_faults::Mutant;
+use flushline_namespace::effects::{count_created_inodes, encode_effect};
 use flushline_namespace::key::{Key, Table};
-use flushline_namespace::value::{self, MalformedRecord};
+use flushline_namespace::value;
 use flushline_protocol::{Child, ClientId, Effect, EntryLabel, InodeId, LogPosition, Name, codec};
-use flushline_store::WriteBatchBuilder;
+use flushline_store::{Store, WriteBatchBuilder};
 use serde::Serialize;
 
-use super::overlay::{ObjectHash, ObjectHashes};
+use super::overlay::{ObjectHash, ObjectHashes, Overlay};
 use super::path_versions::changes_version;
 use super::state::ExecutedState;
 use super::tasks::{Stop, TaskResult, Wait};
@@ -38,44 +39,36 @@ pub struct DraftEntry {
 
 impl DraftEntry {
     pub fn put(&mut self, key: &Key, value: &impl Serialize) {
-        self.put_with(key, |buffer| codec::encode_into(value, buffer));
+        self.buffers.value.clear();
+        codec::encode_into(value, &mut self.buffers.value);
+        self.buffers.batch.put(key, &self.buffers.value);
     }
 
     pub fn delete(&mut self, key: &Key) {
         self.buffers.batch.delete(key);
     }
 
-    fn put_with(&mut self, key: &Key, encode: impl FnOnce(&mut Vec<u8>)) {
-        self.buffers.value.clear();
-        encode(&mut self.buffers.value);
-        self.buffers.batch.put(key, &self.buffers.value);
-    }
-
-    /// Adds the write of an effect that replaces a whole record.
-    fn write_effect(&mut self, key: &Key, effect: &Effect) {
-        match effect {
-            Effect::SetEntry { parent, child: Some(child), .. } => {
-                self.put_with(key, |buffer| value::encode_child(*parent, *child, buffer))
-            }
-            Effect::CreateInode(inode) | Effect::UpdateInode(inode) => {
-                self.put_with(key, |buffer| value::encode_inode(inode, buffer))
-            }
-            Effect::SetParent { parent: Some(parent), .. } => self.put(key, parent),
-            Effect::SetHandle { is_open: true, .. } => self.put(key, &()),
-            Effect::SetNextNumber { number, .. } => self.put(key, number),
-            Effect::SetEntry { child: None, .. }
-            | Effect::DeleteInode(_)
-            | Effect::SetParent { parent: None, .. }
-            | Effect::SetHandle { is_open: false, .. } => self.delete(key),
-            Effect::UpdateContents { .. } => unreachable!("directory contents have no key"),
+    fn write_effect(
+        &mut self,
+        overlay: &Overlay,
+        store: &mut Store,
+        effect: &Effect,
+    ) -> TaskResult {
+        let (key, DraftBuffers { batch, value }) = (Key::for_effect(effect), &mut self.buffers);
+        value.clear();
+        if encode_effect::<Stop>(effect, || Ok(overlay.get(store, &key)?), value)? {
+            batch.put(&key, value);
+        } else {
+            batch.delete(&key);
         }
+        Ok(())
     }
 }
 
 impl ExecutedState {
     /// Drafts an entry with those of `effects` that belong to this shard.
     pub fn draft_entry(&self, host: &mut Host, effects: &[Effect]) -> TaskResult<DraftEntry> {
-        if !host.node.has_capacity() {
+        if !host.can_append() {
             return Err(Stop::Wait(Wait::LogSpace));
         }
         let mut draft = DraftEntry {
@@ -90,30 +83,16 @@ impl ExecutedState {
         let mut inode_count_change = 0;
         for effect in effects {
             let object = effect.to_object();
-            match effect {
-                _ if object.shard() != shard => continue,
-                Effect::CreateInode(_) => inode_count_change += 1,
-                Effect::DeleteInode(_) => inode_count_change -= 1,
-                Effect::SetEntry { parent, name, child } if self.watches.is_watched(*parent) => {
-                    draft.watched_changes.push((*parent, name.clone(), *child))
-                }
-                Effect::UpdateContents { directory, time, size_change, link_change } => {
-                    let key = Key::for_inode(*directory);
-                    let stored = self.overlay.get(store, &key)?.ok_or(MalformedRecord)?;
-                    let mut inode = value::decode_inode(*directory, stored)?;
-                    flushline_namespace::update_contents(
-                        &mut inode.attributes,
-                        *time,
-                        *size_change,
-                        *link_change,
-                    );
-                    draft.put_with(&key, |buffer| value::encode_inode(&inode, buffer));
-                }
-                _ => {}
+            if object.shard() != shard {
+                continue;
             }
-            if let Some(key) = Key::for_object(&object) {
-                draft.write_effect(&key, effect);
+            if let Effect::SetEntry { parent, name, child } = effect
+                && self.watches.is_watched(*parent)
+            {
+                draft.watched_changes.push((*parent, name.clone(), *child))
             }
+            draft.write_effect(&self.overlay, store, effect)?;
+            inode_count_change += count_created_inodes(effect);
             if changes_version(effect, &self.overlay, store)? {
                 draft.versioned_objects.push(ObjectHash::new(&object));
             }

@@ -28,12 +28,12 @@ mod watches;
 
 use std::time::Duration;
 
-use flushline_consensus::SavedPosition;
+use flushline_consensus::{ExecutedPosition, SavedPosition};
 use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
-    ClientId, ConnectionId, InDoubtTransaction, Refusal, ReplicaId, ReplicaStatus, Request,
-    Timestamp,
+    ClientId, ConnectionId, EntryLabel, InDoubtTransaction, Refusal, ReplicaId, ReplicaStatus,
+    Request, Timestamp,
 };
 use flushline_store::ReadToken;
 
@@ -153,6 +153,12 @@ impl Leader {
         self.run_spawned_tasks(host);
     }
 
+    /// Returns `None` if the log is full.
+    pub fn append_backup_cut(&mut self, host: &mut Host) -> Option<ExecutedPosition> {
+        let draft = self.state.draft_entry(host, &[]).ok()?;
+        Some(self.state.append_entry(host, &EntryLabel::BackupCut, draft))
+    }
+
     pub fn handle_peer_reset(&mut self, peer: ReplicaId) {
         self.router.handle_peer_reset(peer);
     }
@@ -191,7 +197,7 @@ impl Leader {
                 }
             }
         }
-        if host.node.has_capacity() {
+        if host.can_append() {
             self.scheduler.wake_waiters(LogSpace);
         }
         self.run_spawned_tasks(host);

@@ -40,6 +40,11 @@ impl Snapshot {
         self.position
     }
 
+    /// A snapshot of the whole tree can be visited again, in any range.
+    pub fn unvisited_keys_mut(&mut self) -> &mut KeyRange {
+        &mut self.keys
+    }
+
     /// An estimate of the disk space that the installed snapshot needs.
     pub fn size_bytes(&self) -> u64 {
         let memtable_sizes = self.memtables.iter().map(|memtable| memtable.size_bytes);
@@ -95,6 +100,12 @@ impl Store {
             chunk: BlockBuilder::default(),
             chunk_count: 0,
         }
+    }
+
+    /// Whether checkpoints fall behind for lack of space, which dropping a snapshot may free.
+    pub fn is_waiting_for_space(&self) -> bool {
+        (self.tree.immutable_memtables.len() > 2 || self.is_log_awaiting_checkpoint())
+            && (self.is_low_on_space() || self.volume.allocator.spare_bytes() == 0)
     }
 
     /// Visits the next records of `snapshot`, about `max_bytes` or fewer, and returns `Continue`

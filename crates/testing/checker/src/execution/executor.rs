@@ -262,7 +262,7 @@ impl Executor {
             }
             EntryLabel::Released(_) => self.sessions.has_released = true,
             EntryLabel::IdsSkipped(count) => self.model.state.next_number += count,
-            EntryLabel::Internal | EntryLabel::Decided { .. } => {}
+            EntryLabel::Internal | EntryLabel::BackupCut | EntryLabel::Decided { .. } => {}
         }
     }
 

@@ -1,0 +1,104 @@
+//! Runs a backup against real servers, and a restore against real agents.
+
+mod connections;
+mod directory;
+mod restore;
+
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use flushline_agent::{AgentError, Deployment};
+use flushline_backup::{AttemptError, Coordinator, Manifest, Output};
+use flushline_protocol::{AdminRequest, LogPosition, MAX_BACKUP_PAGE_BYTES};
+use flushline_transport::read_running_clock;
+
+use self::connections::AdminConnections;
+pub use self::directory::{Backup, BackupWriter};
+
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    /// The user named a directory that cannot hold a backup, or does not hold a valid one.
+    #[error("{}: {reason}", path.display())]
+    Invalid { path: PathBuf, reason: String },
+    #[error("the backup made no progress for {timeout:?}: {reason}")]
+    TimedOut { timeout: Duration, reason: String },
+    #[error("the backup was cancelled")]
+    Cancelled,
+    #[error(transparent)]
+    Agent(#[from] AgentError),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+pub enum BackupProgress<'a> {
+    Cut(&'a [LogPosition]),
+    /// The bytes written since the last cut.
+    Copied(u64),
+    Retry(&'a AttemptError),
+}
+
+/// Writes a backup of the running `deployment`, and returns once it is durable. It fails if it
+/// can write nothing for `timeout`. `should_cancel` sees each request before it is sent.
+pub fn take_backup(
+    deployment: &Deployment,
+    mut writer: BackupWriter,
+    timeout: Duration,
+    mut report_progress: impl FnMut(BackupProgress),
+    should_cancel: impl Fn(&AdminRequest) -> bool,
+) -> Result<Manifest, BackupError> {
+    /// Each cut is progress, so only a limit ends a backup whose snapshots are always lost.
+    const MAX_CUTS: u32 = 10;
+    let mut state = deployment.get_state();
+    let mut connections = AdminConnections::new(deployment)?;
+    let mut coordinator = Coordinator::new(state.topology.map.clone(), MAX_BACKUP_PAGE_BYTES);
+    let (mut progress_time, mut unix_time_s, mut cut_count) = (read_running_clock(), 0, 0);
+    loop {
+        coordinator.advance(read_running_clock());
+        while let Some(output) = coordinator.poll_output() {
+            match output {
+                Output::Request { request, .. } if should_cancel(&request) => {
+                    return Err(BackupError::Cancelled);
+                }
+                Output::Request { to, request } => connections.send_request(to, &request),
+                Output::Disconnect(replica) => connections.close_connection(replica),
+                Output::Cut(positions) => {
+                    report_progress(BackupProgress::Cut(&positions));
+                    (unix_time_s, cut_count) =
+                        (UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(), cut_count + 1);
+                    writer.create_files(positions.len() as u16)?;
+                }
+                Output::Append { shard, bytes } => {
+                    report_progress(BackupProgress::Copied(writer.append_bytes(shard, &bytes)?));
+                    progress_time = read_running_clock();
+                }
+                Output::Retry(error) if cut_count == MAX_CUTS => {
+                    let message = format!("the backup failed after {MAX_CUTS} cuts: {error}");
+                    return Err(AgentError::Failed(message).into());
+                }
+                Output::Retry(error) => {
+                    connections.flush_requests();
+                    report_progress(BackupProgress::Retry(&error));
+                    state = deployment.refresh_state()?;
+                    coordinator.set_cluster_map(state.topology.map.clone());
+                }
+                Output::Finished(shards) => {
+                    return writer.commit_manifest(Manifest {
+                        cluster_id: deployment.config().cluster_id.unwrap_or_default().0,
+                        unix_time_s,
+                        replica_count: state.topology.map.replica_count(),
+                        capacity_bytes: state.settings.capacity_bytes,
+                        shards,
+                    });
+                }
+            }
+        }
+        if read_running_clock() - progress_time > timeout {
+            let delay = coordinator.explain_delay().map(|error| error.to_string());
+            let reason = connections.last_rejection.or(delay).unwrap_or("no cut was saved".into());
+            return Err(BackupError::TimedOut { timeout, reason });
+        }
+        connections.receive_replies(Coordinator::TICK_INTERVAL, |from, reply| {
+            coordinator.handle_reply(read_running_clock(), from, reply)
+        })?;
+    }
+}

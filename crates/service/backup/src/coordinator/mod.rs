@@ -1,0 +1,239 @@
+//! The coordinator of one backup: finds the leaders, takes a cut, and copies its snapshots.
+//!
+//! It keeps no durable state and never gives up. A failure before the cut is saved, or the loss of
+//! all snapshots of a shard, starts another attempt.
+
+mod copy;
+mod cut;
+mod links;
+mod source;
+mod transactions;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flushline_protocol::{
+    AdminReply, AdminRequest, BackupRequest, ClusterMap, LogPosition, MAX_BACKUP_PAUSE, ReplicaId,
+    ShardId, Timestamp,
+};
+
+use self::copy::SnapshotCopy;
+use self::cut::CutAttempt;
+use self::links::Links;
+use crate::ShardSummary;
+
+/// The timeout of the first pause. It doubles with each failed cut, so that a slow network works.
+const INITIAL_PAUSE_TIMEOUT: Duration = Duration::from_millis(50);
+/// After a failed attempt, clients run undisturbed for this many pause timeouts.
+const RETRY_DELAY_FACTOR: u32 = 4;
+/// How long a finished backup waits for the replicas to confirm the release of their snapshots.
+const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// The driver must act on outputs in order.
+#[derive(Debug)]
+pub enum Output {
+    /// To be sent on the admin connection to `to`, which the driver opens if there is none.
+    Request {
+        to: ReplicaId,
+        request: AdminRequest,
+    },
+    /// The driver closes the connection, and reports nothing more about it.
+    Disconnect(ReplicaId),
+    /// The cut entries of all shards are saved. The files start again, empty.
+    Cut(Vec<LogPosition>),
+    Append {
+        shard: ShardId,
+        bytes: Vec<u8>,
+    },
+    /// An attempt has failed, and another follows.
+    Retry(AttemptError),
+    /// The files are complete. This is the last output.
+    Finished(Vec<ShardSummary>),
+}
+
+/// Why an attempt failed or does not advance.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AttemptError {
+    #[error("shard {0} has no serving leader")]
+    NoLeader(ShardId),
+    #[error("{0} did not answer in time")]
+    NoReply(ReplicaId),
+    #[error("{0} refused the cut: {1}")]
+    Refused(ReplicaId, String),
+    #[error("no replica of shard {0} sends its snapshot")]
+    NoSource(ShardId),
+    #[error("the replicas of shard {0} lost their snapshots, by a restart or for lack of space")]
+    SnapshotsLost(ShardId),
+    #[error("the cut lacks shard {0}, which was added")]
+    ShardAdded(ShardId),
+    #[error("{0} has a malformed transaction record")]
+    MalformedRecord(ReplicaId),
+}
+
+/// Call order: any inputs, [`advance`](Self::advance), then [`poll_output`](Self::poll_output)
+/// until it returns `None`; and `advance` again within [`TICK_INTERVAL`](Self::TICK_INTERVAL).
+pub struct Coordinator {
+    map: ClusterMap,
+    page_bytes: u32,
+    links: Links,
+    leaders: BTreeMap<ShardId, ReplicaId>,
+    /// Exceeds the shards of `map` while that is known to be stale.
+    min_shard_count: u16,
+    pause_timeout: Duration,
+    last_error: Option<AttemptError>,
+    phase: Phase,
+}
+
+enum Phase {
+    FindingLeaders { start_time: Timestamp },
+    Cutting(CutAttempt),
+    Copying(SnapshotCopy),
+    Releasing { summaries: Vec<ShardSummary>, deadline: Timestamp },
+    Finished,
+}
+
+impl Coordinator {
+    pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
+
+    pub fn new(map: ClusterMap, page_bytes: u32) -> Self {
+        Self {
+            map,
+            page_bytes,
+            links: Links::default(),
+            leaders: BTreeMap::new(),
+            min_shard_count: 0,
+            pause_timeout: INITIAL_PAUSE_TIMEOUT,
+            last_error: None,
+            phase: Phase::FindingLeaders { start_time: Timestamp::default() },
+        }
+    }
+
+    /// The next attempt uses the shards and members of `map`.
+    pub fn set_cluster_map(&mut self, map: ClusterMap) {
+        self.map = map;
+    }
+
+    /// `reply` is `None` if the connection to `from` has closed or could not be opened.
+    pub fn handle_reply(&mut self, now: Timestamp, from: ReplicaId, reply: Option<AdminReply>) {
+        self.links.now = now;
+        if self.links.finish_request(from)
+            && let Err(error) = self.dispatch_reply(from, reply)
+        {
+            self.restart_attempt(error);
+        }
+    }
+
+    pub fn advance(&mut self, now: Timestamp) {
+        self.links.now = now;
+        for replica in self.links.close_expired() {
+            self.handle_reply(now, replica, None);
+        }
+        match &mut self.phase {
+            Phase::FindingLeaders { start_time } if now >= *start_time => self.find_leaders(),
+            Phase::Cutting(attempt) => {
+                attempt.check_deadline(now).unwrap_or_else(|error| self.restart_attempt(error))
+            }
+            Phase::Copying(copy) => copy.send_requests(&mut self.links, self.page_bytes),
+            Phase::Releasing { summaries, deadline }
+                if now >= *deadline || !self.links.has_pending_requests() =>
+            {
+                self.links.outputs.push_back(Output::Finished(std::mem::take(summaries)));
+                self.phase = Phase::Finished;
+            }
+            _ => {}
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.links.outputs.pop_front()
+    }
+
+    /// Returns the most likely reason for a lack of progress.
+    pub fn explain_delay(&self) -> Option<AttemptError> {
+        let current = match &self.phase {
+            Phase::FindingLeaders { start_time } if self.links.now >= *start_time => {
+                self.iter_leaderless_shards().next().map(AttemptError::NoLeader)
+            }
+            Phase::Copying(copy) => copy.find_unread_shard().map(AttemptError::NoSource),
+            _ => None,
+        };
+        current.or(self.last_error.clone())
+    }
+
+    fn iter_leaderless_shards(&self) -> impl Iterator<Item = ShardId> {
+        let shards = (0..self.map.shard_count().max(self.min_shard_count)).map(ShardId);
+        shards.filter(|shard| !self.leaders.contains_key(shard))
+    }
+
+    /// Pauses no shard until each has a leader with an open connection.
+    fn find_leaders(&mut self) {
+        let shards = Vec::from_iter(self.iter_leaderless_shards());
+        if shards.is_empty() {
+            self.links.start_phase();
+            let leaders = Vec::from_iter(self.leaders.values().copied());
+            let attempt = CutAttempt::start(&mut self.links, &leaders, self.pause_timeout);
+            self.phase = Phase::Cutting(attempt);
+        }
+        for member in shards.into_iter().flat_map(|shard| self.map.list_members(shard)) {
+            if self.links.is_ready(member) {
+                self.links.send_request(member, AdminRequest::GetStatus { with_details: false });
+            }
+        }
+    }
+
+    fn dispatch_reply(
+        &mut self,
+        from: ReplicaId,
+        reply: Option<AdminReply>,
+    ) -> Result<(), AttemptError> {
+        let Self { links, map, .. } = self;
+        match &mut self.phase {
+            Phase::FindingLeaders { .. } => match reply {
+                Some(AdminReply::Status(status)) if status.is_serving && !status.is_frozen => {
+                    self.leaders.insert(from.shard, from);
+                }
+                _ => links.delay_retry(from),
+            },
+            Phase::Cutting(attempt) => {
+                if let Some(cuts) = attempt.handle_reply(links, from, reply)? {
+                    let leaders = Vec::from_iter(self.leaders.values().copied());
+                    self.phase = Phase::Copying(SnapshotCopy::new(map, &leaders, &cuts));
+                    links.outputs.push_back(Output::Cut(cuts));
+                }
+            }
+            Phase::Copying(copy) => {
+                if let Some(summaries) = copy.handle_reply(links, map, from, reply)? {
+                    let deadline = links.now + RELEASE_TIMEOUT;
+                    self.phase = Phase::Releasing { summaries, deadline };
+                }
+            }
+            Phase::Releasing { .. } | Phase::Finished => {}
+        }
+        Ok(())
+    }
+
+    fn restart_attempt(&mut self, error: AttemptError) {
+        self.links.start_phase();
+        let start_time = self.links.now + RETRY_DELAY_FACTOR * self.pause_timeout;
+        match std::mem::replace(&mut self.phase, Phase::FindingLeaders { start_time }) {
+            Phase::Cutting(attempt) => {
+                attempt.queue_cleanups(&mut self.links, &self.map);
+                self.pause_timeout = MAX_BACKUP_PAUSE.min(2 * self.pause_timeout);
+            }
+            Phase::Copying(copy) => copy.queue_cleanups(&mut self.links, &self.map),
+            _ => unreachable!("only a cut or a copy can fail"),
+        }
+        if let AttemptError::ShardAdded(shard) = error {
+            self.min_shard_count = shard.0.saturating_add(1);
+        }
+        self.leaders.clear();
+        self.links.outputs.push_back(Output::Retry(error.clone()));
+        self.last_error = Some(error);
+    }
+}
+
+fn release_snapshots(links: &mut Links, map: &ClusterMap, shard: ShardId, cut: LogPosition) {
+    for member in map.list_members(shard) {
+        links.queue_cleanup(member, BackupRequest::Release(cut));
+    }
+}

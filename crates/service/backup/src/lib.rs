@@ -1,0 +1,15 @@
+//! Backup and restore, without I/O.
+//!
+//! A [`Coordinator`] takes a consistent cut of a running cluster and emits the bytes of one file per
+//! shard. [`restore_shard`] turns such a file into a disk of a new cluster. `cluster backup` and the
+//! simulator drive the same code. `docs/backup.md` has the promise, the protocol and the format.
+
+mod coordinator;
+mod manifest;
+mod restore;
+mod shard_file;
+
+pub use coordinator::{AttemptError, Coordinator, Output};
+pub use manifest::{FORMAT_VERSION, Manifest, ManifestError, ShardSummary};
+pub use restore::{RestoreError, SKIPPED_INODE_NUMBERS, restore_shard};
+pub use shard_file::{ShardFileError, ShardFileWriter, verify_shard_file};

@@ -1,0 +1,45 @@
+//! What an [`Effect`] does to the stored records. Leaders and the restore of a backup share it.
+
+use flushline_protocol::{Effect, codec};
+
+use crate::context::update_contents;
+use crate::value::{MalformedRecord, decode_inode, encode_child, encode_inode};
+
+/// Appends the new value of the record that `effect` changes to `buffer`, or returns false if it
+/// deletes the record. It calls `read_value` only if it needs the old value.
+#[inline]
+pub fn encode_effect<'a, E: From<MalformedRecord>>(
+    effect: &Effect,
+    read_value: impl FnOnce() -> Result<Option<&'a [u8]>, E>,
+    buffer: &mut Vec<u8>,
+) -> Result<bool, E> {
+    match effect {
+        Effect::SetEntry { parent, child: Some(child), .. } => {
+            encode_child(*parent, *child, buffer)
+        }
+        Effect::CreateInode(inode) | Effect::UpdateInode(inode) => encode_inode(inode, buffer),
+        Effect::UpdateContents { directory, time, size_change, link_change } => {
+            let mut inode = decode_inode(*directory, read_value()?.ok_or(MalformedRecord)?)?;
+            update_contents(&mut inode.attributes, *time, *size_change, *link_change);
+            encode_inode(&inode, buffer);
+        }
+        Effect::SetParent { parent: Some(parent), .. } => codec::encode_into(parent, buffer),
+        Effect::SetHandle { is_open: true, .. } => {}
+        Effect::SetNextNumber { number, .. } => codec::encode_into(number, buffer),
+        Effect::SetEntry { child: None, .. }
+        | Effect::DeleteInode(_)
+        | Effect::SetParent { parent: None, .. }
+        | Effect::SetHandle { is_open: false, .. } => return Ok(false),
+    }
+    Ok(true)
+}
+
+/// Returns by how much `effect` changes the inode count of its shard.
+#[inline]
+pub fn count_created_inodes(effect: &Effect) -> i64 {
+    match effect {
+        Effect::CreateInode(_) => 1,
+        Effect::DeleteInode(_) => -1,
+        _ => 0,
+    }
+}
