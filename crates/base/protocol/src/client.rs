@@ -32,6 +32,8 @@ pub enum ClientMessage {
     ReportLink(BadLink),
     /// Answered with [`ServerMessage::Members`] by a replica of any shard, if there are changes.
     FindMembers(ShardId),
+    /// Answered by the server's transport with [`ServerMessage::Datagrams`].
+    OpenDatagrams,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,7 +91,19 @@ pub enum ServerMessage {
     /// The [changes](crate::ClusterMap::list_changes) of one shard. A connection that has sent
     /// `FindLeader` gets those of the replica's own shard without asking.
     Members(Vec<(ReplicaId, MemberRecord)>),
+    Datagrams(DatagramOffer),
 }
+
+/// Lets the client of a connection send datagrams until that connection closes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatagramOffer {
+    pub session: DatagramSessionId,
+    /// The server's UDP port.
+    pub port: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DatagramSessionId(pub [u8; 8]);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply {

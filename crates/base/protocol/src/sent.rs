@@ -94,9 +94,10 @@ impl Sent {
             ServerMessage::Notice(notice) => {
                 Self::Notice { client: notice.client, position: notice.position }
             }
-            ServerMessage::Leader(_) | ServerMessage::Members(_) | ServerMessage::Relay(_) => {
-                Self::Advisory
-            }
+            ServerMessage::Leader(_)
+            | ServerMessage::Members(_)
+            | ServerMessage::Relay(_)
+            | ServerMessage::Datagrams(_) => Self::Advisory,
         }
     }
 

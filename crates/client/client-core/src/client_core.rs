@@ -173,8 +173,8 @@ impl<T> ClientCore<T> {
             }
             ServerMessage::Leader(hint) => self.handle_hint(sender, hint),
             ServerMessage::Members(records) => self.merge_member_records(now, records),
-            // No server nests envelopes.
-            ServerMessage::Relay(_) => {}
+            // No server nests envelopes, and the driver takes offers.
+            ServerMessage::Relay(_) | ServerMessage::Datagrams(_) => {}
         }
         self.process_grant_events();
     }

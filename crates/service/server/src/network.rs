@@ -13,12 +13,13 @@ use flushline_protocol::{
 use flushline_relay::RelayConfig;
 use flushline_replica::{Input, ServerInput};
 use flushline_transport::{
-    ClientBudget, CloseReason, ClusterDirectory, Connector, Endpoint, Event, Identity, Topology,
-    read_clock,
+    ClientBudget, CloseReason, ClusterDirectory, Connector, DatagramEvent, DatagramListener,
+    Endpoint, Event, Identity, Topology, get_channel_parent, read_clock,
 };
 use rustc_hash::FxHashMap;
 
 use crate::ServerError;
+use crate::datagram_queue::DatagramQueue;
 use crate::io_threads::{ClientInput, IoThreads};
 
 /// After a connection to a peer fails, messages to it are dropped for this long. A peer that
@@ -48,8 +49,10 @@ enum PeerLink {
 pub(crate) struct Network {
     pub endpoint: Endpoint,
     io_threads: IoThreads,
-    /// What `io_threads` may still deliver in this iteration.
-    thread_budget: ClientBudget,
+    datagrams: DatagramListener,
+    datagram_queue: DatagramQueue,
+    /// What `io_threads` and `datagram_queue` may still deliver in this iteration.
+    budgets: [ClientBudget; 2],
     filter: NetworkFilter,
     replica: ReplicaId,
     topology: Topology,
@@ -85,9 +88,11 @@ impl Network {
             endpoint.enable_pacing(topology.shard_count());
         }
         Ok(Self {
+            datagrams: DatagramListener::open(&endpoint, address)?,
             endpoint,
             io_threads: IoThreads::new(std::thread::available_parallelism().map_or(1, usize::from)),
-            thread_budget: ClientBudget::default(),
+            datagram_queue: DatagramQueue::default(),
+            budgets: Default::default(),
             filter: NetworkFilter::new(seed),
             replica,
             topology,
@@ -136,6 +141,7 @@ impl Network {
     pub fn finish_iteration(&mut self, start_time: Timestamp) -> io::Result<Timestamp> {
         self.io_threads.flush(&mut self.endpoint);
         self.endpoint.flush();
+        self.io_threads.send_datagrams(&mut self.datagrams);
         let now = read_clock();
         self.io_threads.adapt_to_load(&mut self.endpoint, now, now - start_time)?;
         Ok(now)
@@ -145,14 +151,18 @@ impl Network {
     pub fn flush_all(&mut self) {
         self.io_threads.flush(&mut self.endpoint);
         self.endpoint.flush_all();
+        self.io_threads.send_datagrams(&mut self.datagrams);
         self.io_threads.wait_for_writes();
     }
 
     /// Blocks until the next iteration is due, for at most `timeout`.
     pub fn wait_for_input(&mut self, timeout: Duration) -> io::Result<()> {
-        self.endpoint.set_external_input(self.io_threads.has_input());
+        self.endpoint
+            .set_external_input(self.io_threads.has_input() || self.datagram_queue.has_input());
         self.endpoint.wait(Some(timeout))?;
-        self.thread_budget = self.endpoint.get_client_budget();
+        self.budgets = [self.endpoint.get_client_budget(); 2];
+        let is_ready = self.endpoint.list_ready_sockets().next().is_some();
+        self.datagram_queue.read_socket(&mut self.datagrams, is_ready);
         Ok(())
     }
 
@@ -164,7 +174,7 @@ impl Network {
                 return Some(input);
             }
         }
-        while let Some(input) = self.io_threads.poll_input(&mut self.thread_budget) {
+        while let Some(input) = self.poll_queued_input() {
             let input = match input {
                 ClientInput::Message(id, message, delay) => {
                     self.handle_client_message(id, message, delay)
@@ -205,8 +215,10 @@ impl Network {
     /// Returns an input if `transfer` was received and no fault holds it back.
     pub fn submit_transfer(&mut self, transfer: Transfer) -> Option<ServerInput> {
         let own = Party::Replica(self.replica);
-        let get_client =
-            |id| Party::Client(self.client_processes.get(id).copied().unwrap_or_default());
+        let get_client = |&id| {
+            let process = self.client_processes.get(&get_channel_parent(id).unwrap_or(id));
+            Party::Client(process.copied().unwrap_or_default())
+        };
         let (from, to, message) = match &transfer {
             _ if self.filter.is_empty() => return self.deliver_transfer(transfer),
             Transfer::FromPeer(_, message, _) => {
@@ -221,6 +233,12 @@ impl Network {
         };
         let delivery = self.filter.filter_message(from, to, message);
         self.apply_delivery(transfer, to, delivery)
+    }
+
+    fn poll_queued_input(&mut self) -> Option<ClientInput> {
+        let [thread_budget, datagram_budget] = &mut self.budgets;
+        let input = self.io_threads.poll_input(thread_budget);
+        input.or_else(|| self.datagram_queue.poll_input(datagram_budget))
     }
 
     fn apply_delivery(
@@ -259,15 +277,17 @@ impl Network {
         match transfer {
             Transfer::FromClient(connection, message, delay) => {
                 // The replica must not see a request after the close of its connection.
-                let is_open =
-                    self.endpoint.is_open(connection) || self.io_threads.has_connection(connection);
+                let is_open = self.datagrams.is_open(connection)
+                    || self.endpoint.is_open(connection)
+                    || self.io_threads.has_connection(connection);
                 return is_open.then_some(ServerInput::Client { connection, message, delay });
             }
             Transfer::FromPeer(from, message, delay) => {
                 return Some(ServerInput::Peer { from, message, delay });
             }
             Transfer::ToClient(connection, message) => {
-                self.io_threads.send_message(&mut self.endpoint, connection, message)
+                let connection = self.datagrams.send_message(connection, &message)?;
+                self.io_threads.send_message(&mut self.endpoint, connection, message);
             }
             Transfer::ToPeer(peer, message) => {
                 let connection = self.connect_peer(peer)?;
@@ -344,7 +364,12 @@ impl Network {
         match &message {
             ClientMessage::Request(request) => {
                 self.io_threads.count_request();
-                self.endpoint.record_session_input(connection, request.id.client);
+                self.endpoint.record_session_input(request.id.client);
+            }
+            ClientMessage::OpenDatagrams => {
+                let offer = self.datagrams.open_session(&mut self.endpoint, connection)?;
+                self.endpoint.send(connection, &ServerMessage::Datagrams(offer));
+                return None;
             }
             ClientMessage::Identify(process) => {
                 self.client_processes.insert(connection, *process);
@@ -369,6 +394,9 @@ impl Network {
         }
         let Identity::Peer(peer) = identity else {
             self.client_processes.remove(&connection);
+            for channel in self.datagrams.close_session(connection) {
+                self.datagram_queue.push_event(read_clock(), DatagramEvent::Closed { channel });
+            }
             return Some(ServerInput::Local(Input::ConnectionClosed(connection)));
         };
         self.outgoing_peers.remove(&connection);

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use flushline_protocol::Timestamp;
 use mio::net::TcpStream;
 use rustix::buffer::spare_capacity;
-use rustix::io::Errno;
+use rustix::io::{Errno, ioctl_fionread};
 use rustix::net::{RecvFlags, recv};
 
 use crate::handshake::MAX_HELLO_BYTES;
@@ -74,8 +74,10 @@ pub(crate) struct Connection {
     /// `unparsed_input` may hold whole frames, and nothing is read until they are parsed.
     pub is_parse_suspended: bool,
     pub is_read_queued: bool,
-    /// Since when the socket has had unread input without a pause.
+    /// No unread input of the socket was noticed before this time.
     pub unread_since: Timestamp,
+    /// A later time, and how much of what the socket held then is still unread.
+    pub unread_mark: (Timestamp, usize),
     /// The value of `unread_since` before the last read.
     pub unparsed_since: Timestamp,
     pub is_write_queued: bool,
@@ -88,6 +90,8 @@ pub(crate) struct Connection {
     /// See [`Endpoint::prioritize_close`](crate::Endpoint::prioritize_close).
     pub has_close_priority: bool,
     pub relays_clients: bool,
+    /// A second session could repeat the keys and the nonces of the first.
+    pub has_datagram_session: bool,
 }
 
 impl Connection {
@@ -103,6 +107,7 @@ impl Connection {
             is_parse_suspended: false,
             is_read_queued: false,
             unread_since: Timestamp(0),
+            unread_mark: (Timestamp(0), 0),
             unparsed_since: Timestamp(0),
             is_write_queued: false,
             is_write_blocked: false,
@@ -110,6 +115,7 @@ impl Connection {
             backlog_bytes: 0,
             has_close_priority: false,
             relays_clients: false,
+            has_datagram_session: false,
         }
     }
 
@@ -130,6 +136,21 @@ impl Connection {
             Err(Errno::AGAIN) => Ok(false),
             Err(Errno::INTR) => Ok(true),
             Err(errno) => Err(CloseReason::Io(errno.into())),
+        }
+    }
+
+    /// Advances `unread_since` after a read of `read_bytes`. A busy socket may never be drained,
+    /// although none of its input waits long.
+    pub fn record_read(&mut self, now: Timestamp, read_bytes: usize, is_drained: bool) {
+        let (mark_time, marked_bytes) = self.unread_mark;
+        self.unparsed_since = self.unread_since;
+        if is_drained {
+            (self.unread_since, self.unread_mark) = (now, (now, 0));
+        } else if read_bytes < marked_bytes {
+            self.unread_mark.1 -= read_bytes;
+        } else {
+            self.unread_since = self.unread_since.max(mark_time);
+            self.unread_mark = (now, ioctl_fionread(&self.stream).unwrap_or(0) as usize);
         }
     }
 

@@ -1,12 +1,14 @@
 //! Framing, authentication and TLS over TCP, and the files through which processes find a cluster.
 //!
 //! [`Endpoint`] serves any number of connections on one thread. [`BlockingConnection`] wraps one
-//! for request/reply calls. `docs/formats.md` specifies the bytes on the wire.
+//! for request/reply calls. A [`DatagramSession`] extends a connection to UDP.
+//! `docs/formats.md` specifies the bytes on the wire.
 
 mod blocking;
 mod clock;
 mod cluster_directory;
 mod connection;
+mod datagram;
 mod endpoint;
 mod frame;
 mod handshake;
@@ -21,6 +23,10 @@ pub use blocking::{BlockingConnection, CallError};
 pub use clock::{read_clock, read_running_clock};
 pub use cluster_directory::{ClusterDirectory, FileError, read_toml, write_toml};
 pub use connection::{CloseReason, MAX_CLIENT_OUTPUT_BYTES, MAX_OUTPUT_BYTES};
+pub use datagram::{
+    DatagramBatch, DatagramEvent, DatagramKind, DatagramListener, DatagramSession, DatagramSocket,
+    MAX_DATAGRAM_BYTES, Payload, get_channel_parent,
+};
 pub use endpoint::{ClientBudget, DetachedConnection, Endpoint, Event, Waker};
 pub use frame::{MAX_CLIENT_FRAME_BYTES, MAX_FRAME_BYTES};
 pub use handshake::{Acceptor, Connector, HANDSHAKE_TIMEOUT, Identity};

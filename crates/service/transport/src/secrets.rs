@@ -11,12 +11,16 @@ use crate::{Acceptor, Connector, Identity, TlsError};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Token(pub(crate) [u8; 32]);
 
+pub(crate) fn generate_random_bytes<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    let length = getrandom(&mut bytes, GetRandomFlags::empty());
+    assert_eq!(length, Ok(N), "getrandom returns up to 256 bytes in one call");
+    bytes
+}
+
 impl Token {
     pub fn generate() -> Self {
-        let mut bytes = [0; 32];
-        let length = getrandom(&mut bytes, GetRandomFlags::empty());
-        assert_eq!(length, Ok(bytes.len()), "getrandom returns up to 256 bytes in one call");
-        Self(bytes)
+        Self(generate_random_bytes())
     }
 
     pub fn parse_hex(text: &str) -> Option<Self> {

@@ -1,7 +1,7 @@
 //! Socket creation and options.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
@@ -103,6 +103,29 @@ pub(crate) fn open_stream(
         Ok(()) | Err(Errno::INPROGRESS) => Ok(socket.into()),
         Err(errno) => Err(errno.into()),
     }
+}
+
+pub(crate) fn open_datagram_socket(
+    address: SocketAddr,
+    buffer_bytes: usize,
+) -> io::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address)?;
+    socket.set_nonblocking(true)?;
+    sockopt::set_socket_recv_buffer_size(&socket, buffer_bytes)?;
+    sockopt::set_socket_send_buffer_size(&socket, buffer_bytes)?;
+    Ok(socket)
+}
+
+pub(crate) fn send_datagram(socket: &UdpSocket, datagram: &[u8], address: SocketAddr) {
+    if let Err(error) = socket.send_to(datagram, address) {
+        tracing::debug!(%error, %address, "cannot send a datagram");
+    }
+}
+
+/// Returns the size of the largest IP packet that the kernel expects to reach the other side.
+pub(crate) fn get_path_mtu(stream: &TcpStream) -> io::Result<usize> {
+    let is_ipv4 = stream.local_addr()?.is_ipv4();
+    Ok(if is_ipv4 { sockopt::ip_mtu(stream) } else { sockopt::ipv6_mtu(stream) }? as usize)
 }
 
 #[cfg(test)]

@@ -8,17 +8,21 @@
 use std::io::{BufRead, Write};
 use std::sync::Arc;
 
+use flushline_protocol::DatagramSessionId;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+use rustls::{
+    ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection, Side, quic,
+};
 
 use crate::{CloseReason, TlsIdentity};
 
 /// The certificate is pinned, so it need not name the machines.
 const SERVER_NAME: &str = "flushline";
+const EXPORTER_LABEL: &[u8] = b"EXPORTER-flushline-datagram";
 
 #[derive(Debug, thiserror::Error)]
 pub enum TlsError {
@@ -104,6 +108,19 @@ impl TlsSession {
     pub fn start_server(config: Arc<ServerConfig>) -> Result<Box<Self>, CloseReason> {
         let session = ServerConnection::new(config)?.into();
         Ok(Box::new(Self { session, ciphertext: Vec::new() }))
+    }
+
+    /// Returns QUIC's packet protection (RFC 9001), keyed by the TLS exporter (RFC 8446). It uses
+    /// ChaCha20-Poly1305, because AES-GCM would need a new key every 8 million packets.
+    pub fn export_packet_keys(&self, id: DatagramSessionId) -> Result<quic::Keys, rustls::Error> {
+        let secret = self.session.export_keying_material([0; 32], EXPORTER_LABEL, Some(&id.0))?;
+        let side = match self.session {
+            rustls::Connection::Client(_) => Side::Client,
+            rustls::Connection::Server(_) => Side::Server,
+        };
+        let suite = ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256.tls13();
+        let suite = suite.and_then(|suite| suite.quic_suite()).expect("the suite supports QUIC");
+        Ok(suite.keys(&secret, side, quic::Version::V1))
     }
 
     pub fn has_output(&self) -> bool {

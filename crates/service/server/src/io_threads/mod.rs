@@ -19,7 +19,9 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use flushline_protocol::{ConnectionId, ServerMessage, Timestamp};
-use flushline_transport::{ClientBudget, Endpoint, Waker, read_clock, read_run_queue_time};
+use flushline_transport::{
+    ClientBudget, DatagramListener, Endpoint, Waker, read_clock, read_run_queue_time,
+};
 use rustc_hash::FxHashMap;
 
 use self::policy::OffloadPolicy;
@@ -164,6 +166,17 @@ impl IoThreads {
         if !self.migrating_connections.is_empty() {
             self.migrate_connections(endpoint);
         }
+    }
+
+    /// Passes the queued datagrams to the threads, or sends them if none runs.
+    pub fn send_datagrams(&self, listener: &mut DatagramListener) {
+        for (index, batch) in listener.take_batches() {
+            match self.threads.get(index) {
+                Some(thread) => thread.send_command(Command::SendDatagrams(batch)),
+                None => batch.send_datagrams(),
+            }
+        }
+        listener.set_batch_count(self.threads.len());
     }
 
     /// Returns once the threads have written all that they were passed.

@@ -10,7 +10,9 @@ use std::time::Duration;
 use flushline_protocol::{
     ClientMessage, ConnectionId, InputDelay, ServerMessage, Timestamp, codec,
 };
-use flushline_transport::{CloseReason, DetachedConnection, Endpoint, Event, Waker, read_clock};
+use flushline_transport::{
+    CloseReason, DatagramBatch, DetachedConnection, Endpoint, Event, Waker, read_clock,
+};
 
 use crate::network::{add_client_address, reject_message};
 
@@ -22,6 +24,7 @@ const FULL_QUEUE_POLL_INTERVAL: Duration = Duration::from_micros(500);
 pub(super) enum Command {
     Attach(Vec<(ConnectionId, DetachedConnection)>),
     Send(Vec<(ConnectionId, ServerMessage)>),
+    SendDatagrams(DatagramBatch),
     /// Answered once all earlier messages have been passed to their sockets.
     Flush(SyncSender<()>),
 }
@@ -82,6 +85,7 @@ impl Worker {
             Command::Send(messages) => {
                 messages.into_iter().for_each(|(id, message)| self.endpoint.send(id, &message))
             }
+            Command::SendDatagrams(batch) => batch.send_datagrams(),
             Command::Flush(sender) => {
                 self.endpoint.flush();
                 sender.send(()).expect("the core thread waits for the answer");

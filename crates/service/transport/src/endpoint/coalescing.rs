@@ -5,10 +5,10 @@
 //! as it has its reply would lose throughput to any delay, so only sparse traffic is coalesced.
 //! A longer interval buys CPU time with latency, so it grows only while CPU time is scarce.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
-use flushline_protocol::{ClientId, ConnectionId, Timestamp};
+use flushline_protocol::Timestamp;
 use rustc_hash::FxBuildHasher;
 
 /// The bounds of the interval at which a server reads its clients. Each batch of requests costs a read
@@ -38,8 +38,8 @@ impl Default for SessionSet {
 }
 
 impl SessionSet {
-    fn insert_session(&mut self, connection: ConnectionId, client: ClientId) {
-        let hash = FxBuildHasher.hash_one((connection, client)) as u16;
+    fn insert_session(&mut self, session: impl Hash) {
+        let hash = FxBuildHasher.hash_one(session) as u16;
         self.0[usize::from(hash / 64)] |= 1 << (hash % 64);
     }
 
@@ -106,9 +106,9 @@ impl Coalescer {
         self.is_active
     }
 
-    pub fn record_input(&mut self, connection: ConnectionId, client: ClientId) {
+    pub fn record_input(&mut self, session: impl Hash) {
         self.input_count += 1;
-        self.sessions.insert_session(connection, client);
+        self.sessions.insert_session(session);
     }
 
     /// Returns how long to sleep before the next poll.
@@ -142,7 +142,7 @@ mod tests {
         for index in 0..u64::from(read_count) {
             now = now + Duration::from_secs(1) / read_count;
             coalescer.start_iteration(now, || Duration::ZERO);
-            coalescer.record_input(ConnectionId(1), ClientId(index % session_count));
+            coalescer.record_input(index % session_count);
         }
         coalescer.compute_delay(now, false)
     }
@@ -162,7 +162,7 @@ mod tests {
         let mut sessions = SessionSet::default();
         for connection_count in [1, 10, 4000] {
             for number in 0..4000 {
-                sessions.insert_session(ConnectionId(number % connection_count), ClientId(number));
+                sessions.insert_session((number % connection_count, number));
             }
             let count = sessions.take_count();
             assert!((3600..=4000).contains(&count), "{count} on {connection_count} connections");
@@ -192,7 +192,7 @@ mod tests {
             [(0.1, MIN_BATCH_INTERVAL), (0.5, MAX_BATCH_INTERVAL), (0.1, MIN_BATCH_INTERVAL)]
         {
             for _ in 0..40 {
-                (0..100).for_each(|id| coalescer.record_input(ConnectionId(id), ClientId(id)));
+                (0..100).for_each(|id| coalescer.record_input(id));
                 total += SAMPLE_INTERVAL.mul_f64(fraction);
                 coalescer.start_iteration(coalescer.sample_start + SAMPLE_INTERVAL, || total);
             }

@@ -200,11 +200,10 @@ impl Endpoint {
         if std::mem::take(&mut connection.is_parse_suspended) {
             input.continue_read(id, connection);
         } else {
-            connection.unparsed_since = connection.unread_since;
-            if connection.read_input(&mut input.read_buffer)? {
+            let needs_read = connection.read_input(&mut input.read_buffer)?;
+            connection.record_read(input.poll_time, input.read_buffer.len(), !needs_read);
+            if needs_read {
                 input.continue_read(id, connection);
-            } else {
-                connection.unread_since = input.poll_time;
             }
         }
         input.delay =

@@ -16,12 +16,20 @@ impl Endpoint {
 
     /// Returns `None` if the connection has closed. Otherwise it produces no further event here.
     pub fn detach_connection(&mut self, id: ConnectionId) -> Option<DetachedConnection> {
-        let Connection { mut stream, tls, origin, unparsed_input, output, .. } =
-            self.remove_connection(id)?;
+        let Connection {
+            mut stream,
+            tls,
+            origin,
+            unparsed_input,
+            output,
+            has_datagram_session,
+            ..
+        } = self.remove_connection(id)?;
         self.poll.registry().deregister(&mut stream).expect("an open connection is registered");
         Some(DetachedConnection(Connection {
             unparsed_input: self.input.stop_parsing(id).unwrap_or(unparsed_input),
             output,
+            has_datagram_session,
             is_parse_suspended: true,
             ..Connection::new(stream, tls, origin)
         }))

@@ -12,13 +12,14 @@ mod listener;
 mod migration;
 
 use std::collections::VecDeque;
+use std::hash::Hash;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_protocol::{ClientId, ConnectionId};
+use flushline_protocol::{ConnectionId, DatagramSessionId};
 use flushline_relay::Pacer;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
@@ -35,8 +36,8 @@ pub use self::migration::DetachedConnection;
 use crate::connection::{Connection, Origin};
 use crate::tls::TlsSession;
 use crate::{
-    CloseReason, Connector, Identity, MAX_CLIENT_OUTPUT_BYTES, MAX_OUTPUT_BYTES, frame, read_clock,
-    read_run_queue_time, socket,
+    CloseReason, Connector, DatagramSession, Identity, MAX_CLIENT_OUTPUT_BYTES, MAX_OUTPUT_BYTES,
+    frame, read_clock, read_run_queue_time, socket,
 };
 
 /// While more output than this is blocked for all clients together, a blocked client is
@@ -52,6 +53,8 @@ const MAX_PACED_BYTES: usize = 32 << 10;
 const WAKE_TOKEN: mio::Token = mio::Token(usize::MAX);
 const LISTENER_TOKEN: mio::Token = mio::Token(usize::MAX - 1);
 const DESCRIPTOR_TOKEN: mio::Token = mio::Token(usize::MAX - 2);
+/// The token of a registered socket is this plus its key.
+const SOCKET_TOKEN_BASE: usize = 1 << 62;
 
 /// `identity` is that of the opener of an accepted connection, and `None` for an outgoing one.
 #[derive(Debug)]
@@ -166,6 +169,28 @@ impl Endpoint {
         self.readiness_events.iter().any(|event| event.token() == DESCRIPTOR_TOKEN)
     }
 
+    pub(crate) fn register_socket(&self, socket: BorrowedFd<'_>, key: u32) -> io::Result<()> {
+        let token = mio::Token(SOCKET_TOKEN_BASE + key as usize);
+        self.poll.registry().register(&mut SourceFd(&socket.as_raw_fd()), token, Interest::READABLE)
+    }
+
+    /// Returns the keys of the datagram sockets that the last [`Self::wait`] reported.
+    pub fn list_ready_sockets(&self) -> impl Iterator<Item = u32> {
+        let tokens = self.readiness_events.iter().map(|event| event.token().0);
+        tokens.filter_map(|token| token.checked_sub(SOCKET_TOKEN_BASE)?.try_into().ok())
+    }
+
+    /// Returns `None` if `connection` has closed, or has had a session before.
+    pub fn create_datagram_session(
+        &mut self,
+        connection: ConnectionId,
+        id: DatagramSessionId,
+    ) -> Option<DatagramSession> {
+        let connection = self.connections.get_mut(&connection)?;
+        let is_first = !std::mem::replace(&mut connection.has_datagram_session, true);
+        is_first.then(|| DatagramSession::new(id, connection).ok())?
+    }
+
     /// Starts a connection that accepts messages at once. A failure arrives as [`Event::Closed`].
     pub fn connect(&mut self, address: SocketAddr, connector: &Connector) -> ConnectionId {
         let id = self.allocate_id();
@@ -213,10 +238,10 @@ impl Endpoint {
         self.connections.entry(id).and_modify(|connection| connection.relays_clients = true);
     }
 
-    /// Reports that a frame of `connection` was a request of `client`, or a reply to it. These calls
-    /// decide whether [`Self::wait`] treats the traffic as sparse.
-    pub fn record_session_input(&mut self, connection: ConnectionId, client: ClientId) {
-        self.coalescer.record_input(connection, client);
+    /// Reports that a frame was a request of `session`, which names a client on one server, or a reply to
+    /// it. These calls decide whether [`Self::wait`] treats the traffic as sparse.
+    pub fn record_session_input(&mut self, session: impl Hash) {
+        self.coalescer.record_input(session);
     }
 
     /// Discards the connection's unsent output and unread input. It produces no further event.

@@ -1,5 +1,7 @@
 //! A [`ClientCore`] on sockets and the real clock, for one thread.
 
+mod datagrams;
+
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::io;
@@ -18,6 +20,8 @@ use flushline_transport::{
     Waker, read_clock,
 };
 use rustc_hash::FxHashMap;
+
+use self::datagrams::Datagrams;
 
 /// The addresses of a cluster and the credentials of its clients.
 #[derive(Clone)]
@@ -72,6 +76,9 @@ pub struct Driver<T, C = ClientCore<T>> {
     process_id: ClientId,
     cluster: Cluster,
     endpoint: Endpoint,
+    datagrams: Datagrams,
+    /// Whether the cluster is so large that requests travel in batches through relays.
+    is_grouped: bool,
     connections: FxHashMap<Route, ConnectionId>,
     routes: FxHashMap<ConnectionId, Route>,
     /// The map of the core to which `connections` correspond.
@@ -96,7 +103,8 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             "config must match the topology"
         );
         let mut endpoint = Endpoint::new()?;
-        if config.relay.is_grouped(config.shard_count) {
+        let is_grouped = config.relay.is_grouped(config.shard_count);
+        if is_grouped {
             endpoint.enable_pacing(config.shard_count);
         }
         let process_id = config.grant_client;
@@ -112,6 +120,8 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             core,
             cluster,
             endpoint,
+            datagrams: Datagrams::default(),
+            is_grouped,
             connections: FxHashMap::default(),
             routes: FxHashMap::default(),
         })
@@ -154,32 +164,57 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
 
     /// Closes the connections of `group`, whose sessions were abandoned.
     pub fn close_group(&mut self, group: ConnectionGroup) {
-        for (replica, _) in self.cluster.topology.list_replicas() {
-            if let Some(connection) = self.connections.remove(&Route { group, replica }) {
-                self.routes.remove(&connection);
-                self.endpoint.close(connection);
-            }
+        self.datagrams.close_group(group);
+        self.close_routes(|route| route.group == group);
+    }
+
+    /// Closes the matching connections. Returns their routes, and those whose datagrams needed them.
+    fn close_routes(&mut self, is_match: impl Fn(&Route) -> bool) -> Vec<Route> {
+        let routes = Vec::from_iter(self.connections.keys().copied().filter(is_match));
+        routes.into_iter().flat_map(|route| self.close_route(route)).collect()
+    }
+
+    fn close_route(&mut self, route: Route) -> Vec<Route> {
+        let connection = self.connections.remove(&route).expect("the route has a connection");
+        self.routes.remove(&connection);
+        self.endpoint.close(connection);
+        let mut routes = vec![route];
+        if route.group == ConnectionGroup::default() {
+            let groups = self.datagrams.close_session(route.replica).into_iter();
+            routes.extend(groups.map(|group| Route { group, ..route }).filter(|it| *it != route));
         }
+        routes
     }
 
     fn receive_messages(&mut self) -> Result<(), DriverError> {
         let now = read_clock();
+        // Datagrams come first, because the close of a connection invalidates those of its session.
+        for key in Vec::from_iter(self.endpoint.list_ready_sockets()) {
+            self.datagrams.receive_frames(ConnectionGroup(key), |route, payload| {
+                let message = decode_message(route, payload)?;
+                record_input(&mut self.endpoint, route, &message);
+                self.core.core_mut().handle_message(now, route, message);
+                Ok::<_, DriverError>(())
+            })?;
+        }
         while let Some(event) = self.endpoint.next_event() {
             match event {
                 Event::Frame { connection, payload, .. } => {
                     let route @ Route { replica, .. } = self.routes[&connection];
-                    let message = codec::decode(payload)
-                        .map_err(|error| DriverError::InvalidMessage { replica, error })?;
-                    if let ServerMessage::Reply(reply) = &message {
-                        self.endpoint.record_session_input(connection, reply.id.client);
-                    }
-                    self.core.core_mut().handle_message(now, route, message);
                     self.rejecting_replicas.remove(&replica);
+                    let message = decode_message(route, payload)?;
+                    record_input(&mut self.endpoint, route, &message);
+                    if let ServerMessage::Datagrams(offer) = message {
+                        self.datagrams.open_session(&mut self.endpoint, connection, replica, offer);
+                    } else {
+                        self.core.core_mut().handle_message(now, route, message);
+                    }
                 }
                 Event::Closed { connection, reason, .. } => {
-                    let route = self.routes.remove(&connection).expect("a connection has a route");
-                    self.connections.remove(&route);
-                    self.core.core_mut().handle_disconnect(now, route);
+                    let route = self.routes[&connection];
+                    for route in self.close_route(route) {
+                        self.core.core_mut().handle_disconnect(now, route);
+                    }
                     tracing::debug!(replica = %route.replica, %reason, "connection closed");
                     if matches!(reason, CloseReason::Rejected(_) | CloseReason::Tls(_)) {
                         self.handle_rejection(now, route.replica, reason)?;
@@ -197,14 +232,9 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
     fn apply_cluster_map(&mut self) {
         self.applied_map = Arc::clone(self.core.core_mut().cluster_map());
         let previous = self.cluster.topology.map.clone();
-        let map = &mut self.cluster.topology.map;
-        map.merge(&self.applied_map);
-        let has_moved =
-            |route: &Route| map.get_address(route.replica) != previous.get_address(route.replica);
-        for (_, connection) in self.connections.extract_if(|route, _| has_moved(route)) {
-            self.routes.remove(&connection);
-            self.endpoint.close(connection);
-        }
+        self.cluster.topology.map.merge(&self.applied_map);
+        let map = &self.cluster.topology.map.clone();
+        self.close_routes(|it| map.get_address(it.replica) != previous.get_address(it.replica));
         // A client's directory may be read-only.
         if let Some(Err(error)) = self.cluster.directory.as_ref().map(|it| it.update_topology(map))
         {
@@ -226,9 +256,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         {
             self.cluster.connector = connector;
             self.rejecting_replicas.clear();
-            self.routes.clear();
-            for (route, connection) in self.connections.drain() {
-                self.endpoint.close(connection);
+            for route in self.close_routes(|_| true) {
                 self.core.core_mut().handle_disconnect(now, route);
             }
             return Ok(());
@@ -250,11 +278,16 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         let mut has_results = false;
         while let Some(output) = self.core.poll_output() {
             if let Output::Send { route, message } = output {
-                self.send_message(route, &message);
+                if let Some(message) = self.datagrams.queue_message(now, route, message) {
+                    self.send_message(route, &message);
+                }
             } else {
                 has_results |= !matches!(output, Output::Record(_));
                 handler(&mut self.core, now, output);
             }
+        }
+        for (route, message) in self.datagrams.flush(&self.endpoint, now) {
+            self.send_message(route, &message);
         }
         has_results
     }
@@ -272,9 +305,23 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                 let connection = self.endpoint.connect(address, &connector);
                 self.routes.insert(connection, route);
                 self.endpoint.send(connection, &ClientMessage::Identify(self.process_id));
+                if route.group == ConnectionGroup::default() && !self.is_grouped {
+                    self.endpoint.send(connection, &ClientMessage::OpenDatagrams);
+                }
                 *entry.insert(connection)
             }
         };
         self.endpoint.send(connection, message);
+    }
+}
+
+fn decode_message(route: Route, payload: &[u8]) -> Result<ServerMessage, DriverError> {
+    codec::decode(payload)
+        .map_err(|error| DriverError::InvalidMessage { replica: route.replica, error })
+}
+
+fn record_input(endpoint: &mut Endpoint, route: Route, message: &ServerMessage) {
+    if let ServerMessage::Reply(reply) = message {
+        endpoint.record_session_input((route.replica, reply.id.client));
     }
 }

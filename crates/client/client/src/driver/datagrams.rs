@@ -1,0 +1,232 @@
+//! Chooses the requests that travel as datagrams, and keeps one UDP socket per connection group.
+//!
+//! The default group's connection to a server holds the session of all groups. TCP still carries
+//! whatever needs flow control, and everything where UDP does not pass.
+
+use std::collections::hash_map::Entry;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use flushline_client_core::{ConnectionGroup, Route};
+use flushline_protocol::{
+    ClientMessage, ConnectionId, DatagramOffer, DatagramSessionId, Operation, ReplicaId, Timestamp,
+};
+use flushline_transport::{
+    DatagramKind, DatagramSession, DatagramSocket, Endpoint, MAX_DATAGRAM_BYTES, Payload,
+};
+use rustc_hash::FxHashMap;
+
+/// Datagrams have no congestion control, so a route with more requests per interval uses TCP.
+const MAX_REQUESTS_PER_INTERVAL: u32 = 32;
+const RATE_INTERVAL: Duration = Duration::from_millis(100);
+/// A route whose datagrams are unanswered for this long uses TCP until a ping gets through. This is
+/// longer than a failover, and leaves two retransmissions to UDP.
+const MAX_SILENCE: Duration = Duration::from_secs(2);
+const PING_INTERVAL: Duration = Duration::from_millis(200);
+
+/// One group's use of a session.
+#[derive(Default)]
+struct Channel {
+    interval_start: Timestamp,
+    /// The requests of this interval and of the one before it.
+    request_counts: [u32; 2],
+    /// When the first datagram after the last received one was sent.
+    unanswered_since: Option<Timestamp>,
+    next_ping_time: Timestamp,
+}
+
+impl Channel {
+    fn count_request(&mut self, now: Timestamp) {
+        let elapsed = now - self.interval_start;
+        if elapsed >= RATE_INTERVAL {
+            let previous_count =
+                if elapsed < 2 * RATE_INTERVAL { self.request_counts[0] } else { 0 };
+            (self.interval_start, self.request_counts) = (now, [0, previous_count]);
+        }
+        self.request_counts[0] += 1;
+    }
+
+    fn is_dense(&self) -> bool {
+        self.request_counts.iter().any(|&count| count > MAX_REQUESTS_PER_INTERVAL)
+    }
+}
+
+struct Server {
+    session: DatagramSession,
+    port: u16,
+    /// Whether any datagram of the session has arrived.
+    is_confirmed: bool,
+    channels: FxHashMap<ConnectionGroup, Channel>,
+}
+
+/// The sockets of each group: one, unless this machine reaches the servers from several addresses.
+#[derive(Default)]
+struct Sockets(FxHashMap<ConnectionGroup, Vec<(IpAddr, DatagramSocket)>>);
+
+impl Sockets {
+    /// Returns `None` if the process has no descriptor or port left.
+    fn open_socket(
+        &mut self,
+        endpoint: &Endpoint,
+        group: ConnectionGroup,
+        local_ip: IpAddr,
+    ) -> Option<&DatagramSocket> {
+        let sockets = self.0.entry(group).or_default();
+        if sockets.iter().all(|(ip, _)| *ip != local_ip) {
+            sockets.push((local_ip, DatagramSocket::open(endpoint, local_ip, group.0).ok()?));
+        }
+        self.get_socket(group, local_ip)
+    }
+
+    fn get_socket(&self, group: ConnectionGroup, local_ip: IpAddr) -> Option<&DatagramSocket> {
+        self.0.get(&group)?.iter().find(|(ip, _)| *ip == local_ip).map(|(_, socket)| socket)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Datagrams {
+    servers: FxHashMap<ReplicaId, Server>,
+    replicas: FxHashMap<DatagramSessionId, ReplicaId>,
+    sockets: Sockets,
+    /// The requests of a route leave together and on one path, because a replay needs their order.
+    queued_requests: Vec<(Route, ClientMessage)>,
+    payload: Payload,
+    read_buffer: Vec<u8>,
+}
+
+impl Datagrams {
+    /// `connection` is that of the default group to `replica`.
+    pub fn open_session(
+        &mut self,
+        endpoint: &mut Endpoint,
+        connection: ConnectionId,
+        replica: ReplicaId,
+        DatagramOffer { session: id, port }: DatagramOffer,
+    ) {
+        if let Entry::Vacant(entry) = self.servers.entry(replica)
+            && let Some(mut session) = endpoint.create_datagram_session(connection, id)
+            && let Some(socket) =
+                self.sockets.open_socket(endpoint, ConnectionGroup::default(), session.local_ip())
+        {
+            socket.send_datagram(&mut session, port, DatagramKind::Ping, &mut self.payload);
+            self.replicas.insert(id, replica);
+            entry.insert(Server {
+                session,
+                port,
+                is_confirmed: false,
+                channels: FxHashMap::default(),
+            });
+        }
+    }
+
+    /// Returns the groups that have used the session.
+    pub fn close_session(&mut self, replica: ReplicaId) -> Vec<ConnectionGroup> {
+        let Some(server) = self.servers.remove(&replica) else { return Vec::new() };
+        self.replicas.remove(&server.session.id());
+        server.channels.into_keys().collect()
+    }
+
+    /// Lets the servers cancel the waiters of `group`. If that datagram is lost, they time out.
+    pub fn close_group(&mut self, group: ConnectionGroup) {
+        for Server { session, port, channels, .. } in self.servers.values_mut() {
+            if channels.remove(&group).is_some()
+                && let Some(socket) = self.sockets.get_socket(group, session.local_ip())
+            {
+                socket.send_datagram(session, *port, DatagramKind::Close, &mut self.payload);
+            }
+        }
+        self.sockets.0.remove(&group);
+    }
+
+    /// Returns `message` if it is certain to need the connection of `route`.
+    pub fn queue_message(
+        &mut self,
+        now: Timestamp,
+        route: Route,
+        message: ClientMessage,
+    ) -> Option<ClientMessage> {
+        let (ClientMessage::Request(request), Some(server)) =
+            (&message, self.servers.get_mut(&route.replica))
+        else {
+            return Some(message);
+        };
+        // Notices take the path of their subscription, and nothing limits their rate.
+        if matches!(request.call.operation, Operation::Watch { .. } | Operation::Unwatch { .. }) {
+            return Some(message);
+        }
+        let channel = server.channels.entry(route.group).or_default();
+        channel.count_request(now);
+        // This count was final before the first request of this flush, so none of the route is queued.
+        if channel.request_counts[1] > MAX_REQUESTS_PER_INTERVAL {
+            return Some(message);
+        }
+        self.queued_requests.push((route, message));
+        None
+    }
+
+    /// Sends the queued requests. Returns those that need TCP, each with the route of its connection.
+    pub fn flush(&mut self, endpoint: &Endpoint, now: Timestamp) -> Vec<(Route, ClientMessage)> {
+        let mut stream_requests = Vec::new();
+        self.queued_requests.sort_by_cached_key(|(route, _)| *route);
+        let mut requests = self.queued_requests.drain(..).peekable();
+        while let Some(&(route, _)) = requests.peek() {
+            let messages = std::iter::from_fn(|| Some(requests.next_if(|it| it.0 == route)?.1));
+            let Server { session, port, is_confirmed, channels } =
+                self.servers.get_mut(&route.replica).expect("no session closes before a flush");
+            let channel = channels.get_mut(&route.group).expect("its requests were counted");
+            let socket = self.sockets.open_socket(endpoint, route.group, session.local_ip());
+            let Some(socket) = socket.filter(|_| !channel.is_dense()) else {
+                stream_requests.extend(messages.map(|message| (route, message)));
+                continue;
+            };
+            let payload = &mut self.payload;
+            if !*is_confirmed || now - *channel.unanswered_since.get_or_insert(now) > MAX_SILENCE {
+                if now >= channel.next_ping_time {
+                    channel.next_ping_time = now + PING_INTERVAL;
+                    socket.send_datagram(session, *port, DatagramKind::Ping, payload);
+                }
+                // A server that has fallen silent may be overloaded, and should get no handshakes.
+                let group = if *is_confirmed { ConnectionGroup::default() } else { route.group };
+                stream_requests.extend(messages.map(|message| (Route { group, ..route }, message)));
+                continue;
+            }
+            for message in messages {
+                while !payload.append_message(session, &message) {
+                    if payload.is_empty() {
+                        stream_requests.push((route, message));
+                        break;
+                    }
+                    socket.send_datagram(session, *port, DatagramKind::Frames, payload);
+                }
+            }
+            if !payload.is_empty() {
+                socket.send_datagram(session, *port, DatagramKind::Frames, payload);
+            }
+        }
+        stream_requests
+    }
+
+    /// Drains the sockets of `group`, and passes the payload of each frame to `handler`.
+    pub fn receive_frames<E>(
+        &mut self,
+        group: ConnectionGroup,
+        mut handler: impl FnMut(Route, &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.read_buffer.resize(MAX_DATAGRAM_BYTES, 0);
+        for (_, socket) in self.sockets.0.get(&group).into_iter().flatten() {
+            while let Some(datagram) = socket.receive_datagram(&mut self.read_buffer) {
+                if let Some(&replica) =
+                    DatagramSession::parse_id(datagram).and_then(|id| self.replicas.get(&id))
+                    && let Some(server) = self.servers.get_mut(&replica)
+                    && let Some((DatagramKind::Frames, mut frames)) =
+                        server.session.open_datagram(datagram)
+                {
+                    server.is_confirmed = true;
+                    server.channels.entry(group).and_modify(|it| it.unanswered_since = None);
+                    frames.try_for_each(|payload| handler(Route { group, replica }, payload))?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
