@@ -2,10 +2,13 @@
 
 mod common;
 
+use clap::{Subcommand, ValueEnum};
 use common::{
     BackgroundProcess, build_command, list_processes, run_command, send_signal, wait_until,
 };
+use flushline_campaign::{Campaign, DiskContent, Fault, FaultCommand};
 use rustix::process::Signal;
+use strum::VariantNames;
 
 #[test]
 fn selected_scenarios_pass_on_processes_and_leave_nothing_behind() {
@@ -50,15 +53,50 @@ fn failed_case_keeps_a_run_directory_on_both_drivers() {
     }
 }
 
+const PARITY_SCENARIOS: [&str; 2] = [
+    "scenarios/harness/every-action-in-every-state.scenario",
+    "scenarios/harness/foreign-disk-in-every-state.scenario",
+];
+const PARITY_CAMPAIGN: &str = "tests/data/campaign-only-faults.toml";
+
+#[test]
+fn parity_tests_cover_the_whole_fault_vocabulary() {
+    let scenarios = PARITY_SCENARIOS.map(|path| std::fs::read_to_string(path).unwrap()).concat();
+    let grammar = FaultCommand::augment_subcommands(clap::Command::new("fault"));
+    for command in grammar.get_subcommands() {
+        assert!(
+            scenarios.contains(&format!("\n  | {command} ")),
+            "{PARITY_SCENARIOS:?} lack {command}"
+        );
+    }
+    for disk in DiskContent::value_variants().iter().filter(|&&disk| disk != DiskContent::Same) {
+        let command = format!("power-on --disk {}", disk.to_possible_value().unwrap().get_name());
+        assert!(scenarios.contains(&command), "{PARITY_SCENARIOS:?} lack {command}");
+    }
+    let campaign = Campaign::read_file(PARITY_CAMPAIGN.as_ref(), &[]).unwrap();
+    for name in Fault::VARIANTS.iter().filter(|name| grammar.find_subcommand(name).is_none()) {
+        let is_covered = campaign.faults.iter().any(|fault| fault.kind.to_string() == *name);
+        assert!(is_covered, "{PARITY_CAMPAIGN} lacks {name}");
+    }
+}
+
 #[test]
 fn every_action_in_every_state_has_the_same_result_on_both_drivers() {
     for driver in ["sim", "process"] {
         let output_directory = tempfile::tempdir().unwrap();
-        let path = "scenarios/harness/every-action-in-every-state.scenario";
-        let mut command =
-            build_command(&format!("scenario {path} --driver {driver} --jobs 2 --output"));
-        let output = run_command(command.arg(output_directory.path()), 0);
+        let mut command = build_command(&format!("scenario --driver {driver} --jobs 2 --output"));
+        let output = run_command(command.arg(output_directory.path()).args(PARITY_SCENARIOS), 0);
         assert!(output.contains(" passed, 0 failed"), "{output}");
+    }
+}
+
+#[test]
+fn every_campaign_only_fault_passes_on_both_drivers() {
+    for subcommand in ["sim", "run"] {
+        let output_directory = tempfile::tempdir().unwrap();
+        let mut command = build_command(&format!("{subcommand} {PARITY_CAMPAIGN} --output"));
+        run_command(command.arg(output_directory.path()), 0);
+        run_command(build_command("check").arg(output_directory.path()), 0);
     }
 }
 

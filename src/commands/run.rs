@@ -68,9 +68,6 @@ impl Arguments {
         if campaign.schedule.external_faults && inventory.is_none() {
             return Err(reject_input("schedule.external_faults = true requires --inventory"));
         }
-        if campaign.faults.iter().any(|fault| fault.replaces_member == Some(true)) {
-            return Err(reject_input("replaces_member = true requires `flushline sim`"));
-        }
         let mut command =
             format!("{} --seed {}", self.campaign.format_command("run"), campaign.seed);
         if let Some(path) = &self.inventory {

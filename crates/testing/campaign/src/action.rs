@@ -118,7 +118,6 @@ pub enum Action {
         to: ReplicaIndex,
     },
     /// Starts a new member with the next index of the shard, which takes over once it has caught up.
-    /// Only the simulator implements it.
     ReplaceMember(ReplicaId),
 }
 

@@ -365,6 +365,10 @@ impl Campaign {
         }
     }
 
+    pub fn replaces_members(&self) -> bool {
+        self.faults.iter().any(|fault| fault.replaces_member == Some(true))
+    }
+
     pub fn validate(&self) -> Result<(), ConfigError> {
         check_range("cluster.shards", self.cluster.shards, 1..=MAX_SHARD_COUNT)?;
         check_choice("cluster.replicas", self.cluster.replicas.into(), &[1, 3, 5])?;

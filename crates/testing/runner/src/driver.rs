@@ -2,7 +2,7 @@
 //!
 //! Each action runs on its own thread, so that a slow one delays no other fault.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::{Scope, ScopedJoinHandle};
@@ -11,12 +11,14 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use flushline_agent::AgentError;
 use flushline_campaign::{
-    Action, ActionId, ActionResult, ClusterEvent, Core, Driver, IDLE_TIMEOUT, Observation,
-    RunResults, STATUS_TIMEOUT, Scheduler, divide_count,
+    Action, ActionId, ActionResult, ClusterConfig, ClusterEvent, Core, Driver, IDLE_TIMEOUT,
+    Observation, RunResults, STATUS_TIMEOUT, Scheduler, divide_count,
 };
 use flushline_client_core::{Config, ConnectionGroup, Route};
 use flushline_history::HarnessEvent;
-use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, ReplicaStatus, ShardId, Timestamp};
+use flushline_protocol::{
+    AdminReply, AdminRequest, ReplicaId, ReplicaIndex, ReplicaStatus, ShardId, Timestamp,
+};
 use flushline_testbed::{ActionOutcome, StarvationMonitor, Testbed};
 use flushline_transport::read_clock;
 use flushline_workload::{LoadRequest, LoadStatus};
@@ -25,6 +27,7 @@ use crate::action_order::ActionOrder;
 use crate::load_group::LoadGroup;
 use crate::observer::Observer;
 use crate::recorder::Recorder;
+use crate::replacement::{drive_replacement, start_successor};
 use crate::resources::ResourceSample;
 use crate::run::{Run, join_thread};
 use crate::scripted_clients::ScriptedClients;
@@ -36,6 +39,9 @@ const SCRIPTED_STEP_INTERVAL: Duration = Duration::from_millis(1);
 /// How long servers may take to close the connections of clients that have left.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
+
+/// The thread ends when the sender is dropped.
+type StoppableThread<'scope> = (Sender<()>, ScopedJoinHandle<'scope, anyhow::Result<()>>);
 
 pub struct ProcessDriver<'scope, 'run> {
     scope: &'scope Scope<'scope, 'run>,
@@ -50,8 +56,10 @@ pub struct ProcessDriver<'scope, 'run> {
     /// Present if the faults are external.
     observer: Option<Observer<'scope>>,
     clients: Option<ScriptedClients>,
-    /// Prints the progress of the load until the sender is dropped.
-    load_monitor: Option<(Sender<()>, ScopedJoinHandle<'scope, anyhow::Result<()>>)>,
+    /// Prints the progress of the load.
+    load_monitor: Option<StoppableThread<'scope>>,
+    replacements: Vec<StoppableThread<'scope>>,
+    removed_members: BTreeSet<ReplicaId>,
     /// Present if the campaign limits their growth.
     idle_resources: Option<ResourceSample>,
     starvation_monitor: StarvationMonitor,
@@ -95,6 +103,8 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
             observer: (run.campaign.schedule.external_faults)
                 .then(|| Observer::start(scope, run.campaign, deployment, directory)),
             load_monitor: None,
+            replacements: Vec::new(),
+            removed_members: BTreeSet::new(),
             idle_resources: None,
             starvation_monitor: StarvationMonitor::start("the controller", Vec::new)?,
             has_final_state: false,
@@ -168,6 +178,9 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
         if self.load_monitor.as_ref().is_some_and(|(_, thread)| thread.is_finished()) {
             self.stop_load_monitor()?;
         }
+        self.replacements
+            .extract_if(.., |(_, thread)| thread.is_finished())
+            .try_for_each(|(_, thread)| join_thread(thread))?;
         if let Some(clients) = &mut self.clients {
             clients.poll_events(&mut self.events)?;
             timeout = timeout.min(SCRIPTED_STEP_INTERVAL * u32::from(self.events.is_empty()));
@@ -196,7 +209,11 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
     fn add_observation(&mut self, observation: Observation) {
         match &observation {
             Observation::Status { replica, status } => {
-                _ = self.statuses.insert(*replica, (**status).clone())
+                let membership = &status.log.membership;
+                let indexes = (0..membership.index_count).map(|index| ReplicaIndex(index as u8));
+                let removed = indexes.filter(|&index| membership.is_removed(index));
+                self.removed_members.extend(removed.map(|index| ReplicaId { index, ..*replica }));
+                self.statuses.insert(*replica, (**status).clone());
             }
             Observation::Unreachable { replica } | Observation::Exited { replica, .. } => {
                 self.statuses.remove(replica);
@@ -214,6 +231,12 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
         }
         action.replicas().iter().for_each(|replica| _ = self.statuses.remove(replica));
         self.results.crashes.extend(crashes);
+        if let Action::ReplaceMember(replaced) = action {
+            let (deployment, (sender, end)) = (self.deployment, mpsc::channel());
+            let thread =
+                self.scope.spawn(move || Ok(drive_replacement(deployment, replaced, &end)?));
+            self.replacements.push((sender, thread));
+        }
         self.add_observation(Observation::ActionFinished { id, result });
         Ok(())
     }
@@ -255,6 +278,11 @@ impl Driver for ProcessDriver<'_, '_> {
 
     fn discard_statuses(&mut self) {
         self.statuses.clear();
+    }
+
+    fn list_members(&self, _: ClusterConfig, shard: ShardId) -> Vec<ReplicaId> {
+        let state = self.deployment.get_state();
+        state.topology.list_members(shard).filter(|id| !self.removed_members.contains(id)).collect()
     }
 
     fn fetch_statuses(
@@ -324,9 +352,17 @@ impl Driver for ProcessDriver<'_, '_> {
         }
 
         progress.print_line("scanning every replica");
-        let replicas = campaign.cluster.list_replicas().collect();
-        let (mut statuses, mut used_bytes) = (self.fetch_statuses(replicas, STATUS_TIMEOUT)?, 0);
-        for replica in campaign.cluster.list_replicas() {
+        for &member in &self.removed_members {
+            deployment.change_state(|state| {
+                state.topology.map.remove_member(member);
+                Ok(())
+            })?;
+        }
+        let replicas =
+            Vec::from_iter(deployment.get_state().topology.list_replicas().map(|(id, _)| id));
+        let (mut statuses, mut used_bytes) =
+            (self.fetch_statuses(replicas.clone(), STATUS_TIMEOUT)?, 0);
+        for replica in replicas {
             let status = statuses.remove(&replica);
             let status = Box::new(status.with_context(|| format!("no final status of {replica}"))?);
             used_bytes += status.log.used_bytes / u64::from(campaign.cluster.replicas);
@@ -370,10 +406,11 @@ impl Driver for ProcessDriver<'_, '_> {
 }
 
 fn apply_action(loads: LoadGroup, action: &Action) -> Result<ActionOutcome, AgentError> {
-    let Some(request) = action.to_load_request() else {
-        return loads.deployment.apply_action(action);
-    };
     let time = read_clock();
-    loads.call_all(request)?;
+    match (action, action.to_load_request()) {
+        (_, Some(request)) => _ = loads.call_all(request)?,
+        (&Action::ReplaceMember(replaced), _) => start_successor(loads.deployment, replaced)?,
+        _ => return loads.deployment.apply_action(action),
+    }
     Ok(ActionOutcome { result: ActionResult::Applied, time, crashes: Vec::new() })
 }

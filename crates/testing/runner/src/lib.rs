@@ -12,6 +12,7 @@ mod observer;
 mod preflight;
 mod progress;
 mod recorder;
+mod replacement;
 mod resources;
 mod run;
 mod scripted_clients;

@@ -75,6 +75,10 @@ impl LiveCheck<'_> {
     }
 
     fn list_live_sources(&self) -> Vec<Source> {
+        // The streams of new members are not known yet, so such a history is checked at its end.
+        if self.campaign.replaces_members() {
+            return Vec::new();
+        }
         let mut sources = vec![Source::Harness];
         sources.extend((0..self.client_stream_count).map(Source::Clients));
         for replica in self.campaign.cluster.list_replicas() {

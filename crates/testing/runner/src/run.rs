@@ -182,7 +182,8 @@ fn collect_results(
     let loads = LoadGroup { deployment, process_count };
 
     let clock_uncertainty = deployment.get_clock_uncertainty();
-    let has_agent_audits = inventory.is_some() && !campaign.schedule.external_faults;
+    let has_agent_audits =
+        inventory.is_some() && !campaign.schedule.external_faults && !campaign.replaces_members();
     if has_agent_audits {
         deployment.start_audits(campaign.build_checker_config(clock_uncertainty))?;
     }

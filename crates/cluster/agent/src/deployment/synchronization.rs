@@ -5,16 +5,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flushline_protocol::ReplicaId;
 use flushline_transport::{
     BlockingConnection, ClusterDirectory, Identity, Rotation, Secrets, read_running_clock,
 };
 
 use super::Deployment;
 use crate::message::{
-    BRIEF_TIMEOUT, Close, FinishRotation, GetState, GetStatus, MergeState, RestartAgent,
-    StoreRotation,
+    BRIEF_TIMEOUT, Close, FinishRotation, GetState, GetStatus, MergeState, PrepareDisks,
+    ReservePorts, ReserveReplica, RestartAgent, StoreRotation,
 };
-use crate::{AgentError, AgentStatus, ClusterState, MachineStatus, Request};
+use crate::{AgentError, AgentStatus, ClusterState, MachineStatus, Request, RestartMode};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -49,6 +50,21 @@ impl Deployment {
         self.merge_state(&state)?;
         self.call_briefly(MergeState { state });
         Ok(output)
+    }
+
+    /// Places the new member `replica` on `agent`, and starts it with a blank disk. The agents of a
+    /// detached deployment do this by themselves.
+    pub fn start_member(&self, replica: ReplicaId, agent: usize) -> Result<(), AgentError> {
+        let address = self.call_agent(agent, ReserveReplica { replica, required_bytes: 0 })?;
+        let address = address.map_err(AgentError::from_failure)?;
+        let state = self.change_state(|state| {
+            state.machines[agent].replicas.insert(replica);
+            state.topology.map.set_address(replica, address);
+            Ok(state.clone())
+        })?;
+        self.call_agent(agent, ReservePorts { state })?;
+        self.call_agent(agent, PrepareDisks { is_new_cluster: false })?;
+        self.restart_server(replica, RestartMode::EraseDisk)
     }
 
     /// Returns `None` if the agent at `address` has the cluster's secrets but does not run it.

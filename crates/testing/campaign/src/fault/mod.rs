@@ -28,8 +28,9 @@ use crate::{Action, ClusterConfig, DiskContent, Trigger};
 pub(crate) const PENDING_WRITES_TIMEOUT: Duration = Duration::from_secs(10);
 
 // Variants without parameters have braces, because serde rejects unknown keys only for those.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Subcommand, strum::Display)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Subcommand)]
 #[serde(tag = "kind", rename_all = "kebab-case", deny_unknown_fields)]
+#[derive(strum::Display, VariantNames)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Fault {
     /// Cut the power silently; each disk takes one crash state

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use flushline_campaign::Replacement;
 use flushline_disk::Image;
 use flushline_drive::{Drive, DriveConfig};
-use flushline_protocol::{AdminRequest, MembershipChange, ReplicaId, ReplicaIndex, ShardId};
+use flushline_protocol::{AdminRequest, ReplicaId, ShardId};
 use flushline_replica::ReplicaConfig;
 
 use super::machine::Machine;
@@ -13,12 +14,6 @@ use super::{Cluster, Event};
 use crate::queue::Timer;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Copy)]
-pub struct Replacement {
-    replaced: ReplicaId,
-    member: ReplicaIndex,
-}
 
 impl<T> Cluster<T> {
     /// Lists the members of all shards according to the latest map.
@@ -40,32 +35,30 @@ impl<T> Cluster<T> {
     }
 
     pub(super) fn start_replacement(&mut self, replaced: ReplicaId) {
-        let shard = replaced.shard;
-        let member = ReplicaIndex(self.machines[usize::from(shard.0)].len() as u8);
+        let replacement =
+            Replacement::new(replaced, self.machines[usize::from(replaced.shard.0)].len());
+        let replica = replacement.successor;
         let mut config = self.get_machine(replaced).config;
-        config.node.index = member;
+        config.node.index = replica.index;
         self.add_machine(config, Image::new(config.node.store.capacity_bytes));
-        let replica = ReplicaId { shard, index: member };
         self.network.fabric.replace_member(replaced, replica);
         Arc::make_mut(&mut self.map).set_address(replica, ([0; 4], 0).into());
         self.start_process(replica, Vec::new());
         self.distribute_map();
-        self.advance_replacement(Replacement { replaced, member });
+        self.advance_replacement(replacement);
     }
 
     /// The process of the replaced member keeps running, so it must be harmless.
     pub(super) fn advance_replacement(&mut self, replacement: Replacement) {
-        let Replacement { replaced, member } = replacement;
+        let replaced = replacement.replaced;
         for replica in self.list_members(replaced.shard) {
             let Some(status) = self.get_status(replica, false) else { continue };
-            if status.log.membership.is_removed(replaced.index) {
+            if replacement.is_complete(&status) {
                 Arc::make_mut(&mut self.map).remove_member(replaced);
                 return self.distribute_map();
             }
-            if status.is_serving && !status.log.membership.contains(member) {
-                let change =
-                    MembershipChange::AddLearner { member, replaces: Some(replaced.index) };
-                self.send_admin_request(replica, AdminRequest::ChangeMembership(change));
+            if let Some(request) = replacement.build_request(&status) {
+                self.send_admin_request(replica, request);
             }
         }
         self.queue.push_event(self.now() + POLL_INTERVAL, Event::ReplacementTimer(replacement));

@@ -55,7 +55,7 @@ enum Event {
     MachineTimer(ReplicaId),
     ClientTimer(usize),
     TriggerTimeout(ActionId),
-    ReplacementTimer(members::Replacement),
+    ReplacementTimer(flushline_campaign::Replacement),
 }
 
 /// `T` is the context that the caller attaches to each operation.

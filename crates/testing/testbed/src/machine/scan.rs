@@ -32,7 +32,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 impl TestExtension {
     pub fn scan_replicas(&self, machine: &Machine) -> anyhow::Result<()> {
         let dataset = self.build_dataset(machine);
-        run_in_parallel(machine.list_servers(), |server| {
+        let mut servers = machine.list_servers();
+        servers.retain(|server| !machine.context.get_state().topology.is_removed(server.replica));
+        run_in_parallel(servers, |server| {
             self.scan_replica(&server, &dataset)
                 .with_context(|| format!("cannot scan {}", server.replica))
         })?;
