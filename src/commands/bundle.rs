@@ -14,6 +14,7 @@ use super::campaign_arguments::create_output_directory;
 use super::check::check_directory;
 use super::explain::{RecordedReport, explain_directory};
 use super::replay;
+use super::report_file::read_report;
 use crate::exit::{Exit, reject_input};
 
 /// Export one violation as a self-contained file, or verify such a file
@@ -48,7 +49,7 @@ impl Arguments {
             return verify_bundle(&self.input, &self.output);
         }
         let directory = RunDirectory::new(&self.input);
-        let report = RecordedReport::read_file(&directory)?;
+        let report: RecordedReport = read_report(&directory)?;
         let violation = report.select_violation(self.violation.as_deref())?;
         // A crash record depends only on earlier records of the same disk.
         let crashes = report.measurements.iter().flat_map(|measurements| &measurements.crashes);
@@ -101,7 +102,7 @@ fn write_bundle(
     for path in paths {
         writer.add_file(directory.path(), &path).with_context(|| path.display().to_string())?;
     }
-    let mut report: Value = serde_json::from_slice(&std::fs::read(directory.report_path())?)?;
+    let mut report: Value = read_report(directory)?;
     if let Some(violations) = report["violations"].as_array_mut() {
         violations.retain(|recorded| recorded["rule"] == violation.rule.to_string().as_str());
     }
@@ -119,7 +120,7 @@ fn verify_bundle(path: &Path, output_directory: &Path) -> anyhow::Result<Exit> {
         BundleError::Io(error) => error.into(),
         _ => reject_input(format!("{}: {error}", path.display())),
     })?;
-    let report = RecordedReport::read_file(&directory)?;
+    let report: RecordedReport = read_report(&directory)?;
     let expected = report.select_violation(None)?;
     let are_images_reproduced =
         replay::Arguments::for_all_crashes(output_directory).run()? == Exit::Success;

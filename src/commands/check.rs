@@ -10,6 +10,7 @@ use flushline_dataset::Dataset;
 use flushline_history::{Event, HarnessEvent, RunDirectory, Source, StreamError, StreamReader};
 
 use super::explain::RecordedReport;
+use super::report_file::read_optional_report;
 use crate::exit::{Exit, reject_input};
 
 /// Check the recorded history of a run again
@@ -42,8 +43,7 @@ impl Arguments {
         let thread_count = self.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
         let directory = RunDirectory::new(self.directory);
         let mut check = check_directory(&directory, thread_count.get())?;
-        if directory.report_path().exists() {
-            let report = RecordedReport::read_file(&directory)?;
+        if let Some(report) = read_optional_report::<RecordedReport>(&directory)? {
             if !self.history_only {
                 report.add_harness_findings(&mut check);
             }
@@ -84,8 +84,7 @@ pub fn check_directory(
     thread_count: usize,
 ) -> anyhow::Result<CheckReport> {
     let campaign = Campaign::read_file(&directory.campaign_path(), &[]).map_err(reject_input)?;
-    let has_report = directory.report_path().exists();
-    let report = has_report.then(|| RecordedReport::read_file(directory)).transpose()?;
+    let report = read_optional_report::<RecordedReport>(directory)?;
     let harness_stream =
         StreamReader::open(&directory.stream_path(Source::Harness)).map_err(reject_input)?;
     let was_killed = !harness_stream.is_finished();

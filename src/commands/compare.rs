@@ -1,11 +1,11 @@
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Context;
 use flushline_history::RunDirectory;
 use flushline_report::compare_reports;
 
-use crate::exit::{Exit, reject_input};
+use super::report_file::read_report;
+use crate::exit::Exit;
 
 /// Show what changed between two runs in verdict, coverage, stalls and latency
 #[derive(clap::Args)]
@@ -19,14 +19,9 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
-        let text = compare_reports(&read_report(&self.first)?, &read_report(&self.second)?);
+        let [first, second] = [self.first, self.second].map(RunDirectory::new);
+        let text = compare_reports(&read_report(&first)?, &read_report(&second)?);
         std::io::stdout().write_all(text.as_bytes())?;
         Ok(Exit::Success)
     }
-}
-
-pub fn read_report<T: serde::de::DeserializeOwned>(directory: &Path) -> anyhow::Result<T> {
-    let path = RunDirectory::new(directory).report_path();
-    let parse_file = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&path)?)?);
-    parse_file().with_context(|| path.display().to_string()).map_err(reject_input)
 }

@@ -7,6 +7,7 @@ use flushline_checker::{CheckReport, Measurements, Rule, Violation};
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
 
+use super::report_file::read_report;
 use crate::exit::{Exit, reject_input};
 
 /// Show the events that led to each violation of a run
@@ -53,10 +54,6 @@ struct RecordedViolation {
 }
 
 impl RecordedReport {
-    pub fn read_file(directory: &RunDirectory) -> anyhow::Result<Self> {
-        super::compare::read_report(directory.path())
-    }
-
     /// Adds the findings that the history does not show, because the harness itself observed them.
     pub fn add_harness_findings(&self, check: &mut CheckReport) {
         use Rule::{RecoveryTimeout, ScenarioResult, ScenarioTimeout, ServerExit};
@@ -108,7 +105,7 @@ impl Arguments {
 }
 
 pub fn explain_directory(directory: &Path, violation_name: Option<&str>) -> anyhow::Result<()> {
-    let mut report = RecordedReport::read_file(&RunDirectory::new(directory))?;
+    let mut report: RecordedReport = read_report(&RunDirectory::new(directory))?;
     if violation_name.is_some() {
         let rule = report.select_violation(violation_name)?.rule;
         report.violations.retain(|recorded| recorded.violation.rule == rule);

@@ -14,6 +14,7 @@ use flushline_triage::explore::{
 use rayon::prelude::*;
 
 use super::explain::RecordedReport;
+use super::report_file::read_optional_report;
 use crate::exit::{Exit, reject_input};
 
 /// Run recovery on the other states that each recorded crash could have left
@@ -74,8 +75,8 @@ impl Arguments {
 
     fn explore_crashes(&self) -> anyhow::Result<Vec<Exploration>> {
         let run = RunDirectory::new(&self.directory);
-        if run.report_path().exists()
-            && let Some(mutant) = RecordedReport::read_file(&run)?.parse_mutant()?
+        if let Some(report) = read_optional_report::<RecordedReport>(&run)?
+            && let Some(mutant) = report.parse_mutant()?
         {
             mutant.activate_in_process()?;
         }

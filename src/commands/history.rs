@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use flushline_campaign::Report;
 use flushline_history::{Event, HistoryReader, Record, RunDirectory};
 
-use super::compare::read_report;
+use super::report_file::read_report;
 use crate::exit::{Exit, reject_input};
 
 /// Print the history of a run as JSON Lines, in time order
@@ -39,9 +39,9 @@ struct Line {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
-        let report = self.load_clock.then(|| read_report::<Report>(&self.directory)).transpose()?;
-        let origin_ns = report.map_or(0, |report| report.load_start_time.0 as i64);
         let directory = RunDirectory::new(self.directory);
+        let report = self.load_clock.then(|| read_report::<Report>(&directory)).transpose()?;
+        let origin_ns = report.map_or(0, |report| report.load_start_time.0 as i64);
         let mut history = HistoryReader::open(&directory).map_err(reject_input)?;
         let mut output = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
         while let Some((source, Record { time, event })) =

@@ -8,6 +8,7 @@ use flushline_history::RunDirectory;
 use flushline_triage::minimize::{Minimizer, Reproducer, SeedEvent, scale_down_campaign};
 
 use super::explain::RecordedReport;
+use super::report_file::read_report;
 use crate::exit::{Exit, reject_input};
 
 /// Each file of the initial namespace becomes a step, so a larger simulation is scaled down too.
@@ -48,7 +49,7 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
         let start_time = Instant::now();
         let directory = RunDirectory::new(&self.directory);
-        let report = RecordedReport::read_file(&directory)?;
+        let report: RecordedReport = read_report(&directory)?;
         let rule = report.select_violation(self.violation.as_deref())?.rule;
         let subcommand = parse_subcommand(report.command.as_deref().unwrap_or_default())?;
         let mutant = report.parse_mutant()?;

@@ -25,6 +25,7 @@ mod mount;
 mod mutants;
 mod replay;
 mod replay_replica;
+mod report_file;
 mod run;
 mod scenario;
 mod server;

@@ -2,13 +2,13 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
 use flushline_disk::{CrashSummary, ImageDigest, get_crash_path, list_crash_chains, read_crash};
 use flushline_history::RunDirectory;
 use rayon::prelude::*;
 use serde::Deserialize;
 
 use super::replay_replica::ReplicaArguments;
+use super::report_file::read_optional_report;
 use crate::exit::{Exit, reject_input};
 
 /// Rebuild crash images from their records and compare the digests
@@ -61,17 +61,16 @@ impl Arguments {
         if let Some(name) = &self.replica.replica {
             return self.replica.run(name, &run_directory);
         }
-        let (directory, report_path) =
-            (run_directory.crash_directory(), run_directory.report_path());
-        if !directory.is_dir() && !report_path.is_file() {
+        let directory = run_directory.crash_directory();
+        let report = read_optional_report::<Report>(&run_directory)?;
+        if !directory.is_dir() && report.is_none() {
             let path = self.directory.display();
             return Err(reject_input(format!(
                 "{path} has neither crash records nor a report.json"
             )));
         }
-        let reported_digests = read_reported_digests(&report_path)
-            .with_context(|| report_path.display().to_string())
-            .map_err(reject_input)?;
+        let crashes = report.iter().flat_map(|report| &report.crashes);
+        let reported_digests = BTreeMap::from_iter(crashes.map(|it| (it.id, it.image_digest)));
         let mut results = match self.crash {
             Some(id) => {
                 let path = get_crash_path(&directory, id);
@@ -88,14 +87,6 @@ impl Arguments {
         results.sort_by_key(|result| result.as_ref().map_or(u64::MAX, |summary| summary.id));
         print_results(results, &reported_digests)
     }
-}
-
-fn read_reported_digests(path: &Path) -> anyhow::Result<BTreeMap<u64, ImageDigest>> {
-    if !path.exists() {
-        return Ok(BTreeMap::new());
-    }
-    let report: Report = serde_json::from_slice(&std::fs::read(path)?)?;
-    Ok(report.crashes.iter().map(|crash| (crash.id, crash.image_digest)).collect())
 }
 
 fn replay_crash(path: &Path, image_path: Option<&Path>) -> io::Result<ReplayResult> {

@@ -50,7 +50,7 @@ pub fn render_next_steps(
             format!("flushline replay {path} --replica {replica} --trace"),
         ));
     }
-    if !report.command.starts_with("flushline scenario") {
+    if report.is_campaign {
         commands.push((
             "Reduce it to a short scenario",
             format!("flushline minimize {path} --violation {rule}"),

@@ -1,5 +1,7 @@
 //! The structure of the page, and its summary. What explains a failure comes first.
 
+use std::sync::LazyLock;
+
 use flushline_campaign::{Percentiles, Report};
 use flushline_faults::Promise;
 use flushline_history::RunDirectory;
@@ -54,7 +56,7 @@ pub fn render_document(title: &str, body: Markup) -> Markup {
             }
             body {
                 main { (body) }
-                footer.note { "Written at " (humantime::format_rfc3339_seconds(std::time::SystemTime::now())) " by " (describe_build()) "." }
+                footer.note { "Written at " (humantime::format_rfc3339_seconds(std::time::SystemTime::now())) " by " (*BUILD_DESCRIPTION) "." }
             }
         }
     }
@@ -137,14 +139,14 @@ fn describe_promise(promise: Promise) -> &'static str {
 }
 
 /// Identifies the build by its version and by a hash of its executable.
-fn describe_build() -> String {
+static BUILD_DESCRIPTION: LazyLock<String> = LazyLock::new(|| {
     let executable = std::env::current_exe().and_then(std::fs::read).unwrap_or_default();
     format!(
         "Flushline {}, build {:08x}",
         env!("CARGO_PKG_VERSION"),
         xxhash_rust::xxh3::xxh3_64(&executable) as u32
     )
-}
+});
 
 fn render_figure(label: &str, value: &str, detail: &str) -> Markup {
     html! { div { small { (label) } b { (value) } small { (detail) } } }

@@ -78,6 +78,9 @@ pub struct Report {
     #[serde(with = "flushline_protocol::decimal")]
     pub seed: u64,
     pub command: String,
+    /// False for a scenario.
+    #[serde(default)]
+    pub is_campaign: bool,
     pub wall_s: f64,
     pub load_s: f64,
     /// On the clock of the history.
@@ -229,6 +232,7 @@ impl Report {
             campaign: campaign.name.clone(),
             seed: campaign.seed,
             command: results.command,
+            is_campaign: results.is_campaign,
             wall_s: results.wall_time.as_secs_f64(),
             load_s: results.load_time.as_secs_f64(),
             load_start_time: results.schedule.load_start_time,
