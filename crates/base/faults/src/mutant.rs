@@ -85,6 +85,8 @@ pub enum Mutant {
     FsyncHidesLoss,
     /// The client does not tell a subscriber that it may have missed notices.
     HiddenWatchGap,
+    /// A compaction takes the end of the blocks that one step was given for the end of their run.
+    MergeDropsUnreadBlocks,
     /// A repair does not delete the keys that its peer lacks.
     RepairKeepsAbsentKeys,
     /// A repair writes records from a position below the applied one.
@@ -174,6 +176,7 @@ impl Mutant {
             | Self::RestartWithMajority
             | Self::JointQuorumIgnored
             | Self::ConfigurationBeforeCommit
+            | Self::MergeDropsUnreadBlocks
             | Self::RepairKeepsAbsentKeys
             | Self::RepairFromLaggingPeer
             | Self::OldDiskVotes => Promise::Durability,

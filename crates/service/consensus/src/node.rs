@@ -333,7 +333,7 @@ impl Node {
         self.context.raft.store()
     }
 
-    /// For `get` and `scan` only.
+    /// For reads and merge steps only.
     pub fn store_mut(&mut self) -> &mut Store {
         self.context.raft.store_mut()
     }

@@ -47,4 +47,7 @@ pub enum Output {
     Event(ServerEvent),
     /// The replica cannot continue. The driver exits, and a new process recovers from the disk.
     Fatal(#[serde(skip)] flushline_consensus::NodeError),
+    /// The driver runs it off the core's thread, and then passes
+    /// [`MergeCompleted`](crate::ServerInput::MergeCompleted). A replay need not run it.
+    Merge(#[serde(skip)] flushline_store::MergeStep),
 }

@@ -16,6 +16,7 @@ use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
 use flushline_store::StoreConfig;
 use flushline_transport::{ClusterDirectory, FileError, UPGRADE_REQUIRED, read_clock, read_toml};
 
+use crate::merge_thread::MergeThread;
 use crate::network::{Network, Transfer};
 use crate::{EventSink, ServerConfig, ServerError, get_store_config_path};
 
@@ -27,6 +28,7 @@ const NO_CONNECTION: ConnectionId = ConnectionId(0);
 
 pub struct Server {
     core: ServerCore,
+    merge_thread: MergeThread,
     network: Network,
     disk: Box<dyn AsyncDevice>,
     disk_requests: Vec<IoRequest>,
@@ -78,6 +80,7 @@ impl Server {
         }
         let mut server = Self {
             core: ServerCore::new(replica_config, map.into(), RelayConfig::default(), now),
+            merge_thread: MergeThread::start(network.endpoint.waker())?,
             network,
             disk,
             disk_requests: Vec::new(),
@@ -127,6 +130,9 @@ impl Server {
             self.disk.drain_completions(&mut self.disk_completions)?;
         }
         self.deliver_disk_completions()?;
+        if self.merge_thread.poll_completion() {
+            self.deliver_input(ServerInput::MergeCompleted)?;
+        }
         while let Some(input) = self.network.poll_input() {
             self.handle_input(input)?;
             self.deliver_disk_completions()?;
@@ -193,6 +199,7 @@ impl Server {
                 }
                 Output::Admin { connection, reply } => self.send_admin_reply(connection, reply),
                 Output::Disk(request) => self.disk_requests.push(request),
+                Output::Merge(step) => self.merge_thread.submit_step(step),
                 Output::Event(event) => {
                     if let ServerEvent::Frozen { crash_point } = event {
                         // Batching must not move an earlier output behind the barrier.

@@ -4,6 +4,7 @@
 mod datagram_queue;
 mod event_loop;
 mod io_threads;
+mod merge_thread;
 mod network;
 
 use std::io;

@@ -43,7 +43,9 @@ impl TableBatch {
     }
 
     fn finish_table(&mut self) -> Result<(), StoreError> {
-        self.tables.extend(self.builder.finish_table(&mut self.allocator)?);
+        if let Some(encoded) = self.builder.encode_table(false) {
+            self.tables.push(self.builder.allocate_table(&mut self.allocator, encoded)?);
+        }
         Ok(())
     }
 }

@@ -144,12 +144,12 @@ impl BlockCache {
         self.pending.values().any(|read| read.tick_count >= READ_STALL_TICKS)
     }
 
-    /// Copies `data`, because a slice would keep a whole read or table buffer allocated.
-    pub fn insert_block(&mut self, id: BlockId, data: &[u8]) {
+    /// `data` must be a copy, because a slice would keep a whole read or table buffer allocated.
+    pub fn insert_block(&mut self, id: BlockId, data: Bytes) {
         self.blocks.entry(id).or_insert_with(|| {
             self.size_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
             self.clock.push_back((id, self.round));
-            CachedBlock { data: Bytes::copy_from_slice(data), last_used_round: self.round.into() }
+            CachedBlock { data, last_used_round: self.round.into() }
         });
     }
 
@@ -163,7 +163,8 @@ impl BlockCache {
     ) -> Option<&Bytes> {
         let (id, range) = (BlockId::new(extent, handle), handle.to_range());
         let data = io.find_unwritten_data(extent.id).filter(|_| !self.bad_blocks.contains(&id))?;
-        self.insert_block(id, &data[range.start..range.end - CHECKSUM_BYTES]);
+        let block = &data[range.start..range.end - CHECKSUM_BYTES];
+        self.insert_block(id, Bytes::copy_from_slice(block));
         self.get_block(id)
     }
 
@@ -250,7 +251,9 @@ impl BlockCache {
             }
             match block {
                 _ if is_bad => {}
-                Some(block) if start_round.is_some() => self.insert_block(block_id, block),
+                Some(block) if start_round.is_some() => {
+                    self.insert_block(block_id, Bytes::copy_from_slice(block))
+                }
                 Some(_) => {}
                 None => self.mark_bad(block_id),
             }

@@ -1,16 +1,17 @@
-//! Background work: checkpoints and size-tiered compaction, in bounded steps.
+//! Background work: checkpoints and size-tiered compaction, as a series of [`MergeStep`]s.
 //!
 //! A compaction proceeds one output table at a time, and after each table the runs alone describe
 //! its progress (`Run::start_key`, `Run::input_count`). So it releases its inputs as it passes
 //! them, yields to checkpoints and smaller compactions, and resumes after a restart.
 
 use std::collections::BTreeSet;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::sync::Arc;
 
 use flushline_faults::CrashPoint;
 
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
+use crate::merge_step::{MergeProgress, MergeStep, StepInput, StepOutput};
 use crate::table::{Run, Table, TableBuilder};
 use crate::tree::Tree;
 use crate::volume::Volume;
@@ -29,9 +30,6 @@ const MAX_RUN_COUNT: usize = 32;
 const MAX_MEMTABLES_PER_CHECKPOINT: usize = 16;
 /// A long compaction commits a manifest, and so frees its inputs, after this many tables.
 const TABLES_PER_COMMIT: usize = 16;
-/// Records merged per applied write. It exceeds the write amplification, so no backlog grows.
-const RECORDS_PER_WRITE: usize = 16;
-const MAX_STEP_RECORDS: usize = 32_768;
 /// Probing one run's filter takes about as long as compacting this many bytes.
 const BYTES_PER_PROBE: u64 = 16;
 /// An estimate of the size of a tombstone and of the record that it hides.
@@ -51,11 +49,14 @@ enum JobKind {
 
 struct Job {
     kind: JobKind,
-    builder: TableBuilder,
-    should_cache: bool,
-    next_key: Vec<u8>,
-    is_table_full: bool,
+    state: JobState,
     tables: Vec<Table>,
+}
+
+enum JobState {
+    /// The next step is not prepared yet.
+    Waiting(Box<MergeProgress>),
+    Merging(MergeStep),
 }
 
 /// Runs one job at a time. Nothing else changes the tree's runs while a job exists.
@@ -69,16 +70,12 @@ pub struct Compactor {
     needs_space: bool,
     /// Set until a compaction of all runs has started, which removes the deleted records.
     is_purge_due: bool,
-    /// The writes since the last step.
-    write_count: usize,
     tick_write_count: usize,
     idle_tick_count: u64,
 }
 
 impl Compactor {
-    /// Enlarges the next step in proportion to the foreground writes.
     pub fn count_writes(&mut self, write_count: usize) {
-        self.write_count += write_count;
         self.tick_write_count += write_count;
     }
 
@@ -148,14 +145,12 @@ impl Compactor {
         let is_oldest_run = inputs.end == tree.runs.len();
         let inputs = &tree.runs[inputs];
         let input_bytes: u64 = inputs.iter().map(|run| run.size_bytes()).sum();
-        self.job = Some(Job {
-            kind,
+        let progress = Box::new(MergeProgress {
             builder: TableBuilder::new(*config, &mut volume.allocator, is_oldest_run),
             should_cache: input_bytes <= config.max_cached_output_bytes(),
             next_key: inputs.first().map(|run| run.start_key.clone()).unwrap_or_default(),
-            is_table_full: false,
-            tables: Vec::new(),
         });
+        self.job = Some(Job { kind, state: JobState::Waiting(progress), tables: Vec::new() });
     }
 
     /// Returns the output run of the newest compaction, after starting one if it is due.
@@ -201,24 +196,55 @@ impl Compactor {
         Some(inputs.start)
     }
 
-    /// Merges a bounded number of records. If the runs now need a new manifest, returns the crash
-    /// point of its commit. If a table does not fit, the job is dropped without any effect.
-    pub fn run_step(
+    /// Gathers the inputs of the job's next step, or starts to read them.
+    pub fn prepare_step(&mut self, tree: &Tree, volume: &mut Volume) {
+        let can_run = self.can_run_step(volume);
+        let Some(mut job) = self.job.take_if(|_| can_run) else { return };
+        if let JobState::Waiting(progress) = job.state {
+            let (memtable_count, inputs) = match job.kind {
+                JobKind::Checkpoint { memtable_count } => (memtable_count, 0..0),
+                JobKind::Compaction { output_index } => (0, tree.get_input_range(output_index)),
+            };
+            let newer_count = tree.immutable_memtables.len() - memtable_count;
+            let memtables = tree.immutable_memtables.range(newer_count..).cloned().collect();
+            let merge =
+                Merge { runs: &tree.runs[inputs], ..tree.build_merge(SEQUENTIAL_READ_AHEAD_COUNT) };
+            job.state = match merge.collect_cached_blocks(volume, &progress.next_key) {
+                Ok(runs) => {
+                    JobState::Merging(MergeStep::new(StepInput { progress, memtables, runs }))
+                }
+                Err(CacheMiss(token)) => {
+                    self.awaited_read = Some(token);
+                    JobState::Waiting(progress)
+                }
+            };
+        }
+        self.job = Some(job);
+    }
+
+    pub fn get_prepared_step(&self) -> Option<&MergeStep> {
+        match &self.job.as_ref()?.state {
+            JobState::Merging(step) => Some(step),
+            JobState::Waiting(_) => None,
+        }
+    }
+
+    /// Uses the result of the prepared step, and first computes it if no other thread has. If the
+    /// runs now need a new manifest, returns the crash point of its commit. After an error, the job
+    /// is dropped without any effect.
+    pub fn finish_step(
         &mut self,
-        config: &StoreConfig,
         tree: &mut Tree,
         volume: &mut Volume,
     ) -> Result<Option<CrashPoint>, StoreError> {
-        let write_count = std::mem::take(&mut self.write_count);
-        let can_run = self.can_run_step(volume);
-        let Some(mut job) = self.job.take_if(|_| can_run) else { return Ok(None) };
+        let step = self.get_prepared_step().filter(|_| volume.can_write_table()).cloned();
+        let Some((step, mut job)) = step.and_then(|step| Some((step, self.job.take()?))) else {
+            return Ok(None);
+        };
         tree.search_count = 0;
-        let record_limit = config.block_bytes / 8 + RECORDS_PER_WRITE * write_count;
-        let result = job.merge_records(tree, volume, record_limit.min(MAX_STEP_RECORDS));
-        self.awaited_read = result.err().map(|CacheMiss(token)| token);
-        let is_exhausted = result == Ok(ControlFlow::Continue(()));
-        if is_exhausted || std::mem::take(&mut job.is_table_full) {
-            job.tables.extend(volume.write_table(&mut job.builder, job.should_cache)?);
+        let StepOutput { mut progress, table, is_exhausted } = step.into_output()?;
+        if let Some(table) = table {
+            job.tables.push(volume.write_table(&mut progress.builder, table)?);
         }
         match job.kind {
             JobKind::Checkpoint { memtable_count } if is_exhausted => {
@@ -228,53 +254,21 @@ impl Compactor {
                 return Ok(Some(CrashPoint::CheckpointManifestWritten));
             }
             JobKind::Compaction { output_index } if is_exhausted || !job.tables.is_empty() => {
-                let table_count = job.extend_output(tree, output_index, is_exhausted);
+                let next_key = (!is_exhausted).then_some(&progress.next_key[..]);
+                let table_count = job.extend_output(tree, output_index, next_key);
                 let is_commit_due = is_exhausted || table_count.is_multiple_of(TABLES_PER_COMMIT);
                 if is_commit_due || !volume.allocator.can_allocate_freely() {
                     volume.io.mark_crash_point(CrashPoint::CompactionTablesWritten);
                     return Ok(Some(CrashPoint::CompactionManifestWritten));
                 }
             }
-            _ => self.job = Some(job),
+            _ => self.job = Some(Job { state: JobState::Waiting(progress), ..job }),
         }
         Ok(None)
     }
 }
 
 impl Job {
-    fn merge_records(
-        &mut self,
-        tree: &Tree,
-        volume: &mut Volume,
-        mut record_limit: usize,
-    ) -> Result<ControlFlow<()>, CacheMiss> {
-        let (memtable_count, inputs) = match self.kind {
-            JobKind::Checkpoint { memtable_count } => (memtable_count, 0..0),
-            JobKind::Compaction { output_index } => (0, tree.get_input_range(output_index)),
-        };
-        let newer_count = tree.immutable_memtables.len() - memtable_count;
-        let merge = Merge {
-            memtables: tree.immutable_memtables.range(newer_count..).map(Arc::as_ref).collect(),
-            runs: &tree.runs[inputs],
-            skipped_blocks: &tree.dropped_blocks,
-            read_ahead_count: SEQUENTIAL_READ_AHEAD_COUNT,
-        };
-        let flow = merge.visit_records(volume, &mut self.next_key, |key, value| {
-            self.is_table_full = self.builder.is_full_for(key, value);
-            if !self.is_table_full {
-                self.builder.add_record(key, value);
-            }
-            record_limit = record_limit.saturating_sub(1);
-            let should_stop = record_limit == 0 || self.is_table_full;
-            if should_stop { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        })?;
-        if self.is_table_full {
-            // The successor of the rejected key is that key followed by a zero byte.
-            self.next_key.pop();
-        }
-        Ok(flow)
-    }
-
     fn finish_checkpoint(self, tree: &mut Tree, memtable_count: usize) {
         let newer_count = tree.immutable_memtables.len() - memtable_count;
         tree.checkpoint = tree.immutable_memtables[newer_count].position;
@@ -288,21 +282,22 @@ impl Job {
         }
     }
 
-    /// Moves the merged key range from the inputs to the output. Returns the output's table count.
-    fn extend_output(self, tree: &mut Tree, output_index: usize, is_last: bool) -> usize {
+    /// Moves the keys below `next_key`, or all keys, from the inputs to the output. Returns the
+    /// output's table count.
+    fn extend_output(self, tree: &mut Tree, output_index: usize, next_key: Option<&[u8]>) -> usize {
         let (inputs, runs) = (tree.get_input_range(output_index), &mut tree.runs);
         let output = Arc::make_mut(&mut runs[output_index]);
         output.tables.extend(self.tables);
         let table_count = output.tables.len();
-        if is_last {
+        if let Some(next_key) = next_key {
+            for input in runs[inputs].iter_mut().map(Arc::make_mut) {
+                let merged_count = input.tables.len() - input.find_tables(next_key).len();
+                input.tables.drain(..merged_count);
+                next_key.clone_into(&mut input.start_key);
+            }
+        } else {
             output.input_count = 0;
             runs.drain(if table_count == 0 { output_index..inputs.end } else { inputs });
-        } else {
-            for input in runs[inputs].iter_mut().map(Arc::make_mut) {
-                let merged_count = input.tables.len() - input.find_tables(&self.next_key).len();
-                input.tables.drain(..merged_count);
-                input.start_key.clone_from(&self.next_key);
-            }
         }
         table_count
     }

@@ -27,6 +27,7 @@ mod log_writer;
 mod manifest;
 mod memtable;
 mod merge;
+mod merge_step;
 mod prefetch;
 mod record_map;
 mod recovery;
@@ -46,6 +47,7 @@ pub use checkpoint_reader::CheckpointReader;
 pub use config::{MAX_ENTRY_BYTES, StoreConfig};
 pub use identity::{DiskIdentity, ForeignContent};
 pub use log::Log;
+pub use merge_step::MergeStep;
 pub use store::{RecordDigest, ScrubProgress, Snapshot, SnapshotChunk, Store, TICK_INTERVAL};
 pub use types::{
     CacheMiss, FlushedState, HardState, LogEntry, LogVersion, MalformedData, ReadToken, StoreError,

@@ -1,8 +1,10 @@
 //! The applied writes that no table holds yet.
 //!
-//! A hash map serves lookups and overwrites, and only a new key enters the sorted index.
+//! A hash map serves lookups and overwrites. New keys are sorted only when a scan or a checkpoint
+//! needs them, and a checkpoint does that on its own thread.
 
 use std::cmp::Ordering;
+use std::sync::OnceLock;
 
 use flushline_protocol::{KeyRange, LogPosition};
 
@@ -12,7 +14,6 @@ use crate::key::KeyPrefix;
 use crate::record_map::{RecordId, RecordMap};
 
 const MAX_LEAF_LENGTH: usize = 32;
-const MAX_UNSORTED_KEYS: usize = 8192;
 /// Rebuilding the sorted index is cheaper than inserting more than this fraction of its keys.
 const REBUILD_DIVISOR: usize = 8;
 
@@ -21,12 +22,11 @@ type SortKey = (KeyPrefix, RecordId);
 #[derive(Default)]
 pub struct Memtable {
     pub records: RecordMap,
-    /// The sorted index, a tree of two levels. No leaf is empty.
-    leaves: Vec<Vec<SortKey>>,
-    /// The first key of every leaf but the first.
-    separators: Vec<SortKey>,
-    /// New keys. Inserting many in key order visits each leaf once.
+    index: SortedIndex,
+    /// The keys that `index` lacks. Inserting many in key order visits each leaf once.
     unsorted_keys: Vec<SortKey>,
+    /// All keys, if `seek` was called while some were unsorted.
+    complete_index: OnceLock<SortedIndex>,
     /// A reused buffer.
     hashes: Vec<KeyHash>,
     /// The last entry applied to this memtable or an older one.
@@ -83,11 +83,17 @@ impl Memtable {
         copy
     }
 
-    /// Returns a cursor on the first key at or above `key`. Call `sort_keys` first.
+    /// Returns a cursor on the first key at or above `key`. If more writes will follow, it is
+    /// faster after `sort_keys`.
     pub fn seek(&self, key: &[u8]) -> Option<MemtableCursor<'_>> {
-        assert!(self.unsorted_keys.is_empty(), "seek requires sort_keys");
-        let (leaf_index, index) = self.find_sorted_position(key, KeyPrefix::new(key));
-        let (leaf, later_leaves) = self.leaves[leaf_index..].split_first()?;
+        let sorted = if self.unsorted_keys.is_empty() {
+            &self.index
+        } else {
+            (self.complete_index)
+                .get_or_init(|| self.index.merge(&self.records, &self.unsorted_keys))
+        };
+        let (leaf_index, index) = sorted.find_position(&self.records, key, KeyPrefix::new(key));
+        let (leaf, later_leaves) = sorted.leaves[leaf_index..].split_first()?;
         let mut cursor = MemtableCursor {
             records: &self.records,
             leaf: &leaf[index..],
@@ -98,8 +104,41 @@ impl Memtable {
         cursor.advance().then_some(cursor)
     }
 
-    fn find_sorted_position(&self, key: &[u8], prefix: KeyPrefix) -> (usize, usize) {
-        let get_key = |id: &RecordId| self.records.get_key(*id);
+    fn insert_key(&mut self, key: &[u8], hash: KeyHash) -> RecordId {
+        let (prefix, id) = (KeyPrefix::new(key), self.records.add_key(key, hash));
+        self.unsorted_keys.push((prefix, id));
+        self.complete_index.take();
+        id
+    }
+
+    /// Whether `sort_keys` is cheap, because scans have kept most keys sorted.
+    pub fn is_mostly_sorted(&self) -> bool {
+        self.unsorted_keys.len() <= self.records.record_count() / REBUILD_DIVISOR
+    }
+
+    pub fn sort_keys(&mut self) {
+        if self.is_mostly_sorted() {
+            self.unsorted_keys.sort_by_key(|(prefix, _)| *prefix);
+            self.unsorted_keys.iter().for_each(|key| self.index.insert(&self.records, *key));
+        } else {
+            self.index = self.index.merge(&self.records, &self.unsorted_keys);
+        }
+        self.unsorted_keys.clear();
+    }
+}
+
+/// A tree of two levels.
+#[derive(Default)]
+struct SortedIndex {
+    /// No leaf is empty.
+    leaves: Vec<Vec<SortKey>>,
+    /// The first key of every leaf but the first.
+    separators: Vec<SortKey>,
+}
+
+impl SortedIndex {
+    fn find_position(&self, records: &RecordMap, key: &[u8], prefix: KeyPrefix) -> (usize, usize) {
+        let get_key = |id: &RecordId| records.get_key(*id);
         let leaf_index = (self.separators)
             .partition_point(|(other, id)| other.is_below(prefix, || get_key(id) <= key));
         let leaf = self.leaves.get(leaf_index).map_or(&[][..], Vec::as_slice);
@@ -109,33 +148,21 @@ impl Memtable {
         )
     }
 
-    fn insert_key(&mut self, key: &[u8], hash: KeyHash) -> RecordId {
-        let (prefix, id) = (KeyPrefix::new(key), self.records.add_key(key, hash));
-        self.unsorted_keys.push((prefix, id));
-        if self.unsorted_keys.len() == MAX_UNSORTED_KEYS {
-            self.sort_keys();
-        }
-        id
-    }
-
-    pub fn sort_keys(&mut self) {
-        let mut keys = std::mem::take(&mut self.unsorted_keys);
-        if keys.len() <= self.records.record_count() / REBUILD_DIVISOR {
-            keys.sort_by_key(|(prefix, _)| *prefix);
-            return keys.into_iter().for_each(|key| self.insert_sorted(key));
-        }
+    /// Returns an index that also has `new_keys`, which must not be empty.
+    fn merge(&self, records: &RecordMap, new_keys: &[SortKey]) -> Self {
+        let mut keys = self.leaves.concat();
+        keys.extend_from_slice(new_keys);
         // The sort detects that the old keys are in order, and merges the new ones into them.
-        keys.splice(..0, self.leaves.concat());
         keys.sort_by(|&(prefix, id), &(other, other_id)| {
-            let break_tie = || self.records.get_key(id) < self.records.get_key(other_id);
+            let break_tie = || records.get_key(id) < records.get_key(other_id);
             if prefix.is_below(other, break_tie) { Ordering::Less } else { Ordering::Greater }
         });
-        self.leaves = keys.chunks(MAX_LEAF_LENGTH * 3 / 4).map(Vec::from).collect();
-        self.separators = self.leaves[1..].iter().map(|leaf| leaf[0]).collect();
+        let leaves = Vec::from_iter(keys.chunks(MAX_LEAF_LENGTH * 3 / 4).map(Vec::from));
+        Self { separators: leaves[1..].iter().map(|leaf| leaf[0]).collect(), leaves }
     }
 
-    fn insert_sorted(&mut self, (prefix, id): SortKey) {
-        let (leaf_index, index) = self.find_sorted_position(self.records.get_key(id), prefix);
+    fn insert(&mut self, records: &RecordMap, (prefix, id): SortKey) {
+        let (leaf_index, index) = self.find_position(records, records.get_key(id), prefix);
         if self.leaves.is_empty() {
             self.leaves.push(Vec::new());
         }

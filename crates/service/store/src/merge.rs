@@ -1,8 +1,10 @@
 //! The ordered merge of memtables and runs behind scans, checkpoints, compactions and snapshots.
 
+use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use flushline_protocol::KeyRange;
 
 use crate::CacheMiss;
@@ -32,32 +34,25 @@ impl Merge<'_> {
         &self,
         volume: &mut Volume,
         next_key: &mut Vec<u8>,
-        mut visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
+        visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
     ) -> Result<ControlFlow<()>, CacheMiss> {
-        let mut cursors = self.seek_cursors(volume, next_key)?;
-        // Cursor indexes, sorted by key and then by age. Consecutive keys tend to come from one
-        // source, so reinsertion usually takes one comparison.
-        let mut order: Vec<usize> = (0..cursors.len()).collect();
-        order.sort_by_key(|&index| cursors[index].key());
-        while let Some(&first) = order.first() {
-            let cursor = &mut cursors[first];
-            if cursor.key() >= next_key.as_slice() {
-                cursor.key().clone_into(next_key);
-                next_key.push(0);
-                if visit(cursor.key(), cursor.value()).is_break() {
-                    return Ok(ControlFlow::Break(()));
-                }
-            }
-            if cursor.advance(self, volume)? {
-                let rank = (cursors[first].key(), first);
-                let is_smaller = |index: &&usize| (cursors[**index].key(), **index) < rank;
-                let smaller_count = order[1..].iter().take_while(is_smaller).count();
-                (0..smaller_count).for_each(|index| order.swap(index, index + 1));
-            } else {
-                order.remove(0);
-            }
-        }
-        Ok(ControlFlow::Continue(()))
+        let mut cursors = Vec::with_capacity(self.memtables.len() + self.runs.len());
+        let memtables = self.memtables.iter().filter_map(|memtable| memtable.seek(next_key));
+        cursors.extend(memtables.map(Cursor::Memtable));
+        self.seek_runs(volume, next_key, |block, run| cursors.push(Cursor::Run(block, run)))?;
+        merge_cursors(cursors, next_key, |block, run| run.advance(block, self, volume), visit)
+    }
+
+    /// Returns a cursor on `key` in each run, with the cached blocks that follow it.
+    pub fn collect_cached_blocks(
+        &self,
+        volume: &mut Volume,
+        key: &[u8],
+    ) -> Result<Vec<(BlockCursor, CachedBlocks)>, CacheMiss> {
+        let mut cursors = Vec::with_capacity(self.runs.len());
+        self.seek_runs(volume, key, |block, run| cursors.push((block, run)))?;
+        let cursors = cursors.into_iter();
+        cursors.map(|(block, run)| Ok((block, run.into_cached_blocks(self, volume)?))).collect()
     }
 
     /// Like `visit_records`, for the keys below `end`. Returns `Continue` at the end of those.
@@ -102,35 +97,76 @@ impl Merge<'_> {
         id.is_some_and(|id| self.skipped_blocks.contains(&id))
     }
 
-    fn seek_cursors(&self, volume: &mut Volume, key: &[u8]) -> Result<Vec<Cursor<'_>>, CacheMiss> {
-        let mut cursors = Vec::with_capacity(self.memtables.len() + self.runs.len());
-        cursors.extend(
-            self.memtables.iter().filter_map(|table| table.seek(key)).map(Cursor::Memtable),
-        );
+    /// Calls `add_cursor` for each run that has a key at or above `key`.
+    fn seek_runs<'a>(
+        &'a self,
+        volume: &mut Volume,
+        key: &[u8],
+        mut add_cursor: impl FnMut(BlockCursor, RunCursor<'a>),
+    ) -> Result<(), CacheMiss> {
         // Continue after a miss, so that the reads of all runs overlap.
         let mut result = Ok(());
         for run in self.runs {
             let key = key.max(&run.start_key);
             match RunCursor::seek(self, volume, run.find_tables(key), key) {
-                Ok(cursor) => cursors.extend(cursor.map(Cursor::Run)),
+                Ok(Some((block, run))) => add_cursor(block, run),
+                Ok(None) => {}
                 Err(miss) => result = Err(miss),
             }
         }
-        result.map(|()| cursors)
+        result
     }
 }
 
-enum Cursor<'a> {
-    Memtable(MemtableCursor<'a>),
-    Run(RunCursor<'a>),
+/// Implements [`Merge::visit_records`] on `cursors`, which are ordered newest first. `advance_run`
+/// returns false at the end of a run.
+pub fn merge_cursors<R, E>(
+    mut cursors: Vec<Cursor<'_, R>>,
+    next_key: &mut Vec<u8>,
+    mut advance_run: impl FnMut(&mut BlockCursor, &mut R) -> Result<bool, E>,
+    mut visit: impl FnMut(&[u8], Option<&[u8]>) -> ControlFlow<()>,
+) -> Result<ControlFlow<()>, E> {
+    // Cursor indexes, sorted by key and then by age. Consecutive keys tend to come from one
+    // source, so reinsertion usually takes one comparison.
+    let mut order: Vec<usize> = (0..cursors.len()).collect();
+    order.sort_by_key(|&index| cursors[index].key());
+    while let Some(&first) = order.first() {
+        let cursor = &mut cursors[first];
+        if cursor.key() >= next_key.as_slice() {
+            cursor.key().clone_into(next_key);
+            next_key.push(0);
+            if visit(cursor.key(), cursor.value()).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        let has_record = match cursor {
+            Cursor::Memtable(cursor) => cursor.advance(),
+            Cursor::Run(block, run) => advance_run(block, run)?,
+        };
+        if has_record {
+            let rank = (cursors[first].key(), first);
+            let is_smaller = |index: &&usize| (cursors[**index].key(), **index) < rank;
+            let smaller_count = order[1..].iter().take_while(is_smaller).count();
+            (0..smaller_count).for_each(|index| order.swap(index, index + 1));
+        } else {
+            order.remove(0);
+        }
+    }
+    Ok(ControlFlow::Continue(()))
 }
 
-impl Cursor<'_> {
+/// `R` provides the later blocks of a run.
+pub enum Cursor<'a, R> {
+    Memtable(MemtableCursor<'a>),
+    Run(BlockCursor, R),
+}
+
+impl<R> Cursor<'_, R> {
     #[inline]
     fn key(&self) -> &[u8] {
         match self {
             Self::Memtable(cursor) => cursor.key,
-            Self::Run(cursor) => cursor.block.key(),
+            Self::Run(block, _) => block.key(),
         }
     }
 
@@ -138,25 +174,24 @@ impl Cursor<'_> {
     fn value(&self) -> Option<&[u8]> {
         match self {
             Self::Memtable(cursor) => cursor.value,
-            Self::Run(cursor) => cursor.block.value(),
-        }
-    }
-
-    /// Returns false at the end of the source.
-    #[inline]
-    fn advance(&mut self, merge: &Merge, volume: &mut Volume) -> Result<bool, CacheMiss> {
-        match self {
-            Self::Memtable(cursor) => Ok(cursor.advance()),
-            Self::Run(cursor) => cursor.advance(merge, volume),
+            Self::Run(block, _) => block.value(),
         }
     }
 }
 
+/// Consecutive data blocks of one table.
+pub struct CachedBlocks {
+    pub blocks: VecDeque<Bytes>,
+    pub table_offset: u64,
+    /// Whether the run ends with `blocks`.
+    pub reaches_end: bool,
+}
+
+/// Positioned on one data block of a run.
 struct RunCursor<'a> {
     table: &'a Table,
     later_tables: &'a [Table],
     index: BlockCursor,
-    block: BlockCursor,
 }
 
 impl<'a> RunCursor<'a> {
@@ -166,7 +201,7 @@ impl<'a> RunCursor<'a> {
         volume: &mut Volume,
         mut tables: &'a [Table],
         key: &[u8],
-    ) -> Result<Option<Self>, CacheMiss> {
+    ) -> Result<Option<(BlockCursor, Self)>, CacheMiss> {
         while let Some(table) = tables.split_off_first() {
             if merge.is_skipped(table, Some(table.index)) {
                 continue;
@@ -174,24 +209,53 @@ impl<'a> RunCursor<'a> {
             let index = volume.inspect_block(table, table.index, Clone::clone)?;
             let mut index = volume.require_decoded(table, BlockCursor::seek(index, key))?;
             if let Some(block) = seek_block(merge, volume, table, &mut index, key)? {
-                return Ok(Some(Self { table, later_tables: tables, index, block }));
+                return Ok(Some((block, Self { table, later_tables: tables, index })));
             }
         }
         Ok(None)
     }
 
-    fn advance(&mut self, merge: &Merge, volume: &mut Volume) -> Result<bool, CacheMiss> {
-        if volume.require_decoded(self.table, self.block.advance().map(Some))? {
+    /// Moves `block` to the next record. Returns false at the end of the run.
+    fn advance(
+        &mut self,
+        block: &mut BlockCursor,
+        merge: &Merge,
+        volume: &mut Volume,
+    ) -> Result<bool, CacheMiss> {
+        if volume.require_decoded(self.table, block.advance().map(Some))? {
             return Ok(true);
         }
         if volume.require_decoded(self.table, self.index.advance().map(Some))?
-            && let Some(block) = seek_block(merge, volume, self.table, &mut self.index, &[])?
+            && let Some(next) = seek_block(merge, volume, self.table, &mut self.index, &[])?
         {
-            self.block = block;
+            *block = next;
             return Ok(true);
         }
         let next = Self::seek(merge, volume, self.later_tables, &[])?;
-        Ok(next.map(|next| *self = next).is_some())
+        Ok(next.map(|next| (*block, *self) = next).is_some())
+    }
+
+    /// Returns as many of the table's next blocks as are cached, up to the read-ahead.
+    fn into_cached_blocks(
+        mut self,
+        merge: &Merge,
+        volume: &mut Volume,
+    ) -> Result<CachedBlocks, CacheMiss> {
+        let (table, mut blocks) = (self.table, VecDeque::new());
+        let reaches_end = loop {
+            if !volume.require_decoded(table, self.index.advance().map(Some))? {
+                break self.later_tables.is_empty();
+            }
+            let handle = volume.require_decoded(table, Ok(decode_handle(self.index.value())))?;
+            match volume.cache.get_block(BlockId::new(&table.extent, handle)) {
+                _ if merge.is_skipped(table, Some(handle)) => {}
+                Some(block) if blocks.len() < merge.read_ahead_count => {
+                    blocks.push_back(block.clone())
+                }
+                _ => break false,
+            }
+        };
+        Ok(CachedBlocks { blocks, table_offset: table.extent.offset, reaches_end })
     }
 }
 

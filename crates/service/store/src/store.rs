@@ -39,8 +39,8 @@ use crate::space::Allocator;
 use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{
-    CacheMiss, DiskIdentity, FlushedState, HardState, LogEntry, LogVersion, ReadToken, StoreConfig,
-    StoreError, StoreOutput, WriteBatch,
+    CacheMiss, DiskIdentity, FlushedState, HardState, LogEntry, LogVersion, MergeStep, ReadToken,
+    StoreConfig, StoreError, StoreOutput, WriteBatch,
 };
 
 /// The interval at which a caller with a clock calls [`Store::handle_tick`].
@@ -57,6 +57,8 @@ pub struct Store {
     log_writer: LogWriter,
     tree: Tree,
     compactor: Compactor,
+    /// Whether the caller runs a step, which may belong to a job that was dropped since.
+    is_merge_running: bool,
     committer: Committer,
     fullness: Fullness,
     install: Option<Install>,
@@ -87,6 +89,7 @@ impl Store {
             log_writer: LogWriter::default(),
             tree: Tree::default(),
             compactor: Compactor::default(),
+            is_merge_running: false,
             committer: Committer::default(),
             fullness: Fullness::default(),
             install: None,
@@ -225,15 +228,16 @@ impl Store {
         }
         self.abort_competing_install();
         let is_yielding = self.install.is_some() && !self.is_log_awaiting_checkpoint();
-        let Self { config, tree, volume, compactor, committer, .. } = self;
-        if !committer.is_reclaiming_space() {
-            match compactor.run_step(config, tree, volume) {
+        if self.can_run_merge_step() {
+            let Self { tree, volume, compactor, committer, .. } = self;
+            match compactor.finish_step(tree, volume) {
                 Ok(None) => {}
                 Ok(crash_point) => {
                     committer.request_commit(crash_point);
                     committer.awaits_space = !volume.allocator.can_allocate_freely();
                 }
-                Err(_) => self.fullness.is_exhausted = true,
+                Err(StoreError::NoSpace { .. }) => self.fullness.is_exhausted = true,
+                Err(error) => volume.io.report_error(error),
             }
         }
         self.run_repair_step();
@@ -241,6 +245,7 @@ impl Store {
         if !committer.is_reclaiming_space() && !is_yielding && !self.fullness.is_exhausted {
             compactor.schedule_job(config, tree, volume, is_low_on_space);
         }
+        compactor.prepare_step(tree, volume);
         volume.cache.evict_blocks(config.cache_bytes);
         self.fullness.is_exhausted |= self.begin_commit().is_err();
     }
@@ -256,10 +261,29 @@ impl Store {
     /// Whether `advance` should be called again without waiting for an input.
     pub fn has_pending_work(&self) -> bool {
         let is_running = self.is_open() && !self.volume.io.has_failed();
-        let can_compact =
-            !self.committer.is_reclaiming_space() && self.compactor.can_run_step(&self.volume);
         is_running
-            && (can_compact || self.has_repair_work() || self.tree.is_scan_budget_exhausted())
+            && (self.can_run_merge_step()
+                || self.has_repair_work()
+                || self.tree.is_scan_budget_exhausted())
+    }
+
+    fn can_run_merge_step(&self) -> bool {
+        !self.is_merge_running
+            && !self.committer.is_reclaiming_space()
+            && self.compactor.can_run_step(&self.volume)
+    }
+
+    /// Returns the step that the next `advance` would run. The caller runs it instead, on any thread,
+    /// and then calls [`Self::handle_merge_completion`].
+    pub fn take_merge_step(&mut self) -> Option<MergeStep> {
+        let step = self.compactor.get_prepared_step().filter(|_| self.can_run_merge_step())?;
+        self.is_merge_running = self.is_open() && !self.volume.io.has_failed();
+        self.is_merge_running.then(|| step.clone())
+    }
+
+    /// Allowed at any time. If the step has not run, a later `advance` runs it, with the same result.
+    pub fn handle_merge_completion(&mut self) {
+        self.is_merge_running = false;
     }
 
     pub fn poll_output(&mut self) -> Option<StoreOutput> {

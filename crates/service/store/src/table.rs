@@ -58,10 +58,19 @@ impl Run {
     }
 }
 
+/// A complete table that has no space on the disk yet.
+pub struct EncodedTable {
+    data: Vec<u8>,
+    index: BlockHandle,
+    filter: Option<BlockHandle>,
+    cached_blocks: Vec<(BlockHandle, Bytes)>,
+}
+
 pub struct BuiltTable {
     pub table: Table,
     pub data: Vec<u8>,
-    pub handles: Vec<BlockHandle>,
+    /// Copies of the blocks, if they are to be cached.
+    pub cached_blocks: Vec<(BlockHandle, Bytes)>,
 }
 
 /// Builds the consecutive tables of one run.
@@ -170,16 +179,13 @@ impl TableBuilder {
         handle
     }
 
-    /// Allocates space for the current table, unless it is empty, and starts the next one.
-    pub fn finish_table(
-        &mut self,
-        allocator: &mut Allocator,
-    ) -> Result<Option<BuiltTable>, StoreError> {
+    /// Ends the current table, unless it is empty. Call `allocate_table` before adding more records.
+    pub fn encode_table(&mut self, should_cache: bool) -> Option<EncodedTable> {
         if self.block.size_bytes() > 0 {
             self.finish_data_block();
         }
         if self.data.is_empty() {
-            return Ok(None);
+            return None;
         }
         let filter = (!self.is_oldest_run).then(|| {
             append_filter(&mut self.data, &self.hashes);
@@ -188,14 +194,24 @@ impl TableBuilder {
         });
         self.index.finish_into(&mut self.data);
         let index = self.seal_block();
-        let extent = allocator.allocate_table(self.extent_id, self.data.len())?;
+        let data = std::mem::take(&mut self.data);
+        let cached_blocks = self.handles.drain(..).filter(|_| should_cache).map(|handle| {
+            let range = handle.to_range();
+            (handle, Bytes::copy_from_slice(&data[range.start..range.end - CHECKSUM_BYTES]))
+        });
+        Some(EncodedTable { cached_blocks: cached_blocks.collect(), data, index, filter })
+    }
+
+    /// Allocates space for the last result of `encode_table`, and starts the next table.
+    pub fn allocate_table(
+        &mut self,
+        allocator: &mut Allocator,
+        EncodedTable { data, index, filter, cached_blocks }: EncodedTable,
+    ) -> Result<BuiltTable, StoreError> {
+        let extent = allocator.allocate_table(self.extent_id, data.len())?;
         self.extent_id = allocator.generate_id();
         (self.size_bytes, self.max_bytes) = (0, allocator.find_largest_free_bytes());
         let last_key = Bytes::copy_from_slice(self.block.last_key()).into();
-        Ok(Some(BuiltTable {
-            table: Table { extent, last_key, index, filter },
-            data: std::mem::take(&mut self.data),
-            handles: std::mem::take(&mut self.handles),
-        }))
+        Ok(BuiltTable { table: Table { extent, last_key, index, filter }, data, cached_blocks })
     }
 }

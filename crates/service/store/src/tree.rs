@@ -77,7 +77,6 @@ impl Tree {
         })
     }
 
-    /// Requires that the memtable's keys are sorted.
     pub fn build_merge(&self, read_ahead_count: usize) -> Merge<'_> {
         let (memtables, skipped_blocks) = (self.iter_memtables().collect(), &self.dropped_blocks);
         Merge { memtables, runs: &self.runs, skipped_blocks, read_ahead_count }
@@ -85,7 +84,9 @@ impl Tree {
 
     /// Makes the memtable immutable, which queues it for a checkpoint.
     pub fn rotate_memtable(&mut self) {
-        self.memtable.sort_keys();
+        if self.memtable.is_mostly_sorted() {
+            self.memtable.sort_keys();
+        }
         let mut empty = Memtable::new(self.memtable.position);
         empty.records = RecordMap::with_capacity_of(&self.memtable.records);
         self.immutable_memtables.push_front(Arc::new(std::mem::replace(&mut self.memtable, empty)));

@@ -4,11 +4,11 @@ use bytes::Bytes;
 
 use crate::block::{BlockCursor, find_successor};
 use crate::cache::{BlockCache, BlockHandle, BlockId, BlockSet};
-use crate::encoding::{CHECKSUM_BYTES, read_varint};
+use crate::encoding::read_varint;
 use crate::filter::{KeyHash, may_contain};
 use crate::io::{IoQueue, Purpose};
 use crate::space::Allocator;
-use crate::table::{BuiltTable, Table, TableBuilder};
+use crate::table::{BuiltTable, EncodedTable, Table, TableBuilder};
 use crate::{CacheMiss, MalformedData, ReadToken, StoreError};
 
 /// Bounds the memory of table buffers: no table is started while this many are being written.
@@ -26,23 +26,20 @@ impl Volume {
         self.io.iter_extent_writes().count() < MAX_TABLE_WRITES
     }
 
-    /// Submits the builder's current table, if it has records. The result is readable at once.
+    /// Submits the table that `builder` has just encoded. The result is readable at once.
     pub fn write_table(
         &mut self,
         builder: &mut TableBuilder,
-        should_cache: bool,
-    ) -> Result<Option<Table>, StoreError> {
-        let built = builder.finish_table(&mut self.allocator)?;
-        Ok(built.map(|BuiltTable { table, data, handles }| {
-            for handle in handles.into_iter().filter(|_| should_cache) {
-                let range = handle.to_range();
-                let block = &data[range.start..range.end - CHECKSUM_BYTES];
-                self.cache.insert_block(BlockId::new(&table.extent, handle), block);
-            }
-            let purpose = Purpose::ExtentWrite(table.extent.clone());
-            self.io.submit_write(table.extent.offset, data, purpose);
-            table
-        }))
+        encoded: EncodedTable,
+    ) -> Result<Table, StoreError> {
+        let BuiltTable { table, data, cached_blocks } =
+            builder.allocate_table(&mut self.allocator, encoded)?;
+        for (handle, block) in cached_blocks {
+            self.cache.insert_block(BlockId::new(&table.extent, handle), block);
+        }
+        let purpose = Purpose::ExtentWrite(table.extent.clone());
+        self.io.submit_write(table.extent.offset, data, purpose);
+        Ok(table)
     }
 
     /// Lends the block to `inspect`: changing its reference count would cost a CPU cache miss.

@@ -48,6 +48,8 @@ pub enum ServerInput {
     Local(Input),
     /// The driver has no more input at hand. Runs the timers and submits the batch.
     Advance,
+    /// The step of the last [`Output::Merge`] has run.
+    MergeCompleted,
 }
 
 impl From<Input> for ServerInput {
@@ -119,6 +121,9 @@ impl ServerCore {
                     _ => {}
                 }
                 self.queue_input(now, input);
+            }
+            ServerInput::MergeCompleted => {
+                self.replica.host.node.store_mut().handle_merge_completion()
             }
             ServerInput::Advance => {
                 self.relay.advance(now);
@@ -227,6 +232,12 @@ impl ServerCore {
         self.batch_mutation_count = 0;
         while let Some(output) = self.replica.poll_output() {
             self.route_output(now, output);
+        }
+        // A frozen replica would not use the result, and so would offer the step again.
+        if !self.is_frozen()
+            && let Some(step) = self.replica.host.node.store_mut().take_merge_step()
+        {
+            self.recorder.push_output(Output::Merge(step));
         }
     }
 }

@@ -68,7 +68,9 @@ pub struct Install {
 
 impl Install {
     fn write_table(&mut self, volume: &mut Volume) -> Result<(), StoreError> {
-        self.run.tables.extend(volume.write_table(&mut self.builder, false)?);
+        if let Some(encoded) = self.builder.encode_table(false) {
+            self.run.tables.push(volume.write_table(&mut self.builder, encoded)?);
+        }
         Ok(())
     }
 }

@@ -20,6 +20,10 @@ use crate::queue::Timer;
 /// After this share of its iterations a process is busy, so that inputs accumulate into a batch.
 const BUSY_PROBABILITY: f64 = 0.1;
 const MAX_BUSY_TIME: Duration = Duration::from_millis(1);
+/// A merge step takes up to this long, unless its thread is starved.
+const MAX_MERGE_TIME: Duration = Duration::from_micros(300);
+const STARVED_MERGE_PROBABILITY: f64 = 0.005;
+const MAX_STARVED_MERGE_TIME: Duration = Duration::from_millis(30);
 /// More consecutive iterations whose deadline had already passed are a busy loop.
 const MAX_OVERDUE_ITERATIONS: u32 = 1_000_000;
 
@@ -44,6 +48,8 @@ pub struct Process {
     pub inbox: Vec<(Timestamp, ServerInput)>,
     pub is_paused: bool,
     pub busy_until: Timestamp,
+    /// When the merge step in flight completes.
+    merge_deadline: Option<Timestamp>,
     overdue_iteration_count: u32,
 }
 
@@ -63,6 +69,7 @@ impl Process {
             inbox: Vec::new(),
             is_paused: false,
             busy_until: now,
+            merge_deadline: None,
             overdue_iteration_count: 0,
         }
     }
@@ -71,7 +78,8 @@ impl Process {
         if self.is_paused || !self.inbox.is_empty() {
             return (!self.is_paused).then_some(self.busy_until);
         }
-        Some(self.core.next_deadline().max(self.busy_until))
+        let deadline = self.merge_deadline.into_iter().fold(self.core.next_deadline(), Ord::min);
+        Some(deadline.max(self.busy_until))
     }
 
     fn run_iteration(&mut self, now: Timestamp) {
@@ -86,6 +94,9 @@ impl Process {
                 *delay = *connection_delay;
             }
             self.core.handle_input(now, input);
+        }
+        if self.merge_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.core.handle_input(now, ServerInput::MergeCompleted);
         }
         self.core.handle_input(now, ServerInput::Advance);
         let is_overdue = self.core.next_deadline() <= now;
@@ -166,6 +177,7 @@ impl<T> Cluster<T> {
                     self.get_machine_mut(replica).drive.submit(now, request);
                     self.record_disk_events(replica);
                 }
+                Some(Output::Merge(_)) => self.schedule_merge_completion(replica),
                 Some(Output::Event(event)) => {
                     self.recorder.record_event(
                         now,
@@ -181,6 +193,14 @@ impl<T> Cluster<T> {
                 }
             }
         }
+    }
+
+    /// The core runs the step by itself once it learns of the completion.
+    fn schedule_merge_completion(&mut self, replica: ReplicaId) {
+        let is_starved = self.random.sample_bool(STARVED_MERGE_PROBABILITY);
+        let max_time = if is_starved { MAX_STARVED_MERGE_TIME } else { MAX_MERGE_TIME };
+        let deadline = self.now() + max_time.mul_f64(self.random.sample_fraction());
+        self.get_process_mut(replica).expect("the process runs").merge_deadline = Some(deadline);
     }
 
     pub(super) fn record_disk_events(&mut self, replica: ReplicaId) {

@@ -19,12 +19,13 @@ use self::workload::Workload;
 
 const CAPACITY_BYTES: u64 = 64 << 20;
 
-pub const STORE_MUTANTS: [Mutant; 5] = [
+pub const STORE_MUTANTS: [Mutant; 6] = [
     Mutant::FrontierAtFlushCompletion,
     Mutant::NoFlushAfterRecovery,
     Mutant::ManifestBeforeData,
     Mutant::StaleLogTail,
     Mutant::FailedFlushCounts,
+    Mutant::MergeDropsUnreadBlocks,
 ];
 
 struct Command {
