@@ -312,3 +312,30 @@ fn concurrent_batch_overlaps_independent_requests_and_orders_the_others() {
     assert_eq!([&replies[4]["names"], &replies[5]["error"]], [&json!(["f"]), &json!("EINVAL")]);
     cluster.assert_fails("fs batch --concurrency 0", 2, "1..=1024");
 }
+
+#[test]
+fn striped_directory_works_through_commands_batch_bench_and_fsck() {
+    let cluster = TestCluster::start("--shards 3 --replicas 1");
+    cluster.run("fs mkdir -p --stripes 3 /runs/s /runs/s");
+    cluster.run("fs create /runs/s/a /runs/s/b /runs/s/c");
+    cluster.run("fs mkdir /runs/s/d");
+    cluster.run("fs mv /runs/s/a /runs/s/d/../e");
+    assert_eq!(cluster.run("fs ls /runs/s"), "b\nc\nd\ne\n");
+    assert_eq!(cluster.run("fsck"), "clean: 4 directories, 3 files, 6 entries\n");
+    cluster.assert_fails("fs mkdir -p --stripes 2 /runs/s", 2, "its stripe count is 3, not 2");
+    cluster.assert_fails("fs mkdir --stripes 0 /t", 2, "expected 1 to 3");
+    cluster.assert_fails("fs mkdir --stripes 3 --shard 1 /t", 2, "expected 1 to 2");
+    let script = r#"
+        {"op":"stat","path":"/runs"} => {"stripes":1}
+        {"op":"stat","path":"/runs/s"} => {"stripes":3,"size":4,"link_count":3,"device":0}
+        {"op":"setattr","path":"/runs/s","mode":"700","mtime_ns":5} => {"ok":true}
+        {"op":"stat","path":"/runs/s/b","caller":{"uid":54321,"gid":1,"groups":[]}} => {"error":"EACCES"}
+        {"op":"mkdir","path":"/t","stripes":4} => {"error":"EINVAL"}
+        {"op":"mkdir","path":"/t","stripes":2,"shard":1} => {"ok":true}
+        {"op":"stat","path":"/t"} => {"stripes":2,"shard":1}
+    "#;
+    run_script(&mut BackgroundProcess::spawn(&mut cluster.build_command("fs batch")), script);
+    cluster.run("bench --stripes 3 --count 200");
+    cluster.run("fs rm -r /runs /t");
+    assert_eq!(cluster.run("fsck"), "clean: 1 directories, 0 files, 0 entries\n");
+}

@@ -4,6 +4,8 @@
 mod common;
 #[path = "mount/races.rs"]
 mod races;
+#[path = "mount/stripes.rs"]
+mod stripes;
 #[path = "mount/two_mounts.rs"]
 mod two_mounts;
 

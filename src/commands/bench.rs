@@ -19,6 +19,7 @@ use crate::exit::{Exit, reject_input};
   flushline bench
   flushline bench create lookup --count 1000000 --threads 2
   flushline bench cross-shard-rename directory-move --directories 256 --outstanding 4000
+  flushline bench create --stripes 16 --threads 8 --outstanding 16000
   flushline bench --interface mount --mountpoint /mnt/flushline")]
 pub struct Arguments {
     /// The operations to measure [default: all]
@@ -45,6 +46,9 @@ pub struct Arguments {
     /// Spread the operations over this many directories, assigned round-robin to the shards
     #[arg(long, default_value = "1")]
     directories: NonZeroUsize,
+    /// Stripe each directory over this many shards
+    #[arg(long, default_value = "1")]
+    stripes: u16,
     /// Ask for provisional replies, and end each operation's run with an fsync
     #[arg(long = "async")]
     is_async: bool,
@@ -75,6 +79,7 @@ fn list_phases() -> impl Iterator<Item = Phase> {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
         let (config, cluster) = self.options.load_cluster()?;
+        super::fs::check_stripe_count(self.stripes, config.shard_count)?;
         let is_selected =
             |phase: &Phase| self.operations.is_empty() || self.operations.contains(phase);
         let benchmark = Benchmark {
@@ -86,6 +91,7 @@ impl Arguments {
             outstanding_count: self.outstanding,
             thread_count: self.threads,
             directory_count: self.directories,
+            stripe_count: self.stripes,
             durability: if self.is_async { Durability::Async } else { Durability::Sync },
             keeps_files: self.keep,
         };

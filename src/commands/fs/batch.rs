@@ -5,8 +5,8 @@ use std::io::{self, BufRead, Read, Write, stdin, stdout};
 use std::time::Duration;
 
 use flushline_client::{
-    Attributes, Client, Errno, Error, FinalSymlink, MAX_QUEUED_WATCH_EVENTS, Mutation, OpenFile,
-    Watcher, XattrMode,
+    Attributes, Client, Errno, Error, FinalSymlink, Layout, MAX_QUEUED_WATCH_EVENTS, Mutation,
+    OpenFile, Watcher, XattrMode,
 };
 use futures_util::FutureExt;
 use futures_util::stream::{self, LocalBoxStream, StreamExt};
@@ -224,9 +224,10 @@ async fn execute_entry_mutation(client: &Client, request: Request) -> Result<Val
         Request::Create { path, mode } => {
             encode_creation(client.create_file(path, get_file_mode(mode)).await?)
         }
-        Request::Mkdir { path, mode, shard } => {
+        Request::Mkdir { path, mode, shard, stripes } => {
+            let layout = Layout { stripe_count: stripes.unwrap_or(1), first_shard: shard };
             let mode = mode.map_or(DEFAULT_DIRECTORY_MODE, |mode| mode.0);
-            encode_creation(client.create_directory(path, mode, shard).await?)
+            encode_creation(client.create_directory_with_layout(path, mode, layout).await?)
         }
         Request::Mknod { path, kind, mode, device } => {
             let (parent, name) = client.resolve_parent(path).await?;

@@ -16,7 +16,7 @@ use super::parse_mode;
 
 pub const HELP: &str = r#"Requests ("op", then required and [optional] fields):
   stat path [follow]           readdir path           readlink path        statfs
-  create path [mode]           mkdir path [mode shard]                     mknod path kind [mode device]
+  create path [mode]           mkdir path [mode shard stripes]             mknod path kind [mode device]
   symlink path target          link path to           rename path to [no_replace]
   unlink path                  rmdir path             fsync
   setattr path [mode uid gid size atime_ns mtime_ns]
@@ -70,6 +70,7 @@ pub enum Request {
         path: BytePath,
         mode: Option<Mode>,
         shard: Option<ShardId>,
+        stripes: Option<u16>,
     },
     Mknod {
         path: BytePath,

@@ -46,7 +46,7 @@ pub fn encode_bytes(bytes: &[u8]) -> Value {
 }
 
 pub fn encode_attributes(attributes: &Attributes) -> Value {
-    json!({
+    let mut value = json!({
         "id": attributes.id,
         "shard": attributes.id.shard(),
         "kind": attributes.kind,
@@ -59,7 +59,11 @@ pub fn encode_attributes(attributes: &Attributes) -> Value {
         "atime_ns": attributes.atime,
         "mtime_ns": attributes.mtime,
         "ctime_ns": attributes.ctime,
-    })
+    });
+    if attributes.kind == FileKind::Directory {
+        value["stripes"] = attributes.id.stripe_count().into();
+    }
+    value
 }
 
 pub fn encode_usage(usage: &Usage) -> Value {

@@ -2,6 +2,7 @@ mod batch;
 mod batch_request;
 mod batch_window;
 mod format;
+mod stripes;
 
 use std::ffi::OsString;
 use std::io::{BufWriter, Write, stdout};
@@ -9,14 +10,16 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use flushline_client::{
-    AttributeChanges, Client, Errno, Error, FileKind, FinalSymlink, InodeId, ShardId, TimeChange,
-    WatchEvent, XattrMode,
+    AttributeChanges, Client, Errno, Error, FileKind, FinalSymlink, InodeId, Layout, ShardId,
+    TimeChange, WatchEvent, XattrMode,
 };
 
 use self::format::{
     encode_attributes, encode_usage, encode_watch_event, escape_bytes, format_attributes,
     parse_mode,
 };
+pub use self::stripes::check_stripe_count;
+use self::stripes::create_striped_directory;
 use super::client_options::{ClientOptions, block_on};
 use crate::exit::{Exit, reject_input};
 
@@ -115,6 +118,10 @@ enum Mutation {
         /// The shard of the new directories [default: by a hash of parent and name]
         #[arg(long)]
         shard: Option<u16>,
+        /// Spread each directory's entries over this many shards, from --shard on. Parents that
+        /// --parents creates are not striped
+        #[arg(long, value_name = "N")]
+        stripes: Option<u16>,
         /// In octal [default: 755]
         #[arg(short, long, value_parser = parse_mode)]
         mode: Option<u16>,
@@ -374,11 +381,14 @@ impl Mutation {
                 let last_shard = client.shard_count() - 1;
                 return Err(reject_input(format!("--shard {shard}: expected 0 to {last_shard}")));
             }
-            Self::Mkdir { parents, shard, mode, .. } => {
+            Self::Mkdir { parents, shard, stripes, mode, .. } => {
                 let (mode, shard) = (mode.unwrap_or(DEFAULT_DIRECTORY_MODE), shard.map(ShardId));
-                match parents {
-                    true => _ = client.create_directories(path, mode, shard).await?,
-                    false => _ = client.create_directory(path, mode, shard).await?,
+                match stripes.map(|stripe_count| Layout { stripe_count, first_shard: shard }) {
+                    Some(layout) => {
+                        create_striped_directory(client, path, mode, layout, parents).await?
+                    }
+                    None if parents => _ = client.create_directories(path, mode, shard).await?,
+                    None => _ = client.create_directory(path, mode, shard).await?,
                 }
             }
             Self::Create { mode, .. } => {

@@ -46,6 +46,7 @@ mod operations;
 mod paths;
 mod provisional_directories;
 mod resolution;
+mod stripes;
 
 pub use client::{Client, to_file_time};
 pub use driver::{Cluster, Driver, DriverError, generate_client_id};
@@ -54,9 +55,10 @@ pub use executor::spawn_detached;
 pub use flushline_client_core::{Config, Failure, Response, UnsavedOperation, WatchEvent};
 pub use flushline_protocol::{
     AttributeChanges, Attributes, Child, Credentials, DirectoryEntry, Durability, Errno, FileKind,
-    FileTime, InodeId, Name, Notice, Operation, Permissions, ShardId, Success, TimeChange,
-    XattrMode,
+    FileTime, InodeId, MAX_STRIPE_COUNT, Name, Notice, Operation, Permissions, ShardId, Success,
+    TimeChange, XattrMode,
 };
 pub use handles::{MAX_QUEUED_WATCH_EVENTS, OpenFile, Watcher};
 pub use operations::{ChangedInode, Listing, Mutation, Page, Usage};
 pub use paths::FinalSymlink;
+pub use stripes::Layout;

@@ -1,14 +1,14 @@
 //! Operations by inode id. They have their POSIX names; `docs/semantics.md` specifies each one.
 
 use bytes::Bytes;
-use flushline_client_core::{AUTOMATIC_ID, select_shard};
+use flushline_client_core::AUTOMATIC_ID;
 use flushline_protocol::{
     AttributeChanges, Attributes, Child, DirectoryEntry, Errno, FileKind, InodeId,
     MAX_PAGE_ENTRIES, Name, Operation, Permissions, ShardId, Success, XattrMode,
 };
 use futures_util::future::try_join_all;
 
-use crate::{Client, Error, Failure, Result};
+use crate::{Client, Error, Layout, Result};
 
 /// The result of a successful mutation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -176,7 +176,10 @@ impl Client {
         Ok(Mutation { value: ChangedInode { id, attributes }, is_saved: response.is_saved })
     }
 
-    async fn execute_for_attributes(&self, operation: Operation) -> Result<Mutation<Attributes>> {
+    pub(crate) async fn execute_for_attributes(
+        &self,
+        operation: Operation,
+    ) -> Result<Mutation<Attributes>> {
         Ok(execute_typed!(self, operation, Success::Attributes(attributes) => attributes))
     }
 }
@@ -222,11 +225,7 @@ impl Client {
         mode: u16,
         shard: Option<ShardId>,
     ) -> Result<Mutation<Attributes>> {
-        if shard.is_some_and(|shard| shard.0 >= self.shard_count()) {
-            return Err(Failure::NoSuchShard.into());
-        }
-        let id = shard.map_or(AUTOMATIC_ID, select_shard);
-        self.execute_for_attributes(Operation::Mkdir { parent, name, id, mode }).await
+        self.mkdir_with_layout(parent, name, mode, Layout::unstriped(shard)).await
     }
 
     pub async fn symlink(

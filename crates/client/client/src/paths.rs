@@ -11,7 +11,7 @@ use flushline_protocol::{
 };
 use futures_util::future::{OptionFuture, join, join3, try_join_all};
 
-use crate::{ChangedInode, Client, Error, Mutation, Result};
+use crate::{ChangedInode, Client, Error, Layout, Mutation, Result};
 
 /// Whether a resolution follows a symlink in the last component.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,8 +81,18 @@ impl Client {
         mode: u16,
         shard: Option<ShardId>,
     ) -> Result<Mutation<Attributes>> {
+        self.create_directory_with_layout(path, mode, Layout::unstriped(shard)).await
+    }
+
+    /// Like [`create_directory`](Self::create_directory), for a directory that may be striped.
+    pub async fn create_directory_with_layout(
+        &self,
+        path: impl AsRef<Path>,
+        mode: u16,
+        layout: Layout,
+    ) -> Result<Mutation<Attributes>> {
         match self.resolve_parent(path.as_ref()).await {
-            Ok((parent, name)) => self.mkdir(parent, name, mode, shard).await,
+            Ok((parent, name)) => self.mkdir_with_layout(parent, name, mode, layout).await,
             Err(Error::Errno(Errno::EINVAL)) => {
                 self.resolve_path(path.as_ref(), FinalSymlink::Follow).await?;
                 Err(Errno::EEXIST.into())

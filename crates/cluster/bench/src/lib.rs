@@ -49,6 +49,8 @@ pub struct Benchmark {
     pub thread_count: NonZeroUsize,
     /// Directory `i` is on shard `i` modulo the shard count.
     pub directory_count: NonZeroUsize,
+    /// Of each directory; 1 for none.
+    pub stripe_count: u16,
     /// With async durability, the time of a phase includes a final fsync.
     pub durability: Durability,
     pub keeps_files: bool,
@@ -77,6 +79,7 @@ impl Benchmark {
         let tree = block_on(Tree::create(
             &client.with_durability(Durability::Sync),
             self.directory_count.get(),
+            self.stripe_count,
             count,
         ))?;
         let mut workers = self.create_workers(&client)?;

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::ensure;
-use flushline_client::{Client, InodeId, Name, ShardId, generate_client_id};
+use flushline_client::{Client, InodeId, Layout, Name, ShardId, generate_client_id};
 use flushline_random::derive_seed;
 use futures_util::future::try_join_all;
 use strum::EnumCount;
@@ -55,12 +55,15 @@ impl Tree {
     pub(crate) async fn create(
         client: &Client,
         directory_count: usize,
+        stripe_count: u16,
         operation_count: usize,
     ) -> anyhow::Result<Self> {
         let create_directory = async |parent: &Directory, name: String, shard: usize| {
-            let shard = ShardId((shard % usize::from(client.shard_count())) as u16);
-            let created =
-                client.mkdir(parent.id, Name::new(&name)?, INITIAL_MODE, Some(shard)).await?;
+            let shard = shard % usize::from(client.shard_count().saturating_sub(stripe_count) + 1);
+            let layout = Layout { stripe_count, first_shard: Some(ShardId(shard as u16)) };
+            let created = client
+                .mkdir_with_layout(parent.id, Name::new(&name)?, INITIAL_MODE, layout)
+                .await?;
             anyhow::Ok(Directory { id: created.value.id, path: format!("{}/{name}", parent.path) })
         };
         let top = Directory { id: InodeId::ROOT, path: ".".to_owned() };

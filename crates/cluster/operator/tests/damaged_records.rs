@@ -186,3 +186,38 @@ fn widespread_damage_is_truncated_and_never_reported_for_a_changing_namespace() 
     namespace.is_changing = true;
     assert_eq!(check_records(&namespace).unwrap_err(), "changing");
 }
+
+#[test]
+fn stripes_must_agree_with_their_directory() {
+    let directory = InodeId(4096).to_striped(2).unwrap();
+    let (stripe, subdirectory) = (directory.find_stripe(&to_name("a")), InodeId(7));
+    assert_eq!(stripe.stripe_index(), 1);
+    let mut intact = Namespace::new();
+    intact.set_inode(ROOT, Directory, 4, 2).set_entry(ROOT, "striped", directory, Directory);
+    intact.set_inode(directory, Directory, 2, 0).set_inode(stripe, Directory, 3, 1);
+    intact.set_inode(subdirectory, Directory, 2, 0).set_entry(stripe, "a", subdirectory, Directory);
+    intact.set_record(NamespaceRecord::Parent { directory, parent: ROOT });
+    intact.set_record(NamespaceRecord::Parent { directory: subdirectory, parent: directory });
+    let report = check_records(&intact).unwrap();
+    assert_eq!(report.to_string(), "clean: 5 directories, 1 files, 6 entries\n");
+
+    let build = || intact.clone();
+    build()
+        .remove_record(RecordKey::Inode(stripe))
+        .assert_problem(stripe, Defect::MissingStripe { directory });
+    build()
+        .remove_record(RecordKey::Inode(directory))
+        .assert_problem(stripe, Defect::StrayStripe { directory });
+    let mut chowned = build_inode(stripe, Directory, 3, 1);
+    chowned.attributes.uid = 1;
+    build()
+        .set_record(NamespaceRecord::Inode(chowned))
+        .assert_problem(stripe, Defect::DifferingStripe { directory });
+    build()
+        .set_entry(ROOT, "alias", stripe, Directory)
+        .assert_problem(stripe, Defect::ReferencedStripe);
+    intact.remove_record(RecordKey::Entry(stripe, to_name("a")));
+    intact.set_inode(directory, Directory, 3, 1).set_inode(stripe, Directory, 2, 0);
+    intact.set_entry(directory, "a", subdirectory, Directory);
+    intact.assert_problem(directory, Defect::WrongStripe(to_name("a")));
+}

@@ -8,7 +8,7 @@ use flushline_protocol::{Attributes, Errno, InodeId, Success};
 
 /// Other than errnos. Those that end in `=` take a value.
 const RESULT_WORDS: &str = "ok saved provisional lost evicted timeout unavailable both neither \
-    first second kind= shard= created= mode= uid= gid= links= size= names= count= value= gaps=";
+    first second kind= shard= stripes= created= mode= uid= gid= links= size= names= count= value= gaps=";
 
 pub struct Outcome(pub Vec<String>);
 
@@ -25,8 +25,12 @@ impl Outcome {
         let durability = if response.is_saved { "saved" } else { "provisional" };
         let mut words = vec!["ok".to_owned(), durability.to_owned()];
         let describe_inode = |id: InodeId, kind| {
+            let stripes = id.is_striped().then(|| format!("stripes={}", id.stripe_count()));
             let created = created_paths.get(&id).map(|path| format!("created={path}"));
-            [format!("kind={kind}"), format!("shard={}", id.shard())].into_iter().chain(created)
+            [format!("kind={kind}"), format!("shard={}", id.shard())]
+                .into_iter()
+                .chain(stripes)
+                .chain(created)
         };
         let describe_names = |names: Vec<String>| {
             [format!("count={}", names.len()), format!("names={}", names.join(","))]

@@ -126,6 +126,8 @@ pub enum Request {
         path: Path,
         #[arg(long)]
         shard: Option<u16>,
+        #[arg(long)]
+        stripes: Option<u16>,
     },
     Symlink {
         path: Path,
@@ -314,15 +316,19 @@ impl StatementParser {
 impl Request {
     fn check_shard(&self, cluster: ClusterConfig) -> Result<(), String> {
         match *self {
+            Self::Mkdir { shard, stripes: Some(stripe_count), .. } => {
+                let max_count = cluster.shards.saturating_sub(shard.unwrap_or(0));
+                let counts = 2..=max_count.min(flushline_protocol::MAX_STRIPE_COUNT);
+                flushline_dataset::check_range("--stripes", stripe_count, counts)
+            }
             Self::Statfs { shard }
             | Self::GrantIds { shard }
             | Self::Mkdir { shard: Some(shard), .. } => {
-                let result =
-                    flushline_dataset::check_range("--shard", shard, 0..=cluster.shards - 1);
-                result.map_err(|error| error.to_string())
+                flushline_dataset::check_range("--shard", shard, 0..=cluster.shards - 1)
             }
             _ => Ok(()),
         }
+        .map_err(|error| error.to_string())
     }
 }
 

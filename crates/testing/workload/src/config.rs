@@ -41,6 +41,10 @@ pub struct LoadConfig {
     pub random_call_percent: f64,
     /// Of arrivals: an operation by path, in a tree that all clients change.
     pub path_percent: f64,
+    /// Of choices of a directory: the one directory that all clients share, striped over all shards.
+    pub striped_directory_percent: f64,
+    /// Of mkdir: the new directory is striped.
+    pub striped_mkdir_percent: f64,
     pub watching_clients: u32,
     /// How many created files, directories and symlinks, each, a load process keeps addressing.
     pub max_tracked_entries: u32,
@@ -223,6 +227,8 @@ define_overriding_sections! {
     negative_lookup_percent: f64,
     conflict_percent: f64,
     random_call_percent: f64,
+    striped_directory_percent: f64,
+    striped_mkdir_percent: f64,
     path_percent: f64,
     mix_percent: BTreeMap<MixOperation, f64>,
     rename_pattern_percent: BTreeMap<RenamePattern, f64>,
@@ -247,6 +253,8 @@ impl Default for LoadConfig {
             conflict_percent: 3.0,
             random_call_percent: 0.0,
             path_percent: 0.0,
+            striped_directory_percent: 0.0,
+            striped_mkdir_percent: 0.0,
             watching_clients: 0,
             max_tracked_entries: 1 << 16,
             operation_deadline_s: 20.0,
@@ -337,6 +345,8 @@ impl LoadConfig {
         check_percent("conflict_percent", self.conflict_percent)?;
         check_percent("random_call_percent", self.random_call_percent)?;
         check_percent("path_percent", self.path_percent)?;
+        check_percent("striped_directory_percent", self.striped_directory_percent)?;
+        check_percent("striped_mkdir_percent", self.striped_mkdir_percent)?;
         for (operation, &percent) in &self.mix_percent {
             check_percent(&format!("mix_percent.{operation}"), percent)?;
         }

@@ -17,6 +17,7 @@ use crate::paths::PathOperation;
 use crate::pool::Pool;
 use crate::random_calls::RandomCalls;
 use crate::sampling::sample_weighted;
+use crate::stripes::SHARED_CHANGE_PERCENT;
 use crate::targets::{Directory, Entry, EntryKey, OwnedInode, Targets};
 use crate::workers::WorkerId;
 use crate::{MixOperation, PatternCounts};
@@ -67,6 +68,7 @@ pub(crate) enum Effect {
     Xattr(OwnedInode),
     Handle(InodeId),
     RandomCall,
+    SharedDirectory,
     Job(WorkerId),
     Path(Box<PathOperation>),
     PathStep(ResolutionId, StepId),
@@ -97,6 +99,9 @@ impl Generator {
 
     /// Appends the operations of one arrival to the empty `submissions`: one, on average.
     pub fn generate_operations(&mut self, submissions: &mut Vec<Submission>) {
+        if self.targets.lacks_shared_directory() {
+            return submissions.push(self.targets.build_shared_directory_search());
+        }
         let random_call_percent = self.targets.config.random_call_percent;
         if random_call_percent > 0.0 && self.targets.sample_percent(random_call_percent) {
             return submissions.push(self.build_random_call());
@@ -155,6 +160,7 @@ impl Generator {
             (Effect::Handle(inode), Ok(_)) => {
                 self.handles.insert((id, inode), &mut self.targets.random)
             }
+            (Effect::SharedDirectory, result) => self.targets.shared_directory.apply_result(result),
             (Effect::RandomCall, Ok(success)) => self.random_calls.apply_success(success),
             _ => {}
         }
@@ -187,7 +193,7 @@ impl Generator {
             Fsync => Some(build_fsync()),
             Readdir => Some(self.build_readdir(directory)),
             Getattr | Setattr | Listxattr | Setxattr | Open => {
-                Some(self.build_inode_access(kind, directory))
+                self.build_inode_access(kind, directory)
             }
             Getxattr | Removexattr => self.build_xattr_access(kind),
             Readlink => self
@@ -288,9 +294,19 @@ impl Generator {
     }
 
     /// Addresses a file, or one time in 20 `directory` itself.
-    fn build_inode_access(&mut self, kind: MixOperation, directory: Directory) -> Submission {
-        let is_file = self.targets.random.sample_bool(0.95);
-        let file = is_file.then(|| self.targets.sample_file(directory)).flatten();
+    fn build_inode_access(
+        &mut self,
+        kind: MixOperation,
+        directory: Directory,
+    ) -> Option<Submission> {
+        let is_change = matches!(kind, MixOperation::Setattr | MixOperation::Setxattr);
+        let file = if is_change && directory.inode.id.is_striped() {
+            let is_directory = self.targets.sample_percent(SHARED_CHANGE_PERCENT);
+            if is_directory { None } else { Some(self.targets.sample_file(directory)?) }
+        } else {
+            let is_file = self.targets.random.sample_bool(0.95);
+            is_file.then(|| self.targets.sample_file(directory)).flatten()
+        };
         let target = file.as_ref().map_or(directory.inode, |entry| entry.inode);
         let (inode, random) = (target.id, &mut self.targets.random);
         let (operation, effect) = match kind {
@@ -320,7 +336,7 @@ impl Generator {
             MixOperation::Open => (Operation::Open { inode, access: 4 }, Effect::Handle(inode)),
             _ => (Operation::Getattr { inode }, Effect::None),
         };
-        Submission::new(target.owner, operation).with_effect(effect)
+        Some(Submission::new(target.owner, operation).with_effect(effect))
     }
 
     fn build_xattr_access(&mut self, kind: MixOperation) -> Option<Submission> {
@@ -339,6 +355,7 @@ impl Generator {
         let operation = match kind {
             FileKind::Directory => {
                 let id = select_shard(self.targets.sample_second_shard(parent.shard()));
+                let id = self.targets.sample_striped_id().unwrap_or(id);
                 Operation::Mkdir { parent, name, id, mode: 0o775 }
             }
             FileKind::Symlink => {

@@ -19,6 +19,7 @@ mod resolutions;
 mod results;
 mod sampling;
 mod schedule;
+mod stripes;
 mod targets;
 mod workers;
 mod workload;

@@ -124,8 +124,8 @@ impl Generator {
             Kind::Getxattr => Getxattr { inode, name: sample_xattr_name(random) },
             Kind::Listxattr => Listxattr { inode },
             Kind::Statfs => Statfs { shard },
-            Kind::Watch => Watch { directory: parent },
-            Kind::Unwatch => Unwatch { directory: parent },
+            Kind::Watch => Watch { directory: parent.to_directory() },
+            Kind::Unwatch => Unwatch { directory: parent.to_directory() },
             Kind::Fsync => Fsync { shard },
             Kind::Setattr => Setattr { inode, changes: sample_changes(random) },
             Kind::Create => {
@@ -137,6 +137,7 @@ impl Generator {
             Kind::Mkdir => {
                 let placements = [AUTOMATIC_ID, select_shard(shard), select_shard(parent.shard())];
                 let placement = random.sample_choice(&placements);
+                let placement = self.targets.sample_striped_id().unwrap_or(placement);
                 Mkdir { parent, name, id: self.sample_new_id(placement), mode }
             }
             Kind::Symlink => {
@@ -178,7 +179,10 @@ impl Generator {
         match self.targets.random.sample_below(50) {
             0 => InodeId::new(self.sample_shard(), UNGRANTED_NUMBER),
             1 => InodeId::ROOT,
-            2..12 => sample_recent(&mut self.targets.random, &self.random_calls.directories),
+            // No call may reach a hidden stripe by its id.
+            2 => sample_recent(&mut self.targets.random, &self.random_calls.directories)
+                .last_stripe(),
+            3..12 => sample_recent(&mut self.targets.random, &self.random_calls.directories),
             _ => sample_recent(&mut self.targets.random, &self.random_calls.inodes),
         }
     }

@@ -15,6 +15,7 @@ use flushline_random::Random;
 
 use crate::pool::Pool;
 use crate::sampling::Zipf;
+use crate::stripes::SharedDirectory;
 use crate::{LoadConfig, LoadShare};
 
 const CONTENDED_NAMES: [&str; 2] = ["restart.lock", "latest.nc"];
@@ -75,6 +76,9 @@ pub(crate) struct Targets {
     pub random: Random,
     pub config: Arc<LoadConfig>,
     pub shard_count: u64,
+    pub shared_directory: SharedDirectory,
+    /// The operations that have searched for `shared_directory`.
+    pub search_count: u64,
     dataset: Arc<Dataset>,
     zipf: Zipf,
     /// The tracked files, directories and symlinks, by the shard of their entry.
@@ -102,6 +106,8 @@ impl Targets {
             dataset,
             share,
             unique_name_count: 0,
+            shared_directory: SharedDirectory::default(),
+            search_count: 0,
         }
     }
 
@@ -120,14 +126,21 @@ impl Targets {
         self.sample_percent(self.config.conflict_percent)
     }
 
-    /// Samples a hot directory, or a Zipf rank. Consecutive ranks are on consecutive shards.
     pub fn sample_directory(&mut self) -> Directory {
+        self.sample_shared_directory().unwrap_or_else(|| self.sample_initial_directory())
+    }
+
+    /// Samples a hot directory, or a Zipf rank. Consecutive ranks are on consecutive shards.
+    pub fn sample_initial_directory(&mut self) -> Directory {
         let (shard, index) = self.sample_leaf();
         self.get_directory(shard, index)
     }
 
     /// Samples a directory of `shard` with the same skew.
     pub fn sample_directory_on(&mut self, shard: ShardId) -> Directory {
+        if let Some(directory) = self.sample_shared_directory() {
+            return directory;
+        }
         let (_, index) = self.sample_leaf();
         self.get_directory(shard, index)
     }

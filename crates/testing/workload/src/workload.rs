@@ -266,6 +266,9 @@ impl Workload {
         while let Some(client) = self.evicted_clients.pop() {
             self.replace_client(now, client, core);
         }
+        if now >= self.subscription_time && self.generator.targets.lacks_shared_directory() {
+            self.subscription_time = now + RETRY_DELAY;
+        }
         while now >= self.subscription_time
             && let Some(client) = self.unsubscribed_watchers.pop()
         {

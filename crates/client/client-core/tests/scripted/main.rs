@@ -6,3 +6,4 @@ mod members;
 mod paths;
 mod provisional;
 mod retries;
+mod stripes;

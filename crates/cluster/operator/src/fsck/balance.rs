@@ -8,6 +8,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use flushline_protocol::{FileKind, Inode, InodeId, NamespaceRecord, ShardId};
 use flushline_random::derive_seed;
 
+use crate::fsck::stripes::{
+    SharedAttributes, get_shared_attributes, is_on_wrong_stripe, iter_required_stripes,
+};
+
 const BUCKET_COUNT: usize = 1 << 20;
 
 enum Fact {
@@ -16,6 +20,8 @@ enum Fact {
     HasEntry,
     HasSubdirectory,
     HasParent(InodeId),
+    /// A directory with these attributes has the inode as a hidden stripe.
+    IsStripe(SharedAttributes),
     /// One record is wrong by itself. Nothing cancels this.
     Invalid,
 }
@@ -50,11 +56,14 @@ impl Balances {
         }
         match record {
             NamespaceRecord::Entry { entry, .. } => {
+                if is_on_wrong_stripe(owner, &entry.name) {
+                    self.add_fact(owner, Fact::Invalid, 1);
+                }
                 self.add_fact(owner, Fact::HasEntry, 1);
                 self.add_fact(entry.child.id, Fact::Reference(entry.child.kind), 1);
                 if entry.child.kind == FileKind::Directory {
                     self.add_fact(owner, Fact::HasSubdirectory, 1);
-                    self.add_fact(entry.child.id, Fact::HasParent(owner), 1);
+                    self.add_fact(entry.child.id, Fact::HasParent(owner.to_directory()), 1);
                 }
             }
             NamespaceRecord::Inode(inode) => self.add_inode(inode),
@@ -71,8 +80,14 @@ impl Balances {
     fn add_inode(&self, inode: &Inode) {
         let attributes = &inode.attributes;
         let (id, link_count) = (attributes.id, i64::from(attributes.link_count));
-        if attributes.kind == FileKind::Directory && link_count > 0 {
-            self.add_fact(id, Fact::Reference(FileKind::Directory), -1);
+        if let Some(shared) = get_shared_attributes(attributes) {
+            match id.stripe_index() {
+                0 => self.add_fact(id, Fact::Reference(FileKind::Directory), -1),
+                _ => self.add_fact(id, Fact::IsStripe(shared), -1),
+            }
+            for (stripe, shared) in iter_required_stripes(attributes) {
+                self.add_fact(stripe, Fact::IsStripe(shared), 1);
+            }
             self.add_fact(id, Fact::HasSubdirectory, 2 - link_count);
             self.add_fact(id, Fact::HasEntry, (attributes.size as i64).wrapping_neg());
             return;
@@ -92,6 +107,9 @@ impl Balances {
             Fact::Invalid => 2,
             Fact::Reference(kind) => 3 + kind as u64,
             Fact::HasParent(parent) => derive_seed(0, parent.0),
+            Fact::IsStripe((mode, uid, gid)) => {
+                derive_seed(1 + u64::from(mode), u64::from(uid) << 32 | u64::from(gid))
+            }
         };
         // An odd hash times a nonzero count is never 0 modulo 2^64.
         let amount = (derive_seed(inode.0, label) | 1).wrapping_mul(count as u64);

@@ -6,6 +6,9 @@ use std::sync::Mutex;
 use flushline_protocol::{FileKind, Inode, InodeId, Name, NamespaceRecord, ShardId};
 
 use crate::fsck::balance::{compute_bucket, get_owner};
+use crate::fsck::stripes::{
+    SharedAttributes, find_stripe_defect, is_on_wrong_stripe, iter_required_stripes,
+};
 use crate::fsck::{Defect, Problem};
 
 pub(crate) struct EvidenceTable {
@@ -24,6 +27,10 @@ struct Evidence {
     entry_count: u64,
     subdirectory_count: u64,
     wrong_shard: Option<ShardId>,
+    /// One of its entries that belongs to another stripe.
+    misplaced_name: Option<Name>,
+    /// Those of the linked directory of which it is a hidden stripe.
+    directory_attributes: Option<SharedAttributes>,
 }
 
 impl EvidenceTable {
@@ -41,6 +48,9 @@ impl EvidenceTable {
             }
             match record {
                 NamespaceRecord::Entry { entry, .. } => {
+                    if is_on_wrong_stripe(owner, &entry.name) {
+                        evidence.misplaced_name = Some(entry.name.clone());
+                    }
                     evidence.entry_count += 1;
                     evidence.subdirectory_count +=
                         u64::from(entry.child.kind == FileKind::Directory);
@@ -53,8 +63,18 @@ impl EvidenceTable {
         });
         if let NamespaceRecord::Entry { entry, .. } = record {
             self.update_evidence(entry.child.id, |evidence| {
-                evidence.references.push((owner, entry.name.clone(), entry.child.kind));
+                evidence.references.push((
+                    owner.to_directory(),
+                    entry.name.clone(),
+                    entry.child.kind,
+                ));
             });
+        } else if let NamespaceRecord::Inode(inode) = record {
+            for (stripe, shared) in iter_required_stripes(&inode.attributes) {
+                self.update_evidence(stripe, |evidence| {
+                    evidence.directory_attributes = Some(shared)
+                });
+            }
         }
     }
 
@@ -75,6 +95,12 @@ impl EvidenceTable {
 impl Evidence {
     fn find_defects(&self, id: InodeId) -> Vec<Defect> {
         let mut defects = Vec::from_iter(self.wrong_shard.map(Defect::WrongShard));
+        defects.extend(self.misplaced_name.clone().map(Defect::WrongStripe));
+        if id.stripe_index() > 0 {
+            let stored = self.inode.as_ref().map(|inode| &inode.attributes);
+            defects.extend(find_stripe_defect(id, stored, self.directory_attributes));
+            defects.extend(self.references.first().map(|_| Defect::ReferencedStripe));
+        }
         let is_linked_directory = self.inode.as_ref().is_some_and(|inode| {
             inode.attributes.kind == FileKind::Directory && inode.attributes.link_count > 0
         });
@@ -114,7 +140,10 @@ impl Evidence {
             _ => (self.references.len() as u64, inode.symlink_target.len() as u64),
         };
         let stored_links = u64::from(attributes.link_count);
-        if self.references.is_empty() && attributes.id != InodeId::ROOT {
+        if self.references.is_empty()
+            && attributes.id != InodeId::ROOT
+            && attributes.id.stripe_index() == 0
+        {
             if stored_links > 0 || inode.open_count == 0 {
                 defects.push(Defect::Orphan);
             }

@@ -9,6 +9,7 @@ mod balance;
 mod cluster;
 mod evidence;
 mod report;
+mod stripes;
 
 use flushline_protocol::{FileKind, NamespaceRecord, ShardId};
 use rayon::prelude::*;
@@ -44,6 +45,7 @@ pub fn check_records<S: RecordSource>(source: &S) -> Result<Report, S::Error> {
             match record {
                 NamespaceRecord::Entry { .. } => report.entry_count += 1,
                 NamespaceRecord::Inode(inode) => match inode.attributes.kind {
+                    _ if inode.attributes.id.stripe_index() > 0 => {}
                     FileKind::Directory => report.directory_count += 1,
                     _ => report.file_count += 1,
                 },

@@ -50,6 +50,16 @@ pub enum Defect {
     Cycle,
     #[error("has a record on shard {0}, which is not its home shard")]
     WrongShard(ShardId),
+    #[error("is a stripe of directory {directory}, but does not exist")]
+    MissingStripe { directory: InodeId },
+    #[error("is a stripe of {directory}, which is not a linked directory")]
+    StrayStripe { directory: InodeId },
+    #[error("is a stripe of directory {directory}, but differs from it in kind, mode or owner")]
+    DifferingStripe { directory: InodeId },
+    #[error("is a hidden stripe, but an entry refers to it")]
+    ReferencedStripe,
+    #[error("has the entry {0:?}, which belongs to another stripe")]
+    WrongStripe(Name),
 }
 
 fn format_pointer(parent: Option<InodeId>) -> String {

@@ -7,6 +7,7 @@ mod malformed_records;
 mod rollback;
 mod scans;
 mod sessions;
+mod stripes;
 mod transactions;
 mod waiters;
 

@@ -214,9 +214,12 @@ impl<D: Driver> Resolver<'_, '_, D> {
                 let (parent, name) = self.resolve_new_entry(path)?;
                 Operation::Create { parent, name, id, kind: FileKind::File, mode: *mode, device: 0 }
             }
-            Request::Mkdir { path, shard } => {
+            Request::Mkdir { path, shard, stripes } => {
                 let (parent, name) = self.resolve_new_entry(path)?;
-                let id = select_shard(shard.map_or(parent.shard(), ShardId));
+                let default_shard =
+                    stripes.map_or(parent.find_stripe(&name).shard(), |_| ShardId(0));
+                let id = select_shard(shard.map_or(default_shard, ShardId));
+                let id = stripes.and_then(|count| id.to_striped(count)).unwrap_or(id);
                 Operation::Mkdir { parent, name, id, mode: 0o755 }
             }
             Request::Symlink { path, target } => {

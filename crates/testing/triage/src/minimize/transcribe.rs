@@ -174,7 +174,12 @@ impl Transcriber {
                 // A reused id must not form a cycle.
                 self.parents.entry(parent).or_insert(InodeId::ROOT);
                 self.parents.entry(id).or_insert(parent);
-                vec![command, NewEntry((parent, name), id), format_shard(id.shard())]
+                let mut words =
+                    vec![command, NewEntry((parent, name), id), format_shard(id.shard())];
+                if id.is_striped() {
+                    words.push(to_word(format!("--stripes={}", id.stripe_count())));
+                }
+                words
             }
             Symlink { parent, name, id, .. } => {
                 vec![command, NewEntry((parent, name), id), to_word("target")]

@@ -79,9 +79,10 @@ impl Batch {
 
     /// Returns to `waiting` each reader whose page needs more entries than a stripe has sent.
     pub fn into_answers(self, stripes: &[StripeContents], waiting: &mut Readers) -> Vec<Answer> {
-        let mut answers = Vec::new();
+        let (mut answers, mut merged_pages) = (Vec::new(), BTreeMap::new());
         for (task_id, mut reader) in self.readers {
-            let result = compute_outcome(reader.listing.as_ref(), &self.queries, stripes);
+            let result =
+                compute_outcome(reader.listing.as_ref(), &self.queries, stripes, &mut merged_pages);
             if let Some(result) = result.transpose() {
                 answers.push((
                     task_id,
@@ -97,10 +98,12 @@ impl Batch {
     }
 }
 
+/// `merged_pages` caches the result for each query index and limit.
 fn compute_outcome(
     listing: Option<&Listing>,
     queries: &[PageQuery],
     stripes: &[StripeContents],
+    merged_pages: &mut BTreeMap<(usize, u32), Option<Success>>,
 ) -> Result<Option<Outcome>, Errno> {
     let first = stripes[0].attributes.ok_or(Errno::ENOENT)?;
     let success = match listing {
@@ -108,8 +111,11 @@ fn compute_outcome(
             check_listable(caller, &first)?;
             let index = queries.iter().position(|other| other == query);
             let index = index.expect("a batch has the query of each reader");
-            let pages = Vec::from_iter(stripes.iter().map(|stripe| &stripe.pages[index][..]));
-            merge_pages(&pages, query.limit as usize, *limit as usize)
+            let page = merged_pages.entry((index, *limit)).or_insert_with(|| {
+                let pages = Vec::from_iter(stripes.iter().map(|stripe| &stripe.pages[index][..]));
+                merge_pages(&pages, query.limit as usize, *limit as usize)
+            });
+            page.clone()
         }
         None if first.link_count == 0 => {
             return Ok(Some(Outcome::Succeeded(Success::Attributes(first))));

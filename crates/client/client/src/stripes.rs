@@ -1,0 +1,45 @@
+//! The creation of striped directories. Every other operation treats them like any directory.
+
+use flushline_client_core::{select_shard, select_stripes};
+use flushline_protocol::{Attributes, Errno, InodeId, Name, Operation, ShardId};
+
+use crate::{Client, Failure, Mutation, Result};
+
+/// Where a new directory stores its entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Layout {
+    /// The number of consecutive shards: 1 for an ordinary directory, and at most
+    /// [`MAX_STRIPE_COUNT`](crate::MAX_STRIPE_COUNT). [`InodeId::stripe_count`] returns it.
+    pub stripe_count: u16,
+    /// By default, a hash of the parent and the name selects it.
+    pub first_shard: Option<ShardId>,
+}
+
+impl Layout {
+    pub(crate) fn unstriped(shard: Option<ShardId>) -> Self {
+        Self { stripe_count: 1, first_shard: shard }
+    }
+
+    fn to_placeholder(self, shard_count: u16) -> Result<InodeId> {
+        let automatic_id = select_stripes(self.stripe_count).ok_or(Errno::EINVAL)?;
+        if self.first_shard.unwrap_or_default().0.saturating_add(self.stripe_count) > shard_count {
+            return Err(Failure::NoSuchShard.into());
+        }
+        let id = self.first_shard.map(select_shard);
+        Ok(id.map_or(automatic_id, |id| id.to_striped(self.stripe_count).unwrap_or(id)))
+    }
+}
+
+impl Client {
+    /// Like [`mkdir`](Self::mkdir), for a directory that may be striped over several shards.
+    pub async fn mkdir_with_layout(
+        &self,
+        parent: InodeId,
+        name: Name,
+        mode: u16,
+        layout: Layout,
+    ) -> Result<Mutation<Attributes>> {
+        let id = layout.to_placeholder(self.shard_count())?;
+        self.execute_for_attributes(Operation::Mkdir { parent, name, id, mode }).await
+    }
+}

@@ -1,0 +1,104 @@
+use std::time::Duration;
+
+use flushline_protocol::*;
+
+use crate::fixture::{Cluster, build_request};
+use crate::{assert_succeeded, build_name};
+
+/// Returns a directory with three stripes: `c` belongs to stripe 0, `a` to 1 and `b` to 2.
+fn start_cluster() -> (Cluster, InodeId) {
+    let (mut cluster, id) = (Cluster::start(3), InodeId(4096).to_striped(3).unwrap());
+    let mkdir = Operation::Mkdir { parent: InodeId::ROOT, name: build_name("s"), id, mode: 0o755 };
+    assert_succeeded(&cluster.call(build_request(1, 1, mkdir)));
+    (cluster, id)
+}
+
+fn build_create(parent: InodeId, name: &str, number: u64) -> Request {
+    let (name, kind) = (build_name(name), FileKind::File);
+    let id = InodeId::new(parent.find_stripe(&name).shard(), number);
+    build_request(1, number, Operation::Create { parent, name, id, kind, mode: 0o644, device: 0 })
+}
+
+fn build_readdir(directory: InodeId, limit: u32) -> Request {
+    build_request(2, 1, Operation::Readdir { directory, after: None, limit })
+}
+
+#[track_caller]
+fn get_success(answers: &[Result<Outcome, Refusal>]) -> &Success {
+    let [Ok(Outcome::StripedRead(read))] = answers else { panic!("expected a read: {answers:?}") };
+    &read.success
+}
+
+#[track_caller]
+fn list_names(answers: &[Result<Outcome, Refusal>]) -> Vec<String> {
+    let Success::Page { entries, .. } = get_success(answers) else { panic!("expected a page") };
+    entries.iter().map(|entry| entry.name.to_string()).collect()
+}
+
+fn get_step_of_last_stripe(message: &TransactionMessage) -> Option<&StripeStep> {
+    let TransactionMessage::StripeRequest(request) = message else { return None };
+    (request.stripe.stripe_index() == 2).then_some(&request.step)
+}
+
+#[test]
+fn a_lock_that_expired_and_was_taken_again_gives_no_snapshot() {
+    let (mut cluster, directory) = start_cluster();
+    cluster.is_dropped = |it| matches!(get_step_of_last_stripe(it), Some(StripeStep::Read { .. }));
+    cluster.send_request(build_readdir(directory, 10));
+    assert_eq!(cluster.run_for(Duration::from_millis(150)), []);
+    // Stripe 1 has reported that it is empty, so this snapshot must not contain the later `b`.
+    assert_succeeded(&cluster.call(build_create(directory, "a", 10)));
+    assert_succeeded(&cluster.call(build_create(directory, "b", 11)));
+    let lock_request = cluster.transaction_messages.iter().find(|envelope| {
+        matches!(&envelope.message, PeerMessage::Transaction(message)
+            if matches!(get_step_of_last_stripe(message), Some(StripeStep::Lock { .. })))
+    });
+    cluster.deliver(lock_request.unwrap().clone());
+    cluster.is_dropped = |_| false;
+    assert_eq!(list_names(&cluster.run_for(Duration::from_secs(1))), ["a", "b"]);
+}
+
+#[test]
+fn a_silent_stripe_blocks_the_others_only_once() {
+    let (mut cluster, directory) = start_cluster();
+    cluster.is_dropped = |message| get_step_of_last_stripe(message).is_some();
+    assert_eq!(cluster.call(build_readdir(directory, 10)), []);
+    assert_eq!(cluster.call(build_create(directory, "a", 10)), []);
+    assert_succeeded(&cluster.run_for(Duration::from_millis(40)));
+    for sequence in 2..200 {
+        let getattr = build_request(2, sequence, Operation::Getattr { inode: directory });
+        assert_eq!(cluster.call(getattr), []);
+        assert_eq!([0, 1].map(|shard| cluster.get_status(shard).lock_count), [0, 0]);
+    }
+    cluster.is_dropped = |_| false;
+    let message_count = cluster.transaction_messages.len();
+    assert_eq!(cluster.run_for(Duration::from_secs(2)).len(), 199);
+    // One probe, one lock and one read of each hidden stripe answer all of them.
+    assert_eq!(cluster.transaction_messages.len() - message_count, 2 + 2 * 4);
+}
+
+#[test]
+fn a_page_is_full_although_one_stripe_has_all_its_names() {
+    let (mut cluster, directory) = start_cluster();
+    let names = (1000..).map(|number: u32| number.to_string());
+    let names = names.filter(|name| directory.find_stripe(&build_name(name)).stripe_index() == 1);
+    let names = Vec::from_iter(names.take(101));
+    for (number, name) in (10..).zip(&names) {
+        assert_succeeded(&cluster.call(build_create(directory, name, number)));
+    }
+    assert_eq!(list_names(&cluster.call(build_readdir(directory, 100))), names[..100]);
+}
+
+#[test]
+fn a_change_with_an_earlier_time_on_another_stripe_advances_the_times() {
+    let (mut cluster, directory) = start_cluster();
+    let times = [("a", 500), ("b", 400), ("c", 300)].map(|(name, time)| {
+        let mut create = build_create(directory, name, time);
+        create.call.time = FileTime(time as i64);
+        assert_succeeded(&cluster.call(create));
+        let answers = cluster.call(build_request(2, 1, Operation::Getattr { inode: directory }));
+        let Success::Attributes(attributes) = get_success(&answers) else { panic!("{answers:?}") };
+        (attributes.ctime.0, attributes.mtime.0)
+    });
+    assert_eq!(times, [(501, 501), (502, 502), (503, 503)]);
+}
