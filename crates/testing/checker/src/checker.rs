@@ -12,7 +12,7 @@ use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::audit::TransactionAudit;
-use crate::execution::advance_executors;
+use crate::execution::{SnapshotAudit, advance_executors};
 use crate::final_checks::FinalChecks;
 use crate::merge::{Batch, take_batch};
 use crate::model::ShardState;
@@ -89,6 +89,7 @@ struct Window {
 struct Cluster {
     shards: Vec<ShardChecker>,
     transactions: TransactionAudit,
+    snapshots: SnapshotAudit,
 }
 
 impl Checker {
@@ -109,6 +110,7 @@ impl Checker {
             cluster: Stage::new(Cluster {
                 shards,
                 transactions: TransactionAudit::new(config.clock_uncertainty),
+                snapshots: SnapshotAudit::new(config.clock_uncertainty),
             }),
             progress: Progress::default(),
             expected_record_count: 0,
@@ -335,7 +337,7 @@ impl Checker {
             Window { batches: router.take_inboxes().collect(), now: None },
             &workers,
         );
-        let Cluster { shards, transactions } = cluster;
+        let Cluster { shards, transactions, .. } = cluster;
         let mut findings = std::mem::take(&mut router.findings);
         if router.record_count < expected_record_count {
             findings.report_gap(format!(
@@ -379,6 +381,7 @@ impl Cluster {
         let mut executors: Vec<_> =
             self.shards.iter_mut().map(|shard| &mut shard.executor).collect();
         advance_executors(&mut executors, workers);
+        self.snapshots.check_snapshots(&mut executors);
     }
 
     fn measure_progress(&self, router: &Router) -> Progress {

@@ -2,8 +2,8 @@
 
 use flushline_history::{Completion, EntryLabel, PageDigest};
 use flushline_protocol::{
-    Attributes, Child, InodeId, Name, NamespaceRecord, Operation, OperationResult, RecordKey,
-    Success,
+    Attributes, Child, InodeId, Name, NamespaceRecord, Operation, OperationResult, Permissions,
+    RecordKey, Success, Traversal,
 };
 
 /// `i2.17` is inode number 17 of shard 2.
@@ -95,6 +95,12 @@ pub(crate) fn describe_result(result: &OperationResult) -> String {
         }
         Ok(Success::Granted { first, count }) => {
             format!("{count} ids from {}", describe_inode(*first))
+        }
+        Ok(Success::Traversed(traversal)) => {
+            let Traversal { permissions, child, attributes, is_unchanged } = **traversal;
+            let Permissions { mode, uid, gid, .. } = permissions;
+            let child = attributes.as_ref().map_or(describe_child(child), describe_attributes);
+            format!("{child} directory={mode:o},{uid}:{gid} is_unchanged={is_unchanged}")
         }
         Ok(success) => format!("{success:?}"),
     }

@@ -21,6 +21,8 @@ pub(crate) struct Request {
     pub id: RequestId,
     pub call: Call,
     pub invoked: Timestamp,
+    /// Its result merges all stripes of a directory, so no single shard can check it.
+    pub is_snapshot: bool,
     pub provisional: Option<Box<ProvisionalResult>>,
     /// A client that dies or never finishes counts as having timed out.
     pub completion: Option<(Timestamp, Completion)>,
@@ -50,7 +52,15 @@ impl Request {
         call: Call,
         invoked: Timestamp,
     ) -> Box<Self> {
-        Box::new(Self { version, id, call, invoked, provisional: None, completion: None })
+        Box::new(Self {
+            version,
+            id,
+            call,
+            invoked,
+            is_snapshot: false,
+            provisional: None,
+            completion: None,
+        })
     }
 
     /// Returns when the client received a saved result, and its position.

@@ -82,6 +82,8 @@ pub enum Rule {
     UnjustifiedLoss,
     UnjustifiedEviction,
     LeakedRecord,
+    WrongPath,
+    InconsistentSnapshot,
 }
 
 impl Rule {
@@ -111,7 +113,7 @@ impl Rule {
             UnreachableState | InvalidTrace | WrongDiskRead => Promise::Reachability,
             OutputWhileFrozen | IgnoredFreeze => Promise::Barrier,
             WrongResult | StaleRead | RealTimeOrder | WrongNotice | SkippedNotice | HiddenGap
-            | UnconfirmedRead => Promise::Linearizability,
+            | UnconfirmedRead | WrongPath | InconsistentSnapshot => Promise::Linearizability,
             RepeatedExecution | UnexpectedExecution => Promise::ExactlyOnce,
             EarlyGrant | WrongGrant | ReusedId => Promise::UniqueIds,
             TreeShape | LinkCount => Promise::Namespace,

@@ -11,7 +11,7 @@ use crate::audit::{
     CommittedLog, Entry, ProvisionalSend, ResolutionAudit, Retirement, SentFacts, ShardEvent,
     TransactionAudit,
 };
-use crate::execution::{Executor, WatchInterruption};
+use crate::execution::{Executor, WatchTransition};
 use crate::merge::{Batch, merge_batches};
 use crate::model::ShardState;
 use crate::request::{ProvisionalResult, Request};
@@ -26,8 +26,10 @@ pub(crate) enum ShardInput {
     Provisional(RequestId, Box<ProvisionalResult>),
     Completed(RequestId, Box<Completion>),
     IdAssigned(RequestId, InodeId),
+    /// The read completes next, with the result of all stripes of its directory.
+    SnapshotTaken(RequestId),
     Notice(Box<Notice>),
-    Watch(ClientId, InodeId, WatchInterruption),
+    Watch(ClientId, InodeId, WatchTransition),
     Replica(ReplicaId, ShardEvent),
     Action(ReplicaId, ActionKind),
     Scan(ReplicaId, Box<ScanEvent>),
@@ -81,13 +83,14 @@ impl ShardChecker {
             ShardInput::Completed(id, completion) => {
                 self.executor.add_completion(time, id, *completion)
             }
+            ShardInput::SnapshotTaken(id) => self.executor.mark_snapshot(id),
             ShardInput::IdAssigned(id, inode) => self.executor.assign_id(id, inode),
             ShardInput::Notice(notice) => self.executor.notices.add_notice(time, *notice),
-            ShardInput::Watch(client, directory, interruption) => self
+            ShardInput::Watch(client, directory, transition) => self
                 .executor
                 .notices
                 .subscriptions
-                .interrupt_watch(time, client, directory, interruption),
+                .update_watch(time, client, directory, transition),
             ShardInput::Replica(replica, event) => self.handle_replica_event(time, replica, event),
             ShardInput::Action(_, ActionKind::FillHost) => self.executor.model.may_be_full = true,
             ShardInput::Action(replica, action) => {

@@ -53,7 +53,9 @@ fn count_contents(inode: Option<Inode>) -> (i64, i64) {
 /// Returns how many entries refer to an inode, according to its link count.
 fn count_names(inode: Option<Inode>) -> i64 {
     inode.map_or(0, |Inode { attributes, .. }| match attributes.kind {
-        FileKind::Directory => i64::from(attributes.link_count > 0),
+        FileKind::Directory => {
+            i64::from(attributes.link_count > 0 && attributes.id.stripe_index() == 0)
+        }
         _ => i64::from(attributes.link_count),
     })
 }
@@ -76,7 +78,10 @@ impl ShardCheck<'_> {
                 let is_directory = kind == FileKind::Directory;
                 *expected = (expected.0 + change, expected.1 + change * i64::from(is_directory));
                 name_changes.push((id, change));
-                if is_directory && change > 0 && self.get_parent(id) != Some(directory) {
+                if is_directory
+                    && change > 0
+                    && self.get_parent(id) != Some(directory.to_directory())
+                {
                     let text =
                         format!("is in {}, which is not its parent", describe_inode(directory));
                     self.report_inode(Rule::TreeShape, id, text);

@@ -2,11 +2,11 @@ use std::time::Duration;
 
 use flushline_history::{ClientEvent, Completion};
 use flushline_protocol::{
-    ClientId, Durability, Errno, InodeId, LogPosition, Notice, Operation, OperationKind, RequestId,
-    Sequence, ShardId, Timestamp,
+    ClientId, Durability, Errno, InodeId, LogPosition, Notice, Operation, OperationKind, PathCall,
+    PathCompletion, RequestId, ResolutionId, Sequence, ShardId, Timestamp,
 };
 
-use crate::execution::WatchInterruption;
+use crate::execution::WatchTransition;
 use crate::request::{HistoryVersion, ProvisionalResult, Request};
 
 /// What the client checks need of a call.
@@ -23,6 +23,8 @@ pub(crate) struct Invocation {
     pub shard: ShardId,
     /// The other shard that the arguments name, or else `shard`.
     pub other_shard: ShardId,
+    /// The directory of which it needs every stripe, or else the default.
+    pub striped_directory: InodeId,
     pub scheduled: Timestamp,
 }
 
@@ -35,10 +37,26 @@ impl Invocation {
     ) -> Self {
         let shard = operation.origin_shard();
         let other_shard = match operation {
-            Operation::Mkdir { id: inode, .. }
-            | Operation::Link { inode, .. }
-            | Operation::Rename { new_parent: inode, .. } => inode.shard(),
+            Operation::Mkdir { id: inode, .. } | Operation::Link { inode, .. } => inode.shard(),
+            Operation::Rename { new_parent, new_name, .. } => {
+                new_parent.find_stripe(new_name).shard()
+            }
             _ => shard,
+        };
+        let striped_directory = match *operation {
+            Operation::Getattr { inode }
+            | Operation::Readdir { directory: inode, .. }
+            | Operation::Watch { directory: inode }
+            | Operation::Unwatch { directory: inode }
+            | Operation::Mkdir { id: inode, .. }
+            | Operation::Setattr { inode, .. }
+            | Operation::Setxattr { inode, .. }
+            | Operation::Removexattr { inode, .. }
+                if inode.is_striped() =>
+            {
+                inode
+            }
+            _ => InodeId::default(),
         };
         let scheduled = Timestamp(time.0.saturating_sub(schedule_delay.as_nanos() as u64));
         let (kind, is_mutation) = (operation.kind(), operation.is_mutation());
@@ -51,8 +69,13 @@ impl Invocation {
             version: Default::default(),
             shard,
             other_shard,
+            striped_directory,
             scheduled,
         }
+    }
+
+    pub fn iter_hidden_stripes(&self) -> impl Iterator<Item = InodeId> + use<> {
+        self.striped_directory.iter_stripes().skip(1)
     }
 }
 
@@ -96,9 +119,12 @@ pub(crate) enum ClientInput {
     NoticeReceived(Box<Notice>),
     Died(ClientId),
     IdAssigned(RequestId, InodeId),
-    Watch(ClientId, InodeId, WatchInterruption),
+    Watch(ClientId, InodeId, WatchTransition),
     Stalled(Duration),
     Resolved(RequestId, Box<Completion>),
+    StripesRead(RequestId, Vec<LogPosition>),
+    PathInvoked(ResolutionId, Box<PathCall>),
+    PathCompleted(ResolutionId, Option<Box<PathCompletion>>),
 }
 
 impl ClientInput {
@@ -111,7 +137,7 @@ impl ClientInput {
                 invocation.lacks_id = call
                     .operation
                     .new_id_mut()
-                    .is_some_and(|id| id.number() == 0 || id.0 == u64::MAX);
+                    .is_some_and(|id| id.to_granted().number() == 0 || id.0 == u64::MAX);
                 invocation.is_async = durability == Durability::Async;
                 Self::Invoked { invocation, request: Request::new(*version, id, call, time) }
             }
@@ -134,15 +160,15 @@ impl ClientInput {
             ClientEvent::Resolved { id, completion } => Self::Resolved(id, completion.into()),
             ClientEvent::IdAssigned { id, inode } => Self::IdAssigned(id, inode),
             ClientEvent::WatchGap { client, directory } => {
-                Self::Watch(client, directory, WatchInterruption::Gap)
+                Self::Watch(client, directory, WatchTransition::Gap)
             }
             ClientEvent::WatchEnded { client, directory } => {
-                Self::Watch(client, directory, WatchInterruption::End)
+                Self::Watch(client, directory, WatchTransition::End)
             }
             ClientEvent::Stalled(duration) => Self::Stalled(duration),
-            ClientEvent::PathInvoked { .. }
-            | ClientEvent::PathCompleted { .. }
-            | ClientEvent::StripesRead { .. } => return None,
+            ClientEvent::PathInvoked { id, call } => Self::PathInvoked(id, call),
+            ClientEvent::PathCompleted { id, completion } => Self::PathCompleted(id, completion),
+            ClientEvent::StripesRead { id, positions } => Self::StripesRead(id, positions),
             ClientEvent::SessionOpened(_) => {
                 *version = HistoryVersion::Current;
                 return None;

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use flushline_history::Completion;
 use flushline_protocol::{
-    ClientId, InodeId, OperationKind, RequestId, Sequence, ShardId, Success, Term, Timestamp,
+    ClientId, InodeId, LogPosition, Lsn, OperationKind, RequestId, Sequence, ShardId, Success,
+    Term, Timestamp,
 };
 use rustc_hash::FxHashMap;
 
@@ -13,6 +14,7 @@ use super::faulted_mutations::FaultedMutations;
 use super::ids::FreeIds;
 use super::input::{ClientInput, CompletionSummary, Invocation};
 use super::operation::{Moment, PendingOperation};
+use super::paths::PathAudit;
 use super::session::Session;
 use crate::describe::describe_inode;
 use crate::faults::FaultTimeline;
@@ -44,6 +46,8 @@ pub(super) struct ShardOutbox {
     /// The most reply records that the lane's clients can have on the shard.
     pub max_reply_count: u64,
     acknowledged_term: Term,
+    /// The highest LSN in a saved reply.
+    saved_lsn: Lsn,
     last_grant: Timestamp,
 }
 
@@ -58,6 +62,9 @@ pub(super) struct Lane {
     pub pending: FxHashMap<RequestId, PendingOperation>,
     sessions: FxHashMap<ClientId, Session>,
     free_ids: FreeIds,
+    paths: PathAudit,
+    /// Those of the snapshots that are about to complete.
+    pub stripe_positions: FxHashMap<RequestId, Vec<LogPosition>>,
     event_count: u64,
     pub faulted_mutations: FaultedMutations,
     pub new_clients: Vec<ClientId>,
@@ -129,7 +136,25 @@ impl Lane {
     fn handle_input(&mut self, now: Moment, event: ClientInput, faults: &FaultTimeline) {
         let time = now.time;
         match event {
+            ClientInput::StripesRead(id, positions) => {
+                _ = self.stripe_positions.insert(id, positions)
+            }
+            ClientInput::PathInvoked(id, call) => self.paths.start_resolution(now, id, *call),
+            ClientInput::PathCompleted(id, completion) => {
+                let findings = &mut self.findings;
+                if self.paths.check_resolution(time, id, completion.as_deref(), findings).is_none()
+                {
+                    findings.report_gap(format!(
+                        "a path resolution of c{} lacks an invocation",
+                        id.client
+                    ));
+                }
+            }
             ClientInput::Invoked { invocation, request } => {
+                let outbox = self.outboxes.get(usize::from(invocation.shard.0));
+                let saved_lsn = outbox.map(|outbox| outbox.saved_lsn).unwrap_or_default();
+                self.paths.add_invocation(now, invocation.id, &request.call, saved_lsn);
+                self.invoke_on_stripes(&invocation, &request);
                 self.route_input(time, invocation.shard, ShardInput::Invoked(request));
                 self.start_operation(time, invocation);
             }
@@ -144,8 +169,12 @@ impl Lane {
                 let Some(operation) = self.complete_operation(now, id, summary, faults) else {
                     return self.report_unmatched(id);
                 };
+                self.complete_on_stripes(time, &operation.invocation, &completion);
                 let Invocation { kind, is_mutation, shard, .. } = operation.invocation;
                 let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0)) else { return };
+                self.paths.add_completion(now, id, &completion);
+                outbox.saved_lsn =
+                    outbox.saved_lsn.max(summary.get_position().unwrap_or_default().lsn);
                 if kind == OperationKind::GrantIds
                     && let Completion::Finished {
                         result: Ok(Success::Granted { first, count }),
@@ -172,18 +201,23 @@ impl Lane {
                     self.report_unmatched(id);
                 }
             }
-            ClientInput::NoticeReceived(notice) => {
+            ClientInput::NoticeReceived(mut notice) => {
+                notice.directory = notice.directory.find_stripe(&notice.name);
                 self.route_input(time, notice.directory.shard(), ShardInput::Notice(notice))
             }
             ClientInput::IdAssigned(id, inode) => match self.assign_id(time, id, inode) {
                 Some(shard) => self.route_input(time, shard, ShardInput::IdAssigned(id, inode)),
                 None => self.report_unmatched(id),
             },
-            ClientInput::Watch(client, directory, interruption) => self.route_input(
-                time,
-                directory.shard(),
-                ShardInput::Watch(client, directory, interruption),
-            ),
+            ClientInput::Watch(client, directory, transition) => {
+                for stripe in directory.iter_stripes() {
+                    self.route_input(
+                        time,
+                        stripe.shard(),
+                        ShardInput::Watch(client, stripe, transition),
+                    );
+                }
+            }
             ClientInput::Resolved(id, completion) => {
                 let session = self.sessions.entry(id.client).or_default();
                 let summary = CompletionSummary::new(&completion);
@@ -199,9 +233,14 @@ impl Lane {
                 self.events
                     .extend((duration > MAX_SCHEDULE_DELAY).then_some((time, LaneEvent::Starved)));
             }
-            ClientInput::Died(client) => {
+            ClientInput::Died(client) => self.remove_client(now, client, faults),
+}}
+
+fn remove_client(&mut self, now: Moment, client: ClientId, faults: &FaultTimeline) {
+let time = now.time;
                 self.counts.dead_clients += 1;
                 self.sessions.remove(&client);
+                self.paths.remove_client(client);
                 let pending = self
                     .pending
                     .extract_if(|id, operation| id.client == client && operation.invoked < now);
@@ -217,8 +256,6 @@ impl Lane {
                     );
                 }
             }
-        }
-    }
 
     fn report_unmatched(&mut self, id: RequestId) {
         self.findings.report_gap(format!("the events of {id} are repeated or lack an invocation"));
@@ -247,7 +284,7 @@ impl Lane {
         let operation = self.pending.get_mut(&id)?;
         operation.invocation.other_shard = inode.shard();
         (operation.invocation.lacks_id, operation.ready) = (false, time);
-        if !self.free_ids.take_id(inode) {
+        if !self.free_ids.take_id(inode.to_granted()) {
             self.findings.report_violation(Rule::ReusedId, time, inode.shard(), || {
                 let text = format!("is sent with the id {}", describe_inode(inode));
                 let message = format!("{operation} {text}, which is not granted or already used");

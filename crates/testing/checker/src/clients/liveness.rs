@@ -37,7 +37,9 @@ impl LivenessAudit {
         findings: &mut Findings,
     ) {
         // Only a read that met no lock is known to have needed no shard but its own.
-        let is_isolated = !operation.invocation.is_mutation && !operation.has_waited_for_lock;
+        let is_isolated = !operation.invocation.is_mutation
+            && !operation.has_waited_for_lock
+            && !operation.invocation.striped_directory.is_striped();
         let shard = is_isolated.then_some(operation.invocation.shard);
         let measure_availability = |start| faults.find_longest_availability(shard, start..time);
         let start = operation.invocation.scheduled;

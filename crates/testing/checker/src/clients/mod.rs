@@ -12,7 +12,9 @@ mod liveness;
 mod operation;
 mod order;
 mod overload;
+mod paths;
 mod session;
+mod stripes;
 
 use std::collections::BTreeMap;
 

@@ -147,8 +147,12 @@ impl DeferredReads {
         }
     }
 
-    /// Checks a reader that returned the state at `lsn`, and returns what it observed.
-    pub fn check_reader(&self, request: &Request, lsn: Lsn) -> Result<&Footprint, Mismatch> {
+    /// Checks a reader that returned the state at `lsn`, and returns its outcome and what it observed.
+    pub fn check_reader(
+        &self,
+        request: &Request,
+        lsn: Lsn,
+    ) -> Result<(&Completion, &Footprint), Mismatch> {
         let versions = &self.calls[&self.ids[&to_key(request)]].versions;
         let next_index = versions.partition_point(|version| version.lsn <= lsn);
         let Version { expected, footprint, .. } = &versions[next_index - 1];
@@ -174,6 +178,6 @@ impl DeferredReads {
                 break;
             }
         }
-        Ok(footprint)
+        Ok((expected, footprint))
     }
 }

@@ -20,6 +20,7 @@ use super::reads::{LowerBound, PendingRead, Reads};
 use super::results::{Mismatch, check_result};
 use super::sessions::SessionAudit;
 use super::shard_model::{Execution, ShardModel};
+use super::snapshots::StripeOutbox;
 use super::transactions::OpenPrepare;
 use super::verdicts::Verdicts;
 use crate::Rule;
@@ -39,6 +40,7 @@ pub(crate) struct Executor {
     pub dependencies: DependencyAudit,
     pub notices: NoticeAudit,
     pub sessions: SessionAudit,
+    pub(super) stripes: StripeOutbox,
     /// By the LSN at which they were read.
     pub facts: BTreeMap<Lsn, Vec<SentFacts>>,
     pub(super) mutations: Mutations,
@@ -59,6 +61,7 @@ impl Executor {
             dependencies: DependencyAudit::default(),
             notices: NoticeAudit::new(spill.clone(), clock_uncertainty),
             sessions: SessionAudit::default(),
+            stripes: StripeOutbox::default(),
             facts: BTreeMap::new(),
             mutations: Mutations::default(),
             prepares: FxHashMap::default(),
@@ -88,6 +91,12 @@ impl Executor {
         let request = self.mutations.find_request(id);
         if let Some(placeholder) = request.and_then(|request| request.call.operation.new_id_mut()) {
             *placeholder = inode;
+        }
+    }
+
+    pub fn mark_snapshot(&mut self, id: RequestId) {
+        if let Some(request) = self.reads.find_pending_mut(id) {
+            request.is_snapshot = true;
         }
     }
 
@@ -152,10 +161,12 @@ impl Executor {
         }
         self.verdicts.count_operation(request);
         match self.reads.deferred.check_reader(request, lsn) {
-            Ok(footprint) => self
-                .model
-                .accesses
-                .record_reads(Access { lsn, request: request.id, time }, footprint),
+            Ok((expected, footprint)) => {
+                self.model
+                    .accesses
+                    .record_reads(Access { lsn, request: request.id, time }, footprint);
+                self.stripes.add_read(request, expected);
+            }
             Err(mismatch) => self.verdicts.report_mismatch(mismatch),
         }
     }
@@ -165,8 +176,10 @@ impl Executor {
         if position != self.log.executed {
             return self.verdicts.report_unsaved_position(Rule::UnsavedPosition, &request);
         }
-        self.verdicts
-            .report_mismatch(check_result(&[&self.model], &request, false, footprint).err());
+        match check_result(&[&self.model], &request, false, footprint) {
+            Ok(expected) => self.stripes.add_read(&request, &expected),
+            Err(mismatch) => self.verdicts.report_mismatch(mismatch),
+        }
         self.verdicts.check_real_time(&request, self.log.latest_invocation);
         self.log.latest_read_invocation =
             self.log.latest_read_invocation.max((request.invoked, request.id));
@@ -330,6 +343,7 @@ impl Executor {
         let provisional = self.own_writes.find_reply_time(request.id);
         verdicts.report_mismatch(self.own_writes.remove_provisional(request, writes));
         self.mutations.check_deferred(request.id, Some(entry), &self.log, verdicts);
+        self.stripes.add_mutation(entry, request, &footprint.effects);
         let affected_calls = self.reads.deferred.list_affected_calls(footprint);
         for effect in footprint.effects.drain(..) {
             match effect {
@@ -341,6 +355,7 @@ impl Executor {
                 }
                 _ => {}
             }
+            model.path_changes.add_effect(position.lsn, &effect, &model.state);
             model.state.apply_effect(effect);
         }
         // A transaction may be decided long after its request arrived, and on another shard.

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::change_log::ChangeLog;
-use super::subscriptions::{Coverage, Subscriptions, WatchInterruption};
+use super::subscriptions::{Coverage, Subscriptions, WatchTransition};
 use crate::describe::{describe_child, describe_entry, describe_inode};
 use crate::request::{HistoryVersion, Request};
 use crate::rule::Findings;
@@ -68,7 +68,7 @@ impl NoticeAudit {
                 }
             }
             Operation::Unwatch { directory } => {
-                self.subscriptions.interrupt_watch(time, client, directory, WatchInterruption::End);
+                self.subscriptions.update_watch(time, client, directory, WatchTransition::End);
             }
             _ => {}
         }

@@ -88,6 +88,10 @@ impl Reads {
         Some(&self.pending.get(&id)?.request)
     }
 
+    pub fn find_pending_mut(&mut self, id: RequestId) -> Option<&mut Request> {
+        Some(&mut self.pending.get_mut(&id)?.request)
+    }
+
     pub fn take_pending(&mut self, id: RequestId) -> Option<PendingRead> {
         self.pending.remove(&id)
     }

@@ -3,6 +3,7 @@
 use flushline_history::Completion;
 use flushline_protocol::{
     Attributes, Errno, Operation, OperationKind, OperationResult, ShardId, Success, Timestamp,
+    Traversal,
 };
 use smallvec::SmallVec;
 
@@ -54,6 +55,10 @@ pub(super) fn evaluate_request(
             let predicate = format!("depends on s{shard}, which took no part in it");
             Mismatch::new(Rule::MissingParticipant, request, predicate)
         })?;
+    if let (Ok(Success::Traversed(traversal)), [model]) = (&mut result, participants) {
+        traversal.is_unchanged =
+            model.path_changes.is_unchanged(&request.call.operation, traversal, &footprint.reads);
+    }
     let is_full = |participant: &&ShardModel| {
         participant.may_be_full && can_add_bytes(&request.call.operation, participant.state.shard)
     };
@@ -61,8 +66,12 @@ pub(super) fn evaluate_request(
         result = Err(Errno::ENOSPC);
         footprint.effects.clear();
     }
+    // The pages of stripes are digested once they are merged.
+    let is_stripe = matches!(request.call.operation, Operation::Readdir { directory, .. } if directory.is_striped());
     Ok(match result {
-        Ok(Success::Page { .. }) => Completion::from_result(Default::default(), &result),
+        Ok(Success::Page { .. }) if !is_stripe => {
+            Completion::from_result(Default::default(), &result)
+        }
         result => Completion::Finished { position: Default::default(), result },
     })
 }
@@ -81,6 +90,9 @@ pub(super) fn check_result(
 }
 
 pub(super) fn compare_replies(request: &Request, expected: &Completion) -> Result<(), Mismatch> {
+    if request.is_snapshot {
+        return Ok(());
+    }
     let is_provisional = request.provisional.is_some();
     let (actual, actual_text) = match (&request.completion, &request.provisional) {
         (Some((_, Completion::Finished { result, .. })), _)
@@ -116,8 +128,10 @@ fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
     use OperationKind::{Create, Link, Open, Setattr, Setxattr, Symlink};
     let is_origin = operation.origin_shard() == shard;
     match operation {
-        Operation::Mkdir { id, .. } => is_origin || id.shard() == shard,
-        Operation::Rename { new_parent, .. } => new_parent.shard() == shard,
+        Operation::Mkdir { id, .. } => is_origin || id.has_stripe_on(shard),
+        Operation::Rename { new_parent, new_name, .. } => {
+            new_parent.find_stripe(new_name).shard() == shard
+        }
         _ => {
             is_origin
                 && matches!(operation.kind(), Create | Symlink | Link | Setxattr | Setattr | Open)
@@ -138,6 +152,10 @@ fn is_expected(result: &OperationResult, expected: &Completion, is_provisional: 
             Ok(Usage { inode_count: expected, .. }),
         ) => inode_count == expected && used_bytes <= capacity_bytes,
         (Ok(Watching { .. }), Ok(Watching { .. })) => true,
+        (Ok(Success::Traversed(actual)), Ok(Success::Traversed(expected))) => {
+            let is_unchanged = actual.is_unchanged && expected.is_unchanged;
+            **actual == Traversal { is_unchanged, ..**expected }
+        }
         _ => result == expected,
     }
 }

@@ -6,6 +6,7 @@ use flushline_protocol::{Lsn, RequestId};
 use smallvec::SmallVec;
 
 use super::accesses::AccessTable;
+use super::path_changes::PathChanges;
 use crate::Step;
 use crate::audit::Entry;
 use crate::model::{Object, ShardState};
@@ -31,13 +32,15 @@ pub(crate) struct ShardModel {
     /// Whether the disk traces and the faults allow the shard to be low on space.
     pub may_be_full: bool,
     pub(super) accesses: AccessTable,
+    pub(super) path_changes: PathChanges,
     recent_executions: VecDeque<Execution>,
 }
 
 impl ShardModel {
     pub(super) fn new(state: ShardState) -> Self {
-        let (last_change, may_be_full, accesses, recent_executions) = Default::default();
-        Self { state, last_change, may_be_full, accesses, recent_executions }
+        let (last_change, may_be_full, accesses, path_changes, recent_executions) =
+            Default::default();
+        Self { state, last_change, may_be_full, accesses, path_changes, recent_executions }
     }
 
     pub(super) fn add_execution(&mut self, execution: Execution) {

@@ -7,7 +7,9 @@ use flushline_protocol::{ClientId, InodeId, LogPosition, Lsn, Notice, Timestamp}
 use rustc_hash::FxHashMap;
 
 #[derive(Clone, Copy)]
-pub(crate) enum WatchInterruption {
+pub(crate) enum WatchTransition {
+    /// For a hidden stripe: a watch of its directory has succeeded.
+    Start,
     Gap,
     End,
 }
@@ -61,23 +63,28 @@ impl Subscriptions {
             slot.take_if(|subscription| subscription.coverage.is_none());
             return;
         };
-        subscription.coverage.get_or_insert(Coverage { listed: completed, last_notice: None });
+        if directory.stripe_index() == 0 {
+            subscription.coverage.get_or_insert(Coverage { listed: completed, last_notice: None });
+        }
         if subscription.renewal.is_none_or(|(previous, _)| previous < invoked) {
             subscription.due =
                 subscription.renewal.replace((completed, bound)).unwrap_or_default().1;
         }
     }
 
-    pub fn interrupt_watch(
+    pub fn update_watch(
         &mut self,
         time: Timestamp,
         client: ClientId,
         directory: InodeId,
-        interruption: WatchInterruption,
+        transition: WatchTransition,
     ) {
-        match (self.find_slot(client, directory), interruption) {
-            (Some(slot), WatchInterruption::End) => *slot = None,
-            (Some(Some(Subscription { coverage: Some(coverage), .. })), WatchInterruption::Gap) => {
+        match (self.find_slot(client, directory), transition) {
+            (Some(slot), WatchTransition::End) => *slot = None,
+            (Some(Some(subscription)), WatchTransition::Start) => {
+                subscription.coverage.get_or_insert(Coverage { listed: time, last_notice: None });
+            }
+            (Some(Some(Subscription { coverage: Some(coverage), .. })), WatchTransition::Gap) => {
                 *coverage = Coverage { listed: time, last_notice: None };
             }
             _ => {}

@@ -19,6 +19,7 @@ impl Evaluation<'_> {
         let mut inode = self.read_inode(id)?;
         let attributes = &mut inode.attributes;
         self.check_changes(attributes, changes)?;
+        self.merge_stripes(attributes)?;
 
         let changes_owner = changes.uid.is_some() || changes.gid.is_some();
         if (changes_owner && attributes.kind != FileKind::Directory)
@@ -46,7 +47,7 @@ impl Evaluation<'_> {
         };
         attributes.atime = changes.atime.map_or(attributes.atime, resolve_time);
         attributes.mtime = changes.mtime.map_or(attributes.mtime, resolve_time);
-        Ok(self.touch_inode(inode))
+        self.touch_inode(inode)
     }
 
     fn check_changes(&self, attributes: &Attributes, changes: &AttributeChanges) -> Checked<()> {
@@ -100,13 +101,15 @@ impl Evaluation<'_> {
         require_condition(mode != XattrMode::Replace || previous.is_some(), ENODATA)?;
         let sizes = inode.xattrs.iter().map(|(name, value)| name.len() + value.len());
         require_condition(sizes.sum::<usize>() <= MAX_XATTR_BYTES, ENOSPC)?;
-        Ok(self.touch_inode(inode))
+        self.merge_stripes(&mut inode.attributes)?;
+        self.touch_inode(inode)
     }
 
     pub fn removexattr(&mut self, id: InodeId, name: &Bytes) -> Checked {
         let mut inode = self.read_writable_xattr_inode(id, name)?;
         inode.xattrs.remove(name).ok_or(ENODATA)?;
-        Ok(self.touch_inode(inode))
+        self.merge_stripes(&mut inode.attributes)?;
+        self.touch_inode(inode)
     }
 
     fn read_xattr_inode(&mut self, id: InodeId, name: &[u8]) -> Checked<Inode> {

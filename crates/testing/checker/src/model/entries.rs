@@ -8,7 +8,7 @@ use flushline_protocol::{
 };
 
 use super::Effect;
-use super::evaluation::{Checked, EXECUTE, Evaluation, SETGID, STICKY, WRITE, require_condition};
+use super::evaluation::{Checked, Evaluation, SETGID, STICKY, WRITE, require_condition};
 
 fn is_directory(child: Child) -> bool {
     child.kind == FileKind::Directory
@@ -24,12 +24,12 @@ impl Evaluation<'_> {
         device: u32,
     ) -> Checked {
         require_condition(!matches!(child.kind, FileKind::Directory | FileKind::Symlink), EINVAL)?;
-        require_condition(child.id.shard() == parent.shard(), EINVAL)?;
+        require_condition(child.id.shard() == parent.find_stripe(name).shard(), EINVAL)?;
         let mut inode = self.add_child(parent, name, child, mode)?;
         if matches!(child.kind, FileKind::CharacterDevice | FileKind::BlockDevice) {
             inode.attributes.device = device;
         }
-        Ok(self.return_inode(inode))
+        self.return_inode(inode)
     }
 
     pub fn symlink(
@@ -41,18 +41,21 @@ impl Evaluation<'_> {
     ) -> Checked {
         require_condition(!target.is_empty(), ENOENT)?;
         require_condition(target.len() <= MAX_SYMLINK_BYTES, ENAMETOOLONG)?;
-        require_condition(!target.contains(&0) && id.shard() == parent.shard(), EINVAL)?;
+        require_condition(
+            !target.contains(&0) && id.shard() == parent.find_stripe(name).shard(),
+            EINVAL,
+        )?;
         let mut inode =
             self.add_child(parent, name, Child { id, kind: FileKind::Symlink }, 0o777)?;
         inode.attributes.size = target.len() as u64;
         inode.symlink_target = target.clone();
-        Ok(self.return_inode(inode))
+        self.return_inode(inode)
     }
 
     pub fn mkdir(&mut self, parent: InodeId, name: &Name, id: InodeId, mode: u16) -> Checked {
         let inode = self.add_child(parent, name, Child { id, kind: FileKind::Directory }, mode)?;
         self.footprint.effects.push(Effect::SetParent { directory: id, parent: Some(parent) });
-        Ok(self.return_inode(inode))
+        self.return_inode(inode)
     }
 
     pub fn link(&mut self, parent: InodeId, name: &Name, id: InodeId) -> Checked {
@@ -64,7 +67,7 @@ impl Evaluation<'_> {
         require_condition(inode.attributes.link_count < MAX_LINK_COUNT, EMLINK)?;
         inode.attributes.link_count += 1;
         self.replace_entry(parent, name, None, Some(child));
-        Ok(self.touch_inode(inode))
+        self.touch_inode(inode)
     }
 
     pub fn unlink(&mut self, parent: InodeId, name: &Name) -> Checked {
@@ -85,8 +88,8 @@ impl Evaluation<'_> {
         (new_parent, new_name): (InodeId, &Name),
         no_replace: bool,
     ) -> Checked {
-        let directory = self.read_directory(parent, EXECUTE)?;
-        let new_directory = self.read_directory(new_parent, EXECUTE)?;
+        let directory = self.search_directory(parent, name)?;
+        let new_directory = self.search_directory(new_parent, new_name)?;
         let source = self.read_entry(parent, name)?.ok_or(ENOENT)?;
         let target = self.read_entry(new_parent, new_name)?;
         require_condition(!(no_replace && target.is_some()), EEXIST)?;
@@ -139,14 +142,14 @@ impl Evaluation<'_> {
 
     /// Returns the attributes of `parent`.
     fn check_absent(&mut self, parent: InodeId, name: &Name) -> Checked<Attributes> {
-        let directory = self.read_directory(parent, EXECUTE)?;
+        let directory = self.search_directory(parent, name)?;
         require_condition(self.read_entry(parent, name)?.is_none(), EEXIST)?;
         self.check_access(&directory, WRITE)?;
         Ok(directory)
     }
 
     fn find_removable(&mut self, parent: InodeId, name: &Name) -> Checked<Child> {
-        let directory = self.read_directory(parent, EXECUTE)?;
+        let directory = self.search_directory(parent, name)?;
         let child = self.read_entry(parent, name)?.ok_or(ENOENT)?;
         self.check_removable(&directory, child)?;
         Ok(child)
@@ -160,6 +163,15 @@ impl Evaluation<'_> {
         require_condition(self.caller.uid == self.read_inode(child.id)?.attributes.uid, EPERM)
     }
 
+    pub fn check_fresh(&self, child: Child) -> Checked<()> {
+        require_condition(is_directory(child) || !child.id.is_striped(), EINVAL)?;
+        let granted_numbers = 1..self.get_state(child.id.shard())?.next_number;
+        require_condition(granted_numbers.contains(&child.id.to_granted().number()), EINVAL)?;
+        child.id.iter_stripes().try_for_each(|stripe| {
+            require_condition(self.get_state(stripe.shard())?.get_inode(stripe).is_none(), EINVAL)
+        })
+    }
+
     /// Adds the entry, and returns the new inode for the caller to complete and write.
     fn add_child(
         &mut self,
@@ -169,9 +181,7 @@ impl Evaluation<'_> {
         mode: u16,
     ) -> Checked<Inode> {
         let directory = self.check_absent(parent, name)?;
-        let state = self.get_state(child.id.shard())?;
-        let is_granted = (1..state.next_number).contains(&child.id.number());
-        require_condition(is_granted && state.get_inode(child.id).is_none(), EINVAL)?;
+        self.check_fresh(child)?;
         self.replace_entry(parent, name, None, Some(child));
         let gid = if directory.mode & SETGID == 0 { self.caller.gid } else { directory.gid };
         let mut mode = mode & 0o7777;
@@ -204,15 +214,14 @@ impl Evaluation<'_> {
     fn release_child(&mut self, child: Child) -> Checked<()> {
         let mut inode = self.read_inode(child.id)?;
         if is_directory(child) {
-            self.read_contents(&inode.attributes);
-            require_condition(inode.attributes.size == 0, ENOTEMPTY)?;
+            require_condition(!self.has_entries(child.id)?, ENOTEMPTY)?;
+            self.merge_stripes(&mut inode.attributes)?;
             inode.attributes.link_count = 0;
             self.footprint.effects.push(Effect::SetParent { directory: child.id, parent: None });
         } else {
             inode.attributes.link_count = inode.attributes.link_count.saturating_sub(1);
         }
-        self.touch_inode(inode);
-        Ok(())
+        self.touch_inode(inode).map(drop)
     }
 
     fn replace_entry(
@@ -222,6 +231,7 @@ impl Evaluation<'_> {
         previous: Option<Child>,
         child: Option<Child>,
     ) {
+        let parent = parent.find_stripe(name);
         let count_links = |child: Option<Child>| i32::from(child.is_some_and(is_directory));
         let added_size = i64::from(child.is_some()) - i64::from(previous.is_some());
         let added_links = count_links(child) - count_links(previous);

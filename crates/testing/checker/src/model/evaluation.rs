@@ -38,6 +38,10 @@ pub(super) fn require_condition(condition: bool, errno: Errno) -> Checked<()> {
     if condition { Ok(()) } else { Err(errno.into()) }
 }
 
+pub(super) fn reject_hidden_stripe(id: InodeId) -> Checked<()> {
+    require_condition(id.stripe_index() == 0, ENOENT)
+}
+
 /// Evaluates `call` on the states of its participants, and overwrites `footprint`.
 ///
 /// The fields of a result that do not follow from the namespace are zero.
@@ -102,7 +106,7 @@ impl<'a> Evaluation<'a> {
                 Ok(Success::Usage { inode_count, capacity_bytes: 0, used_bytes: 0 })
             }
             Watch { directory } => {
-                self.read_directory(*directory, READ)?;
+                self.read_directory_stripe(*directory, READ)?;
                 Ok(Success::Watching { since: LogPosition::default(), notice_count: 0 })
             }
             Unwatch { .. } | Fsync { .. } => Ok(Success::Done),
@@ -127,8 +131,11 @@ impl<'a> Evaluation<'a> {
     }
 
     fn traverse(&mut self, directory: InodeId, name: Option<&Name>) -> Checked {
-        self.read_directory(directory, EXECUTE)?;
-        let permissions = self.read_inode(directory)?.attributes.into();
+        let attributes = match name {
+            Some(name) => self.search_directory(directory, name)?,
+            None => self.read_directory(directory, EXECUTE)?,
+        };
+        let permissions = Attributes { id: directory, ..attributes }.into();
         let lookup = match name {
             Some(name) => self.lookup(directory, name),
             None => self.lookup_parent(directory),
@@ -156,10 +163,17 @@ impl<'a> Evaluation<'a> {
     }
 
     pub fn read_inode(&mut self, id: InodeId) -> Checked<Inode> {
+        reject_hidden_stripe(id)?;
+        self.read_stripe(id)
+    }
+
+    /// Like [`Self::read_inode`], but accepts a hidden stripe.
+    pub fn read_stripe(&mut self, id: InodeId) -> Checked<Inode> {
         Ok(self.read_object(Object::Inode(id))?.get_inode(id).ok_or(ENOENT)?)
     }
 
     pub fn read_entry(&mut self, parent: InodeId, name: &Name) -> Checked<Option<Child>> {
+        let parent = parent.find_stripe(name);
         Ok(self.read_object(Object::from_entry(parent, name))?.get_entry(parent, name))
     }
 
@@ -174,8 +188,19 @@ impl<'a> Evaluation<'a> {
         }
     }
 
-    pub fn read_directory(&mut self, id: InodeId, bits: u16) -> Checked<Attributes> {
-        let attributes = self.read_inode(id)?.attributes;
+    fn read_directory(&mut self, id: InodeId, bits: u16) -> Checked<Attributes> {
+        reject_hidden_stripe(id)?;
+        self.read_directory_stripe(id, bits)
+    }
+
+    /// Returns the attributes of the stripe of `parent` that holds `name`.
+    pub fn search_directory(&mut self, parent: InodeId, name: &Name) -> Checked<Attributes> {
+        reject_hidden_stripe(parent)?;
+        self.read_directory_stripe(parent.find_stripe(name), EXECUTE)
+    }
+
+    pub fn read_directory_stripe(&mut self, id: InodeId, bits: u16) -> Checked<Attributes> {
+        let attributes = self.read_stripe(id)?.attributes;
         require_condition(attributes.kind == FileKind::Directory, ENOTDIR)?;
         require_condition(attributes.link_count > 0, ENOENT)?;
         self.check_access(&attributes, bits)?;
@@ -207,25 +232,29 @@ impl<'a> Evaluation<'a> {
         self.footprint.effects.push(Effect::SetInode { id, inode: exists.then_some(inode) });
     }
 
-    /// Like [`Self::return_inode`], with a new ctime.
-    pub fn touch_inode(&mut self, mut inode: Inode) -> Success {
+    /// Like [`Self::return_inode`], with a new ctime. The stripes of `inode` must be merged.
+    pub fn touch_inode(&mut self, mut inode: Inode) -> Checked {
         let ctime = &mut inode.attributes.ctime;
         *ctime = CallTime(self.time, self.version).compute_next_ctime(*ctime).unwrap_or(*ctime);
         self.return_inode(inode)
     }
 
     /// Writes `inode`, and returns its attributes as a result.
-    pub fn return_inode(&mut self, inode: Inode) -> Success {
+    pub fn return_inode(&mut self, inode: Inode) -> Checked {
         let attributes = inode.attributes;
-        self.read_contents(&attributes);
-        self.write_inode(inode);
-        Success::Attributes(attributes)
+        if attributes.id.is_striped() {
+            self.write_stripes(inode)?;
+        } else {
+            self.read_contents(&attributes);
+            self.write_inode(inode);
+        }
+        Ok(Success::Attributes(attributes))
     }
 
     fn lookup(&mut self, parent: InodeId, name: &Name) -> Checked {
-        self.read_directory(parent, EXECUTE)?;
+        let stripe = self.search_directory(parent, name)?.id;
         let child = self.read_entry(parent, name)?.ok_or(ENOENT)?;
-        let is_local_file = child.kind != FileKind::Directory && child.id.shard() == parent.shard();
+        let is_local_file = child.kind != FileKind::Directory && child.id.shard() == stripe.shard();
         let inode = is_local_file.then(|| self.read_inode(child.id)).transpose()?;
         Ok(Success::Found { child, attributes: inode.map(|inode| inode.attributes) })
     }
@@ -237,14 +266,15 @@ impl<'a> Evaluation<'a> {
     }
 
     fn getattr(&mut self, id: InodeId) -> Checked {
-        let attributes = self.read_inode(id)?.attributes;
+        let attributes = self.read_stripe(self.find_local_stripe(id)?)?.attributes;
         self.read_contents(&attributes);
         Ok(Success::Attributes(attributes))
     }
 
     fn readdir(&mut self, directory: InodeId, after: Option<&Name>, limit: u32) -> Checked {
         require_condition((1..=MAX_PAGE_ENTRIES).contains(&limit), EINVAL)?;
-        self.read_directory(directory, READ)?;
+        let directory = self.find_local_stripe(directory)?;
+        self.read_directory_stripe(directory, READ)?;
         let limit = limit as usize;
         let state = self.read_object(Object::Contents(directory))?;
         let mut entries = state.list_entries(directory, after, limit + 1);
@@ -288,7 +318,7 @@ impl<'a> Evaluation<'a> {
         require_condition((1..=MAX_GRANT_IDS).contains(&count), EINVAL)?;
         let first = self.get_state(shard)?.next_number;
         let number = first + u64::from(count);
-        require_condition(number < 1 << InodeId::NUMBER_BITS, ENOSPC)?;
+        require_condition(number < InodeId::GRANTED_NUMBER_LIMIT, ENOSPC)?;
         self.footprint.effects.push(Effect::SetNextNumber { shard, number });
         Ok(Success::Granted { first: InodeId::new(shard, first), count })
     }

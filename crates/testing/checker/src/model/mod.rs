@@ -10,6 +10,7 @@ mod entries;
 mod evaluation;
 mod pages;
 mod state;
+mod stripes;
 mod times;
 
 use std::fmt;
@@ -19,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::evaluation::{ForeignShard, evaluate_call};
 pub(crate) use self::state::ShardState;
+pub(crate) use self::stripes::{is_stripe, merge_stripe_results};
 use self::times::CallTime;
 
 /// A unit of dependency and conflict.

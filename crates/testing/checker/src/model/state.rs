@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::cold_records::ColdRecords;
 use super::pages::{build_page, iterate_pages};
-use super::{Effect, Object};
+use super::{Effect, Object, is_stripe};
 use crate::spill::{ColdTable, SpillContext};
 
 /// The records that changed since the last spill. `None` marks a deleted one.
@@ -203,6 +203,9 @@ impl ShardState {
                     let attributes = &mut inode.attributes;
                     attributes.size = attributes.size.wrapping_add_signed(size_change);
                     attributes.link_count = attributes.link_count.wrapping_add_signed(link_change);
+                    if is_stripe(directory) {
+                        attributes.device = attributes.device.checked_add(1).unwrap_or(1);
+                    }
                     if let Some(time) = time.compute_next_ctime(attributes.ctime) {
                         (attributes.mtime, attributes.ctime) = (time, time);
                     }

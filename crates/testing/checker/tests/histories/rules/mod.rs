@@ -6,7 +6,9 @@ mod deferred;
 mod disks;
 mod notices;
 mod output;
+mod paths;
 mod results;
+mod stripes;
 mod transactions;
 
 use flushline_checker::Rule;
@@ -62,7 +64,9 @@ fn every_rule_has_a_scenario() {
         disks::RULES,
         notices::RULES,
         output::RULES,
+        paths::RULES,
         results::RULES,
+        stripes::RULES,
         transactions::RULES,
         scheduler_rules,
     ];

@@ -1,0 +1,109 @@
+//! Striped directories, as `docs/stripes.md` specifies them.
+
+use flushline_history::Completion;
+use flushline_protocol::{Attributes, FileTime, Inode, InodeId, Operation, Success};
+
+use super::evaluation::{Checked, Evaluation};
+
+pub(crate) fn is_stripe(id: InodeId) -> bool {
+    id.to_directory().is_striped()
+}
+
+/// A removed directory that is still open consists of stripe 0 alone.
+fn has_hidden_stripes(attributes: &Attributes) -> bool {
+    attributes.id.is_striped() && attributes.link_count > 0
+}
+
+fn merge_attributes(stripes: &[Attributes]) -> Attributes {
+    let change_count: i64 = stripes.iter().map(|stripe| i64::from(stripe.device)).sum();
+    let latest = stripes.iter().map(|stripe| stripe.ctime).fold(stripes[0].ctime, Ord::max);
+    let ctime = FileTime(latest.0.saturating_add(change_count));
+    let subdirectory_counts = stripes.iter().map(|stripe| stripe.link_count.saturating_sub(2));
+    Attributes {
+        size: stripes.iter().map(|stripe| stripe.size).sum(),
+        link_count: subdirectory_counts.fold(2, u32::saturating_add),
+        device: 0,
+        mtime: if change_count == 0 { stripes[0].mtime } else { ctime },
+        ctime,
+        ..stripes[0]
+    }
+}
+
+/// Returns the outcome of a getattr or readdir whose outcomes on the stripes are `parts`.
+pub(crate) fn merge_stripe_results(operation: &Operation, parts: Vec<Completion>) -> Completion {
+    let (mut stripes, mut entries, mut is_last) = (Vec::new(), Vec::new(), true);
+    for part in parts {
+        match part {
+            Completion::Finished { result: Ok(Success::Attributes(stripe)), .. } => {
+                stripes.push(stripe)
+            }
+            Completion::Finished {
+                result: Ok(Success::Page { entries: page, is_last: is_end }),
+                ..
+            } => {
+                entries.extend(page);
+                is_last &= is_end;
+            }
+            failure => return failure,
+        }
+    }
+    let success = if let Operation::Readdir { limit, .. } = *operation {
+        entries.sort_by(|first, second| first.name.cmp(&second.name));
+        is_last &= entries.len() <= limit as usize;
+        entries.truncate(limit as usize);
+        Success::Page { entries, is_last }
+    } else {
+        Success::Attributes(merge_attributes(&stripes))
+    };
+    Completion::from_success(Default::default(), &success)
+}
+
+impl Evaluation<'_> {
+    /// A getattr or readdir is evaluated on each shard for the stripe that is there.
+    pub fn find_local_stripe(&self, id: InodeId) -> Checked<InodeId> {
+        super::evaluation::reject_hidden_stripe(id)?;
+        Ok(id.iter_stripes().find(|stripe| self.get_state(stripe.shard()).is_ok()).unwrap_or(id))
+    }
+
+    /// Replaces the attributes of stripe 0 by those of its directory.
+    pub fn merge_stripes(&mut self, attributes: &mut Attributes) -> Checked<()> {
+        if has_hidden_stripes(attributes) {
+            let stripes =
+                attributes.id.iter_stripes().map(|id| Ok(self.read_stripe(id)?.attributes));
+            *attributes = merge_attributes(&stripes.collect::<Checked<Vec<_>>>()?);
+        }
+        Ok(())
+    }
+
+    /// Returns whether a stripe on a participant has an entry, which makes the others irrelevant.
+    pub fn has_entries(&mut self, directory: InodeId) -> Checked<bool> {
+        let is_occupied = |stripe: &InodeId| {
+            let inode =
+                self.get_state(stripe.shard()).ok().and_then(|state| state.get_inode(*stripe));
+            inode.is_some_and(|inode| inode.attributes.size > 0)
+        };
+        let Some(stripe) = directory.iter_stripes().find(is_occupied) else { return Ok(false) };
+        let attributes = self.read_stripe(stripe)?.attributes;
+        self.read_contents(&attributes);
+        Ok(true)
+    }
+
+    /// Writes a new, touched or removed striped `directory` to each of its stripes.
+    pub fn write_stripes(&mut self, directory: Inode) -> Checked<()> {
+        let merged = directory.attributes;
+        let previous = self.get_state(merged.id.shard())?.get_inode(merged.id);
+        let was_removed = previous.is_some_and(|inode| !has_hidden_stripes(&inode.attributes));
+        let mut directory = Some(directory);
+        for id in merged.id.iter_stripes().take(if was_removed { 1 } else { usize::MAX }) {
+            let own =
+                self.get_state(id.shard())?.get_inode(id).map_or(merged, |inode| inode.attributes);
+            let link_count = own.link_count.min(merged.link_count);
+            let attributes = Attributes { id, size: own.size, link_count, ..merged };
+            self.read_contents(&attributes);
+            self.write_inode(
+                directory.take().map_or(attributes.into(), |inode| Inode { attributes, ..inode }),
+            );
+        }
+        Ok(())
+    }
+}
