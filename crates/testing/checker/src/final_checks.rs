@@ -5,13 +5,16 @@ use flushline_history::Source;
 use flushline_protocol::ShardId;
 
 use crate::audit::TransactionAudit;
+use crate::backups::check_backups;
 use crate::router::Router;
 use crate::rule::Findings;
 use crate::shard::ShardChecker;
 use crate::spill::SpillContext;
 use crate::tree::check_tree;
 use crate::workers::Workers;
-use crate::{Actor, CheckReport, Config, CrashSummary, Measurements, Rule, Step, Violation};
+use crate::{
+    Actor, BackupCounts, CheckReport, Config, CrashSummary, Measurements, Rule, Step, Violation,
+};
 
 /// The stages after their last batch.
 pub(crate) struct FinalChecks {
@@ -27,8 +30,8 @@ pub(crate) struct FinalChecks {
 
 impl FinalChecks {
     pub fn build_report(mut self) -> CheckReport {
-        self.check_final_state();
-        let measurements = self.take_measurements();
+        let backups = self.check_final_state();
+        let measurements = Measurements { backups, ..self.take_measurements() };
         let mut violations = self.take_violations();
         for violation in &mut violations {
             self.add_context(violation, &measurements.crashes);
@@ -40,7 +43,7 @@ impl FinalChecks {
         CheckReport { violations, gaps: self.findings.gaps, measurements, fired_crash_points }
     }
 
-    fn check_final_state(&mut self) {
+    fn check_final_state(&mut self) -> BackupCounts {
         let Router { final_statuses: statuses, clients, .. } = &self.router;
         let lacks_entries = |shard: &ShardChecker| {
             shard.log.has_gap()
@@ -65,6 +68,7 @@ impl FinalChecks {
         for shard in (0..self.config.shard_count).map(ShardId) {
             statuses.check_shard(shard, &mut self.findings);
         }
+        let mut backups = BackupCounts::default();
         // A result after the end of an incomplete log has nothing to be compared with.
         if is_drained && !self.shards.iter().any(lacks_entries) {
             let mut parts = self.workers.map_items(&mut self.shards, |shard| {
@@ -73,7 +77,10 @@ impl FinalChecks {
             });
             let states: Vec<_> =
                 self.shards.iter().map(|shard| &shard.executor.model.state).collect();
-            parts.push(self.check_evictions());
+            let (uncertainty, mut findings) =
+                (self.config.clock_uncertainty, self.check_evictions());
+            backups = check_backups(&self.router.backups, &self.shards, uncertainty, &mut findings);
+            parts.push(findings);
             parts.push(check_tree(&states, self.router.now, &self.workers));
             if !self.spill.has_error() {
                 parts.into_iter().for_each(|part| self.findings.merge_findings(part));
@@ -83,6 +90,7 @@ impl FinalChecks {
             let consequence = "later results, later crashes and the final scans are unchecked";
             self.findings.report_gap(format!("{error}, so {consequence}"));
         }
+        backups
     }
 
     /// A live client keeps its session, unless an operator or an outage ends it. A dead one loses it.

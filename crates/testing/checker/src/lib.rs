@@ -8,6 +8,7 @@
 //! clients. Each shard assembles its committed log, which is re-executed on a model.
 
 mod audit;
+mod backups;
 mod checker;
 mod clients;
 pub mod crash;

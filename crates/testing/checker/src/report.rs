@@ -143,6 +143,16 @@ pub struct Measurements {
     /// How often a replica froze, on command or at a crash point.
     #[serde(default)]
     pub freeze_count: u64,
+    #[serde(default)]
+    pub backups: BackupCounts,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupCounts {
+    /// The backups that restored to a consistent cut.
+    pub verified: u64,
+    /// Those of `verified` at whose cut a transaction was in doubt, and later committed.
+    pub with_in_doubt_transaction: u64,
 }
 
 /// The conditions on the shards of one fault.

@@ -8,6 +8,7 @@ use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::audit::{AuditSummary, ClusterEvent, FreezeAudit};
+use crate::backups::Backup;
 use crate::clients::Clients;
 use crate::faults::FaultTimeline;
 use crate::final_status::FinalStatuses;
@@ -52,6 +53,7 @@ pub(crate) struct Router {
     failovers: Vec<FailoverTracker>,
     waits: WaitGraph,
     pub freezes: FreezeAudit,
+    pub backups: BTreeMap<u32, Backup>,
 }
 
 impl Router {
@@ -73,6 +75,7 @@ impl Router {
             failovers: shards.map(|_| FailoverTracker::new(config.replica_count)).collect(),
             waits: WaitGraph::default(),
             freezes: FreezeAudit::default(),
+            backups: BTreeMap::new(),
         }
     }
 
@@ -246,9 +249,15 @@ impl Router {
             }
             HarnessEvent::ClocksCompared { .. } => {}
             HarnessEvent::RecordsLost { reason } => self.findings.report_gap(reason),
-            HarnessEvent::BackupStarted { .. }
-            | HarnessEvent::BackupCut { .. }
-            | HarnessEvent::BackupRestored { .. } => {}
+            HarnessEvent::BackupStarted { backup } => {
+                self.backups.entry(backup).or_default().start = time
+            }
+            HarnessEvent::BackupCut { backup, positions } => {
+                self.backups.entry(backup).or_default().cuts.push((time, positions))
+            }
+            HarnessEvent::BackupRestored { backup, shards } => {
+                self.backups.entry(backup).or_default().restore = Some((time, shards))
+            }
             HarnessEvent::FaultEnded { fault_id } => self.faults.end_fault(time, fault_id),
             HarnessEvent::FinalStatus { replica, status } => {
                 self.final_statuses.add_status(time, replica, *status)

@@ -84,6 +84,8 @@ pub enum Rule {
     LeakedRecord,
     WrongPath,
     InconsistentSnapshot,
+    InconsistentBackup,
+    WrongRestore,
 }
 
 impl Rule {
@@ -101,6 +103,7 @@ impl Rule {
             | MissingOperation
             | LostOperationExecuted
             | WrongFsync
+            | WrongRestore
             | WrongScan => Promise::Durability,
             EarlyResult
             | EarlyProvisionalReply
@@ -113,7 +116,9 @@ impl Rule {
             UnreachableState | InvalidTrace | WrongDiskRead => Promise::Reachability,
             OutputWhileFrozen | IgnoredFreeze => Promise::Barrier,
             WrongResult | StaleRead | RealTimeOrder | WrongNotice | SkippedNotice | HiddenGap
-            | UnconfirmedRead | WrongPath | InconsistentSnapshot => Promise::Linearizability,
+            | UnconfirmedRead | WrongPath | InconsistentSnapshot | InconsistentBackup => {
+                Promise::Linearizability
+            }
             RepeatedExecution | UnexpectedExecution => Promise::ExactlyOnce,
             EarlyGrant | WrongGrant | ReusedId => Promise::UniqueIds,
             TreeShape | LinkCount => Promise::Namespace,

@@ -166,32 +166,7 @@ impl Lane {
                 }
             }
             ClientInput::Completed { id, summary, completion } => {
-                let Some(operation) = self.complete_operation(now, id, summary, faults) else {
-                    return self.report_unmatched(id);
-                };
-                self.complete_on_stripes(time, &operation.invocation, &completion);
-                let Invocation { kind, is_mutation, shard, .. } = operation.invocation;
-                let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0)) else { return };
-                self.paths.add_completion(now, id, &completion);
-                outbox.saved_lsn =
-                    outbox.saved_lsn.max(summary.get_position().unwrap_or_default().lsn);
-                if kind == OperationKind::GrantIds
-                    && let Completion::Finished {
-                        result: Ok(Success::Granted { first, count }),
-                        ..
-                    } = *completion
-                {
-                    self.free_ids.add_range(first, count);
-                    outbox.last_grant = time;
-                }
-                if let Some(position) = summary.get_position()
-                    && is_mutation
-                    && position.term > outbox.acknowledged_term
-                {
-                    outbox.acknowledged_term = position.term;
-                    self.events.push((time, LaneEvent::Acknowledged(shard, position.term)));
-                }
-                outbox.inputs.push((time, ShardInput::Completed(id, completion)));
+                self.handle_completion(now, id, summary, completion, faults)
             }
             ClientInput::FsyncInvoked(invocation) => {
                 self.start_operation(time, invocation);
@@ -234,28 +209,58 @@ impl Lane {
                     .extend((duration > MAX_SCHEDULE_DELAY).then_some((time, LaneEvent::Starved)));
             }
             ClientInput::Died(client) => self.remove_client(now, client, faults),
-}}
+        }
+    }
 
-fn remove_client(&mut self, now: Moment, client: ClientId, faults: &FaultTimeline) {
-let time = now.time;
-                self.counts.dead_clients += 1;
-                self.sessions.remove(&client);
-                self.paths.remove_client(client);
-                let pending = self
-                    .pending
-                    .extract_if(|id, operation| id.client == client && operation.invoked < now);
-                let pending: Vec<_> = pending.map(|(_, operation)| operation).collect();
-                if let Some(fault_id) = find_fault_blocking_fsync(&pending, time, faults) {
-                    self.events.push((time, LaneEvent::WaiterKilled(fault_id)));
-                }
-                for Invocation { id, shard, .. } in pending.iter().map(|it| it.invocation) {
-                    self.route_input(
-                        time,
-                        shard,
-                        ShardInput::Completed(id, Completion::TimedOut.into()),
-                    );
-                }
-            }
+    fn handle_completion(
+        &mut self,
+        now: Moment,
+        id: RequestId,
+        summary: CompletionSummary,
+        completion: Box<Completion>,
+        faults: &FaultTimeline,
+    ) {
+        let time = now.time;
+        let Some(operation) = self.complete_operation(now, id, summary, faults) else {
+            return self.report_unmatched(id);
+        };
+        self.complete_on_stripes(time, &operation.invocation, &completion);
+        let Invocation { kind, is_mutation, shard, .. } = operation.invocation;
+        let Some(outbox) = self.outboxes.get_mut(usize::from(shard.0)) else { return };
+        self.paths.add_completion(now, id, &completion);
+        outbox.saved_lsn = outbox.saved_lsn.max(summary.get_position().unwrap_or_default().lsn);
+        if kind == OperationKind::GrantIds
+            && let Completion::Finished { result: Ok(Success::Granted { first, count }), .. } =
+                *completion
+        {
+            self.free_ids.add_range(first, count);
+            outbox.last_grant = time;
+        }
+        if let Some(position) = summary.get_position()
+            && is_mutation
+            && position.term > outbox.acknowledged_term
+        {
+            outbox.acknowledged_term = position.term;
+            self.events.push((time, LaneEvent::Acknowledged(shard, position.term)));
+        }
+        outbox.inputs.push((time, ShardInput::Completed(id, completion)));
+    }
+
+    fn remove_client(&mut self, now: Moment, client: ClientId, faults: &FaultTimeline) {
+        let time = now.time;
+        self.counts.dead_clients += 1;
+        self.sessions.remove(&client);
+        self.paths.remove_client(client);
+        let pending =
+            self.pending.extract_if(|id, operation| id.client == client && operation.invoked < now);
+        let pending: Vec<_> = pending.map(|(_, operation)| operation).collect();
+        if let Some(fault_id) = find_fault_blocking_fsync(&pending, time, faults) {
+            self.events.push((time, LaneEvent::WaiterKilled(fault_id)));
+        }
+        for Invocation { id, shard, .. } in pending.iter().map(|it| it.invocation) {
+            self.route_input(time, shard, ShardInput::Completed(id, Completion::TimedOut.into()));
+        }
+    }
 
     fn report_unmatched(&mut self, id: RequestId) {
         self.findings.report_gap(format!("the events of {id} are repeated or lack an invocation"));

@@ -11,6 +11,7 @@ use flushline_protocol::{
 use rustc_hash::FxHashMap;
 
 use super::accesses::Access;
+use super::cuts::Cuts;
 use super::dependencies::DependencyAudit;
 use super::entry_queue::EntryQueue;
 use super::mutations::{Mutations, get_settled_request};
@@ -40,6 +41,7 @@ pub(crate) struct Executor {
     pub dependencies: DependencyAudit,
     pub notices: NoticeAudit,
     pub sessions: SessionAudit,
+    pub cuts: Cuts,
     pub(super) stripes: StripeOutbox,
     /// By the LSN at which they were read.
     pub facts: BTreeMap<Lsn, Vec<SentFacts>>,
@@ -61,6 +63,7 @@ impl Executor {
             dependencies: DependencyAudit::default(),
             notices: NoticeAudit::new(spill.clone(), clock_uncertainty),
             sessions: SessionAudit::default(),
+            cuts: Cuts::default(),
             stripes: StripeOutbox::default(),
             facts: BTreeMap::new(),
             mutations: Mutations::default(),
@@ -273,9 +276,13 @@ impl Executor {
             EntryLabel::HandleReclaimed { inode, client, handle: sequence } => {
                 self.reclaim_handle(entry, inode, RequestId { client, sequence }, footprint);
             }
+            EntryLabel::BackupCut => {
+                let open_prepares = self.prepares.values().map(OpenPrepare::get_lsn).collect();
+                self.cuts.add_cut(entry, &self.model.state, open_prepares);
+            }
             EntryLabel::Released(_) => self.sessions.has_released = true,
             EntryLabel::IdsSkipped(count) => self.model.state.next_number += count,
-            EntryLabel::Internal | EntryLabel::BackupCut | EntryLabel::Decided { .. } => {}
+            EntryLabel::Internal | EntryLabel::Decided { .. } => {}
         }
     }
 
@@ -356,7 +363,7 @@ impl Executor {
                 _ => {}
             }
             model.path_changes.add_effect(position.lsn, &effect, &model.state);
-            model.state.apply_effect(effect);
+            self.cuts.apply_effect(&mut model.state, entry, effect);
         }
         // A transaction may be decided long after its request arrived, and on another shard.
         if matches!(entry.label, EntryLabel::Executed(_)) {

@@ -11,6 +11,7 @@
 
 mod accesses;
 mod change_log;
+mod cuts;
 mod deferred_reads;
 mod dependencies;
 mod entry_queue;
@@ -29,6 +30,7 @@ mod subscriptions;
 mod transactions;
 mod verdicts;
 
+pub(crate) use self::cuts::Cut;
 pub(crate) use self::executor::Executor;
 pub(crate) use self::schedule::advance_executors;
 pub(crate) use self::snapshots::SnapshotAudit;

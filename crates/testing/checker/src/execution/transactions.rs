@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use flushline_history::{Completion, EntryLabel};
-use flushline_protocol::{Lsn, Prepare, RequestId, TransactionId};
+use flushline_protocol::{Lsn, Prepare, RequestId, ShardId, TransactionId};
 use smallvec::SmallVec;
 
 use super::Executor;
@@ -33,6 +33,8 @@ pub(super) struct Vote<'a> {
 
 /// What the deciding shard returns to a participant.
 pub(super) struct Commit {
+    /// The entry that holds the decision.
+    decision: (ShardId, Lsn),
     request: Box<Request>,
     expected: Completion,
     /// The participant's part.
@@ -131,11 +133,16 @@ impl Executor {
                     .with_steps([entry.to_step()]),
             );
         }
-        votes.iter().for_each(|vote| self.log.order_after(vote.prepare.latest_invocation));
+        for vote in &*votes {
+            self.log.order_after(vote.prepare.latest_invocation);
+            self.cuts.require_entry((vote.model.state.shard, vote.prepare.get_lsn()));
+        }
+        self.cuts.add_mutation(&entry, &request);
         self.verdicts.check_real_time(&request, self.log.latest_invocation);
         self.log.order_after((request.invoked, id));
         self.verdicts.counts.cross_shard += u64::from(!votes.is_empty());
         let commits = votes.iter().map(|vote| Commit {
+            decision: (entry.replica.shard, entry.position.lsn),
             request: request.clone(),
             expected: expected.clone(),
             footprint: footprint.take_part(vote.model.state.shard),
@@ -165,6 +172,13 @@ impl Executor {
         is_executed: bool,
     ) {
         let prepare = self.prepares.remove(&transaction);
+        if let Some(prepare) = &prepare {
+            let commit = prepare
+                .commit
+                .as_ref()
+                .map(|commit| (commit.decision, &commit.footprint.effects[..]));
+            self.cuts.resolve_prepare(prepare.get_lsn(), commit, &self.model.state);
+        }
         // The transaction audit reports an outcome that differs from the decision.
         self.verdicts.is_stopped |=
             is_executed != prepare.as_ref().is_some_and(OpenPrepare::is_committed);

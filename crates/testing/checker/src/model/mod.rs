@@ -9,16 +9,18 @@ mod cold_records;
 mod entries;
 mod evaluation;
 mod pages;
+mod restored;
 mod state;
 mod stripes;
 mod times;
 
 use std::fmt;
 
-use flushline_protocol::{Child, Inode, InodeId, Name, RequestId, ShardId};
+use flushline_protocol::{Child, Inode, InodeId, Name, RecordKey, RequestId, ShardId};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::evaluation::{ForeignShard, evaluate_call};
+pub(crate) use self::restored::RestoredChange;
 pub(crate) use self::state::ShardState;
 pub(crate) use self::stripes::{is_stripe, merge_stripe_results};
 use self::times::CallTime;
@@ -82,6 +84,17 @@ impl Effect {
             Self::SetInode { id, .. } => Some(Object::Inode(*id)),
             Self::UpdateContents { directory, .. } => Some(Object::Contents(*directory)),
             Self::SetParent { directory, .. } => Some(Object::Parent(*directory)),
+            Self::SetHandle { .. } | Self::SetNextNumber { .. } => None,
+        }
+    }
+
+    pub fn to_key(&self) -> Option<RecordKey> {
+        match *self {
+            Self::SetEntry { parent, ref name, .. } => Some(RecordKey::Entry(parent, name.clone())),
+            Self::SetInode { id, .. } | Self::UpdateContents { directory: id, .. } => {
+                Some(RecordKey::Inode(id))
+            }
+            Self::SetParent { directory, .. } => Some(RecordKey::Parent(directory)),
             Self::SetHandle { .. } | Self::SetNextNumber { .. } => None,
         }
     }

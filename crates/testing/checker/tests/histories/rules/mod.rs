@@ -1,5 +1,6 @@
 //! Every rule has a history that breaks it, and a nearly equal one that breaks nothing.
 
+mod backups;
 mod client_order;
 mod consensus;
 mod deferred;
@@ -58,6 +59,7 @@ fn every_rule_has_a_scenario() {
     let scheduler_rules =
         &[Rule::ServerExit, Rule::RecoveryTimeout, Rule::ScenarioResult, Rule::ScenarioTimeout];
     let covered = [
+        backups::RULES,
         client_order::RULES,
         consensus::RULES,
         deferred::RULES,
