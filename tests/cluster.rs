@@ -3,6 +3,8 @@
 #[path = "cluster/backup.rs"]
 mod backup;
 mod common;
+#[path = "cluster/growth.rs"]
+mod growth;
 #[path = "cluster/machines.rs"]
 mod machines;
 #[path = "cluster/monitoring.rs"]

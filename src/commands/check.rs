@@ -90,7 +90,7 @@ pub fn check_directory(
     let was_killed = !harness_stream.is_finished();
     let config = campaign
         .build_checker_config(read_clock_uncertainty(harness_stream).map_err(reject_input)?);
-    let dataset = Dataset::new(&campaign.namespace, config.shard_count, campaign.seed);
+    let dataset = Dataset::new(&campaign.namespace, campaign.cluster.shards, campaign.seed);
     // A long history needs several temporary files per shard.
     flushline_transport::raise_descriptor_limit();
     let spill = SpillConfig::new(Some(directory));

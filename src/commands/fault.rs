@@ -1,7 +1,7 @@
 use std::hash::{BuildHasher, RandomState};
 use std::str::FromStr;
 
-use flushline_campaign::{Action, ActionResult, FaultCommand, FaultScope};
+use flushline_campaign::{Action, ActionResult, Fault, FaultCommand, FaultScope};
 use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId};
 use flushline_testbed::Testbed;
 
@@ -59,12 +59,15 @@ impl Arguments {
     }
 
     fn inject_fault(&self) -> anyhow::Result<()> {
-        let (Some(shard), Some(selector)) = (self.shard.map(ShardId), self.replica) else {
+        let default_target = matches!(self.fault, FaultCommand::Start(Fault::AddShards { .. }))
+            .then_some((ShardId(0), Selector::All));
+        let Some((shard, selector)) = self.shard.map(ShardId).zip(self.replica).or(default_target)
+        else {
             return Err(reject_input("pass --shard N and --replica leader|all|INDEX"));
         };
         let deployment = Testbed::new(self.options.attach_deployment()?)?;
         let operator = self.options.create_operator(&deployment);
-        if shard.0 >= deployment.config().cluster.shards {
+        if shard.0 >= deployment.get_state().topology.shard_count() {
             deployment.check_replica(ReplicaId { shard, index: ReplicaIndex(0) })?;
         }
         let replicas = match selector {
@@ -73,7 +76,7 @@ impl Arguments {
             _ => operator.list_replicas(shard).collect(),
         };
         replicas.iter().try_for_each(|&replica| deployment.check_replica(replica))?;
-        let cluster = deployment.config().cluster;
+        let cluster = deployment.get_state().topology.config();
         self.fault.validate(cluster).map_err(reject_input)?;
         let scope =
             FaultScope { cluster, targets: &replicas, seed: RandomState::new().hash_one(()) };

@@ -11,14 +11,14 @@ use super::common::{
 };
 use super::run_under_load;
 
-fn count_replicas(status: &Value, agent_address: &str) -> usize {
+pub fn count_replicas(status: &Value, agent_address: &str) -> usize {
     let mut machines = status["machines"].as_array().unwrap().iter();
     let machine = machines.find(|machine| machine["address"] == agent_address).unwrap();
     machine["replicas"].as_array().unwrap().len()
 }
 
 /// Every shard must have three working members, each in another domain.
-fn assert_fully_replicated(cluster: &TestCluster, shard_count: usize) {
+pub fn assert_fully_replicated(cluster: &TestCluster, shard_count: usize) {
     for shard in 0..shard_count {
         cluster.wait_until_healthy(shard);
         let status = cluster.get_status();

@@ -1,10 +1,11 @@
-//! The commands that change which machines a cluster has, and when it replaces them by itself.
+//! The commands that change which machines and shards a cluster has, and when it replaces them by itself.
 
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
 use flushline_agent::{AgentEntry, ClusterSettings, resolve_address};
 use flushline_operator::Operator;
+use flushline_protocol::MAX_SHARD_COUNT;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -32,6 +33,12 @@ pub enum Command {
     },
     /// Move replicas from the machines that have the most to those that have the fewest
     Rebalance,
+    /// Add empty shards, on which clients then place their share of new directories
+    AddShards {
+        /// The shards that an interrupted command has left unopened count toward it
+        #[arg(value_name = "N", value_parser = clap::value_parser!(u16).range(1..i64::from(MAX_SHARD_COUNT)))]
+        count: u16,
+    },
     /// Show or change when lost replicas are rebuilt
     Configure(RebuildOptions),
 }
@@ -96,6 +103,12 @@ impl Command {
                 format!("{address} is now {new_address}")
             }
             Self::Rebalance => format!("{} replicas were moved", operator.rebalance_replicas()?),
+            Self::AddShards { count } => {
+                let shard_count =
+                    operator.deployment.get_state().topology.open_shard_count() + count;
+                operator.deployment.grow_cluster(shard_count, operator.timeout)?;
+                format!("the cluster has {shard_count} shards")
+            }
             Self::Configure(options) => {
                 let settings = operator.change_settings(|settings| options.apply_to(settings))?;
                 format!(

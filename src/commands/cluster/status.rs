@@ -17,6 +17,9 @@ pub fn format_report(report: &ClusterReport) -> String {
     lines.extend(report.agent_errors.iter().cloned());
     let unavailable = report.shards.iter().filter(|shard| shard.leader.is_none());
     lines.extend(unavailable.map(describe_unavailable_shard));
+    if let count @ 1.. = report.shards.iter().filter(|shard| !shard.is_open).count() {
+        lines.push(format!("the last {count} shards are not open yet; if `cluster add-shards {count}` was interrupted, repeat it"));
+    }
     for rebuild in &report.placement.rebuilds {
         let get_id = |index| ReplicaId { shard: rebuild.shard, index };
         let purpose = rebuild

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
-use flushline_agent::{ClusterSettings, Deployment, DeploymentConfig, Inventory};
+use flushline_agent::{ClusterState, Deployment, DeploymentConfig, Inventory};
 use flushline_campaign::Campaign;
 use flushline_operator::Operator;
 use flushline_protocol::{ClusterConfig, MAX_SHARD_COUNT};
@@ -79,7 +79,7 @@ impl Arguments {
                     let message = "this directory belongs to a run";
                     return Err(reject_input(FileError::new(directory.path(), message)));
                 }
-                self.check_unchanged(&config, &test_config, Deployment::load_settings(directory)?)?;
+                self.check_unchanged(&config, &test_config, &Deployment::load_state(directory)?)?;
                 let allows_faults = self.options.allow_faults || test_config.drive.is_some();
                 TestConfig { allows_faults, ..test_config }.store_in(&mut config);
                 Deployment::resume(directory, config, inventory.as_ref())?
@@ -92,13 +92,17 @@ impl Arguments {
         &self,
         config: &DeploymentConfig,
         test_config: &TestConfig,
-        settings: ClusterSettings,
+        state: &ClusterState,
     ) -> anyhow::Result<()> {
         let disk = if test_config.drive.is_some() { DiskKind::Simulated } else { DiskKind::File };
-        check_option("--shards", self.shards, config.cluster.shards)?;
+        check_option("--shards", self.shards, state.topology.shard_count())?;
         check_option("--replicas", self.options.replicas, config.cluster.replicas)?;
         check_option("--disk", self.disk, disk)?;
-        check_option("--capacity-gib", self.options.capacity_gib, settings.capacity_bytes >> 30)
+        check_option(
+            "--capacity-gib",
+            self.options.capacity_gib,
+            state.settings.capacity_bytes >> 30,
+        )
     }
 }
 
@@ -114,7 +118,7 @@ impl StartOptions {
     ) -> anyhow::Result<String> {
         // Before the wait, so that a cluster which fails to serve can be inspected and repaired.
         deployment.detach()?;
-        let cluster = deployment.config().cluster;
+        let cluster = deployment.get_state().topology.config();
         let operator = Operator { deployment: &deployment, timeout };
         operator.change_settings(|settings| self.rebuild.apply_to(settings))?;
         for error in deployment.absent_agents().values() {
@@ -129,6 +133,12 @@ impl StartOptions {
                      right disk back, or erase this one with `cluster replace-replica`"
                 );
             }
+        }
+        // This completes an interrupted `cluster add-shards`.
+        if deployment.get_state().topology.open_shard_count() < cluster.shards
+            && deployment.absent_agents().is_empty()
+        {
+            deployment.grow_cluster(cluster.shards, timeout)?;
         }
         Ok(format!(
             "the cluster is up (shards: {}, replicas per shard: {})",

@@ -376,6 +376,11 @@ impl Mutation {
         let unchanged = AttributeChanges::default();
         let set_attributes =
             async |changes| client.setattr(resolve_inode(client, path).await?, changes).await;
+        if matches!(*self, Self::Mkdir { shard: Some(shard), .. } if shard >= client.shard_count())
+        {
+            // With the first reply, the client learns of the shards that its `topology.toml` lacks.
+            client.statfs().await?;
+        }
         match *self {
             Self::Mkdir { shard: Some(shard), .. } if shard >= client.shard_count() => {
                 let last_shard = client.shard_count() - 1;

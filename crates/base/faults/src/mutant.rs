@@ -117,6 +117,10 @@ pub enum Mutant {
     ReleasedCopyExecutes,
     /// The client replays a mutation that depends on a lost one.
     DependentSurvivesLoss,
+    /// A running server rejects the shards that are added after its start.
+    ServerIgnoresAddedShards,
+    /// A running client uses an added shard without learning its members.
+    ClientIgnoresAddedMembers,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -201,7 +205,11 @@ impl Mutant {
             Self::SuccessWhileFrozen | Self::FrozenRelayForwards | Self::IgnoredFreeze => {
                 Promise::Barrier
             }
-            Self::WaiterLeaksLock | Self::TimeoutCountsPause | Self::NoDetour => Promise::Liveness,
+            Self::WaiterLeaksLock
+            | Self::TimeoutCountsPause
+            | Self::NoDetour
+            | Self::ServerIgnoresAddedShards
+            | Self::ClientIgnoresAddedMembers => Promise::Liveness,
             Self::ReorderedOverwrite | Self::CacheSurvivesPowerLoss => Promise::Reachability,
         }
     }

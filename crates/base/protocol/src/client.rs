@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BadLink, Call, Child, ClientEnvelope, ClientId, Errno, InodeId, LogPosition, Lsn, MemberRecord,
-    Name, ReplicaId, ReplicaIndex, RequestId, Sequence, ShardId, Success, Term,
+    BadLink, Call, Child, ClientEnvelope, ClientId, ClusterMap, Errno, InodeId, LogPosition, Lsn,
+    MemberRecord, Name, ReplicaId, ReplicaIndex, RequestId, Sequence, ShardId, Success, Term,
 };
 
 /// The most mutations of one client whose reply records a shard keeps unacknowledged.
@@ -34,6 +34,10 @@ pub enum ClientMessage {
     FindMembers(ShardId),
     /// Answered by the server's transport with [`ServerMessage::Datagrams`].
     OpenDatagrams,
+    /// Answered with [`ServerMessage::ClusterMap`] by any replica.
+    GetClusterMap {
+        query_number: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +96,12 @@ pub enum ServerMessage {
     /// `FindLeader` gets those of the replica's own shard without asking.
     Members(Vec<(ReplicaId, MemberRecord)>),
     Datagrams(DatagramOffer),
+    /// Once shards were added, it precedes each answer to `FindLeader`, and follows each change.
+    OpenShardCount(u16),
+    ClusterMap {
+        query_number: u64,
+        map: Box<ClusterMap>,
+    },
 }
 
 /// Lets the client of a connection send datagrams until that connection closes.
@@ -147,12 +157,14 @@ pub enum Refusal {
     /// Not executed: the client id is rejected permanently, or the request is so old that the shard may
     /// have released its reply record.
     Evicted,
-    /// Not executed: the request belongs to another shard, or names one that does not exist.
+    /// Not executed: the request belongs to another shard.
     WrongShard,
     /// The outcome is unknown, because leadership or the time to wait ended. Retry the same id.
     Interrupted,
     /// Not executed: the mutation has no `sent_after`. Retry with this LSN.
     PositionRequired(Lsn),
+    /// Not executed: the request needs this shard, which the replica's map lacks.
+    UnknownShard(ShardId),
 }
 
 /// What a replica knows of its shard's leader.

@@ -4,13 +4,16 @@
 //! time and never a right answer. Every node holds a copy. A member's record has one writer and a
 //! version, and a removal is final, so [`ClusterMap::merge`] brings copies to the same value in
 //! whichever order they meet.
+//!
+//! Shards are only ever added. A new shard first exists, so that servers accept its messages, and is
+//! later *opened* for inodes. Both counts only grow, so they merge in the same way.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ReplicaId, ReplicaIndex, ShardId};
+use crate::{MAX_SHARD_COUNT, ReplicaId, ReplicaIndex, ShardId};
 
 /// The size of a cluster. Its methods list the members with which the cluster is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +60,8 @@ pub struct MemberRecord {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     config: ClusterConfig,
+    /// `None` until shards are added.
+    open_shard_count: Option<u16>,
     records: BTreeMap<ReplicaId, MemberRecord>,
 }
 
@@ -66,7 +71,7 @@ impl ClusterMap {
         config: ClusterConfig,
         mut get_address: impl FnMut(ReplicaId) -> SocketAddr,
     ) -> Self {
-        let mut map = Self { config, records: BTreeMap::new() };
+        let mut map = Self { config, open_shard_count: None, records: BTreeMap::new() };
         config.list_replicas().for_each(|replica| map.set_address(replica, get_address(replica)));
         map
     }
@@ -80,8 +85,38 @@ impl ClusterMap {
         self.config
     }
 
+    /// Includes the shards that are not open yet.
     pub fn shard_count(&self) -> u16 {
         self.config.shards
+    }
+
+    /// The shards below this count may hold inodes.
+    pub fn open_shard_count(&self) -> u16 {
+        self.open_shard_count.unwrap_or(self.config.shards)
+    }
+
+    pub fn has_added_shards(&self) -> bool {
+        self.open_shard_count.is_some()
+    }
+
+    /// Adds shards that are not open, until there are `shard_count`.
+    pub fn add_shards(
+        &mut self,
+        shard_count: u16,
+        mut get_address: impl FnMut(ReplicaId) -> SocketAddr,
+    ) {
+        for shard in (self.config.shards..shard_count).map(ShardId) {
+            self.open_shard_count = Some(self.open_shard_count());
+            self.config.shards += 1;
+            let replicas = self.config.list_shard_replicas(shard);
+            replicas.for_each(|replica| self.set_address(replica, get_address(replica)));
+        }
+    }
+
+    /// Opens the shards below `shard_count`. They must serve, and every server must know of them.
+    pub fn open_shards(&mut self, shard_count: u16) {
+        let count = shard_count.max(self.open_shard_count()).min(self.config.shards);
+        self.open_shard_count = Some(count);
     }
 
     /// The number of copies that each shard should have. Member indexes may exceed it.
@@ -168,8 +203,25 @@ impl ClusterMap {
 
     /// Takes every record that is newer in `other`. Returns whether there was one.
     pub fn merge(&mut self, other: &Self) -> bool {
+        let has_grown = self.merge_added_shards(other);
         let records = other.list_records();
         records.filter(|&(replica, record)| self.merge_record(replica, record)).count() > 0
+            || has_grown
+    }
+
+    /// Takes the shards that only `other` has, or has opened. Returns whether there was one.
+    pub fn merge_added_shards(&mut self, other: &Self) -> bool {
+        let previous = (self.config.shards, self.open_shard_count);
+        if let Some(open_count) = other.open_shard_count {
+            self.open_shard_count = Some(self.open_shard_count());
+            for shard in (self.config.shards..other.config.shards.min(MAX_SHARD_COUNT)).map(ShardId)
+            {
+                self.config.shards += 1;
+                self.records.extend(other.list_shard_records(shard));
+            }
+            self.open_shards(open_count);
+        }
+        (self.config.shards, self.open_shard_count) != previous
     }
 
     /// Returns whether `record` belongs to a shard of the cluster and is newer than the known one.
@@ -193,6 +245,23 @@ mod tests {
 
     fn get_replica(index: u8) -> ReplicaId {
         ReplicaId { shard: ShardId(1), index: ReplicaIndex(index) }
+    }
+
+    #[test]
+    fn added_shards_merge_and_stay_closed_until_a_copy_opens_them() {
+        let initial = ClusterMap::without_addresses(ClusterConfig::default());
+        let mut starting = initial.clone();
+        starting.add_shards(5, |_| ([10; 4], 1).into());
+        let mut opened = starting.clone();
+        opened.open_shards(5);
+        opened.add_shards(6, |_| ([10; 4], 2).into());
+
+        let mut map = initial.clone();
+        assert!(map.merge(&starting));
+        assert_eq!((map.shard_count(), map.open_shard_count()), (5, 3));
+        assert!(map.merge(&opened) && !map.merge(&starting) && !map.merge(&initial));
+        assert_eq!((map.shard_count(), map.open_shard_count()), (6, 5));
+        assert_eq!(map, opened);
     }
 
     #[test]

@@ -86,9 +86,18 @@ impl MessageRef<'_> {
             Self::Server(ServerMessage::Notice(_)) => "notice",
             Self::Peer(PeerMessage::Consensus(message, _)) => message.type_name(),
             Self::Peer(PeerMessage::Transaction(message)) => message.as_ref().into(),
-            Self::Client(ClientMessage::FindLeader | ClientMessage::FindMembers(_))
+            Self::Client(
+                ClientMessage::FindLeader
+                | ClientMessage::FindMembers(_)
+                | ClientMessage::GetClusterMap { .. },
+            )
             | Self::Peer(PeerMessage::FindLeader) => "find-leader",
-            Self::Server(ServerMessage::Leader(_) | ServerMessage::Members(_))
+            Self::Server(
+                ServerMessage::Leader(_)
+                | ServerMessage::Members(_)
+                | ServerMessage::OpenShardCount(_)
+                | ServerMessage::ClusterMap { .. },
+            )
             | Self::Peer(PeerMessage::Leader(_)) => "leader",
             _ => "",
         }

@@ -96,8 +96,10 @@ impl Sent {
             }
             ServerMessage::Leader(_)
             | ServerMessage::Members(_)
-            | ServerMessage::Relay(_)
-            | ServerMessage::Datagrams(_) => Self::Advisory,
+            | ServerMessage::Datagrams(_)
+            | ServerMessage::OpenShardCount(_)
+            | ServerMessage::ClusterMap { .. }
+            | ServerMessage::Relay(_) => Self::Advisory,
         }
     }
 

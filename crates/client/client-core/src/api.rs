@@ -37,6 +37,7 @@ pub fn is_placeholder(id: InodeId) -> bool {
 
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The open shards. The core raises it when it learns of added ones.
     pub shard_count: u16,
     /// Replicas per shard.
     pub replica_count: u8,

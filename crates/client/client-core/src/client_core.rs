@@ -1,5 +1,7 @@
 //! Routes inputs and timers to the sessions.
 
+mod growth;
+
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -14,6 +16,7 @@ use flushline_random::derive_seed;
 use flushline_relay::{ClientRelay, ClientRelayAction};
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::growth::MapQueries;
 use crate::leader::Confirmation;
 use crate::session::Session;
 use crate::shared::{GrantEvent, Shared, Timer};
@@ -173,6 +176,10 @@ impl<T> ClientCore<T> {
             }
             ServerMessage::Leader(hint) => self.handle_hint(sender, hint),
             ServerMessage::Members(records) => self.merge_member_records(now, records),
+            ServerMessage::OpenShardCount(count) => self.handle_shard_count(sender, count),
+            ServerMessage::ClusterMap { query_number, map } => {
+                self.handle_cluster_map(query_number, &map)
+            }
             // No server nests envelopes, and the driver takes offers.
             ServerMessage::Relay(_) | ServerMessage::Datagrams(_) => {}
         }
@@ -254,6 +261,7 @@ impl<T> ClientCore<T> {
         while self.shared.timers.first().is_some_and(|&(deadline, _)| deadline <= now) {
             match self.shared.timers.pop_first().expect("a timer is due").1 {
                 Timer::Probe(shard) => self.shared.handle_probe_timer(shard),
+                Timer::MapQuery => self.handle_map_query_timer(),
                 Timer::Backlog(shard) => {
                     self.shared.leader_mut(shard).backlog.timer = None;
                     self.resume_sessions(shard);

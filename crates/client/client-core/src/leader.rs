@@ -76,7 +76,7 @@ pub(crate) struct LeaderTracker {
     outage_backlog: OutageBacklog,
     operation_timeout: Duration,
     silent_since: Timestamp,
-    batching_delay: Duration,
+    pub(crate) batching_delay: Duration,
     /// A saved LSN, and a time at which the frontier was not above it. The time is the driver's,
     /// because the shard goes on while this process is paused.
     saved_lsn: Option<(Lsn, Timestamp)>,

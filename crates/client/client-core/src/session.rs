@@ -22,9 +22,9 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Call, ClientEvent, ClientId, Credentials, Durability, FileTime, LogPosition, Lsn, Operation,
-    OperationResult, Outcome, Reply, RequestId, Sequence, ShardId, StripedRead, Success, Term,
-    Timestamp,
+    Call, ClientEvent, ClientId, Credentials, Durability, FileTime, LogPosition, Lsn,
+    MAX_SHARD_COUNT, Operation, OperationResult, Outcome, Reply, RequestId, Sequence, ShardId,
+    StripedRead, Success, Term, Timestamp,
 };
 use rustc_hash::FxHashMap;
 
@@ -194,7 +194,7 @@ impl<T> Session<T> {
     ) -> RequestId {
         let id = self.allocate_id();
         choose_shard(&mut call.operation, shared.config.shard_count);
-        let rejection = self.find_rejection(shared, &mut call.operation, context.is_some());
+        let rejection = self.find_rejection(shared, &call.operation, context.is_some());
         let (shard, is_mutation) = (call.operation.origin_shard(), call.operation.is_mutation());
         let delay = if context.is_some() { shared.schedule_delay } else { Duration::ZERO };
         let durability =
@@ -258,6 +258,26 @@ impl<T> Session<T> {
             }
             _ => self.start_operation(shared, sequence),
         }
+    }
+
+    /// Continues the operation `sequence`, which waited to learn whether `shard` exists.
+    pub(crate) fn handle_shard_answer(
+        &mut self,
+        shared: &mut Shared<T>,
+        sequence: Sequence,
+        shard: ShardId,
+    ) {
+        let Some(operation) = self.operations.get(&sequence) else { return };
+        let is_new_host = operation.shard != shard;
+        if shared.is_open(shard) || shared.has_shard(shard) && !is_new_host {
+            self.start_operation(shared, sequence);
+        } else {
+            self.resolve_operation(shared, sequence, Resolution::Failed(Failure::NoSuchShard));
+        }
+    }
+
+    pub(crate) fn is_pending(&self, sequence: Sequence) -> bool {
+        self.operations.contains_key(&sequence)
     }
 
     pub(crate) fn handle_reply(&mut self, shared: &mut Shared<T>, reply: Reply) {
@@ -349,18 +369,16 @@ impl<T> Session<T> {
 
     fn find_rejection(
         &self,
-        shared: &Shared<T>,
-        operation: &mut Operation,
+        shared: &mut Shared<T>,
+        operation: &Operation,
         is_from_application: bool,
     ) -> Option<Failure> {
         if self.is_evicted {
             Some(Failure::Evicted)
-        } else if !shared.has_shard(operation.origin_shard())
-            || find_unassigned_id(operation)
-                .is_some_and(|id| !shared.has_shard(id.last_stripe().shard()))
-        {
+        } else if operation.origin_shard().0 >= MAX_SHARD_COUNT {
             Some(Failure::NoSuchShard)
         } else {
+            shared.track_shard(operation.origin_shard());
             let is_full = !shared.can_admit_operation(operation.origin_shard());
             (is_full && is_from_application).then_some(Failure::QueueFull)
         }
@@ -370,7 +388,14 @@ impl<T> Session<T> {
     fn start_operation(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
         let Some(operation) = self.operations.get_mut(&sequence) else { return };
         let id = RequestId { client: self.client, sequence };
-        if let Some(inode) = find_unassigned_id(&mut operation.call.operation) {
+        if !shared.has_shard(operation.shard) {
+            return shared.wait_for_shard(id, operation.shard);
+        }
+        while let Some(inode) = find_unassigned_id(&mut operation.call.operation) {
+            let last_shard = inode.last_stripe().shard();
+            if !shared.is_open(last_shard) && last_shard != operation.shard {
+                return shared.wait_for_shard(id, last_shard);
+            }
             let Some(granted) = shared.take_id(*inode) else {
                 shared.id_pool_mut(inode.shard()).waiters.insert(id);
                 return;

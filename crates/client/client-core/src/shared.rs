@@ -4,12 +4,14 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use flushline_faults::Mutant;
 use flushline_protocol::{
     ClientEvent, ClientId, ClientMessage, ClusterMap, InodeId, ReplicaId, RequestId, RunningClock,
     ShardId, Timestamp,
 };
 use flushline_random::Random;
 
+use crate::client_core::MapQueries;
 use crate::id_pool::IdPool;
 use crate::leader::LeaderTracker;
 use crate::{Config, ConnectionGroup, Failure, Output, Route};
@@ -22,6 +24,7 @@ pub(crate) enum Timer {
     Session(ClientId),
     /// The backoff after a refusal.
     Retry(RequestId),
+    MapQuery,
 }
 
 /// Work that one session causes for others. The core runs it before it returns to the driver.
@@ -43,6 +46,7 @@ pub(crate) struct Shared<T> {
     pub(crate) outputs: VecDeque<Output<T>>,
     pub(crate) grant_events: VecDeque<GrantEvent>,
     pub(crate) random: Random,
+    pub(crate) map_queries: MapQueries,
     leaders: Vec<LeaderTracker>,
     id_pools: Vec<IdPool>,
 }
@@ -57,6 +61,7 @@ impl<T> Shared<T> {
             renews_leases: true,
             schedule_delay: Duration::ZERO,
             timers: BTreeSet::new(),
+            map_queries: MapQueries::default(),
             outputs: VecDeque::new(),
             grant_events: VecDeque::new(),
             random: Random::new(config.grant_client.0),
@@ -77,7 +82,39 @@ impl<T> Shared<T> {
     }
 
     pub(crate) fn has_shard(&self, shard: ShardId) -> bool {
+        shard.0 < self.cluster_map.shard_count()
+    }
+
+    pub(crate) fn is_open(&self, shard: ShardId) -> bool {
         shard.0 < self.config.shard_count
+    }
+
+    /// An operation is counted on its shard even while it waits to learn whether that exists.
+    pub(crate) fn track_shard(&mut self, shard: ShardId) {
+        while self.leaders.len() <= usize::from(shard.0) {
+            self.leaders.push(LeaderTracker::new(&self.config));
+            self.id_pools.push(IdPool::default());
+        }
+    }
+
+    /// `map` has more shards than the current one, or more open ones.
+    pub(crate) fn set_grown_map(&mut self, map: Arc<ClusterMap>) {
+        let added_shards = (self.cluster_map.shard_count()..map.shard_count()).map(ShardId);
+        for shard in added_shards.clone() {
+            self.track_shard(shard);
+            let leader = self.leader_mut(shard);
+            map.config().list_shard_replicas(shard).for_each(|id| leader.remove_member(id.index));
+            if !Mutant::ClientIgnoresAddedMembers.is_active() {
+                map.list_members(shard).for_each(|id| leader.add_member(id.index));
+            }
+        }
+        let config = &mut self.config;
+        config.shard_count = map.open_shard_count();
+        config.batching_delay =
+            config.batching_delay.max(config.relay.get_batching_delay(config.shard_count));
+        self.leaders.iter_mut().for_each(|leader| leader.batching_delay = config.batching_delay);
+        self.cluster_map = map;
+        added_shards.for_each(|shard| self.schedule_probe(shard));
     }
 
     pub(crate) fn leader_mut(&mut self, shard: ShardId) -> &mut LeaderTracker {
@@ -131,6 +168,9 @@ impl<T> Shared<T> {
     }
 
     pub(crate) fn schedule_probe(&mut self, shard: ShardId) {
+        if !self.has_shard(shard) {
+            return;
+        }
         let leader = self.leader_mut(shard);
         if let (Some(time), queued_time) = (leader.compute_probe_time(), leader.timer) {
             let time = self.schedule_timer(Timer::Probe(shard), queued_time, time.max(self.now));

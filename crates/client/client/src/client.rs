@@ -31,7 +31,6 @@ pub struct Client {
 
 struct Session {
     id: ClientId,
-    shard_count: u16,
     io_thread: Arc<IoThread>,
     path_state: Arc<PathState>,
 }
@@ -40,12 +39,11 @@ impl Session {
     fn open(
         io_thread: Arc<IoThread>,
         path_state: Arc<PathState>,
-        shard_count: u16,
         watch_events: Option<broadcast::Sender<WatchEvent>>,
     ) -> Arc<Self> {
         let id = generate_client_id();
         io_thread.send_command(id, Command::OpenSession { watch_events });
-        Arc::new(Self { id, shard_count, io_thread, path_state })
+        Arc::new(Self { id, io_thread, path_state })
     }
 }
 
@@ -67,10 +65,9 @@ impl Client {
     pub fn new(config: Config, cluster: Cluster) -> io::Result<Self> {
         let groups = getgroups()?.into_iter().map(|group| group.as_raw()).collect();
         let caller = Credentials { uid: geteuid().as_raw(), gid: getegid().as_raw(), groups };
-        let shard_count = config.shard_count;
         let path_state = Arc::new(PathState::new(&config));
         let driver = Driver::new(Config { is_recording: false, ..config }, cluster)?;
-        let session = Session::open(IoThread::spawn(driver)?, path_state, shard_count, None);
+        let session = Session::open(IoThread::spawn(driver)?, path_state, None);
         Ok(Self { session, caller, durability: Durability::Sync })
     }
 
@@ -102,8 +99,9 @@ impl Client {
         self.durability
     }
 
+    /// The shards that this client knows to be open. The count grows when shards are added.
     pub fn shard_count(&self) -> u16 {
-        self.session.shard_count
+        self.session.io_thread.shard_count()
     }
 
     /// Requests inode ids of every shard in the background. Without this, the first create on a
@@ -143,10 +141,7 @@ impl Client {
     ) -> Self {
         let io_thread = Arc::clone(&self.session.io_thread);
         let path_state = Arc::clone(&self.session.path_state);
-        Self {
-            session: Session::open(io_thread, path_state, self.shard_count(), watch_events),
-            ..self.clone()
-        }
+        Self { session: Session::open(io_thread, path_state, watch_events), ..self.clone() }
     }
 
     pub(crate) fn path_state(&self) -> &PathState {

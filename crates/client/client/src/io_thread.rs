@@ -3,7 +3,7 @@
 //! It ends when its last session has closed, or on a [`DriverError`].
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::time::Duration;
 
@@ -45,6 +45,7 @@ pub(crate) struct IoThread {
     waker: Waker,
     /// False while the thread is certain to read the queue again before it blocks.
     needs_wakeup: AtomicBool,
+    shard_count: AtomicU16,
     error: OnceLock<Arc<DriverError>>,
 }
 
@@ -52,12 +53,18 @@ impl IoThread {
     pub(crate) fn spawn(driver: Driver<Context>) -> io::Result<Arc<Self>> {
         let (commands, receiver) = mpsc::channel();
         let (waker, needs_wakeup) = (driver.waker(), AtomicBool::new(true));
-        let handle = Arc::new(Self { commands, waker, needs_wakeup, error: OnceLock::new() });
+        let shard_count = driver.core().cluster_map().open_shard_count().into();
+        let handle =
+            Arc::new(Self { commands, shard_count, waker, needs_wakeup, error: OnceLock::new() });
         let thread_handle = Arc::clone(&handle);
         std::thread::Builder::new()
             .name("flushline-client".to_owned())
             .spawn(move || thread_handle.run_loop(driver, &receiver))?;
         Ok(handle)
+    }
+
+    pub(crate) fn shard_count(&self) -> u16 {
+        self.shard_count.load(Ordering::Relaxed)
     }
 
     pub(crate) fn send_command(&self, client: ClientId, command: Command) {
@@ -75,6 +82,10 @@ impl IoThread {
 
     pub(crate) fn get_stop_error(&self) -> Error {
         Error::Stopped(Arc::clone(self.error.get().expect("the I/O thread panicked")))
+    }
+
+    fn publish_shard_count(&self, core: &ClientCore<Context>) {
+        self.shard_count.store(core.cluster_map().open_shard_count(), Ordering::Relaxed);
     }
 
     fn run_loop(
@@ -99,8 +110,10 @@ impl IoThread {
             let result = driver.poll(timeout, |core, _, output| {
                 // `poll` does not block after an output.
                 self.needs_wakeup.store(false, Ordering::Release);
+                self.publish_shard_count(core);
                 sessions.handle_output(core, output);
             });
+            self.publish_shard_count(driver.core());
             if let Err(error) = result {
                 self.error.get_or_init(|| Arc::new(error));
                 return;

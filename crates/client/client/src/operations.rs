@@ -132,9 +132,14 @@ impl Client {
 
     /// Asks each shard separately, so the sum is not atomic.
     pub async fn statfs(&self) -> Result<Usage> {
-        let usages =
-            try_join_all((0..self.shard_count()).map(|shard| self.read_usage(ShardId(shard))));
-        Ok(usages.await?.into_iter().fold(Usage::default(), |total, usage| Usage {
+        let mut usages = Vec::new();
+        // A client that was idle learns of added shards only with these requests.
+        while let shards = (usages.len() as u16..self.shard_count())
+            && !shards.is_empty()
+        {
+            usages.extend(try_join_all(shards.map(|shard| self.read_usage(ShardId(shard)))).await?);
+        }
+        Ok(usages.into_iter().fold(Usage::default(), |total, usage| Usage {
             inode_count: total.inode_count + usage.inode_count,
             capacity_bytes: total.capacity_bytes + usage.capacity_bytes,
             used_bytes: total.used_bytes + usage.used_bytes,

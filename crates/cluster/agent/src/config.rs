@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 pub struct DeploymentConfig {
     /// `None` in a directory of release 0.1.0.
     pub cluster_id: Option<ClusterId>,
+    /// The size at creation. The cluster map has the current one.
     pub cluster: ClusterConfig,
     pub store: StoreConfig,
     /// All other keys. The [`Extension`](crate::Extension) validates them.

@@ -175,6 +175,12 @@ define_requests! {
     ContinueRestore { shard: ShardId, chunk: Bytes } -> ();
     /// Gives the restored disks their final names.
     CommitRestores {} -> ();
+    /// Formats a disk and reserves a port for each of `replicas`, whose shards follow those of `state`.
+    PrepareShards { state: ClusterState, replicas: Vec<ReplicaId> } -> ServerAddresses;
+    /// Stores `state`, which has more shards, if the agent's own still has `previous_shard_count`.
+    CommitShards { state: ClusterState, previous_shard_count: u16 } -> ();
+    /// Returns once `state` is stored, its new replicas run, and every running server has its map.
+    ApplyState { state: ClusterState } -> ();
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

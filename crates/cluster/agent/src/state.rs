@@ -188,12 +188,16 @@ impl ClusterState {
             return Ok(None);
         }
         let topology = directory.load_topology()?;
-        let PlacementFile { format_version, settings, machines } = read_toml(&path)?;
+        let PlacementFile { format_version, settings, mut machines } = read_toml(&path)?;
         if format_version != FORMAT_VERSION {
             return Err(FileError::new(
                 &path,
                 format!("`format_version` must be {FORMAT_VERSION}"),
             ));
+        }
+        // A power loss between the two files leaves hosts of shards that were never added.
+        for machine in &mut machines {
+            machine.replicas.retain(|replica| replica.shard.0 < topology.shard_count());
         }
         Ok(Some(Self { topology, machines, settings }))
     }

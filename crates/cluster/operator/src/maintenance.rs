@@ -99,7 +99,7 @@ impl Operator<'_> {
 
     /// Makes `shard` serve again although it has lost saved entries.
     pub fn accept_rollback(&self, shard: ShardId) -> Result<(), AgentError> {
-        if shard.0 >= self.deployment.config().cluster.shards {
+        if shard.0 >= self.deployment.get_state().topology.shard_count() {
             return Err(AgentError::InvalidRequest(format!("the cluster has no shard {shard}")));
         }
         self.wait_until(shard, "the shard to serve", |statuses| {
@@ -110,7 +110,7 @@ impl Operator<'_> {
 
     /// Returns once every shard has saved the eviction.
     pub fn evict_client(&self, client: ClientId) -> Result<(), AgentError> {
-        self.deployment.config().cluster.list_shards().try_for_each(|shard| {
+        self.deployment.get_state().topology.config().list_shards().try_for_each(|shard| {
             self.wait_until(shard, "the eviction to be saved", |statuses| {
                 let leader = find_leader(statuses, shard)?;
                 self.try_request(leader, &AdminRequest::EvictClient(client)).then_some(())

@@ -21,7 +21,7 @@ impl Operator<'_> {
     }
 
     pub fn restart_servers(&self) -> Result<(), AgentError> {
-        self.deployment.config().cluster.list_shards().try_for_each(|shard| {
+        self.deployment.get_state().topology.config().list_shards().try_for_each(|shard| {
             tracing::info!("restarting shard {shard}");
             self.restart_shard(shard)
         })

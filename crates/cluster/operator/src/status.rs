@@ -32,6 +32,8 @@ pub struct ClusterReport {
 #[derive(Serialize)]
 pub struct ShardReport {
     pub shard: ShardId,
+    /// False until `cluster add-shards` lets the shard hold inodes.
+    pub is_open: bool,
     /// The replica that serves clients.
     pub leader: Option<ReplicaIndex>,
     pub replicas: Vec<ReplicaReport>,
@@ -152,7 +154,8 @@ impl ClusterReport {
             }
             let leader = find_leader(&statuses, shard).filter(|leader| statuses[leader].is_serving);
             let leader = leader.map(|leader| leader.index);
-            report.shards.push(ShardReport { shard, leader, replicas: Vec::new() });
+            let is_open = shard.0 < state.topology.open_shard_count();
+            report.shards.push(ShardReport { shard, is_open, leader, replicas: Vec::new() });
         }
         for (replica, address) in state.topology.list_replicas() {
             let (status, process) = (statuses.remove(&replica), processes.remove(&replica));

@@ -73,7 +73,7 @@ impl Layout {
 
     /// Keeps each relay that is still a member of its group.
     pub fn set_map(&mut self, map: Arc<ClusterMap>) {
-        let shard_count = map.shard_count();
+        let shard_count = map.open_shard_count();
         let group_count = if self.config.is_grouped(shard_count) { shard_count.isqrt() } else { 0 };
         let relays = vec![ReplicaId::default(); group_count.into()];
         let previous_relays = std::mem::replace(&mut self.relays, relays);
@@ -87,7 +87,7 @@ impl Layout {
     }
 
     pub fn get_batching_delay(&self) -> Duration {
-        self.config.get_batching_delay(self.map.shard_count())
+        self.config.get_batching_delay(self.map.open_shard_count())
     }
 
     pub fn is_mesh(&self) -> bool {
@@ -140,7 +140,7 @@ impl Layout {
         }
         let random_relays = (0..RANDOM_RELAY_COUNT).filter_map(|index| {
             let seed = derive_seed(self.slot, u64::from(round) * RANDOM_RELAY_COUNT + index);
-            let shard = ShardId((seed % u64::from(self.map.shard_count())) as u16);
+            let shard = ShardId((seed % u64::from(self.map.open_shard_count())) as u16);
             self.map.list_members(shard).cycle().nth((seed >> 60) as usize)
         });
         let relays = self.iter_siblings(self.sender).chain(random_relays);
@@ -203,13 +203,15 @@ impl Layout {
         }
     }
 
+    /// A shard that is not open yet belongs to the last group, and relays for nobody.
     fn get_group(&self, shard: ShardId) -> usize {
-        usize::from(shard.0) * self.relays.len() / usize::from(self.map.shard_count())
+        let shard_count = self.map.open_shard_count();
+        usize::from(shard.0.min(shard_count - 1)) * self.relays.len() / usize::from(shard_count)
     }
 
     fn list_group_shards(&self, group: usize) -> Range<u64> {
         let get_start = |group: usize| {
-            (group * usize::from(self.map.shard_count())).div_ceil(self.relays.len()) as u64
+            (group * usize::from(self.map.open_shard_count())).div_ceil(self.relays.len()) as u64
         };
         get_start(group)..get_start(group + 1)
     }

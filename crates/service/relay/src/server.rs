@@ -67,6 +67,10 @@ impl ServerRelay {
         self.selector.layout.set_map(map);
     }
 
+    pub fn get_batching_delay(&self) -> Duration {
+        self.selector.layout.get_batching_delay()
+    }
+
     /// Whether a message for `connection` needs [`Self::wrap_client_message`].
     pub fn is_relayed(connection: ConnectionId) -> bool {
         is_virtual(connection)

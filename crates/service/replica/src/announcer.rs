@@ -1,5 +1,5 @@
 //! Tells everyone who has asked this replica for the leader when it is elected itself, and tells
-//! such clients when the members of its shard change.
+//! such clients when the members of its shard change or shards are opened.
 //!
 //! Without this, each client process and each other shard would have to poll during an outage, at a
 //! total rate that grows with the cluster.
@@ -24,6 +24,7 @@ impl Announcer {
     pub fn subscribe_client(&mut self, host: &mut Host, connection: ConnectionId) {
         self.clients.insert(connection);
         host.gate.send_members(connection, &host.cluster_map, host.config.shard);
+        host.gate.send_shard_count(connection, &host.cluster_map);
         host.gate.send_hint_to_client(connection, host.leader_hint());
     }
 
@@ -31,6 +32,9 @@ impl Announcer {
         let shard = host.config.shard;
         if map.list_changes(shard) != host.cluster_map.list_changes(shard) {
             self.clients.iter().for_each(|&client| host.gate.send_members(client, &map, shard));
+        }
+        if map.open_shard_count() != host.cluster_map.open_shard_count() {
+            self.clients.iter().for_each(|&client| host.gate.send_shard_count(client, &map));
         }
         host.cluster_map = map;
     }

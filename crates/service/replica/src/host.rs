@@ -19,6 +19,7 @@ const MAX_REPLY_RESERVE_PERCENT: u64 = 45;
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct ReplicaConfig {
     pub shard: ShardId,
+    /// It grows with the cluster map.
     pub shard_count: u16,
     /// How long batching in the transport may delay a transaction. Probes and retransmissions wait
     /// that much longer.

@@ -94,6 +94,9 @@ impl Replica {
     }
 
     pub(crate) fn set_cluster_map(&mut self, map: Arc<ClusterMap>) {
+        if !Mutant::ServerIgnoresAddedShards.is_active() {
+            self.host.config.shard_count = map.shard_count();
+        }
         self.announcer.replace_cluster_map(&mut self.host, map);
     }
 
@@ -224,6 +227,10 @@ impl Replica {
             Input::Client { connection, message: ClientMessage::FindLeader } => {
                 self.announcer.subscribe_client(host, connection)
             }
+            Input::Client {
+                connection,
+                message: ClientMessage::GetClusterMap { query_number },
+            } => host.gate.send_cluster_map(connection, query_number, &host.cluster_map),
             Input::Client { connection, message: ClientMessage::FindMembers(shard) } => {
                 host.gate.send_members(connection, &host.cluster_map, shard)
             }

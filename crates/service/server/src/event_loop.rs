@@ -54,7 +54,7 @@ impl Server {
         let cluster_id =
             topology.cluster_id.ok_or_else(|| FileError::new(cluster.path(), UPGRADE_REQUIRED))?;
         let (shard_count, replica_count) = (topology.shard_count(), topology.replica_count());
-        let batching_delay = RelayConfig::default().get_batching_delay(shard_count);
+        let batching_delay = RelayConfig::default().get_batching_delay(topology.open_shard_count());
         let map = topology.map.clone();
         let seed = RandomState::new().hash_one(replica);
         // The port is exclusive, so a second process of this replica fails before it has any effect.

@@ -80,12 +80,12 @@ impl Network {
     ) -> Result<Self, ServerError> {
         let address = topology.get_address(replica).ok_or(ServerError::UnknownReplica(replica))?;
         let mut endpoint = Endpoint::new()?;
-        let is_grouped = RelayConfig::default().is_grouped(topology.shard_count());
+        let is_grouped = RelayConfig::default().is_grouped(topology.open_shard_count());
         endpoint
             .listen(address, directory.load_acceptor()?.with_destination(&topology, replica))
             .map_err(|error| ServerError::Listen { address, error })?;
         if is_grouped {
-            endpoint.enable_pacing(topology.shard_count());
+            endpoint.enable_pacing(topology.open_shard_count());
         }
         Ok(Self {
             datagrams: DatagramListener::open(&endpoint, address)?,
@@ -119,6 +119,8 @@ impl Network {
 
     /// Closes the links to members that have moved or are removed.
     pub fn merge_cluster_map(&mut self, map: &ClusterMap) {
+        self.topology.map.merge_added_shards(map);
+        self.is_grouped = self.endpoint.adapt_pacing(self.topology.open_shard_count());
         for (peer, record) in map.list_records() {
             if self.topology.map.merge_record(peer, record)
                 && let Some(PeerLink::Open(connection)) = self.peer_links.remove(&peer)

@@ -32,7 +32,9 @@ impl std::ops::Deref for Topology {
 #[serde(deny_unknown_fields)]
 pub(crate) struct TopologyFile {
     cluster_id: Option<ClusterId>,
-    /// The members with which the cluster was created, by shard and then by index.
+    /// Present once shards were added.
+    open_shard_count: Option<u16>,
+    /// The members with which each shard was created, by shard and then by index.
     shards: Vec<Vec<SocketAddr>>,
     /// Files of release 0.1.0 may have this table.
     #[serde(default, skip_serializing, rename = "linger")]
@@ -65,7 +67,14 @@ impl TopologyFile {
                 changes.push(MemberChange { shard, replica: index, address, version, is_removed });
             }
         }
-        Self { cluster_id: topology.cluster_id, shards, _linger: Default::default(), changes }
+        let open_shard_count = topology.has_added_shards().then(|| topology.open_shard_count());
+        Self {
+            cluster_id: topology.cluster_id,
+            open_shard_count,
+            shards,
+            _linger: Default::default(),
+            changes,
+        }
     }
 
     pub fn into_topology(self) -> Result<Topology, String> {
@@ -79,9 +88,17 @@ impl TopologyFile {
         }
         let config =
             ClusterConfig { shards: self.shards.len() as u16, replicas: replica_count as u8 };
-        let mut map = ClusterMap::new(config, |ReplicaId { shard, index }| {
-            self.shards[usize::from(shard.0)][usize::from(index.0)]
-        });
+        let open_count = self.open_shard_count.unwrap_or(config.shards);
+        if !(1..=config.shards).contains(&open_count) {
+            return Err(format!("`open_shard_count` must be 1 to {}", config.shards));
+        }
+        let get_address =
+            |ReplicaId { shard, index }| self.shards[usize::from(shard.0)][usize::from(index.0)];
+        let mut map = ClusterMap::new(ClusterConfig { shards: open_count, ..config }, get_address);
+        if self.open_shard_count.is_some() {
+            map.open_shards(open_count);
+            map.add_shards(config.shards, get_address);
+        }
         for MemberChange { shard, replica: index, address, version, is_removed } in self.changes {
             if shard.0 >= config.shards {
                 return Err(format!("`changes` names shard {shard}, which `shards` does not have"));

@@ -119,6 +119,11 @@ pub enum Action {
     },
     /// Starts a new member with the next index of the shard, which takes over once it has caught up.
     ReplaceMember(ReplicaId),
+    /// Creates `count` empty shards from `first` on, and opens them once they serve.
+    AddShards {
+        first: ShardId,
+        count: u16,
+    },
 }
 
 /// What an action needs to know of a replica's machine.
@@ -256,7 +261,11 @@ impl Action {
         let to_event = move |&replica| {
             Some(HarnessEvent::ActionApplied { fault_id, replica, action: self.kind()? })
         };
-        self.replicas().iter().filter_map(to_event)
+        let growth = match *self {
+            Self::AddShards { first, count } => Some(HarnessEvent::ShardsAdded { first, count }),
+            _ => None,
+        };
+        self.replicas().iter().filter_map(to_event).chain(growth)
     }
 
     /// `None` if the action concerns the network, the clients or an operator.
@@ -290,6 +299,7 @@ impl Action {
             | Self::KillClients { .. }
             | Self::RequestIds(_)
             | Self::StartLoadBurst { .. }
+            | Self::AddShards { .. }
             | Self::CallAdmin { .. } => {
                 return None;
             }
@@ -328,6 +338,7 @@ impl Action {
             | Self::SkewClientClocks { .. }
             | Self::KillClients { .. }
             | Self::RequestIds(_)
+            | Self::AddShards { .. }
             | Self::StartLoadBurst { .. } => &[],
         }
     }

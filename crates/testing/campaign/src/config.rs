@@ -317,6 +317,20 @@ impl Requirements {
 }
 
 impl Campaign {
+    /// Returns the size of the cluster after all `add-shards` faults.
+    pub fn get_final_cluster(&self) -> ClusterConfig {
+        let added_counts = self.faults.iter().map(|fault| {
+            u64::from(fault.kind.count_added_shards()) * u64::from(fault.occurrence_count())
+        });
+        let shards = u64::from(self.cluster.shards) + added_counts.sum::<u64>();
+        ClusterConfig { shards: shards.try_into().unwrap_or(u16::MAX), ..self.cluster }
+    }
+
+    /// Whether a run starts servers that the initial cluster does not have.
+    pub fn adds_servers(&self) -> bool {
+        self.replaces_members() || self.get_final_cluster() != self.cluster
+    }
+
     pub fn build_store_config(&self) -> StoreConfig {
         let geometry = &self.store;
         let (build_preset, spare_bytes): (fn(u64, u32) -> StoreConfig, u64) = match geometry.preset
@@ -357,7 +371,8 @@ impl Campaign {
         let hop_ms = self.disk.flush_latency_ms.p99 + self.network.latency_ms.p99;
         let hop_time = Duration::from_secs_f64(hop_ms / 1000.0);
         flushline_checker::Config {
-            shard_count,
+            shard_count: self.get_final_cluster().shards,
+            initial_shard_count: shard_count,
             replica_count,
             clock_uncertainty,
             min_full_sector,
@@ -409,6 +424,11 @@ impl Campaign {
         for (index, fault) in self.faults.iter().enumerate() {
             fault.validate(&format!("faults.{index}"), self)?;
         }
+        check_range(
+            "cluster.shards plus all added_shards",
+            self.get_final_cluster().shards,
+            1..=MAX_SHARD_COUNT,
+        )?;
         self.validate_load_requirements()?;
         self.require.validate(&self.faults)
     }

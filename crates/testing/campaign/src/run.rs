@@ -104,7 +104,7 @@ impl<D: Driver> CampaignRun<'_, D> {
 
     /// The wait continues past its timeout only while replicas that lag are catching up.
     fn wait_until_idle(&mut self) -> anyhow::Result<()> {
-        let (cluster, mut previous_lag) = (self.campaign.cluster, self.measure_lag());
+        let (cluster, mut previous_lag) = (self.scheduler.cluster(), self.measure_lag());
         self.driver.discard_statuses();
         while !self
             .wait_until(IDLE_TIMEOUT, |run| Ok(find_busy_shard(run.driver, cluster)?.is_none()))?
@@ -120,7 +120,7 @@ impl<D: Driver> CampaignRun<'_, D> {
     /// Returns the saved entries that replicas have yet to apply, and the snapshot chunks that they
     /// have installed towards that.
     fn measure_lag(&self) -> (u64, Reverse<u64>) {
-        let (cluster, mut entry_count, mut chunk_count) = (self.campaign.cluster, 0, 0);
+        let (cluster, mut entry_count, mut chunk_count) = (self.scheduler.cluster(), 0, 0);
         for shard in cluster.list_shards() {
             let statuses = self
                 .driver
@@ -161,7 +161,7 @@ impl<D: Driver> CampaignRun<'_, D> {
     }
 
     fn run_step(&mut self, deadline: Timestamp) -> anyhow::Result<()> {
-        let Self { campaign, driver, scheduler, .. } = self;
+        let Self { driver, scheduler, .. } = self;
         let events = driver.wait_for_events(deadline)?;
         let now = driver.now();
         for event in events {
@@ -193,7 +193,7 @@ impl<D: Driver> CampaignRun<'_, D> {
                 }
             }
         }
-        for shard in campaign.cluster.list_shards() {
+        for shard in scheduler.cluster().list_shards() {
             let is_faulted = scheduler.has_started() && scheduler.is_faulted(shard);
             let interval = if is_faulted { FAULTED_POLL_INTERVAL } else { HEALTHY_POLL_INTERVAL };
             driver.set_poll_interval(shard, interval);

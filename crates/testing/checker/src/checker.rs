@@ -35,7 +35,9 @@ const MAX_PUSHED_SCAN_RECORDS: u64 = 4096;
 /// What the checker must know besides the history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Config {
+    /// Includes the shards that the run may add.
     pub shard_count: u16,
+    pub initial_shard_count: u16,
     pub replica_count: u8,
     /// How much later than its effect a cause may appear in another machine's stream.
     pub clock_uncertainty: Duration,

@@ -44,6 +44,8 @@ impl FinalChecks {
     }
 
     fn check_final_state(&mut self) -> BackupCounts {
+        // A run that samples its faults, or ends early, does not add every shard.
+        let shard_count = self.config.initial_shard_count + self.router.added_shard_count;
         let Router { final_statuses: statuses, clients, .. } = &self.router;
         let lacks_entries = |shard: &ShardChecker| {
             shard.log.has_gap()
@@ -65,7 +67,7 @@ impl FinalChecks {
                           results and the final scans are unchecked";
             self.findings.report_gap(reason.into());
         }
-        for shard in (0..self.config.shard_count).map(ShardId) {
+        for shard in (0..shard_count).map(ShardId) {
             statuses.check_shard(shard, &mut self.findings);
         }
         let mut backups = BackupCounts::default();
@@ -73,6 +75,9 @@ impl FinalChecks {
         if is_drained && !self.shards.iter().any(lacks_entries) {
             let mut parts = self.workers.map_items(&mut self.shards, |shard| {
                 let id = shard.executor.model.state.shard;
+                if id.0 >= shard_count {
+                    return Findings::default();
+                }
                 shard.check_final_state(statuses.list_members(id), clients.get_max_reply_count(id))
             });
             let states: Vec<_> =

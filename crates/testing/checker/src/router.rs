@@ -49,6 +49,7 @@ pub(crate) struct Router {
     inboxes: Vec<Inbox>,
     pub clients: Clients,
     pub faults: FaultTimeline,
+    pub added_shard_count: u16,
     pub final_statuses: FinalStatuses,
     failovers: Vec<FailoverTracker>,
     waits: WaitGraph,
@@ -70,6 +71,7 @@ impl Router {
             stream_ends: FxHashMap::default(),
             inboxes: shards.clone().map(|_| Inbox::new()).collect(),
             clients: Clients::new(config),
+            added_shard_count: 0,
             faults: FaultTimeline::new(config.shard_count),
             final_statuses: FinalStatuses::new(config.replica_count),
             failovers: shards.map(|_| FailoverTracker::new(config.replica_count)).collect(),
@@ -247,6 +249,7 @@ impl Router {
                 self.freezes.add_action(time, replica, action);
                 self.faults.add_action(time, fault_id, replica, action);
             }
+            HarnessEvent::ShardsAdded { count, .. } => self.added_shard_count += count,
             HarnessEvent::ClocksCompared { .. } => {}
             HarnessEvent::RecordsLost { reason } => self.findings.report_gap(reason),
             HarnessEvent::BackupStarted { backup } => {

@@ -124,6 +124,9 @@ impl Dataset {
     }
 
     pub(crate) fn count_directories(&self, shard: ShardId) -> u64 {
+        if shard.0 >= self.shard_count {
+            return 0;
+        }
         u64::from(shard == InodeId::ROOT.shard()) + self.tree.numbers.end - self.tree.numbers.start
     }
 
@@ -150,7 +153,7 @@ impl Dataset {
     pub(crate) fn get_file_run(&self, shard: ShardId, leaf_index: u64) -> FileRun {
         let files = self.sizes.get_files(leaf_index);
         let first_id = InodeId::new(shard, self.tree.numbers.end + files.start);
-        let count = files.end.min(self.count_files(shard)) - files.start;
+        let count = files.end.min(self.count_files(shard)).saturating_sub(files.start);
         FileRun { first_id, count, seed: derive_seed(self.seed, first_id.0) }
     }
 

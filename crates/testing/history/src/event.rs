@@ -142,6 +142,11 @@ pub enum HarnessEvent {
         backup: u32,
         shards: Vec<crate::RestoredShard>,
     },
+    /// The servers of `count` empty shards from `first` on start after this event.
+    ShardsAdded {
+        first: ShardId,
+        count: u16,
+    },
 }
 
 /// The final scan reads every record of an idle replica, and reports how they differ from the

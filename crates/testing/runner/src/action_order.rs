@@ -1,16 +1,18 @@
 //! Orders the actions that must not overtake each other on their threads.
 //!
 //! [`Action::SetNetworkRules`] replaces the rules of all faults. An older set that arrived last would
-//! cancel a fault that has begun, or restore one that has ended.
+//! cancel a fault that has begun, or restore one that has ended. [`Action::AddShards`] continues from
+//! the shards of its predecessor.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use flushline_campaign::Action;
 
 #[derive(Default)]
 pub struct ActionOrder {
-    /// Disconnects when the latest ordered action has ended.
-    latest_end: Option<Receiver<()>>,
+    /// By the name of an ordered action. It disconnects when the latest such action has ended.
+    latest_ends: BTreeMap<&'static str, Receiver<()>>,
 }
 
 pub struct Ticket {
@@ -21,8 +23,9 @@ pub struct Ticket {
 impl ActionOrder {
     pub fn issue_ticket(&mut self, action: &Action) -> Ticket {
         let (sender, receiver) = mpsc::channel();
-        let is_ordered = matches!(action, Action::SetNetworkRules(_));
-        let predecessor_end = if is_ordered { self.latest_end.replace(receiver) } else { None };
+        let is_ordered = matches!(action, Action::SetNetworkRules(_) | Action::AddShards { .. });
+        let predecessor_end =
+            if is_ordered { self.latest_ends.insert(action.into(), receiver) } else { None };
         Ticket { predecessor_end, _end: sender }
     }
 }

@@ -327,7 +327,8 @@ impl Driver for ProcessDriver<'_, '_> {
     }
 
     fn close_connections(&mut self, core_index: usize) {
-        let (cluster, group) = (self.run.campaign.cluster, ConnectionGroup::default());
+        let (cluster, group) =
+            (self.deployment.get_state().topology.config(), ConnectionGroup::default());
         let client = &mut self.get_clients().drivers[core_index];
         client.close_group(group);
         for replica in cluster.list_replicas() {

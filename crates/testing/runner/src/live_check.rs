@@ -76,7 +76,7 @@ impl LiveCheck<'_> {
 
     fn list_live_sources(&self) -> Vec<Source> {
         // The streams of new members are not known yet, so such a history is checked at its end.
-        if self.campaign.replaces_members() {
+        if self.campaign.adds_servers() {
             return Vec::new();
         }
         let mut sources = vec![Source::Harness];

@@ -48,7 +48,7 @@ impl LoadGroup<'_> {
 /// `descriptor_limit`, and use all `agent_count` agents evenly.
 pub fn count_load_processes(campaign: &Campaign, agent_count: usize, descriptor_limit: u64) -> u32 {
     let load = &campaign.load;
-    let replica_count = campaign.cluster.list_replicas().count() as u64;
+    let replica_count = campaign.get_final_cluster().list_replicas().count() as u64;
     // Failovers make a client connect to every replica. The core has one more set of connections.
     let group_limit = descriptor_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT) / replica_count;
     let (max_rate, max_client_count) = match load.connections {

@@ -56,7 +56,11 @@ impl Resources {
         let (server_count, client_count, local_rate) = if has_inventory {
             (0, 0, 0.0)
         } else {
-            (campaign.cluster.list_replicas().count() as u64, load.clients.into(), peak_rate)
+            (
+                campaign.get_final_cluster().list_replicas().count() as u64,
+                load.clients.into(),
+                peak_rate,
+            )
         };
         let file_count = if has_inventory { 0 } else { campaign.namespace.files };
         let connection_count = match load.connections {

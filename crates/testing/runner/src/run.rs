@@ -183,7 +183,7 @@ fn collect_results(
 
     let clock_uncertainty = deployment.get_clock_uncertainty();
     let has_agent_audits =
-        inventory.is_some() && !campaign.schedule.external_faults && !campaign.replaces_members();
+        inventory.is_some() && !campaign.schedule.external_faults && !campaign.adds_servers();
     if has_agent_audits {
         deployment.start_audits(campaign.build_checker_config(clock_uncertainty))?;
     }

@@ -152,7 +152,7 @@ fn check_disk(directory: &RunDirectory, limits: RunLimits) -> anyhow::Result<()>
 
 /// Saves the locks, waiters and in-doubt transactions of every replica. It needs no agent.
 pub fn write_status_dump(deployment: &Testbed, directory: &RunDirectory) -> anyhow::Result<()> {
-    let cluster = deployment.config().cluster;
+    let cluster = deployment.get_state().topology.config();
     let mut statuses =
         deployment.fetch_detailed_statuses(cluster.list_replicas(), STATUS_TIMEOUT)?;
     let take_status = |replica: ReplicaId| (replica.to_string(), statuses.remove(&replica));

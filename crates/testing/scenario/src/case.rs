@@ -3,10 +3,10 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
-use flushline_campaign::{Campaign, Override};
+use flushline_campaign::{Campaign, Fault, FaultCommand, Override};
 
 use crate::expansion::{Matrix, Row, expand_ranges, substitute_parameters};
-use crate::statement::{ClusterCommand, Statement, StatementParser};
+use crate::statement::{ClusterCommand, ReplicaCommand, Statement, StatementParser};
 
 const FILE_EXTENSION: &str = "scenario";
 /// What `set` lines change.
@@ -151,8 +151,14 @@ impl Case {
         text: &str,
     ) -> Result<(), String> {
         for text in expand_ranges(&substitute_parameters(text, &self.row)?)? {
-            let statement = parser.parse_statement(&text, self.campaign.cluster);
+            let statement = parser.parse_statement(&text, self.campaign.get_final_cluster());
             let statement = statement.map_err(|message| format!("`{text}`: {message}"))?;
+            // The checker takes the final size of the cluster from the campaign.
+            if let Statement::Replicas { command: ReplicaCommand::Fault(command), .. } = &statement
+                && let FaultCommand::Start(fault @ Fault::AddShards { .. }) = command
+            {
+                self.campaign.faults.push(fault.clone().into());
+            }
             self.lines.push(Line { number, text, statement });
         }
         Ok(())

@@ -42,6 +42,13 @@ fn sessions_that_replace_refused_ones_are_served_after_clock_jumps() {
 }
 
 #[test]
+fn shards_are_added_under_faults() {
+    let campaign = read_campaign("simulation-growth", &[]);
+    let sweep = run_seeds(&campaign, 0..8, &RunOptions::default(), |_| {}).unwrap();
+    assert_eq!(sweep.verdict, Verdict::Pass, "{sweep}");
+}
+
+#[test]
 fn full_disks_refuse_growth_and_survive_faults() {
     let campaign = read_campaign("simulation-full-disks", &[]);
     let sweep = run_seeds(&campaign, 0..6, &RunOptions::default(), |_| {}).unwrap();

@@ -25,6 +25,8 @@ const REMOVABLE_FILE_INTERVAL: u64 = 8;
 const INITIAL_REMOVAL_PERCENT: f64 = 10.0;
 /// The share of reads and attribute changes that address a tracked file.
 const TRACKED_ACCESS_PERCENT: f64 = 25.0;
+/// For each added shard.
+const MAX_ADDED_LEAVES: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct OwnedInode {
@@ -83,6 +85,8 @@ pub(crate) struct Targets {
     zipf: Zipf,
     /// The tracked files, directories and symlinks, by the shard of their entry.
     pools: Vec<[Pool<Entry>; 3]>,
+    /// For each added shard, the first directories made there. They stand in for its leaves.
+    added_leaves: Vec<Vec<OwnedInode>>,
     share: LoadShare,
     unique_name_count: u64,
 }
@@ -108,6 +112,7 @@ impl Targets {
             unique_name_count: 0,
             shared_directory: SharedDirectory::default(),
             search_count: 0,
+            added_leaves: Vec::new(),
         }
     }
 
@@ -115,6 +120,16 @@ impl Targets {
         if !Arc::ptr_eq(&self.config, config) {
             self.zipf = build_zipf(config, &self.dataset);
             self.config = config.clone();
+        }
+    }
+
+    /// Gives their share of the load to the shards that were added to the cluster.
+    pub fn add_shards(&mut self, shard_count: u16) {
+        while self.shard_count < shard_count.into() {
+            self.shard_count += 1;
+            let capacity = self.config.max_tracked_entries / u32::from(self.dataset.shard_count());
+            self.pools.push(std::array::from_fn(|_| Pool::new(capacity as usize)));
+            self.added_leaves.push(Vec::new());
         }
     }
 
@@ -207,6 +222,15 @@ impl Targets {
     }
 
     pub fn track_entry(&mut self, entry: Entry) {
+        // Another workload may have learned of a shard earlier.
+        self.add_shards(entry.inode.id.shard().max(entry.key.parent.id.shard()).0 + 1);
+        if let Some(index) = entry.inode.id.shard().0.checked_sub(self.dataset.shard_count())
+            && let leaves = &mut self.added_leaves[usize::from(index)]
+            && entry.kind == FileKind::Directory
+            && leaves.len() < MAX_ADDED_LEAVES
+        {
+            return leaves.push(entry.inode);
+        }
         let pools = &mut self.pools[usize::from(entry.key.parent.id.shard().0)];
         if let Some(pool) = pools.get_mut(entry.kind as usize) {
             pool.insert(entry, &mut self.random);
@@ -247,6 +271,13 @@ impl Targets {
 
     /// Wraps `index` around. A namespace without files has only its root to offer.
     fn get_directory(&self, shard: ShardId, index: u64) -> Directory {
+        if let Some(added_index) = shard.0.checked_sub(self.dataset.shard_count()) {
+            let leaves = &self.added_leaves[usize::from(added_index)];
+            return match index.checked_rem(leaves.len() as u64) {
+                Some(index) => leaves[index as usize].into(),
+                None => self.get_directory(ShardId(shard.0 % self.dataset.shard_count()), index),
+            };
+        }
         let Some(index) = index.checked_rem(self.dataset.leaves_per_shard()) else {
             return OwnedInode::ROOT.into();
         };

@@ -263,6 +263,7 @@ impl Workload {
         if self.start_time.is_none() {
             return;
         }
+        self.generator.targets.add_shards(core.cluster_map().open_shard_count());
         while let Some(client) = self.evicted_clients.pop() {
             self.replace_client(now, client, core);
         }

@@ -202,7 +202,11 @@ impl<T> Session<T> {
                 self.resolve_operation(shared, sequence, Resolution::Failed(Failure::Evicted));
                 self.end_leases(shared);
             }
-            Refusal::WrongShard => {
+            // The replica's map is stale, and an earlier attempt may have begun elsewhere.
+            Refusal::UnknownShard(shard) if shared.has_shard(shard) => {
+                self.schedule_retry(shared, sequence, shared.now);
+            }
+            Refusal::WrongShard | Refusal::UnknownShard(_) => {
                 self.resolve_operation(shared, sequence, Resolution::Failed(Failure::NoSuchShard));
             }
             Refusal::PredecessorMissing => {

@@ -190,17 +190,11 @@ fn persistent_refusals_are_retried_at_a_limited_rate() {
 }
 
 #[test]
-fn full_queue_and_missing_shard_are_refused_locally() {
+fn full_queue_is_refused_locally() {
     let mut fixture = Fixture::with_config(|config| config.max_pending_operations = 1);
-    let [_, excess, misrouted] = [0, 0, 2].map(|shard| fixture.submit_sync(build_read(shard)));
+    let [_, excess] = [0, 0].map(|shard| fixture.submit_sync(build_read(shard)));
     let [request] = fixture.take_requests();
-    assert_eq!(
-        fixture.take_observed(),
-        [
-            Observed::Failed(excess, Failure::QueueFull),
-            Observed::Failed(misrouted, Failure::NoSuchShard)
-        ]
-    );
+    assert_eq!(fixture.take_observed(), [Observed::Failed(excess, Failure::QueueFull),]);
     fixture.send_success(&request);
     fixture.submit_sync(build_read(0));
     let [_] = fixture.take_requests();

@@ -44,7 +44,7 @@ impl Cluster {
     /// Returns the default configuration of a new core.
     pub fn create_config(&self) -> Config {
         Config::new(
-            self.topology.shard_count(),
+            self.topology.open_shard_count(),
             self.topology.replica_count(),
             generate_client_id(),
         )
@@ -97,18 +97,19 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
     /// Like [`Driver::new`], for a wrapped core.
     pub fn with_host(config: Config, cluster: Cluster) -> io::Result<Self> {
         let topology = &cluster.topology;
-        assert_eq!(
-            (config.shard_count, config.replica_count),
-            (topology.shard_count(), topology.replica_count()),
+        assert!(
+            config.shard_count <= topology.open_shard_count()
+                && config.replica_count == topology.replica_count(),
             "config must match the topology"
         );
         let mut endpoint = Endpoint::new()?;
-        let is_grouped = config.relay.is_grouped(config.shard_count);
+        let is_grouped = config.relay.is_grouped(topology.open_shard_count());
         if is_grouped {
-            endpoint.enable_pacing(config.shard_count);
+            endpoint.enable_pacing(topology.open_shard_count());
         }
         let process_id = config.grant_client;
         let mut core = C::from_config(config);
+        core.core_mut().merge_added_shards(topology);
         let changes =
             topology.config().list_shards().flat_map(|shard| topology.list_changes(shard));
         core.core_mut().merge_member_records(read_clock(), changes);
@@ -234,6 +235,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         let previous = self.cluster.topology.map.clone();
         self.cluster.topology.map.merge(&self.applied_map);
         let map = &self.cluster.topology.map.clone();
+        self.is_grouped |= self.endpoint.adapt_pacing(map.open_shard_count());
         self.close_routes(|it| map.get_address(it.replica) != previous.get_address(it.replica));
         // A client's directory may be read-only.
         if let Some(Err(error)) = self.cluster.directory.as_ref().map(|it| it.update_topology(map))

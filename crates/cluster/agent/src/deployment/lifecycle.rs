@@ -16,8 +16,8 @@ use crate::message::{
 use crate::process::{ChildProcess, ExitWatch};
 use crate::service::lock_directory;
 use crate::{
-    AgentEntry, AgentError, ClusterSettings, ClusterState, DeploymentConfig, Inventory,
-    MachineRecord, MachineStatus, build_command,
+    AgentEntry, AgentError, ClusterState, DeploymentConfig, Inventory, MachineRecord,
+    MachineStatus, build_command,
 };
 
 impl Deployment {
@@ -139,8 +139,8 @@ impl Deployment {
         Ok(Manifest::load(directory)?.map(|manifest| manifest.config))
     }
 
-    pub fn load_settings(directory: &ClusterDirectory) -> Result<ClusterSettings, AgentError> {
-        Ok(load_manifest(directory)?.load_state(directory)?.settings)
+    pub fn load_state(directory: &ClusterDirectory) -> Result<ClusterState, AgentError> {
+        Ok(load_manifest(directory)?.load_state(directory)?)
     }
 
     /// Leaves the cluster running after this handle is dropped, supervised by its agents.
@@ -259,7 +259,7 @@ impl Deployment {
         let absent = self.absent_agents.keys().flat_map(|&agent| state.list_hosted_replicas(agent));
         let replicas = existing.into_iter().flatten().chain(absent);
         let shards: BTreeSet<_> = replicas.map(|replica| replica.shard).collect();
-        match self.config().cluster.list_shards().find(|shard| !shards.contains(shard)) {
+        match state.topology.config().list_shards().find(|shard| !shards.contains(shard)) {
             None => Ok(()),
             Some(shard) => {
                 Err(AgentError::Failed(format!("every disk file of shard {shard} is missing")))

@@ -94,7 +94,8 @@ impl Manifest {
             ClusterState { topology: Topology { map, ..Default::default() }, machines, settings }
         });
         let Topology { cluster_id, map } = &mut state.topology;
-        if map.config() != cluster
+        if map.replica_count() != cluster.replicas
+            || map.shard_count() < cluster.shards
             || cluster_id.is_some_and(|id| self.config.cluster_id.is_some_and(|own| own != id))
             || state.machines.len() < self.agents.len()
         {

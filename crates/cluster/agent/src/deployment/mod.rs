@@ -1,6 +1,7 @@
 //! The controller's handle on a cluster. It routes each request to the agents that it concerns.
 
 mod disk_upgrade;
+mod growth;
 mod lifecycle;
 mod links;
 mod manifest;

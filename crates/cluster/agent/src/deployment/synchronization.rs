@@ -113,7 +113,7 @@ impl Deployment {
         self.call_server_machines(FinishRotation { secrets: secrets.clone() })
     }
 
-    fn call_server_machines(&self, request: impl Request) -> Result<(), AgentError> {
+    pub(super) fn call_server_machines(&self, request: impl Request) -> Result<(), AgentError> {
         let state = self.get_state();
         self.call_many(state.list_server_machines().map(|agent| (agent, request.clone()))).map(drop)
     }

@@ -33,23 +33,22 @@ const ROOT_ATTRIBUTES: Attributes = Attributes {
 
 impl Machine {
     pub fn create_missing_disks(&self, is_new_cluster: bool) -> anyhow::Result<()> {
-        let store = self.context.config.store;
         let servers = self.list_servers().into_iter();
         run_in_parallel(servers.filter(|server| !server.disk_path().exists()), |server| {
             // With the initial namespace, a replica that lost its file would count as having data.
             if !is_new_cluster {
                 return server.create_blank_disk();
             }
-            create_disk_file(&server.disk_path(), store.capacity_bytes, |file| {
-                write_empty_namespace(
-                    file,
-                    store,
-                    self.context.config.require_cluster_id()?,
-                    server.replica.shard,
-                )
-            })
+            self.create_formatted_disk(server.replica)
         })?;
         Ok(())
+    }
+
+    pub(super) fn create_formatted_disk(&self, replica: ReplicaId) -> anyhow::Result<()> {
+        let (config, path) = (&self.context.config, self.context.directory.disk_path(replica));
+        create_disk_file(&path, config.store.capacity_bytes, |file| {
+            write_empty_namespace(file, config.store, config.require_cluster_id()?, replica.shard)
+        })
     }
 }
 

@@ -67,7 +67,8 @@ impl MachineContext {
             return Ok(());
         };
         let state = self.update_state(|state| _ = state.merge(&remote));
-        if *state != remote {
+        // A removed machine may have committed shards that the others have since placed elsewhere.
+        if *state != remote && !self.is_removed() {
             self.deployment.call_agent(&mut connection, MergeState { state: (*state).clone() })?;
         }
         Ok(())

@@ -121,6 +121,13 @@ impl Machine {
             WorkRequest::RestartServer(call) => {
                 call.answer_with(|call| self.get_server(call.replica)?.restart_process(call.mode))
             }
+            WorkRequest::PrepareShards(call) => {
+                call.answer_with(|call| self.prepare_shards(&call.state, call.replicas))
+            }
+            WorkRequest::CommitShards(call) => {
+                call.answer_with(|call| self.commit_shards(&call.state, call.previous_shard_count))
+            }
+            WorkRequest::ApplyState(call) => call.answer_with(|call| self.apply_state(&call.state)),
             WorkRequest::GetStatus(call) => call.answer_with(|_| self.get_status()),
             WorkRequest::BeginRestore(call) => {
                 call.answer_with(|call| self.begin_restore(call.summary))
@@ -145,7 +152,7 @@ impl Machine {
         Ok(())
     }
 
-    fn merge_state(&self, other: &ClusterState) {
+    pub(super) fn merge_state(&self, other: &ClusterState) {
         self.context.update_state(|state| _ = state.merge(other));
     }
 

@@ -6,6 +6,7 @@ mod control;
 mod disks;
 mod extension;
 mod gossip;
+mod growth;
 mod logs;
 mod machine;
 mod monitor;

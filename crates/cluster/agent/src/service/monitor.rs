@@ -103,6 +103,9 @@ impl Monitor {
             ServerState::Running if !is_detached => {
                 let epoch = slot.epoch;
                 let status = parking_lot::MutexGuard::unlocked(&mut slot, || {
+                    if context.get_state().topology.has_added_shards() {
+                        self.deliver_map(server);
+                    }
                     fetch_status(&mut self.connection)
                 });
                 if let Some(status) = status.filter(|_| slot.epoch == epoch) {
@@ -117,7 +120,7 @@ impl Monitor {
         }
     }
 
-    fn manage_server(&mut self, now: Timestamp, server: &ManagedServer) {
+    fn deliver_map(&mut self, server: &ManagedServer) {
         let state = server.context.get_state();
         if Arc::as_ptr(&state) != self.delivered_state.as_ptr() {
             let request = AdminRequest::MergeClusterMap(state.topology.map.clone());
@@ -125,6 +128,10 @@ impl Monitor {
                 self.delivered_state = Arc::downgrade(&state);
             }
         }
+    }
+
+    fn manage_server(&mut self, now: Timestamp, server: &ManagedServer) {
+        self.deliver_map(server);
         if now < self.status_time {
             return;
         }

@@ -48,7 +48,7 @@ impl Machine {
         std::thread::Builder::new().name(name.into()).spawn(run).map(drop)
     }
 
-    fn reconcile_servers(&self) -> anyhow::Result<()> {
+    pub(super) fn reconcile_servers(&self) -> anyhow::Result<()> {
         let _guard = self.change_lock.lock();
         let state = self.context.get_state();
         for server in self.list_servers() {
@@ -74,7 +74,9 @@ impl Machine {
     }
 
     fn start_new_server(&self, server: &ManagedServer) -> anyhow::Result<()> {
-        let has_disk = server.disk_path().exists();
+        // A simulated drive starts with the initial content of its shard, like an original member.
+        let has_disk = server.disk_path().exists()
+            || server.replica.index.0 < self.context.config.cluster.replicas;
         if let Err(error) = self.context.extension.prepare_disks(self, false) {
             self.servers.write().remove(&server.replica);
             return Err(error);

@@ -253,6 +253,24 @@ impl Gate {
         }
     }
 
+    /// Sends nothing if no shard was ever added.
+    pub fn send_shard_count(&mut self, connection: ConnectionId, map: &ClusterMap) {
+        if map.has_added_shards() {
+            let message = ServerMessage::OpenShardCount(map.open_shard_count());
+            self.outbox.push(Output::Client { connection, message });
+        }
+    }
+
+    pub fn send_cluster_map(
+        &mut self,
+        connection: ConnectionId,
+        query_number: u64,
+        map: &ClusterMap,
+    ) {
+        let message = ServerMessage::ClusterMap { query_number, map: Box::new(map.clone()) };
+        self.outbox.push(Output::Client { connection, message });
+    }
+
     pub fn send_hint_to_peer(&mut self, to: ReplicaId, hint: LeaderHint) {
         self.outbox.push(Output::Peer { to, message: PeerMessage::Leader(hint) });
     }

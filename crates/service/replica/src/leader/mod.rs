@@ -87,7 +87,7 @@ impl Leader {
         Self {
             state: ExecutedState::default(),
             scheduler,
-            router: Router::new(host.config.shard_count),
+            router: Router::default(),
             transactions: Transactions::default(),
             sweep_schedule: SweepSchedule::default(),
             is_loaded: false,

@@ -60,7 +60,7 @@ impl Origin<'_> {
         if let Err(missing) = execution {
             let shard = missing.shard();
             if shard.0 >= self.host.config.shard_count {
-                self.host.gate.send_refusal(task.requester(), Refusal::WrongShard);
+                self.host.gate.send_refusal(task.requester(), Refusal::UnknownShard(shard));
                 return Ok(());
             }
             let mut objects = list_named_objects(&request.call.operation);

@@ -14,7 +14,6 @@ use super::locks::Lateness;
 use super::origin::handle_fetched;
 use super::participant::Participant;
 use super::requests::build_reply_lock;
-use super::rollback::get_grant_witness;
 use super::router::Exchange;
 use super::stripes::StripeTask;
 use super::tasks::{Task, TaskResult, Wait};
@@ -79,7 +78,9 @@ impl Leader {
                 self.scheduler.spawn_task(Task::StorePeerLsn(from))
             }
             TransactionMessage::KnownLsn(lsn) => {
-                if from.shard == get_grant_witness(host) && Some(lsn) >= detector.last_grant {
+                if self.router.get_destination(Exchange::GrantReport) == Some(from.shard)
+                    && Some(lsn) >= detector.last_grant
+                {
                     self.router.end_exchange(Exchange::GrantReport);
                 }
                 self.scheduler.spawn_task(Task::FinishPeerCheck(from.shard, lsn))

@@ -65,8 +65,9 @@ fn build_key(table: Table, peer: ShardId) -> Key {
 }
 
 /// Returns the shard that hears of every id grant of this one, even if they share no transaction.
-pub fn get_grant_witness(host: &Host) -> ShardId {
-    ShardId((host.config.shard.0 + 1) % host.config.shard_count)
+fn get_grant_witness(host: &Host) -> ShardId {
+    let next = host.config.shard.0 + 1;
+    ShardId(if next < host.cluster_map.open_shard_count() { next } else { 0 })
 }
 
 impl RollbackDetector {

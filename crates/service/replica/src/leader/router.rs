@@ -7,6 +7,7 @@ use flushline_protocol::{
     Decision, InodeId, LeaderHint, ReplicaId, RequestId, ShardId, Timestamp, TransactionId,
     TransactionMessage,
 };
+use rustc_hash::FxHashMap;
 
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
@@ -46,11 +47,10 @@ impl Unanswered {
     }
 }
 
+#[derive(Default)]
 pub struct Router {
-    /// Indexed by shard.
-    hints: Vec<LeaderHint>,
-    /// Indexed by shard.
-    last_message_times: Vec<Option<Timestamp>>,
+    hints: FxHashMap<ShardId, LeaderHint>,
+    last_message_times: FxHashMap<ShardId, Timestamp>,
     next_probe_times: BTreeMap<ReplicaId, Timestamp>,
     /// At most one for each parked request and each prepared transaction.
     unanswered: BTreeMap<Exchange, Unanswered>,
@@ -60,26 +60,17 @@ pub struct Router {
 /// replica would make a new leader connect to the whole cluster while it serves its backlog.
 fn send_to_leader(
     host: &mut Host,
-    hints: &[LeaderHint],
+    hints: &FxHashMap<ShardId, LeaderHint>,
     shard: ShardId,
     dependency: Dependency,
     message: Box<TransactionMessage>,
 ) {
-    let hinted = hints[usize::from(shard.0)].leader.map(|index| ReplicaId { shard, index });
+    let hinted = hints.get(&shard).and_then(|hint| Some(ReplicaId { shard, index: hint.leader? }));
     let leader = hinted.unwrap_or_else(|| host.cluster_map.get_preferred_leader(shard));
     host.gate.send_when_saved(dependency, Message::Transaction(leader, message));
 }
 
 impl Router {
-    pub fn new(shard_count: u16) -> Self {
-        Self {
-            hints: vec![LeaderHint::default(); shard_count.into()],
-            last_message_times: vec![None; shard_count.into()],
-            next_probe_times: BTreeMap::new(),
-            unanswered: BTreeMap::new(),
-        }
-    }
-
     /// Sends `message` to the leader of `shard` when `dependency` is saved.
     pub fn send_once(
         &self,
@@ -118,13 +109,18 @@ impl Router {
         self.unanswered.remove(&exchange);
     }
 
+    /// Returns the shard whose answer `exchange` awaits.
+    pub fn get_destination(&self, exchange: Exchange) -> Option<ShardId> {
+        self.unanswered.get(&exchange).map(|unanswered| unanswered.shard)
+    }
+
     pub fn get_last_message_time(&self, shard: ShardId) -> Option<Timestamp> {
-        self.last_message_times[usize::from(shard.0)]
+        self.last_message_times.get(&shard).copied()
     }
 
     /// Any transaction message answers a ping, since only a serving leader sends one.
     pub fn record_message(&mut self, shard: ShardId, now: Timestamp) {
-        self.last_message_times[usize::from(shard.0)] = Some(now);
+        self.last_message_times.insert(shard, now);
         self.end_exchange(Exchange::Ping(shard));
     }
 
@@ -149,14 +145,14 @@ impl Router {
     /// it outright would let a deposed leader and its successor trigger retransmissions in turn,
     /// each of which causes more.
     pub fn verify_sender(&self, host: &mut Host, sender: ReplicaId) {
-        if self.hints[usize::from(sender.shard.0)].leader != Some(sender.index) {
+        if self.hints.get(&sender.shard).and_then(|hint| hint.leader) != Some(sender.index) {
             host.gate.send_leader_query(sender);
         }
     }
 
     /// Returns whether `hint` names a new leader, which then gets every unanswered message.
     pub fn update_hint(&mut self, host: &mut Host, shard: ShardId, hint: LeaderHint) -> bool {
-        let known = &mut self.hints[usize::from(shard.0)];
+        let known = self.hints.entry(shard).or_default();
         if hint.leader.is_none() || hint.term <= known.term {
             return false;
         }

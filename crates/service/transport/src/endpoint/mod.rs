@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_protocol::{ConnectionId, DatagramSessionId};
-use flushline_relay::Pacer;
+use flushline_relay::{Pacer, RelayConfig};
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry};
@@ -131,6 +131,15 @@ impl Endpoint {
     pub fn enable_pacing(&mut self, shard_count: u16) {
         self.input.is_paced = true;
         self.pacer = Some(Pacer::new(shard_count, self.listener.is_none()));
+    }
+
+    /// Enables pacing once the cluster has grown to a `shard_count` that needs it. Returns whether
+    /// pacing is enabled.
+    pub fn adapt_pacing(&mut self, shard_count: u16) -> bool {
+        if self.pacer.is_none() && RelayConfig::default().is_grouped(shard_count) {
+            self.enable_pacing(shard_count);
+        }
+        self.pacer.is_some()
     }
 
     pub fn waker(&self) -> Waker {

@@ -103,6 +103,13 @@ pub struct AwaitedState {
     pub rebuild: bool,
 }
 
+impl From<Fault> for FaultConfig {
+    fn from(kind: Fault) -> Self {
+        let table = toml::Table::try_from(kind).expect("a fault is a TOML table");
+        table.try_into().expect("all other keys are optional")
+    }
+}
+
 impl FaultConfig {
     /// Returns one entry for each matching point if `each_crash_point` is set, and else this one.
     pub(crate) fn expand_crash_points(&self) -> Vec<Self> {
@@ -155,7 +162,10 @@ impl FaultConfig {
 
     fn spares_servers(&self) -> bool {
         use Fault::*;
-        matches!(self.kind, ClientDeath {} | ClientEviction { .. } | AdminRequests {})
+        matches!(
+            self.kind,
+            ClientDeath {} | ClientEviction { .. } | AdminRequests {} | AddShards { .. }
+        )
     }
 
     /// A planned transfer is no failover, and a background fault would count those of others.
@@ -243,6 +253,11 @@ impl FaultConfig {
                 "replaces_member",
                 self.replaces_member.is_some() && self.is_background(),
                 "a fault that is not in the background",
+            ),
+            (
+                "replaces_member",
+                self.replaces_member.is_some() && matches!(kind, AddShards { .. }),
+                other_kind,
             ),
             ("leader_down", self.leader_down.is_some() && !cuts_power, other_kind),
             (

@@ -16,7 +16,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use flushline_dataset::{ConfigError, check_range};
 use flushline_disk::Strategy;
 use flushline_faults::CrashPoint;
-use flushline_protocol::{NetworkRule, ReplicaId, ShardId};
+use flushline_protocol::{MAX_SHARD_COUNT, NetworkRule, ReplicaId, ShardId};
 use serde::{Deserialize, Serialize};
 use strum::{IntoEnumIterator, VariantNames};
 
@@ -105,6 +105,8 @@ pub enum Fault {
         #[arg(long, value_name = "SECONDS")]
         jump_s: Option<f64>,
     },
+    /// Add empty shards to the cluster; the targets do not matter
+    AddShards { added_shards: u16 },
 
     // These are sequences of other faults, which only the scheduler of a campaign runs.
     #[command(skip)]
@@ -287,6 +289,9 @@ impl Fault {
                 let skew = Action::SkewClientClocks { offset_ms: sign * i64::from(milliseconds) };
                 [Self::JumpClock { milliseconds }.build_actions(scope), vec![skew]].concat()
             }
+            Self::AddShards { added_shards: count } => {
+                vec![Action::AddShards { first: ShardId(scope.cluster.shards), count }]
+            }
             Self::Partition(_)
             | Self::LossyNetwork(_)
             | Self::DegradeNetwork(_)
@@ -303,6 +308,10 @@ impl Fault {
             | Self::RollingRestart {}
             | Self::ReplaceReplica {} => Vec::new(),
         }
+    }
+
+    pub fn count_added_shards(&self) -> u16 {
+        if let Self::AddShards { added_shards } = *self { added_shards } else { 0 }
     }
 
     pub fn validate(&self, cluster: ClusterConfig) -> Result<(), ConfigError> {
@@ -331,6 +340,9 @@ impl Fault {
                 reject_key("disk", "expected same, empty or old, found foreign")
             }
             Self::DivergentLog { pause_s, .. } => check_seconds("pause_s", *pause_s),
+            Self::AddShards { added_shards } => {
+                check_range("added_shards", *added_shards, 1..=MAX_SHARD_COUNT - cluster.shards)
+            }
             Self::ClockJump { jump_s } => check_seconds("jump_s", *jump_s),
             _ => Ok(()),
         }

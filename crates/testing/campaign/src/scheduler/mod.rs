@@ -151,6 +151,11 @@ impl Scheduler {
         self.report.planned_fault_count = self.queue.len() as u64;
     }
 
+    /// Includes the shards that faults have added, or are adding.
+    pub fn cluster(&self) -> ClusterConfig {
+        self.cluster
+    }
+
     pub fn has_started(&self) -> bool {
         self.has_started
     }
@@ -295,27 +300,30 @@ impl Scheduler {
             start_s: (now - self.report.load_start_time).as_secs_f64(),
             ..FaultRecord::default()
         };
-        let shards = list_shards(&targets);
+        let mut shards = list_shards(&targets);
         for &shard in &shards {
             let shard = monitor.get_shard_mut(shard);
             shard.fault_count += 1;
             shard.is_reserved = !fault.is_background();
+        }
+        let cluster = self.cluster;
+        self.cluster.shards += fault.kind.count_added_shards();
+        if self.cluster != cluster {
+            // The existing shards must stay available.
+            shards = (cluster.shards..self.cluster.shards).map(ShardId).collect();
+            monitor.0.extend(
+                shards
+                    .iter()
+                    .map(|&shard| ShardMonitor::new(cluster.list_shard_replicas(shard), now)),
+            );
         }
         let (fault_id, description) = (record.id, record.description.clone());
         let event = HarnessEvent::FaultStarted { fault_id, description, shards };
         outputs.extend(fault.is_recorded().then_some(SchedulerOutput::Record(event)));
 
         let duration = queued.duration;
-        let planner = Planner {
-            fault,
-            cluster: self.cluster,
-            targets,
-            duration,
-            now,
-            monitor,
-            random,
-            steps: [].into(),
-        };
+        let planner =
+            Planner { fault, cluster, targets, duration, now, monitor, random, steps: [].into() };
         let mut steps = planner.plan_fault();
         if self.config.restore_leaders && !fault.is_background() {
             steps.push_back(plan::Step::RestoreLeaders);

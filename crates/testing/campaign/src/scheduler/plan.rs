@@ -90,6 +90,10 @@ impl Planner<'_> {
                 self.steps.extend(self.targets.iter().copied().map(Step::TransferLeadership));
             }
             Fault::RollingRestart {} | Fault::ReplaceReplica {} => self.plan_restarts(),
+            Fault::AddShards { .. } => {
+                let scope = FaultScope { cluster: self.cluster, targets: &self.targets, seed: 0 };
+                self.steps.push_back(Step::Apply(self.fault.kind.build_actions(scope)));
+            }
             _ => self.plan_interval(),
         }
         if self.fault.get_power_loss().disk == Some(DiskContent::Foreign) {

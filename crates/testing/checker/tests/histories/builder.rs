@@ -358,6 +358,7 @@ impl History {
     pub fn build_config(&self) -> Config {
         Config {
             shard_count: 2,
+            initial_shard_count: 2,
             replica_count: 3,
             clock_uncertainty: self.clock_uncertainty,
             hop_time: self.hop_time,

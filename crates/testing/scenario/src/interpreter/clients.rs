@@ -189,7 +189,7 @@ impl<D: Driver> Interpreter<'_, D> {
     }
 
     fn evict_client(&mut self, client: Client) -> LineResult {
-        self.campaign.cluster.list_shards().try_for_each(|shard| {
+        self.cluster.list_shards().try_for_each(|shard| {
             self.wait_until(format!("s{shard} saves the eviction"), |this| {
                 let leader = this.find_leader(shard)?;
                 match this.driver.call_admin(leader, AdminRequest::EvictClient(client.id)) {

@@ -83,7 +83,7 @@ impl<D: Driver> Interpreter<'_, D> {
                 self.start_fault(targets, description)?;
                 let rules = self.faults.network_rules.clone();
                 let mut is_applied = false;
-                let (cluster, seed) = (self.campaign.cluster, self.random.next_u64());
+                let (cluster, seed) = (self.cluster, self.random.next_u64());
                 for action in
                     fault.build_actions(FaultScope { cluster, targets: &replicas, seed }, rules)
                 {
@@ -126,7 +126,7 @@ impl<D: Driver> Interpreter<'_, D> {
     }
 
     pub(super) fn wait_until_idle(&mut self) -> LineResult {
-        let cluster = self.campaign.cluster;
+        let cluster = self.cluster;
         self.driver.discard_statuses();
         self.try_wait_until("every shard has a leader, and no lock or waiter", |this| {
             let busy_shard = find_busy_shard(this.driver, cluster)?;
@@ -136,7 +136,7 @@ impl<D: Driver> Interpreter<'_, D> {
 
     /// Returns the leader with the highest term, which may be frozen.
     pub(super) fn find_leader(&self, shard: ShardId) -> Result<ReplicaId, String> {
-        let leaders = self.campaign.cluster.list_shard_replicas(shard).filter_map(|replica| {
+        let leaders = self.cluster.list_shard_replicas(shard).filter_map(|replica| {
             let log = self.driver.get_status(replica)?.log;
             (log.role == Role::Leader).then_some((log.term, replica))
         });
@@ -145,7 +145,7 @@ impl<D: Driver> Interpreter<'_, D> {
 
     /// Returns a replica that has exited, if there is one.
     fn wait_for_recovery_or_exit(&mut self) -> LineResult<Option<ReplicaId>> {
-        let cluster = self.campaign.cluster;
+        let cluster = self.cluster;
         let mut targets = vec![CatchUpTarget::default(); cluster.shards.into()];
         self.driver.discard_statuses();
         self.wait_until("every replica follows a serving leader", |this| {
@@ -167,7 +167,7 @@ impl<D: Driver> Interpreter<'_, D> {
     /// fault of `quorum`.
     fn rank_followers(&mut self, leader: ReplicaId) -> &[ReplicaId] {
         self.faults.ranked_followers.entry(leader).or_insert_with(|| {
-            let followers = self.campaign.cluster.list_shard_replicas(leader.shard);
+            let followers = self.cluster.list_shard_replicas(leader.shard);
             let statuses: Vec<_> = followers
                 .filter(|&replica| replica != leader)
                 .map(|replica| (replica, self.driver.get_status(replica).unwrap_or_default()))
@@ -225,7 +225,7 @@ impl<D: Driver> Interpreter<'_, D> {
         targets: &[Target],
         ignores_roles: bool,
     ) -> LineResult<Vec<ReplicaId>> {
-        let (cluster, mut replicas) = (self.campaign.cluster, Vec::new());
+        let (cluster, mut replicas) = (self.cluster, Vec::new());
         for &Target { shard, selector } in targets {
             match selector {
                 Selector::Index(index) => replicas.push(ReplicaId { shard, index }),
@@ -252,6 +252,9 @@ impl<D: Driver> Interpreter<'_, D> {
 
     fn apply_action(&mut self, action: Action) -> LineResult<ActionResult> {
         self.faults.track_action(&action);
+        if let Action::AddShards { count, .. } = action {
+            self.cluster.shards += count;
+        }
         let name: &str = (&action).into();
         // The timeout of a trigger that has fired must not match the action of a later line.
         let fault_id = self.faults.started_count;
@@ -266,7 +269,7 @@ impl<D: Driver> Interpreter<'_, D> {
     }
 
     fn describe_shard(&self, shard: ShardId) -> String {
-        self.describe_replicas(self.campaign.cluster.list_shard_replicas(shard))
+        self.describe_replicas(self.cluster.list_shard_replicas(shard))
     }
 
     fn describe_replicas(&self, replicas: impl IntoIterator<Item = ReplicaId>) -> String {

@@ -9,7 +9,9 @@ mod requests;
 
 use std::time::Duration;
 
-use flushline_campaign::{ActionResult, Campaign, ClusterEvent, Driver, Observation};
+use flushline_campaign::{
+    ActionResult, Campaign, ClusterConfig, ClusterEvent, Driver, Observation,
+};
 use flushline_checker::{Actor, Rule, Step, Violation};
 use flushline_protocol::{FileTime, Timestamp};
 use flushline_random::{Random, derive_seed};
@@ -62,6 +64,8 @@ type LineResult<T = ()> = Result<T, Stop>;
 pub struct Interpreter<'a, D> {
     case: &'a Case,
     campaign: &'a Campaign,
+    /// Includes the shards that lines have added.
+    cluster: ClusterConfig,
     driver: &'a mut D,
     random: Random,
     start_time: Timestamp,
@@ -79,6 +83,7 @@ impl<'a, D: Driver> Interpreter<'a, D> {
         Self {
             case,
             campaign,
+            cluster: campaign.cluster,
             random: Random::new(derive_seed(campaign.seed, case.row_number as u64)),
             start_time: driver.now(),
             driver,

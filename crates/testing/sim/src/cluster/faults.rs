@@ -11,6 +11,7 @@ use flushline_protocol::{AdminRequest, ReplicaId, ServerFault};
 use flushline_random::derive_seed;
 use flushline_replica::{Input, ServerInput};
 
+use super::growth::Growth;
 use super::machine::{Machine, Process};
 use super::network::Packet;
 use super::{Cluster, ClusterEvent, Event};
@@ -106,7 +107,7 @@ impl<T> Cluster<T> {
             machine if machine.drive.get_status().is_powered => ProcessState::Stopped,
             _ => ProcessState::PoweredOff,
         };
-        matches!(action, Action::SetNetworkRules(_))
+        matches!(action, Action::SetNetworkRules(_) | Action::AddShards { .. })
             || action.replicas().iter().map(get_state).any(|state| action.is_applicable(state))
     }
 
@@ -130,6 +131,9 @@ impl<T> Cluster<T> {
                 self.start_process(replica, crash_points);
             }
             Action::ReplaceMember(replica) => self.start_replacement(replica),
+            Action::AddShards { first, count } => {
+                return self.start_growth(Growth { action: id, shard_count: first.0 + count });
+            }
             Action::Kill(replica) => self.kill_process(replica),
             Action::Pause(replica) => self.change_process(replica, |it| it.is_paused = true),
             Action::Resume(replica) => self.resume_process(replica),

@@ -65,13 +65,12 @@ impl<T> Cluster<T> {
     }
 
     fn distribute_map(&mut self) {
-        for replica in self.list_replicas() {
-            if self.get_process_mut(replica).is_some() {
-                self.send_admin_request(
-                    replica,
-                    AdminRequest::MergeClusterMap((*self.map).clone()),
-                );
-            }
+        self.list_replicas().into_iter().for_each(|replica| self.deliver_map(replica));
+    }
+
+    pub(super) fn deliver_map(&mut self, replica: ReplicaId) {
+        if self.get_process_mut(replica).is_some() {
+            self.send_admin_request(replica, AdminRequest::MergeClusterMap((*self.map).clone()));
         }
     }
 }

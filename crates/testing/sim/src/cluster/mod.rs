@@ -6,6 +6,7 @@
 mod fabric;
 mod faults;
 mod final_state;
+mod growth;
 mod machine;
 mod members;
 mod network;
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_campaign::{
-    ActionId, Campaign, ClusterConfig, ClusterEvent, LatencyConfig, RunResults,
+    ActionId, ActionResult, Campaign, ClusterConfig, ClusterEvent, LatencyConfig, RunResults,
 };
 use flushline_client_core::{Config as ClientConfig, Output as ClientOutput};
 use flushline_consensus::NodeConfig;
@@ -25,10 +26,12 @@ use flushline_disk::{AtomicUnit, Image};
 use flushline_drive::{DriveConfig, Latency};
 use flushline_history::{Event as HistoryEvent, HarnessEvent, RunDirectory, Source};
 use flushline_protocol::{
-    AdminReply, AdminRequest, ClusterMap, ConnectionId, ReplicaId, ReplicaStatus, Timestamp,
+    AdminReply, AdminRequest, ClusterMap, ConnectionId, ReplicaId, ReplicaStatus, ShardId,
+    Timestamp,
 };
 use flushline_random::{Random, derive_seed};
 use flushline_replica::{Input, ReplicaConfig};
+use flushline_store::StoreConfig;
 use flushline_workload::RecordedCore;
 
 use self::faults::PendingPowerLoss;
@@ -56,6 +59,9 @@ enum Event {
     ClientTimer(usize),
     TriggerTimeout(ActionId),
     ReplacementTimer(flushline_campaign::Replacement),
+    GrowthTimer(growth::Growth),
+    GrowthEnd(ActionId),
+    MapDelivery(ReplicaId),
 }
 
 /// `T` is the context that the caller attaches to each operation.
@@ -97,7 +103,7 @@ impl<T> Cluster<T> {
             map: Arc::new(ClusterMap::without_addresses(campaign.cluster)),
             queue: EventQueue::new(),
             network: Network::new(campaign, &mut random),
-            machines: campaign.cluster.list_shards().map(|_| Vec::new()).collect(),
+            machines: Vec::new(),
             drive_config: build_drive_config(campaign),
             random,
             client_cores: Vec::new(),
@@ -109,7 +115,9 @@ impl<T> Cluster<T> {
             dataset,
             events: VecDeque::new(),
         };
-        cluster.add_initial_machines(campaign)?;
+        for shard in campaign.cluster.list_shards() {
+            cluster.add_shard_machines(shard, campaign.build_store_config())?;
+        }
         campaign.cluster.list_replicas().for_each(|id| cluster.start_process(id, Vec::new()));
         Ok(cluster)
     }
@@ -264,6 +272,9 @@ impl<T> Cluster<T> {
                 }
             }
             Event::ReplacementTimer(replacement) => self.advance_replacement(replacement),
+            Event::GrowthTimer(growth) => self.advance_growth(growth),
+            Event::GrowthEnd(id) => self.finish_action(id, ActionResult::Applied),
+            Event::MapDelivery(replica) => self.deliver_map(replica),
             Event::TriggerTimeout(id) => self.handle_trigger_timeout(id),
         }
         true
@@ -330,21 +341,24 @@ fn to_latency(config: LatencyConfig) -> Latency {
 }
 
 impl<T> Cluster<T> {
-    fn add_initial_machines(&mut self, campaign: &Campaign) -> Result<(), SimulationError> {
-        let ClusterConfig { shards: shard_count, replicas: replica_count } = campaign.cluster;
-        let store = campaign.build_store_config();
-        for shard in campaign.cluster.list_shards() {
-            let mut image = Image::new(store.capacity_bytes);
-            load_shard(&self.dataset, shard, &mut image, store, Default::default())?;
-            for replica in campaign.cluster.list_shard_replicas(shard) {
-                let node = NodeConfig {
-                    preferred_leader: shard.get_preferred_leader(replica_count),
-                    ..NodeConfig::new(replica.index, replica_count, 0, store)
-                };
-                let (batching_delay, is_test) = (Duration::ZERO, true);
-                let config = ReplicaConfig { shard, shard_count, batching_delay, is_test, node };
-                self.add_machine(config, image.clone());
-            }
+    /// `shard` must follow the last one that has machines.
+    fn add_shard_machines(
+        &mut self,
+        shard: ShardId,
+        store: StoreConfig,
+    ) -> Result<(), SimulationError> {
+        let ClusterConfig { shards: shard_count, replicas: replica_count } = self.config;
+        self.machines.push(Vec::new());
+        let mut image = Image::new(store.capacity_bytes);
+        load_shard(&self.dataset, shard, &mut image, store, Default::default())?;
+        for replica in self.config.list_shard_replicas(shard) {
+            let node = NodeConfig {
+                preferred_leader: shard.get_preferred_leader(replica_count),
+                ..NodeConfig::new(replica.index, replica_count, 0, store)
+            };
+            let (batching_delay, is_test) = (Duration::ZERO, true);
+            let config = ReplicaConfig { shard, shard_count, batching_delay, is_test, node };
+            self.add_machine(config, image.clone());
         }
         Ok(())
     }

@@ -139,6 +139,13 @@ impl Network {
         }
     }
 
+    pub fn set_shard_count(&mut self, shard_count: u16) {
+        self.shard_count = shard_count;
+        if self.relay_config.is_grouped(shard_count) {
+            self.pacers.get_or_insert_default();
+        }
+    }
+
     pub fn set_rules(&mut self, rules: Vec<NetworkRule>) {
         self.filters.values_mut().for_each(|filter| filter.set_rules(rules.clone()));
         self.rules = rules;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use anyhow::Context;
 use flushline_agent::AgentError;
@@ -14,6 +15,9 @@ use flushline_transport::read_clock;
 
 use super::Testbed;
 use crate::message::{ApplyAction, CrashTarget, CutPower, GetNetworkRules, WithholdCompletions};
+
+/// Another fault may hit a new shard before it is opened.
+const GROWTH_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Debug)]
 pub struct ActionOutcome {
@@ -43,6 +47,11 @@ impl Testbed {
         let (result, time) = match (action, action.replicas()) {
             (&Action::PowerOff { trigger, strategy, seed, .. }, replicas) => {
                 return self.power_off(replicas, trigger, strategy, seed);
+            }
+            (&Action::AddShards { first, count }, _) => {
+                let time = read_clock();
+                self.grow_cluster(first.0 + count, GROWTH_TIMEOUT)?;
+                (ActionResult::Applied, time)
             }
             (_, &[replica]) => {
                 let agent = self.find_agent(replica)?;

@@ -44,7 +44,14 @@ pub fn transcribe_inputs(campaign: &Campaign, inputs: InputTrace, end_time: Time
     transcriber.add_step(Command::End);
     let Transcriber { steps, parents, .. } = transcriber;
     let settings = list_settings(campaign);
-    Script { seed: 0, cluster: campaign.cluster, settings, steps, parents: Arc::new(parents) }
+    // In the script, added shards exist from the start.
+    Script {
+        seed: 0,
+        cluster: campaign.get_final_cluster(),
+        settings,
+        steps,
+        parents: Arc::new(parents),
+    }
 }
 
 fn list_settings(campaign: &Campaign) -> Vec<String> {
@@ -226,7 +233,7 @@ fn translate_action(action: &Action) -> Option<String> {
         Action::SetDiskFull { is_full: true, .. } => "fill-disk".into(),
         Action::SetDiskFull { is_full: false, .. } => "free-disk".into(),
         Action::JumpClock { forward, .. } => format!("jump-clock {}", forward.as_millis()),
-        Action::ReplaceMember(_) => return None,
+        Action::AddShards { .. } | Action::ReplaceMember(_) => return None,
         Action::TransferLeadership { .. } => "lead".into(),
         Action::Kill(_)
         | Action::Pause(_)

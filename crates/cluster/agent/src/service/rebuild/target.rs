@@ -39,10 +39,29 @@ impl Machine {
         if let Err(blocker) = capacity.check_room(&self.context.get_state(), required_bytes) {
             return Ok(Err(blocker));
         }
+        self.insert_reservation(&mut reservations, replica, required_bytes).map(Ok)
+    }
+
+    /// For a member of a new shard, which needs no rebuild.
+    pub(in crate::service) fn reserve_port(
+        &self,
+        replica: ReplicaId,
+    ) -> anyhow::Result<SocketAddr> {
+        let mut reservations = self.reservations.lock();
+        reservations.remove(&replica);
+        self.insert_reservation(&mut reservations, replica, 0)
+    }
+
+    fn insert_reservation(
+        &self,
+        reservations: &mut Reservations,
+        replica: ReplicaId,
+        required_bytes: u64,
+    ) -> anyhow::Result<SocketAddr> {
         let port = self.context.reserve_free_port()?;
         let (address, deadline) = (port.address(), read_running_clock() + RESERVATION_TIMEOUT);
         reservations.insert(replica, Reservation { required_bytes, deadline, port: Some(port) });
-        Ok(Ok(address))
+        Ok(address)
     }
 
     fn measure_unreserved_capacity(

@@ -1,0 +1,79 @@
+//! A machine's part in [adding shards](crate::Deployment::grow_cluster).
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use flushline_protocol::{AdminReply, AdminRequest, ReplicaId};
+use flushline_transport::read_running_clock;
+
+use super::{Machine, ManagedServer, run_in_parallel};
+use crate::ClusterState;
+use crate::message::{BRIEF_TIMEOUT, ServerAddresses};
+
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+impl Machine {
+    /// A disk that an interrupted attempt has left was never used, so it is as good as a new one.
+    pub(super) fn prepare_shards(
+        &self,
+        state: &ClusterState,
+        replicas: Vec<ReplicaId>,
+    ) -> anyhow::Result<ServerAddresses> {
+        let _guard = self.change_lock.lock();
+        self.merge_state(state);
+        // A formatted disk of an existing shard would count as a copy of its data.
+        self.require_shard_count(state.topology.shard_count())?;
+        if !self.context.extension.has_volatile_disks() {
+            let missing =
+                replicas.iter().filter(|&&id| !self.context.directory.disk_path(id).exists());
+            run_in_parallel(missing, |&replica| self.create_formatted_disk(replica))?;
+        }
+        replicas.into_iter().map(|replica| Ok((replica, self.reserve_port(replica)?))).collect()
+    }
+
+    pub(super) fn commit_shards(
+        &self,
+        state: &ClusterState,
+        previous_shard_count: u16,
+    ) -> anyhow::Result<()> {
+        let _guard = self.change_lock.lock();
+        self.require_shard_count(previous_shard_count)?;
+        state.store(&self.context.directory)?;
+        self.merge_state(state);
+        Ok(())
+    }
+
+    pub(super) fn apply_state(&self, state: &ClusterState) -> anyhow::Result<()> {
+        self.merge_state(state);
+        self.context.store_state()?;
+        let request = AdminRequest::MergeClusterMap(state.topology.map.clone());
+        run_in_parallel(self.list_servers(), |server| deliver_map(&server, &request))?;
+        self.reconcile_servers()
+    }
+
+    fn require_shard_count(&self, expected_count: u16) -> anyhow::Result<()> {
+        let shard_count = self.context.get_state().topology.shard_count();
+        ensure!(
+            shard_count == expected_count,
+            "another command has grown the cluster to {shard_count} shards meanwhile, so this one added none"
+        );
+        Ok(())
+    }
+}
+
+/// A server that does not run reads the stored map when it starts.
+fn deliver_map(server: &ManagedServer, request: &AdminRequest) -> anyhow::Result<()> {
+    let deadline = read_running_clock() + DELIVERY_TIMEOUT;
+    while server.is_running() {
+        let result: Result<AdminReply, _> =
+            server.create_connection()?.call(request, BRIEF_TIMEOUT);
+        if result.is_ok() || read_running_clock() >= deadline {
+            return result
+                .map(drop)
+                .with_context(|| format!("cannot send the cluster map to {}", server.replica));
+        }
+        std::thread::sleep(RETRY_INTERVAL);
+    }
+    Ok(())
+}
