@@ -257,6 +257,7 @@ impl Election {
             && (response.term == campaign_term || !response.is_granted)
         {
             self.responses.entry(from).or_insert(response);
+            context.processes.record_response(from, response.nonce);
             self.count_votes(context);
         }
     }
@@ -286,6 +287,9 @@ impl Election {
         match phase {
             ElectionPhase::PreVote => self.start_campaign(context, ElectionPhase::Vote),
             ElectionPhase::Vote => {
+                for &voter in self.responses.keys() {
+                    context.processes.assert_response_is_current(voter);
+                }
                 self.forced_membership = forced_membership;
                 context.raft.become_leader();
             }

@@ -4,9 +4,10 @@
 //! member. So a replica learns of a restart no later than it hears from anybody who knew of it, and
 //! from then on ignores the earlier process, whether that has exited or still runs elsewhere.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flushline_protocol::{Membership, ProcessId, ProcessList, ReplicaIndex, Timestamp};
+use flushline_protocol::{Membership, Nonce, ProcessId, ProcessList, ReplicaIndex, Timestamp};
 use flushline_random::Random;
 
 /// A process whose clock is behind that of its predecessor needs a greater id once or twice.
@@ -21,6 +22,8 @@ pub struct ProcessTable {
     /// Sorted by index, and shared with the outgoing messages.
     list: ProcessList,
     supersession_count: u32,
+    /// For each peer, the nonce of its last response that counted, and `list` when one first had it.
+    counted_responses: BTreeMap<ReplicaIndex, (Nonce, ProcessList)>,
 }
 
 pub fn find_process(list: &ProcessList, index: ReplicaIndex) -> Option<ProcessId> {
@@ -30,7 +33,13 @@ pub fn find_process(list: &ProcessList, index: ReplicaIndex) -> Option<ProcessId
 impl ProcessTable {
     pub fn new(own_index: ReplicaIndex, start_time: Timestamp, random: &mut Random) -> Self {
         let own_id = ProcessId { ordinal: start_time.0, random: random.next_u64() as u32 };
-        Self { own_index, own_id, list: [(own_index, own_id)].into(), supersession_count: 0 }
+        Self {
+            own_index,
+            own_id,
+            list: [(own_index, own_id)].into(),
+            supersession_count: 0,
+            counted_responses: BTreeMap::new(),
+        }
     }
 
     pub fn list(&self) -> &ProcessList {
@@ -52,6 +61,22 @@ impl ProcessTable {
             }
         }
         restarted
+    }
+
+    /// A vote or an acknowledgement of `peer` has counted.
+    pub fn record_response(&mut self, peer: ReplicaIndex, nonce: Nonce) {
+        if self.counted_responses.get(&peer).is_none_or(|(previous, _)| *previous != nonce) {
+            self.counted_responses.insert(peer, (nonce, self.list.clone()));
+        }
+    }
+
+    /// A quorum must not include a response to a request that preceded a known restart.
+    pub fn assert_response_is_current(&self, peer: ReplicaIndex) {
+        let (_, list) = &self.counted_responses[&peer];
+        for index in self.iter_peers() {
+            let is_current = find_process(list, index) == find_process(&self.list, index);
+            assert!(is_current, "the response of {peer} precedes the restart of {index}");
+        }
     }
 
     fn set_process(&mut self, index: ReplicaIndex, id: ProcessId, membership: &Membership) {

@@ -138,6 +138,8 @@ impl RaftAdapter {
         self.configurations =
             ConfigurationLog::new(store.applied_configuration().cloned().unwrap_or(initial));
         let applied = store.applied_position().lsn;
+        let stored = self.configurations.applied().position;
+        assert!(stored.lsn <= applied, "configuration {stored} is ahead of checkpoint {applied}");
         for entry in store.log().iter().filter(|entry| entry.position.lsn > applied) {
             self.configurations.append_entry(entry);
         }
@@ -157,6 +159,10 @@ impl RaftAdapter {
 
     /// Replaces the log and the tree by the snapshot that the store has received.
     pub fn finish_install(&mut self, position: LogPosition, configuration: Configuration) {
+        assert!(
+            position >= self.last_position() || !self.store().log().contains(position),
+            "snapshot {position} would discard entries that may be acknowledged"
+        );
         self.configurations = ConfigurationLog::new(configuration.clone());
         self.store_mut().apply_configuration(configuration);
         self.store_mut().finish_install(position);

@@ -172,7 +172,15 @@ impl Leader {
         };
         let candidates = flushed.clone().map(|(_, lsn)| lsn).filter(|&lsn| lsn > committed);
         if let Some(lsn) = candidates.filter(is_saved).max() {
+            for peer in self.peers.iter().filter(|peer| peer.counted >= lsn) {
+                context.processes.assert_response_is_current(peer.index);
+            }
             context.raft.commit_up_to(lsn);
+            let is_own_entry = context.raft.store().log().get_term(lsn) == Some(self.term);
+            assert!(
+                is_own_entry || context.raft.committed_lsn() == committed,
+                "a quorum of copies has committed entry {lsn}, which is of an earlier term"
+            );
         }
     }
 
@@ -190,6 +198,7 @@ impl Leader {
                 context.raft.handle_acknowledgement(from, flushed);
                 if nonce == context.nonce && flushed <= context.raft.last_position().lsn {
                     peer.counted = peer.counted.max(flushed);
+                    context.processes.record_response(from, nonce);
                 }
                 let configuration = context.raft.configurations().latest();
                 let confirmed =
