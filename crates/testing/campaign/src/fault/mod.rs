@@ -121,6 +121,8 @@ pub enum Fault {
     RandomSequence {
         length: u16,
         #[serde(default)]
+        damages_sectors: bool,
+        #[serde(default)]
         disk: DiskContent,
     },
     #[command(skip)]
@@ -338,6 +340,9 @@ impl Fault {
             Self::DivergentLog { disk: DiskContent::Foreign, .. }
             | Self::RandomSequence { disk: DiskContent::Foreign, .. } => {
                 reject_key("disk", "expected same, empty or old, found foreign")
+            }
+            Self::RandomSequence { disk: DiskContent::Old, damages_sectors: true, .. } => {
+                reject_key("damages_sectors", "expected only without an old disk")
             }
             Self::DivergentLog { pause_s, .. } => check_seconds("pause_s", *pause_s),
             Self::AddShards { added_shards } => {

@@ -5,15 +5,15 @@ use std::time::Duration;
 
 use flushline_faults::{ActionKind, CrashPoint};
 use flushline_history::HarnessEvent;
-use flushline_protocol::{NetworkRule, ReplicaId, ReplicaStatus, ShardId, Term, Timestamp};
+use flushline_protocol::{NetworkRule, ReplicaId, ReplicaStatus, Role, ShardId, Term, Timestamp};
 use flushline_random::Random;
 
 use super::monitor::{ClusterMonitor, ShardMonitor};
-use super::plan::{Step, plan_cancellation};
+use super::plan::{Step, plan_cancellation, plan_disk_replacement};
 use super::queue::QueuedFault;
 use super::trigger::Condition;
 use super::{FaultRecord, SchedulerOutput};
-use crate::{Action, ActionId, ActionResult, RecoveryPath, Trigger, is_isolated};
+use crate::{Action, ActionId, ActionResult, Fault, RecoveryPath, Trigger, is_isolated};
 
 /// How long a fault waits for a successor, or for the load to cause a mutation or a flush.
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -377,8 +377,28 @@ impl RunningFault {
                 }
                 true
             }
-            Wait::Recovery { .. } => self.poll_recovery(now, &context.monitor),
+            Wait::Recovery { .. } => {
+                self.replace_unidentified_disk(&context.monitor)
+                    || self.poll_recovery(now, &context.monitor)
+            }
         }
+    }
+
+    /// Repeated damage can destroy both copies of a disk's identity. The replica then waits for an
+    /// operator to replace the disk. Returns whether it has planned that.
+    fn replace_unidentified_disk(&mut self, monitor: &ClusterMonitor) -> bool {
+        let mut targets = self.record.targets.iter().map(|&id| monitor.get_replica(id));
+        if let Fault::RandomSequence { damages_sectors: true, .. } = self.queued.config.kind
+            && let Some(replica) = targets.find(|it| {
+                it.is_corrupted && it.status.as_ref().is_some_and(|it| it.log.role == Role::Foreign)
+            })
+        {
+            let steps =
+                plan_disk_replacement(replica.id).into_iter().chain([Step::WaitForRecovery]);
+            self.steps = steps.chain(self.steps.drain(..)).collect();
+            return true;
+        }
+        false
     }
 
     /// A new leader gets [`STEP_TIMEOUT`] to save the mutation that verifies its failover.

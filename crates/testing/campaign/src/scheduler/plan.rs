@@ -73,7 +73,9 @@ impl Planner<'_> {
                 self.plan_deposed_leader(affects_clients == Some(true));
             }
             Fault::DivergentLog { disk, pause_s } => self.plan_divergent_log(disk, pause_s),
-            Fault::RandomSequence { length, disk } => self.plan_random_sequence(length, disk),
+            Fault::RandomSequence { length, disk, damages_sectors } => {
+                self.plan_random_sequence(length, disk, damages_sectors)
+            }
             Fault::ClientDeath {} => self.kill_clients(self.fault.killed_clients.or(Some(1))),
             Fault::ClientEviction { max_client_id } => {
                 let client = ClientId(self.random.sample_between(1, max_client_id.get().into()));
@@ -98,11 +100,8 @@ impl Planner<'_> {
         }
         if self.fault.get_power_loss().disk == Some(DiskContent::Foreign) {
             self.add_sleep(self.duration);
-            for replica in self.select_damaged(DiskContent::Foreign) {
-                self.apply_action(Action::Kill(replica));
-                let (disk, crash_points) = (DiskContent::Empty, Vec::new());
-                self.apply_action(Action::PowerOn { replica, disk, crash_points });
-            }
+            let damaged = self.select_damaged(DiskContent::Foreign);
+            self.steps.extend(damaged.into_iter().flat_map(plan_disk_replacement));
         }
         self.plan_load_burst(true);
         self.steps.push_back(Step::WaitForRecovery);
@@ -487,6 +486,11 @@ pub(super) fn plan_cancellation(targets: &[ReplicaId]) -> VecDeque<Step> {
         [build_disarming, Action::Thaw, Action::ResumeFlush];
     let steps = actions.map(|action| Step::Apply(targets.iter().copied().map(action).collect()));
     steps.into_iter().chain([Step::PowerOnStopped, Step::WaitForRecovery]).collect()
+}
+
+pub(super) fn plan_disk_replacement(replica: ReplicaId) -> [Step; 2] {
+    let restart = Action::PowerOn { replica, disk: DiskContent::Empty, crash_points: Vec::new() };
+    [Action::Kill(replica), restart].map(|action| Step::Apply(vec![action]))
 }
 
 fn build_disarming(replica: ReplicaId) -> Action {

@@ -50,8 +50,14 @@ impl Planner<'_> {
         self.restart_after(if pause_s.is_some() { self.duration } else { delay });
     }
 
-    /// Each part is a simple fault on some of the targets. At most a minority ever returns with `disk`.
-    pub(super) fn plan_random_sequence(&mut self, length: u16, disk: DiskContent) {
+    /// Each part is a simple fault on some of the targets. Only one minority returns with `disk`,
+    /// or has sectors damaged.
+    pub(super) fn plan_random_sequence(
+        &mut self,
+        length: u16,
+        disk: DiskContent,
+        damages_sectors: bool,
+    ) {
         self.random.shuffle(&mut self.targets);
         let damaged = self.select_damaged(disk);
         self.apply_to_targets(Action::SaveDisk);
@@ -72,12 +78,15 @@ impl Planner<'_> {
         let (mut changes, mut start) = (Vec::new(), Duration::ZERO);
         for index in 0..length {
             let (end, targets) = (start + self.sample_time(), &self.sample_targets());
-            if self.random.sample_bool(network_probability) {
+            let scope = FaultScope { cluster: self.cluster, targets, seed: self.random.next_u64() };
+            if damages_sectors && self.random.sample_bool(0.3) {
+                let fault = self.random.sample_choice(&[&Fault::BitFlip {}, &Fault::ReadError {}]);
+                let actions = fault.build_actions(FaultScope { targets: &damaged, ..scope });
+                changes.push((start, Change::Apply(actions)));
+            } else if self.random.sample_bool(network_probability) {
                 changes.push((start, Change::SetRules(index, self.sample_rules(targets))));
                 changes.push((end, Change::SetRules(index, Vec::new())));
             } else {
-                let scope =
-                    FaultScope { cluster: self.cluster, targets, seed: self.random.next_u64() };
                 let actions = self.random.sample_choice(&kinds).build_actions(scope);
                 let mut repairs: Vec<_> =
                     actions.iter().flat_map(Action::list_undo_actions).collect();
