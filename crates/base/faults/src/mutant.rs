@@ -121,6 +121,10 @@ pub enum Mutant {
     ServerIgnoresAddedShards,
     /// A running client uses an added shard without learning its members.
     ClientIgnoresAddedMembers,
+    /// An import changes the mtime of the directories that it adds entries to.
+    ImportChangesMtime,
+    /// An import that links one inode several times counts only one link.
+    ImportCountsOneLink,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -199,9 +203,11 @@ impl Mutant {
                 Promise::ExactlyOnce
             }
             Self::NoCycleCheck => Promise::Namespace,
-            Self::StaleRead | Self::ChangeTimeOnlyGrows | Self::HiddenWatchGap => {
-                Promise::Linearizability
-            }
+            Self::StaleRead
+            | Self::ChangeTimeOnlyGrows
+            | Self::ImportChangesMtime
+            | Self::ImportCountsOneLink
+            | Self::HiddenWatchGap => Promise::Linearizability,
             Self::SuccessWhileFrozen | Self::FrozenRelayForwards | Self::IgnoredFreeze => {
                 Promise::Barrier
             }

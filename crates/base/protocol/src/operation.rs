@@ -166,6 +166,12 @@ pub enum Operation {
         directory: InodeId,
         since: crate::LogPosition,
     },
+    /// Adds the entries that do not exist yet, all or none, and keeps the mtimes of their directories.
+    /// All entries are on `shard`.
+    Import {
+        shard: ShardId,
+        entries: Vec<crate::ImportedEntry>,
+    },
 }
 
 impl OperationKind {
@@ -184,6 +190,7 @@ impl OperationKind {
                 | Rename
                 | Setxattr
                 | Removexattr
+                | Import
         )
     }
 }
@@ -202,7 +209,7 @@ impl Operation {
                 false
             }
             Setattr | Create | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Setxattr
-            | Removexattr | Open | Close | GrantIds => true,
+            | Removexattr | Open | Close | GrantIds | Import => true,
         }
     }
 
@@ -217,7 +224,10 @@ impl Operation {
     /// The shard that receives the request, keeps its reply record and replies.
     pub fn origin_shard(&self) -> ShardId {
         match self {
-            Self::Statfs { shard } | Self::Fsync { shard } | Self::GrantIds { shard, .. } => *shard,
+            Self::Statfs { shard }
+            | Self::Fsync { shard }
+            | Self::GrantIds { shard, .. }
+            | Self::Import { shard, .. } => *shard,
             Self::Lookup { parent, name }
             | Self::Traverse { parent, name, .. }
             | Self::Create { parent, name, .. }
@@ -322,4 +332,10 @@ pub enum Success {
     /// because other clients may change them before a replay.
     Changed(Child),
     Traversed(Box<crate::Traversal>),
+    Imported {
+        /// The index of each entry that was skipped, and what its name refers to.
+        existing: Vec<(u32, Child)>,
+        /// The directories that were created, in the order of their entries.
+        directories: Vec<InodeId>,
+    },
 }

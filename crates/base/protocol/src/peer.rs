@@ -191,6 +191,13 @@ pub enum Effect {
         shard: ShardId,
         number: u64,
     },
+    /// Like `UpdateContents`, for an import: the directory keeps its mtime.
+    AddEntries {
+        directory: InodeId,
+        time: FileTime,
+        entry_count: u32,
+        subdirectory_count: u32,
+    },
 }
 
 impl Effect {
@@ -202,7 +209,9 @@ impl Effect {
                 Object::Inode(inode.attributes.id)
             }
             Self::DeleteInode(id) => Object::Inode(id),
-            Self::UpdateContents { directory, .. } => Object::Contents(directory),
+            Self::UpdateContents { directory, .. } | Self::AddEntries { directory, .. } => {
+                Object::Contents(directory)
+            }
             Self::SetParent { directory, .. } => Object::Parent(directory),
             Self::SetHandle { inode, client, handle, .. } => {
                 Object::Handle { inode, client, handle }

@@ -4,7 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use flushline_protocol::{
-    InodeId, MAX_GRANT_IDS, Operation, RequestId, STRIPED_ID_ALIGNMENT, ShardId,
+    ImportedInode, InodeId, MAX_GRANT_IDS, Name, Operation, RequestId, STRIPED_ID_ALIGNMENT,
+    ShardId,
 };
 use flushline_random::derive_seed;
 
@@ -70,21 +71,38 @@ pub(crate) fn choose_shard(operation: &mut Operation, shard_count: u16) {
         Operation::Mkdir { parent, name, id, .. }
             if Some(*id) == select_stripes(id.stripe_count()) =>
         {
-            let bytes = name.as_bytes().iter();
-            let hash = bytes.fold(parent.0, |hash, &byte| derive_seed(hash, byte.into()));
-            // Directories with equal stripe counts take disjoint runs of shards, but for the last run.
-            let stripe_count = id.stripe_count();
-            let run_index = (hash % u64::from(shard_count.div_ceil(stripe_count))) as u16;
-            let first_shard =
-                (run_index * stripe_count).min(shard_count.saturating_sub(stripe_count));
-            let unstriped = select_shard(ShardId(first_shard));
-            *id = unstriped.to_striped(stripe_count).unwrap_or(unstriped);
+            *id = place_directory(*parent, name, id.stripe_count(), shard_count);
         }
         _ => {}
     }
 }
 
+/// Returns the placeholder `id` that puts a new directory on the shards chosen by a hash of `parent`
+/// and `name`.
+pub fn place_directory(
+    parent: InodeId,
+    name: &Name,
+    stripe_count: u16,
+    shard_count: u16,
+) -> InodeId {
+    let bytes = name.as_bytes().iter();
+    let hash = bytes.fold(parent.0, |hash, &byte| derive_seed(hash, byte.into()));
+    // Directories with equal stripe counts take disjoint runs of shards, but for the last run.
+    let run_index = (hash % u64::from(shard_count.div_ceil(stripe_count))) as u16;
+    let first_shard = (run_index * stripe_count).min(shard_count.saturating_sub(stripe_count));
+    let unstriped = select_shard(ShardId(first_shard));
+    unstriped.to_striped(stripe_count).unwrap_or(unstriped)
+}
+
 /// Returns the `id` of `operation` if it names only a shard and a stripe count.
 pub(crate) fn find_unassigned_id(operation: &mut Operation) -> Option<&mut InodeId> {
+    if let Operation::Import { entries, .. } = operation {
+        return entries.iter_mut().find_map(|entry| match &mut entry.inode {
+            ImportedInode::New(inode) if is_placeholder(inode.attributes.id) => {
+                Some(&mut inode.attributes.id)
+            }
+            _ => None,
+        });
+    }
     operation.new_id_mut().filter(|id| is_placeholder(**id))
 }

@@ -17,5 +17,6 @@ mod subscription;
 
 pub use api::*;
 pub use client_core::{ClientCore, CoreHost};
+pub use id_pool::place_directory;
 pub use path::{MissingComponent, PathCache, PathResolver, Progress, Resolution, StepId};
 pub use recent_map::RecentMap;

@@ -7,8 +7,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use flushline_client_core::{Config, PathCache, Response, WatchEvent};
 use flushline_protocol::{
-    Call, ClientId, Credentials, Durability, FileTime, MAX_GROUP_COUNT, MAX_SYMLINK_BYTES,
-    MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Operation,
+    Call, ClientId, Credentials, Durability, FileTime, MAX_GROUP_COUNT, MAX_IMPORT_BYTES,
+    MAX_IMPORT_ENTRIES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Operation,
 };
 use rustix::process::{getegid, geteuid, getgroups};
 use tokio::sync::{broadcast, oneshot};
@@ -175,6 +175,13 @@ pub fn to_file_time(time: SystemTime) -> FileTime {
 fn truncate_arguments(call: &mut Call) {
     call.caller.groups.truncate(MAX_GROUP_COUNT + 1);
     match &mut call.operation {
+        Operation::Import { entries, .. } => {
+            let inodes = entries.iter().filter_map(|entry| entry.inode.as_new());
+            // No shorter call has the same error, so this one gets the `EINVAL` of an empty import.
+            let is_oversized = inodes.map(|inode| inode.count_variable_bytes()).sum::<usize>()
+                > 2 * MAX_IMPORT_BYTES;
+            entries.truncate(if is_oversized { 0 } else { MAX_IMPORT_ENTRIES + 1 });
+        }
         Operation::Symlink { target, .. } => target.truncate(MAX_SYMLINK_BYTES + 1),
         Operation::Getxattr { name, .. } | Operation::Removexattr { name, .. } => {
             name.truncate(MAX_XATTR_NAME_BYTES + 1);

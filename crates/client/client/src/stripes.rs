@@ -1,7 +1,7 @@
 //! The creation of striped directories. Every other operation treats them like any directory.
 
 use flushline_client_core::{select_shard, select_stripes};
-use flushline_protocol::{Attributes, Errno, InodeId, Name, Operation, ShardId};
+use flushline_protocol::{Attributes, Errno, InodeId, MAX_SHARD_COUNT, Name, Operation, ShardId};
 
 use crate::{Client, Failure, Mutation, Result};
 
@@ -20,9 +20,11 @@ impl Layout {
         Self { stripe_count: 1, first_shard: shard }
     }
 
-    fn to_placeholder(self, shard_count: u16) -> Result<InodeId> {
+    fn to_placeholder(self) -> Result<InodeId> {
         let automatic_id = select_stripes(self.stripe_count).ok_or(Errno::EINVAL)?;
-        if self.first_shard.unwrap_or_default().0.saturating_add(self.stripe_count) > shard_count {
+        if self.first_shard.unwrap_or_default().0.saturating_add(self.stripe_count)
+            > MAX_SHARD_COUNT
+        {
             return Err(Failure::NoSuchShard.into());
         }
         let id = self.first_shard.map(select_shard);
@@ -39,7 +41,7 @@ impl Client {
         mode: u16,
         layout: Layout,
     ) -> Result<Mutation<Attributes>> {
-        let id = layout.to_placeholder(self.shard_count())?;
+        let id = layout.to_placeholder()?;
         self.execute_for_attributes(Operation::Mkdir { parent, name, id, mode }).await
     }
 }

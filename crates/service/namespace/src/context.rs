@@ -214,7 +214,7 @@ pub fn update_contents(
 
 /// Returns the ctime after a change at `call_time`. It always differs from `ctime`, and is earlier
 /// only if the two differ by more than [`MAX_CLOCK_SKEW_NS`].
-fn compute_change_time(ctime: FileTime, call_time: FileTime) -> FileTime {
+pub fn compute_change_time(ctime: FileTime, call_time: FileTime) -> FileTime {
     let max_skew_ns =
         if Mutant::ChangeTimeOnlyGrows.is_active() { i64::MAX } else { MAX_CLOCK_SKEW_NS };
     let is_behind = (ctime.0.saturating_sub(max_skew_ns)..=ctime.0).contains(&call_time.0);

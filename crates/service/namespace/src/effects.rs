@@ -3,6 +3,7 @@
 use flushline_protocol::{Effect, codec};
 
 use crate::context::update_contents;
+use crate::import::add_entries;
 use crate::value::{MalformedRecord, decode_inode, encode_child, encode_inode};
 
 /// Appends the new value of the record that `effect` changes to `buffer`, or returns false if it
@@ -21,6 +22,11 @@ pub fn encode_effect<'a, E: From<MalformedRecord>>(
         Effect::UpdateContents { directory, time, size_change, link_change } => {
             let mut inode = decode_inode(*directory, read_value()?.ok_or(MalformedRecord)?)?;
             update_contents(&mut inode.attributes, *time, *size_change, *link_change);
+            encode_inode(&inode, buffer);
+        }
+        Effect::AddEntries { directory, time, entry_count, subdirectory_count } => {
+            let mut inode = decode_inode(*directory, read_value()?.ok_or(MalformedRecord)?)?;
+            add_entries(&mut inode.attributes, *time, *entry_count, *subdirectory_count);
             encode_inode(&inode, buffer);
         }
         Effect::SetParent { parent: Some(parent), .. } => codec::encode_into(parent, buffer),

@@ -86,9 +86,7 @@ impl<V: View> Context<'_, V> {
         id: InodeId,
         target: &Bytes,
     ) -> Step<Success, V> {
-        require(!target.is_empty(), Errno::ENOENT)?;
-        require(target.len() <= MAX_SYMLINK_BYTES, Errno::ENAMETOOLONG)?;
-        require(!target.contains(&0), Errno::EINVAL)?;
+        check_target(target)?;
         let mut inode = self.build_inode(id, FileKind::Symlink, 0o777);
         inode.attributes.size = target.len() as u64;
         inode.symlink_target = target.clone();
@@ -128,12 +126,8 @@ impl<V: View> Context<'_, V> {
     pub fn execute_link(&mut self, parent: InodeId, name: &Name, id: InodeId) -> Step<Success, V> {
         self.check_absent(parent, name)?;
         let mut inode = self.read_inode(id, Exclusive)?;
-        let Attributes { kind, link_count, .. } = inode.attributes;
-        require(kind != FileKind::Directory, Errno::EPERM)?;
-        require(link_count > 0, Errno::ENOENT)?;
-        require(link_count < MAX_LINK_COUNT, Errno::EMLINK)?;
-        inode.attributes.link_count += 1;
-        self.write_entry(parent, name, None, Some(Child { id, kind }));
+        let child = add_link(&mut inode)?;
+        self.write_entry(parent, name, None, Some(child));
         Ok(Success::Attributes(self.touch_inode(inode.into())))
     }
 
@@ -160,7 +154,7 @@ impl<V: View> Context<'_, V> {
         Ok(directory)
     }
 
-    fn check_fresh(&mut self, Child { id, kind }: Child) -> Step<(), V> {
+    pub fn check_fresh(&mut self, Child { id, kind }: Child) -> Step<(), V> {
         require(kind == FileKind::Directory || !id.is_striped(), Errno::EINVAL)?;
         // The counter only grows, so this check commutes with later grants.
         let next_number = self.read_object(Object::NextNumber(id.shard()), Update)?;
@@ -205,4 +199,19 @@ impl<V: View> Context<'_, V> {
 pub fn check_kind(child: Child, expects_directory: bool) -> Result<(), Errno> {
     let errno = if expects_directory { Errno::ENOTDIR } else { Errno::EISDIR };
     require((child.kind == FileKind::Directory) == expects_directory, errno)
+}
+
+pub fn check_target(target: &[u8]) -> Result<(), Errno> {
+    require(!target.is_empty(), Errno::ENOENT)?;
+    require(target.len() <= MAX_SYMLINK_BYTES, Errno::ENAMETOOLONG)?;
+    require(!target.contains(&0), Errno::EINVAL)
+}
+
+pub fn add_link(inode: &mut Inode) -> Result<Child, Errno> {
+    let Attributes { id, kind, link_count, .. } = inode.attributes;
+    require(kind != FileKind::Directory, Errno::EPERM)?;
+    require(link_count > 0, Errno::ENOENT)?;
+    require(link_count < MAX_LINK_COUNT, Errno::EMLINK)?;
+    inode.attributes.link_count += 1;
+    Ok(Child { id, kind })
 }

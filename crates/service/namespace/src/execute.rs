@@ -8,6 +8,7 @@ use flushline_protocol::{
 };
 
 use crate::context::{Context, Step, Stop, View};
+use crate::import::list_remote_objects;
 use crate::permissions::{Caller, READ, require};
 use crate::value;
 
@@ -30,6 +31,7 @@ impl Execution {
                 &Success::Attributes(Attributes { id, kind, .. }),
                 Setattr | Link | Setxattr | Removexattr,
             ) => Success::Changed(Child { id, kind }),
+            (Success::Imported { .. }, _) => return None,
             (success, _) => success.clone(),
         })
     }
@@ -66,6 +68,11 @@ pub fn needs_space(operation: &Operation, shard: ShardId) -> bool {
         | Operation::Symlink { .. }
         | Operation::Link { .. }
         | Operation::Setxattr { .. } => operation.origin_shard() == shard,
+        Operation::Import { entries, .. } => {
+            let mut inodes = entries.iter().filter_map(|entry| entry.inode.as_new());
+            operation.origin_shard() == shard
+                || inodes.any(|it| it.attributes.id.has_stripe_on(shard))
+        }
         Operation::Mkdir { id, .. } => operation.origin_shard() == shard || id.has_stripe_on(shard),
         Operation::Rename { new_parent, new_name, .. } => {
             new_parent.find_stripe(new_name).shard() == shard && operation.origin_shard() != shard
@@ -89,6 +96,7 @@ pub fn can_grow_shard(operation: &Operation, shard: ShardId) -> bool {
 /// arguments alone, so that one round trip can fetch them together.
 pub fn list_named_objects(operation: &Operation) -> Vec<Object> {
     match operation {
+        Operation::Import { shard, entries } => list_remote_objects(*shard, entries),
         Operation::Mkdir { id, .. } => vec![Object::NextNumber(id.shard()), Object::Inode(*id)],
         Operation::Rename { new_parent, new_name, .. } => {
             let stripe = new_parent.find_stripe(new_name);
@@ -155,6 +163,7 @@ impl<V: View> Context<'_, V> {
             Operation::Close { inode, handle } => {
                 self.execute_close(*inode, request.client, *handle)
             }
+            Operation::Import { shard, entries } => self.execute_import(*shard, entries),
             Operation::GrantIds { shard, count } => self.execute_grant(*shard, *count),
         }
     }

@@ -9,6 +9,7 @@ mod context;
 pub mod effects;
 mod entries;
 mod execute;
+mod import;
 pub mod key;
 mod permissions;
 mod rename;

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use flushline_protocol::{
-    Errno, FileKind, InodeId, LockMode, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Success, XattrMode,
+    Errno, FileKind, Inode, InodeId, LockMode, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Success,
+    XattrMode,
 };
 
 use crate::context::{Context, Step, View};
@@ -44,9 +45,7 @@ impl<V: View> Context<'_, V> {
             Some(_) => require(mode != XattrMode::Create, Errno::EEXIST)?,
             None => require(mode != XattrMode::Replace, Errno::ENODATA)?,
         }
-        let total_bytes: usize =
-            whole.inode.xattrs.iter().map(|(name, value)| name.len() + value.len()).sum();
-        require(total_bytes <= MAX_XATTR_BYTES, Errno::ENOSPC)?;
+        require(whole.inode.count_xattr_bytes() <= MAX_XATTR_BYTES, Errno::ENOSPC)?;
         Ok(Success::Attributes(self.touch_inode(whole)))
     }
 
@@ -54,6 +53,21 @@ impl<V: View> Context<'_, V> {
         let mut whole = self.read_inode_to_change_xattr(id, name)?;
         whole.inode.xattrs.remove(name).ok_or(Errno::ENODATA)?;
         Ok(Success::Attributes(self.touch_inode(whole)))
+    }
+
+    /// Checks the extended attributes of an `inode` that the caller creates with them.
+    pub fn check_new_xattrs(&self, inode: &Inode) -> Result<(), Errno> {
+        let takes_user_xattrs =
+            matches!(inode.attributes.kind, FileKind::File | FileKind::Directory);
+        for name in inode.xattrs.keys() {
+            check_name(name)?;
+            let is_user_xattr = name.starts_with(USER_PREFIX);
+            require(
+                if is_user_xattr { takes_user_xattrs } else { self.caller.is_root() },
+                Errno::EPERM,
+            )?;
+        }
+        require(inode.count_xattr_bytes() <= MAX_XATTR_BYTES, Errno::ENOSPC)
     }
 
     fn read_inode_to_change_xattr(&mut self, id: InodeId, name: &[u8]) -> Step<WholeInode, V> {

@@ -54,6 +54,7 @@ pub(crate) fn describe_operation(operation: &Operation) -> String {
         | Setattr { inode, .. }
         | Open { inode, .. }
         | Close { inode, .. } => describe_inode(*inode),
+        Import { shard, entries } => format!("of {} entries on s{shard}", entries.len()),
         Statfs { shard } | Fsync { shard } | GrantIds { shard, .. } => format!("s{shard}"),
     };
     format!("{} {arguments}", operation.kind())

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use flushline_client_core::{AUTOMATIC_ID, select_shard};
 use flushline_dataset::Owner;
 use flushline_protocol::{
-    AttributeChanges, Child, Credentials, FileKind, FileTime, InodeId, MAX_FILE_BYTES,
-    MAX_GRANT_IDS, MAX_GROUP_COUNT, MAX_NAME_BYTES, MAX_PAGE_ENTRIES, MAX_SYMLINK_BYTES,
-    MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Name, Operation, OperationKind, Sequence, ShardId,
-    Success, TimeChange, XattrMode,
+    AttributeChanges, Attributes, Child, Credentials, FileKind, FileTime, ImportedEntry,
+    ImportedInode, Inode, InodeId, MAX_FILE_BYTES, MAX_GRANT_IDS, MAX_GROUP_COUNT, MAX_NAME_BYTES,
+    MAX_PAGE_ENTRIES, MAX_SYMLINK_BYTES, MAX_XATTR_BYTES, MAX_XATTR_NAME_BYTES, Name, Operation,
+    OperationKind, Sequence, ShardId, Success, TimeChange, XattrMode,
 };
 use flushline_random::Random;
 use strum::IntoEnumIterator;
@@ -53,7 +53,10 @@ impl RandomCalls {
             (kind, weight * random.sample_choice(&[0.25, 1.0, 1.0, 3.0]))
         };
         Self {
-            weights: OperationKind::iter().map(sample_weight).collect(),
+            weights: OperationKind::iter()
+                .filter(|&kind| kind != Import)
+                .map(sample_weight)
+                .collect(),
             directories: [InodeId::ROOT].into(),
             inodes: [InodeId::ROOT].into(),
             granted_id: None,
@@ -64,6 +67,15 @@ impl RandomCalls {
         match success {
             Success::Attributes(inode) => self.add_inode(Child { id: inode.id, kind: inode.kind }),
             Success::Found { child, .. } => self.add_inode(child),
+            Success::Imported { existing, directories } => {
+                let directories =
+                    directories.into_iter().map(|id| Child { id, kind: FileKind::Directory });
+                existing
+                    .into_iter()
+                    .map(|(_, child)| child)
+                    .chain(directories)
+                    .for_each(|child| self.add_inode(child));
+            }
             Success::Granted { first, count } => {
                 self.granted_id = Some(InodeId(first.0 + u64::from(count) - 1));
             }
@@ -85,12 +97,16 @@ impl RandomCalls {
 impl Generator {
     pub fn build_random_call(&mut self) -> Submission {
         let random = &mut self.targets.random;
-        let caller = sample_caller(random);
+        let mut caller = sample_caller(random);
         let kind = sample_weighted(random, self.random_calls.weights.iter().copied());
         let is_valid_close = kind == OperationKind::Close && random.sample_bool(0.8);
         let submission = is_valid_close.then(|| self.build_close(Owner::default())).flatten();
         let submission = submission.unwrap_or_else(|| {
             let operation = self.sample_operation(kind);
+            // Few callers but root own a parent and all new inodes.
+            if kind == OperationKind::Import && self.targets.random.sample_bool(0.6) {
+                caller.uid = 0;
+            }
             let effect = match operation {
                 Operation::Open { inode, .. } => Effect::Handle(inode),
                 // The directories of the mix must keep their permissions.
@@ -165,10 +181,84 @@ impl Generator {
             Kind::Removexattr => Removexattr { inode, name: sample_xattr_name(random) },
             Kind::Open => Open { inode, access: random.next_u64() as u8 },
             Kind::Close => Close { inode, handle: Sequence(random.sample_below(100)) },
+            Kind::Import => self.sample_import(parent),
             Kind::GrantIds => {
                 GrantIds { shard, count: sample_count(random, MAX_GRANT_IDS as usize) as u32 }
             }
         }
+    }
+
+    /// Most entries are in `first_parent`, and several may link the same inode.
+    fn sample_import(&mut self, first_parent: InodeId) -> Operation {
+        let (mut entries, linked) = (Vec::<ImportedEntry>::new(), self.sample_any_inode());
+        let mut origin = None;
+        let entry_count = self.targets.random.sample_choice(&[0, 1, 1, 1, 2, 2, 2, 3, 3, 8]);
+        let link_fraction = self.targets.random.sample_choice(&[0.0, 0.0, 0.3, 1.0]);
+        for _ in 0..entry_count {
+            let parent = if self.targets.random.sample_bool(0.8) {
+                first_parent
+            } else {
+                self.sample_parent()
+            };
+            let name = sample_name(&mut self.targets.random);
+            let shard = parent.find_stripe(&name).shard();
+            let is_valid = *origin.get_or_insert(shard) == shard
+                && entries.iter().all(|other| (other.parent, &other.name) != (parent, &name));
+            if is_valid || self.targets.random.sample_bool(0.05) {
+                let inode = match self.targets.random.sample_bool(link_fraction) {
+                    true => ImportedInode::Link(linked),
+                    false => ImportedInode::New(self.sample_imported_inode(shard).into()),
+                };
+                entries.push(ImportedEntry { parent, name, inode });
+            }
+        }
+        Operation::Import { shard: origin.unwrap_or_default(), entries }
+    }
+
+    fn sample_imported_inode(&mut self, entry_shard: ShardId) -> Inode {
+        use FileKind::{CharacterDevice, Directory, File, Symlink};
+        let kind = self.targets.random.sample_choice(&[
+            File,
+            File,
+            Directory,
+            Directory,
+            Symlink,
+            CharacterDevice,
+        ]);
+        let shard = if kind == Directory { self.sample_shard() } else { entry_shard };
+        let is_striped = kind == Directory
+            && u64::from(shard.0) + 2 <= self.targets.shard_count
+            && self.targets.sample_percent(self.targets.config.striped_mkdir_percent);
+        let striped = select_shard(shard).to_striped(2).filter(|_| is_striped);
+        let id = self.sample_new_id(striped.unwrap_or(select_shard(shard)));
+        let random = &mut self.targets.random;
+        let [uid, gid] = [(); 2].map(|()| random.sample_choice(&OWNER_IDS));
+        let [atime, mtime, ctime] = [(); 3].map(|()| FileTime(random.next_u64() as i64));
+        let size =
+            if random.sample_bool(0.05) { MAX_FILE_BYTES + 1 } else { random.next_u64() >> 1 };
+        let (mode, link_count, device) = (sample_mode(random), 5, 9);
+        let mut inode = Inode::from(Attributes {
+            id,
+            kind,
+            mode,
+            uid,
+            gid,
+            link_count,
+            size,
+            device,
+            atime,
+            mtime,
+            ctime,
+        });
+        if kind == Symlink || random.sample_bool(0.1) {
+            inode.symlink_target = sample_bytes(random, MAX_SYMLINK_BYTES);
+        }
+        while random.sample_bool(0.2) {
+            let name = sample_xattr_name(random);
+            let value = sample_bytes(random, MAX_XATTR_BYTES - name.len());
+            inode.xattrs.insert(name, value);
+        }
+        inode
     }
 
     fn sample_shard(&mut self) -> ShardId {

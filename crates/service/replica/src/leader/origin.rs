@@ -64,6 +64,7 @@ impl Origin<'_> {
                 return Ok(());
             }
             let mut objects = list_named_objects(&request.call.operation);
+            objects.retain(|object| object.shard() == shard);
             if !objects.contains(&missing) {
                 objects = vec![missing.clone()];
             }
@@ -83,6 +84,10 @@ impl Origin<'_> {
             prepares: Vec::new(),
             lacks_space: false,
         };
+        // A call that fails early has not read every fetched inode, and those may not fit in a prepare.
+        proposal.facts.retain(|fact| {
+            fact.value.is_none() || proposal.locks.iter().any(|lock| lock.object == fact.object)
+        });
         let first_shard = list_participants(&proposal)[0];
         if first_shard == self.host.config.shard {
             self.scheduler.admit_proposal(self.host, proposal);

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use flushline_campaign::{Action, Campaign, DiskContent};
 use flushline_dataset::Dataset;
 use flushline_protocol::{
-    Durability, EndpointSet, FileKind, InodeId, NamespaceRecord, NetworkRule, Operation, ReplicaId,
-    RequestId, Timestamp,
+    Attributes, Durability, EndpointSet, FileKind, ImportedEntry, InodeId, NamespaceRecord,
+    NetworkRule, Operation, ReplicaId, RequestId, Timestamp,
 };
 use flushline_sim::{InputTrace, RunInput};
 
@@ -175,6 +175,23 @@ impl Transcriber {
                 ]
             }
             Statfs { shard } | GrantIds { shard, .. } => vec![command, format_shard(shard)],
+            // Scenarios lack import, so its first entry stands for it.
+            Import { shard, entries } => {
+                self.translate_operation(match entries.into_iter().next() {
+                    None => Statfs { shard },
+                    Some(ImportedEntry { parent, name, inode }) => {
+                        match inode.as_new().map(|it| it.attributes) {
+                            None => Link { parent, name, inode: inode.id() },
+                            Some(Attributes { id, kind: FileKind::Directory, mode, .. }) => {
+                                Mkdir { parent, name, id, mode }
+                            }
+                            Some(Attributes { id, kind, mode, device, .. }) => {
+                                Create { parent, name, id, kind, mode, device }
+                            }
+                        }
+                    }
+                })
+            }
             Fsync { .. } => vec![command],
             Create { parent, name, id, .. } => vec![command, NewEntry((parent, name), id)],
             Mkdir { parent, name, id, .. } => {
