@@ -1,68 +1,79 @@
 //! The sessions whose requests waited for a shard's leader, and the rate at which they resume.
 //!
-//! Sent at once, the backlog of an outage would occupy this core's thread and then the new leader
-//! for hundreds of milliseconds, and every new request would queue behind it. So sessions resume in
-//! steps. The steps follow a timer and not the answers, whose latency says nothing about the leader's
-//! capacity.
+//! Sent at once, the backlog of an outage would occupy the new leader for hundreds of milliseconds.
+//! Every new request would queue behind it, and the leader would refuse the rest. So only a fixed
+//! share of the sessions is unanswered at a time. However many processes resume, the leader's queue
+//! then holds that share of the whole backlog, and drains at the leader's own speed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use flushline_protocol::{ClientId, Timestamp};
 
-const MIN_STEP_SIZE: usize = 4;
-/// The step size grows with the backlog, so that all sessions resume within this many steps.
-const MAX_STEP_COUNT: usize = 100;
-const STEP_INTERVAL: Duration = Duration::from_millis(5);
+const MIN_WINDOW_SIZE: usize = 4;
+/// The window grows with the backlog, so that all sessions resume within this many round trips.
+const MAX_ROUND_COUNT: usize = 16;
+/// A session leaves the window after this time, since its requests may be lost or wait for locks.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(80);
 
 #[derive(Default)]
 pub(crate) struct Backlog {
     deferred_sessions: BTreeSet<ClientId>,
-    /// Sessions resume round-robin from here, so repeated interruptions starve none.
-    next_session: ClientId,
-    step_size: usize,
-    next_step_time: Timestamp,
+    /// Ordered by the time of each session's oldest request, so repeated outages starve none.
+    resume_order: BTreeSet<(Timestamp, ClientId)>,
+    /// The resumed sessions that have had no answer, with their deadlines in ascending order.
+    window: VecDeque<(Timestamp, ClientId)>,
+    window_size: usize,
     /// The time of this backlog's entry in the timer queue.
     pub(crate) timer: Option<Timestamp>,
 }
 
 impl Backlog {
+    /// Remembers `client` while the shard has no confirmed leader.
     pub(crate) fn defer_session(&mut self, client: ClientId) {
         self.deferred_sessions.insert(client);
-        let required_size = self.deferred_sessions.len().div_ceil(MAX_STEP_COUNT);
-        self.step_size = self.step_size.max(required_size).max(MIN_STEP_SIZE);
+    }
+
+    /// Gives `client` its turn. `request_time` is the scheduled time of its oldest request.
+    pub(crate) fn queue_session(&mut self, client: ClientId, request_time: Timestamp) {
+        self.defer_session(client);
+        self.resume_order.insert((request_time, client));
+        let required_size = self.resume_order.len().div_ceil(MAX_ROUND_COUNT);
+        self.window_size = self.window_size.max(required_size).max(MIN_WINDOW_SIZE);
     }
 
     pub(crate) fn is_deferred(&self, client: ClientId) -> bool {
         self.deferred_sessions.contains(&client)
     }
 
-    /// Empties the backlog, makes a step due, and returns the sessions that had not resumed.
-    pub(crate) fn take_sessions(&mut self, now: Timestamp) -> BTreeSet<ClientId> {
-        (self.step_size, self.next_step_time) = (0, now);
-        std::mem::take(&mut self.deferred_sessions)
+    /// Empties the backlog, and returns the sessions that had not resumed.
+    pub(crate) fn take_sessions(&mut self) -> BTreeSet<ClientId> {
+        std::mem::replace(self, Self { timer: self.timer, ..Self::default() }).deferred_sessions
     }
 
-    /// Returns the sessions that must send their requests now.
-    pub(crate) fn admit_sessions(&mut self, now: Timestamp) -> Vec<ClientId> {
-        if self.next_deadline().is_none_or(|deadline| now < deadline) {
-            return Vec::new();
+    /// Returns whether the leader's answer to `client` has made room in the window.
+    pub(crate) fn handle_answer(&mut self, client: ClientId) -> bool {
+        let index = self.window.iter().position(|&(_, other)| other == client);
+        index.and_then(|index| self.window.remove(index)).is_some()
+    }
+
+    /// Returns a session that must send its requests now.
+    pub(crate) fn admit_session(&mut self, now: Timestamp) -> Option<ClientId> {
+        while self.window.pop_front_if(|(deadline, _)| *deadline <= now).is_some() {}
+        if self.window.len() >= self.window_size {
+            return None;
         }
-        // A thread that is more than a step late is saturated, and does not catch up.
-        self.next_step_time = (self.next_step_time + STEP_INTERVAL).max(now + STEP_INTERVAL / 8);
-        (0..self.step_size).map_while(|_| self.pop_session()).collect()
+        let (_, client) = self.resume_order.pop_first()?;
+        self.deferred_sessions.remove(&client);
+        self.window.push_back((now + ANSWER_TIMEOUT, client));
+        if self.resume_order.is_empty() {
+            self.window.clear();
+        }
+        Some(client)
     }
 
     pub(crate) fn next_deadline(&self) -> Option<Timestamp> {
-        (!self.deferred_sessions.is_empty()).then_some(self.next_step_time)
-    }
-
-    fn pop_session(&mut self) -> Option<ClientId> {
-        let sessions = &mut self.deferred_sessions;
-        let client = *sessions.range(self.next_session..).next().or(sessions.first())?;
-        sessions.remove(&client);
-        self.next_session = sessions.range(client..).next().copied().unwrap_or_default();
-        Some(client)
+        self.window.front().map(|&(deadline, _)| deadline)
     }
 }
 
@@ -70,25 +81,41 @@ impl Backlog {
 mod tests {
     use super::*;
 
-    #[test]
-    fn all_sessions_resume_in_equal_steps_and_in_bounded_time() {
+    const SESSION_COUNT: u64 = 160;
+    const WINDOW_SIZE: usize = SESSION_COUNT as usize / MAX_ROUND_COUNT;
+
+    /// The session with the highest id has the oldest request.
+    fn build_backlog() -> Backlog {
         let mut backlog = Backlog::default();
-        (0..10_000).for_each(|number| backlog.defer_session(ClientId(number)));
-        while let Some(now) = backlog.next_deadline() {
-            assert_eq!(backlog.admit_sessions(now).len(), 10_000 / MAX_STEP_COUNT);
-            assert_eq!(backlog.admit_sessions(now), []);
-            assert!(now - Timestamp(0) < STEP_INTERVAL * MAX_STEP_COUNT as u32);
+        for number in 1..=SESSION_COUNT {
+            backlog.queue_session(ClientId(number), Timestamp(SESSION_COUNT - number));
         }
+        backlog
+    }
+
+    fn admit_sessions(backlog: &mut Backlog, now: Timestamp) -> Vec<ClientId> {
+        std::iter::from_fn(|| backlog.admit_session(now)).collect()
     }
 
     #[test]
-    fn an_interruption_after_each_step_starves_no_session() {
-        let (mut backlog, mut resumed) = (Backlog::default(), BTreeSet::new());
-        for _ in 0..40 / MIN_STEP_SIZE {
-            backlog.take_sessions(Timestamp(0));
-            (0..40).for_each(|number| backlog.defer_session(ClientId(number)));
-            resumed.extend(backlog.admit_sessions(Timestamp(0)));
+    fn each_answer_admits_the_session_with_the_oldest_request() {
+        let (mut backlog, now) = (build_backlog(), Timestamp(SESSION_COUNT));
+        let clients = admit_sessions(&mut backlog, now);
+        assert_eq!((clients.len(), clients[0]), (WINDOW_SIZE, ClientId(SESSION_COUNT)));
+        assert!(!backlog.handle_answer(ClientId(1)));
+        assert!(backlog.handle_answer(clients[3]) && !backlog.handle_answer(clients[3]));
+        let expected_client = ClientId(SESSION_COUNT - WINDOW_SIZE as u64);
+        assert_eq!(admit_sessions(&mut backlog, now), [expected_client]);
+    }
+
+    #[test]
+    fn all_sessions_resume_in_bounded_time_without_answers() {
+        let mut backlog = build_backlog();
+        let mut resumed_count = admit_sessions(&mut backlog, Timestamp(0)).len();
+        while let Some(now) = backlog.next_deadline() {
+            assert!(now - Timestamp(0) < ANSWER_TIMEOUT * MAX_ROUND_COUNT as u32);
+            resumed_count += admit_sessions(&mut backlog, now).len();
         }
-        assert_eq!(resumed.len(), 40);
+        assert_eq!(resumed_count as u64, SESSION_COUNT);
     }
 }

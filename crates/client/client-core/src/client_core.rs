@@ -149,12 +149,14 @@ impl<T> ClientCore<T> {
         };
         match message {
             ServerMessage::Reply(reply) => {
+                let client = reply.id.client;
                 if !matches!(reply.outcome, Outcome::Provisional(_)) {
                     self.shared.leader_mut(sender.shard).handle_saved_result(now);
                 }
-                if let Some(session) = self.sessions.get_mut(&reply.id.client) {
+                if let Some(session) = self.sessions.get_mut(&client) {
                     session.handle_reply(&mut self.shared, reply);
                 }
+                self.send_waiting_requests(sender.shard, client);
             }
             ServerMessage::Refusal { id, reason: Refusal::NotLeader(hint) } => {
                 self.handle_not_leader(sender, id.client, hint);
@@ -338,7 +340,7 @@ impl<T> ClientCore<T> {
         let now = self.shared.now;
         let leader = self.shared.leader_mut(sender.shard);
         let Some(confirmation) = leader.handle_hint(now, sender.index, hint) else { return };
-        let deferred_sessions = leader.backlog.take_sessions(now);
+        let deferred_sessions = leader.backlog.take_sessions();
         match confirmation {
             Confirmation::NewTerm => {
                 for (_, client) in &self.group_members {
@@ -357,12 +359,23 @@ impl<T> ClientCore<T> {
         self.resume_sessions(sender.shard);
     }
 
+    /// Uses the capacity of `shard` that its reply to `client` has freed.
+    fn send_waiting_requests(&mut self, shard: ShardId, client: ClientId) {
+        while let Some(id) = self.shared.leader_mut(shard).retry_budget.pop_waiter() {
+            let session = self.sessions.get_mut(&id.client).expect("a waiter is pending");
+            session.retry_if_due(&mut self.shared, id.sequence);
+        }
+        if self.shared.leader_mut(shard).backlog.handle_answer(client) {
+            self.resume_sessions(shard);
+        }
+    }
+
     fn resume_sessions(&mut self, shard: ShardId) {
         if !self.shared.leader_mut(shard).is_confirmed() {
             return;
         }
         let now = self.shared.now;
-        for client in self.shared.leader_mut(shard).backlog.admit_sessions(now) {
+        while let Some(client) = self.shared.leader_mut(shard).backlog.admit_session(now) {
             if let Some(session) = self.sessions.get_mut(&client) {
                 session.resend_requests(&mut self.shared, shard);
             }

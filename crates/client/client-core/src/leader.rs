@@ -12,6 +12,7 @@ use flushline_protocol::{
 
 use crate::Config;
 use crate::backlog::Backlog;
+use crate::retry_budget::RetryBudget;
 
 /// Probing starts once a shard with pending operations has sent no saved result for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(30);
@@ -37,9 +38,6 @@ const MAX_RESUME_TIME: Duration = Duration::from_secs(2);
 const MAX_BACKLOG_OPERATIONS: usize = 8192;
 /// A silence of this length is an outage even if the leader stays the same.
 const MIN_OUTAGE_TIME: Duration = Duration::from_secs(1);
-/// While a shard refuses requests, retries may exceed its results by this many. Unlimited, those of
-/// many clients occupy the leader with refusals, and an overload outlasts its cause.
-const MAX_EXCESS_RETRIES: u32 = 16;
 
 /// A mutation names no older LSN, so that it can be retried for the rest of the release timeout.
 const MAX_LSN_AGE: Duration = Duration::from_secs(SESSION_RELEASE_TIMEOUT.as_secs() / 4);
@@ -69,9 +67,8 @@ pub(crate) struct LeaderTracker {
     is_confirmed: bool,
     pending_count: usize,
     last_overload: Option<Timestamp>,
-    /// Unlike `last_overload`, this includes the refusals that follow a failover.
-    last_refusal: Option<Timestamp>,
-    excess_retry_count: u32,
+    /// Unlike `last_overload`, this counts the refusals that follow a failover.
+    pub(crate) retry_budget: RetryBudget,
     last_leader_change: Option<Timestamp>,
     outage_backlog: OutageBacklog,
     operation_timeout: Duration,
@@ -199,7 +196,7 @@ impl LeaderTracker {
     /// All sessions connect to a new leader and send their backlog, so it may refuse some requests
     /// at a sustainable arrival rate. Such a refusal does not start an overload.
     pub(crate) fn handle_overload(&mut self, now: Timestamp) {
-        self.last_refusal = Some(now);
+        self.retry_budget.handle_refusal(now);
         let is_recent = |time: Timestamp| now - time < MAX_RESUME_TIME;
         let is_resuming = self.last_leader_change.is_some_and(is_recent)
             && self.count_excess_operations(now) <= MAX_BACKLOG_OPERATIONS;
@@ -220,23 +217,13 @@ impl LeaderTracker {
         excess_count >> interval_count.min(31) < MAX_OVERLOADED_OPERATIONS
     }
 
-    /// Returns whether a request may be sent to the same leader again, and then counts that retry.
-    pub(crate) fn admit_retry(&mut self, now: Timestamp) -> bool {
-        if self.last_refusal.is_none_or(|time| now - time >= OVERLOAD_INTERVAL) {
-            return true;
-        }
-        let is_admitted = self.excess_retry_count < MAX_EXCESS_RETRIES;
-        self.excess_retry_count += u32::from(is_admitted);
-        is_admitted
-    }
-
     /// A provisional reply does not count: a leader without a quorum still sends those.
     pub(crate) fn handle_saved_result(&mut self, now: Timestamp) {
         if now - self.silent_since >= MIN_OUTAGE_TIME {
             self.end_outage(now);
         }
         self.silent_since = now;
-        self.excess_retry_count = self.excess_retry_count.saturating_sub(1);
+        self.retry_budget.handle_result();
     }
 
     /// A leader announces its term only once, so a probe has to confirm it.

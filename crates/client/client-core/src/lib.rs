@@ -11,6 +11,7 @@ mod leader;
 mod mutation_window;
 mod path;
 mod recent_map;
+mod retry_budget;
 mod session;
 mod shared;
 mod subscription;

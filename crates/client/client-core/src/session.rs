@@ -335,11 +335,23 @@ impl<T> Session<T> {
         }
     }
 
-    pub(crate) fn abandon_operations(self, shared: &mut Shared<T>) {
-        for operation in self.operations.values() {
-            shared.remove_operation(operation.shard);
+    pub(crate) fn abandon_operations(mut self, shared: &mut Shared<T>) {
+        for sequence in self.find_operations(|_| true) {
+            self.remove_operation(shared, sequence);
         }
         shared.pending_count -= self.fsyncs.pending_count();
+    }
+
+    fn remove_operation(
+        &mut self,
+        shared: &mut Shared<T>,
+        sequence: Sequence,
+    ) -> Option<Box<PendingOperation<T>>> {
+        let operation = self.operations.remove(&sequence)?;
+        let (shard, id) = (operation.shard, RequestId { client: self.client, sequence });
+        shared.leader_mut(shard).retry_budget.remove_waiter(operation.scheduled_time, id);
+        shared.remove_operation(shard);
+        Some(operation)
     }
 
     fn is_settled_below(&self, ordinal_limit: u64) -> bool {

@@ -57,9 +57,8 @@ impl<T> Session<T> {
         sequence: Sequence,
         resolution: Resolution,
     ) {
-        let Some(operation) = self.operations.remove(&sequence) else { return };
+        let Some(operation) = self.remove_operation(shared, sequence) else { return };
         let (shard, pinned) = (operation.shard, operation.pinned);
-        shared.remove_operation(shard);
         if operation.is_cancelled {
             let window = self.windows.get_mut(&shard).expect("a mutation pins its window");
             window.cancelled_count -= 1;
@@ -234,8 +233,7 @@ impl<T> Session<T> {
         // Remove all before the first pin is released, which could send one of the others.
         let mut pins = Vec::new();
         for sequence in sequences {
-            let operation = self.operations.remove(&sequence).expect("it was just found");
-            shared.remove_operation(operation.shard);
+            let operation = self.remove_operation(shared, sequence).expect("it was just found");
             pins.push((operation.shard, sequence));
             let id = RequestId { client: self.client, sequence };
             self.report_result(shared, id, *operation, Resolution::Failed(failure));

@@ -132,8 +132,8 @@ impl<T> Session<T> {
     pub(crate) fn replay_or_defer(&mut self, shared: &mut Shared<T>, shard: ShardId) {
         if self.windows.get(&shard).is_some_and(|window| !window.replay_order.is_empty()) {
             self.resend_requests(shared, shard);
-        } else if self.operations.values().any(|operation| operation.shard == shard) {
-            shared.leader_mut(shard).backlog.defer_session(self.client);
+        } else if let Some(oldest) = self.operations.values().find(|other| other.shard == shard) {
+            shared.leader_mut(shard).backlog.queue_session(self.client, oldest.scheduled_time);
         }
     }
 
@@ -163,16 +163,18 @@ impl<T> Session<T> {
     }
 
     pub(crate) fn retry_if_due(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
-        let now = shared.now;
-        match self.operations.get(&sequence) {
-            Some(operation) if operation.retry_time > now => {}
-            Some(operation) if operation.provisional.is_some() => {
-                self.replay_mutations(shared, operation.shard);
-            }
-            Some(operation)
-                if shared.leader_mut(operation.shard).backlog.is_deferred(self.client) => {}
-            Some(operation) if !shared.leader_mut(operation.shard).admit_retry(now) => {}
-            _ => self.send_request(shared, sequence),
+        let (now, id) = (shared.now, RequestId { client: self.client, sequence });
+        let Some(operation) = self.operations.get(&sequence) else { return };
+        if operation.retry_time > now {
+            return;
+        }
+        let leader = shared.leader_mut(operation.shard);
+        if operation.provisional.is_some() {
+            self.replay_mutations(shared, operation.shard);
+        } else if !leader.backlog.is_deferred(self.client)
+            && leader.retry_budget.admit_retry(now, operation.scheduled_time, id)
+        {
+            self.send_request(shared, sequence);
         }
     }
 

@@ -32,10 +32,10 @@ fn silent_failover_costs_the_same_probes_for_any_session_count() {
         let resumed = fixture.take_all_requests();
         assert!(resumed.iter().all(|request| request.age_ms == 300));
         let mut second_attempts: Vec<_> = resumed.into_iter().map(clear_age).collect();
-        assert_eq!(second_attempts.len(), first_attempts.len().min(4));
-        for step in first_attempts.chunks(4) {
-            assert!(second_attempts.ends_with(step), "each step must resume four sessions");
-            fixture.advance_ms(5);
+        let window_size = first_attempts.len().div_ceil(16);
+        for (index, request) in first_attempts.iter().enumerate() {
+            assert_eq!(second_attempts.len(), first_attempts.len().min(window_size + index));
+            fixture.send_success(request);
             second_attempts.extend(fixture.take_all_requests().into_iter().map(clear_age));
         }
         assert_eq!(second_attempts, first_attempts);
@@ -157,15 +157,18 @@ fn late_cancellation_leaves_the_outcome_unknown_and_the_session_usable() {
 fn retries_to_an_overloaded_shard_follow_its_results() {
     let mut fixture = Fixture::new();
     (0..100).for_each(|_| _ = fixture.submit_sync(build_read(0)));
-    for request in fixture.take_requests::<100>() {
+    let ids = fixture.take_requests::<100>().map(|request| {
         fixture.send_refusal(&request, Refusal::Overloaded);
-    }
+        request.id
+    });
     fixture.advance_ms(300);
-    fixture.take_requests::<16>()[..5].iter().for_each(|request| fixture.send_success(request));
-    fixture.advance_ms(300);
-    fixture.take_requests::<5>();
+    let retries = fixture.take_requests::<16>();
+    retries[..5].iter().for_each(|request| fixture.send_success(request));
+    // Each result at once admits the oldest request that waits.
+    let waiting_ids = ids.iter().filter(|id| retries.iter().all(|retry| retry.id != **id));
+    assert!(fixture.take_requests::<5>().iter().map(|retry| &retry.id).eq(waiting_ids.take(5)));
     // The limit ends 1 s after the last refusal.
-    fixture.advance_ms(500);
+    fixture.advance_ms(800);
     assert!(fixture.take_all_requests().len() >= 100 - 16 - 5);
 }
 
