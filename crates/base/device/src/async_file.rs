@@ -48,21 +48,28 @@ struct Shared {
     notifier: OwnedFd,
 }
 
+struct Job {
+    request: IoRequest,
+    /// The submitter allocates it. Otherwise each of the many threads would grow a heap of its own.
+    read_buffer: Vec<u8>,
+}
+
 struct Queue {
-    receiver: Mutex<Receiver<IoRequest>>,
+    receiver: Mutex<Receiver<Job>>,
     unfinished_count: AtomicUsize,
 }
 
 struct Pool {
     name: &'static str,
     max_thread_count: usize,
-    sender: Option<Sender<IoRequest>>,
+    sender: Option<Sender<Job>>,
     queue: Arc<Queue>,
     threads: Vec<JoinHandle<()>>,
 }
 
 impl AsyncFileDevice {
     pub fn start(device: FileDevice) -> io::Result<Self> {
+        device.disable_read_ahead()?;
         let notifier = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         let shared = Arc::new(Shared { device, completions: Mutex::default(), notifier });
         Ok(Self {
@@ -71,6 +78,10 @@ impl AsyncFileDevice {
             flush_pool: Pool::new("disk-flush", 1),
             shared,
         })
+    }
+
+    pub fn has_pending_reads(&self) -> bool {
+        self.read_pool.queue.unfinished_count.load(Ordering::Relaxed) > 0
     }
 }
 
@@ -114,9 +125,9 @@ impl AsFd for AsyncFileDevice {
 
 impl Shared {
     fn serve_queue(&self, queue: &Queue) {
-        let receive_request = || queue.receiver.lock().expect("no holder panics").recv();
-        while let Ok(IoRequest { id, command }) = receive_request() {
-            let result = self.device.execute_shared(command);
+        let receive_job = || queue.receiver.lock().expect("no holder panics").recv();
+        while let Ok(Job { request: IoRequest { id, command }, read_buffer }) = receive_job() {
+            let result = self.device.execute_with_buffer(command, read_buffer);
             queue.unfinished_count.fetch_sub(1, Ordering::Relaxed);
             let mut completions = self.completions.lock().expect("no holder panics");
             completions.push(IoCompletion { id, result });
@@ -149,7 +160,11 @@ impl Pool {
             }
         }
         let sender = self.sender.as_ref().expect("the sender lives until the pool is dropped");
-        sender.send(request).expect("the pool holds the receiver");
+        let read_buffer = match request.command {
+            IoCommand::Read { length, .. } => Vec::with_capacity(length as usize),
+            _ => Vec::new(),
+        };
+        sender.send(Job { request, read_buffer }).expect("the pool holds the receiver");
         Ok(())
     }
 }

@@ -72,10 +72,19 @@ impl FileDevice {
 
     /// Like [`BlockDevice::execute_command`], for several threads at once.
     pub fn execute_shared(&self, command: IoCommand) -> Result<Bytes, IoError> {
+        self.execute_with_buffer(command, Vec::new())
+    }
+
+    /// A read returns its data in the allocation of `buffer`, which must be empty.
+    pub(crate) fn execute_with_buffer(
+        &self,
+        command: IoCommand,
+        mut buffer: Vec<u8>,
+    ) -> Result<Bytes, IoError> {
         command.validate(AtomicUnit::Bytes512, self.capacity_bytes)?;
         match command {
             IoCommand::Read { offset, length } => {
-                let mut buffer = vec![0; length as usize];
+                buffer.resize(length as usize, 0);
                 self.file.read_exact_at(&mut buffer, offset)?;
                 return Ok(buffer.into());
             }
@@ -89,6 +98,11 @@ impl FileDevice {
             IoCommand::Reserve { end_offset } => self.reserve_space(end_offset)?,
         }
         Ok(Bytes::new())
+    }
+
+    /// For a caller that reads ahead by itself. The kernel would double the bytes of random reads.
+    pub(crate) fn disable_read_ahead(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random)?)
     }
 
     fn reserve_space(&self, end_offset: u64) -> Result<(), IoError> {

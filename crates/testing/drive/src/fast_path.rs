@@ -118,10 +118,13 @@ impl FastPath {
             let mut reads = Vec::from_iter(
                 requests.extract_if(.., |request| self.is_base_read(&request.command)),
             );
-            reads.retain(|request| {
-                let Some(data) = self.read_page_cache(&request.command) else { return true };
-                completions.push(IoCompletion { id: request.id, result: Ok(data) });
-                false
+            // An attempt that misses starts the device read on this thread, at the cost of several hits.
+            let mut is_cold = self.base_reader.as_ref().is_some_and(AsyncFileDevice::has_pending_reads);
+            reads.retain(|&IoRequest { id, ref command }| {
+                let data = if is_cold { None } else { self.read_page_cache(command) };
+                is_cold = data.is_none();
+                completions.extend(data.map(|data| IoCompletion { id, result: Ok(data) }));
+                is_cold
             });
             if let Some(reader) = &mut self.base_reader {
                 reader.submit_batch(&mut reads, completions)?;
