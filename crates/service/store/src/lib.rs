@@ -20,6 +20,7 @@ mod frame;
 #[cfg(test)]
 mod fuzz_tests;
 mod identity;
+mod index_loader;
 mod io;
 mod key;
 mod log;

@@ -31,6 +31,7 @@ pub use self::snapshot::{Snapshot, SnapshotChunk};
 use crate::cache::BlockCache;
 use crate::compaction::Compactor;
 use crate::frame::{FRAME_OVERHEAD_BYTES, MAX_CHANGE_BYTES};
+use crate::index_loader::IndexLoader;
 use crate::io::{IoQueue, Purpose};
 use crate::log::{Log, LogChange};
 use crate::log_writer::LogWriter;
@@ -67,6 +68,7 @@ pub struct Store {
     reservation: Reservation,
     repairs: Repairs,
     scrubber: Scrubber,
+    index_loader: IndexLoader,
     digest_job: Option<DigestJob>,
     /// The log offset of the memtable's first entry.
     memtable_offset: u64,
@@ -97,6 +99,7 @@ impl Store {
             reservation: Reservation::default(),
             repairs: Repairs::default(),
             scrubber: Scrubber::default(),
+            index_loader: IndexLoader::default(),
             digest_job: None,
             memtable_offset: 0,
             unapplied_offset: 0,
@@ -241,6 +244,7 @@ impl Store {
             }
         }
         self.run_repair_step();
+        self.index_loader.submit_reads(&self.tree.runs, &mut self.volume);
         let Self { config, tree, volume, compactor, committer, .. } = self;
         if !committer.is_reclaiming_space() && !is_yielding && !self.fullness.is_exhausted {
             compactor.schedule_job(config, tree, volume, is_low_on_space);

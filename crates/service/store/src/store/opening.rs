@@ -13,6 +13,7 @@ use super::commit::Committer;
 use crate::cache::BlockCache;
 use crate::compaction::Compactor;
 use crate::frame::{FRAME_OVERHEAD_BYTES, MAGIC};
+use crate::index_loader::IndexLoader;
 use crate::io::Purpose;
 use crate::log_writer::LogWriter;
 use crate::manifest::Superblock;
@@ -104,6 +105,7 @@ impl Store {
 
         self.config.limit_to_log(ring.size_bytes);
         self.volume.cache = BlockCache::default();
+        self.index_loader = IndexLoader::new(self.config.cache_bytes);
         self.volume.allocator = superblock.build_allocator(&manifest, &self.config);
         self.log_writer = LogWriter::new(
             ring,

@@ -51,3 +51,17 @@ fn a_lookup_does_not_wait_for_a_table_write_that_lacks_space() {
         assert_eq!(store.get(&key.to_be_bytes()).ok().flatten().as_deref(), Some(&VALUE[..]));
     }
 }
+
+#[test]
+fn the_first_lookup_after_a_recovery_reads_only_a_data_block() {
+    for (cache_bytes, expected_miss_count) in [(1 << 20, 1), (0, 2)] {
+        let config = StoreConfig { cache_bytes, ..build_config() };
+        let mut store = BlockingStore::open(load_image(2000), config).unwrap();
+        store.run_until_idle().unwrap();
+        let mut miss_count = 0;
+        let value = store.retry_read(|store| {
+            store.get(&1999u64.to_be_bytes()).inspect_err(|_| miss_count += 1)
+        });
+        assert_eq!((value.unwrap().as_deref(), miss_count), (Some(&VALUE[..]), expected_miss_count));
+    }
+}
