@@ -14,7 +14,7 @@ use crate::{Dataset, SECTION_RECORD_COUNT, Section};
 
 /// Compares the records of one replica with consecutive sections of the initial namespace.
 pub struct ScanDiff<'a> {
-    later_sections: Box<dyn Iterator<Item = Section<'a>> + Send + 'a>,
+    later_pages: Box<dyn Iterator<Item = EncodedRecords> + Send + 'a>,
     initial_records: EncodedRecords,
     next_index: usize,
     record_count: u64,
@@ -22,15 +22,18 @@ pub struct ScanDiff<'a> {
 
 impl<'a> ScanDiff<'a> {
     pub fn new(dataset: &'a Dataset, shard: ShardId) -> Self {
-        let mut sections = dataset.list_sections(shard, SECTION_RECORD_COUNT);
-        let first = Self::for_section(&sections.next().expect("a shard has a section"));
-        Self { later_sections: Box::new(sections), ..first }
+        let sections = dataset.list_sections(shard, SECTION_RECORD_COUNT);
+        Self::from_pages(sections.flat_map(Section::into_pages))
     }
 
-    pub fn for_section(section: &Section) -> Self {
+    pub fn for_section(section: &Section<'a>) -> Self {
+        Self::from_pages(section.clone().into_pages())
+    }
+
+    fn from_pages(pages: impl Iterator<Item = EncodedRecords> + Send + 'a) -> Self {
         Self {
-            later_sections: Box::new(std::iter::empty()),
-            initial_records: section.encode_records(),
+            later_pages: Box::new(pages),
+            initial_records: EncodedRecords::default(),
             next_index: 0,
             record_count: 0,
         }
@@ -84,8 +87,8 @@ impl<'a> ScanDiff<'a> {
             let Some((initial_key, initial_value)) =
                 self.initial_records.get_record(self.next_index)
             else {
-                let Some(section) = self.later_sections.next() else { return false };
-                (self.initial_records, self.next_index) = (section.encode_records(), 0);
+                let Some(page) = self.later_pages.next() else { return false };
+                (self.initial_records, self.next_index) = (page, 0);
                 continue;
             };
             let ordering = initial_key.cmp(key);

@@ -1,6 +1,6 @@
 //! Divides the records of a shard into sections, which threads load or verify independently.
 
-use std::iter::from_fn;
+use std::iter::{Peekable, from_fn};
 use std::ops::Range;
 
 use flushline_history::InitialNamespace;
@@ -13,6 +13,8 @@ use crate::attributes::FileRun;
 
 /// About 8 MB on disk: four tables, so that few of them are partly filled.
 pub const SECTION_RECORD_COUNT: u64 = 1 << 18;
+/// A page stays in the CPU cache from its generation until its comparison.
+const PAGE_RECORD_COUNT: u64 = 512;
 const IS_DIRECTORY: &str = "the tree contains its own numbers";
 
 /// A numbered series of records with consecutive keys.
@@ -24,11 +26,14 @@ enum Series {
     Parents,
 }
 
+type Span = (Series, Range<u64>);
+
 /// A key range of one shard, with its initial records.
+#[derive(Clone)]
 pub struct Section<'a> {
     dataset: &'a Dataset,
     shard: ShardId,
-    spans: Vec<(Series, Range<u64>)>,
+    spans: Vec<Span>,
     /// The last key of the previous section.
     pub after: Option<RecordKey>,
     /// `None` in the last section, which extends to the end of the namespace.
@@ -86,19 +91,10 @@ impl Dataset {
             let mut section = Section {
                 dataset: self,
                 shard,
-                spans: Vec::new(),
                 after: next_after.take()?,
+                spans: take_spans(&mut spans, max_record_count),
                 last: None,
             };
-            let mut free_count = max_record_count;
-            while free_count > 0
-                && let Some((series, indexes)) = spans.peek_mut()
-            {
-                let count = free_count.min(indexes.end - indexes.start);
-                section.spans.push((*series, indexes.start..indexes.start + count));
-                (indexes.start, free_count) = (indexes.start + count, free_count - count);
-                spans.next_if(|(_, indexes)| indexes.is_empty());
-            }
             if let Some((series, indexes)) = spans.peek().and(section.spans.last()) {
                 section.visit_span(*series, indexes.end - 1..indexes.end, |record| {
                     next_after = Some(Some(record.to_key()))
@@ -110,7 +106,21 @@ impl Dataset {
     }
 }
 
-impl Section<'_> {
+/// Removes the first `max_record_count` records from `spans`.
+fn take_spans(spans: &mut Peekable<impl Iterator<Item = Span>>, max_record_count: u64) -> Vec<Span> {
+    let (mut taken_spans, mut free_count) = (Vec::new(), max_record_count);
+    while free_count > 0
+        && let Some((series, indexes)) = spans.peek_mut()
+    {
+        let count = free_count.min(indexes.end - indexes.start);
+        taken_spans.push((*series, indexes.start..indexes.start + count));
+        (indexes.start, free_count) = (indexes.start + count, free_count - count);
+        spans.next_if(|(_, indexes)| indexes.is_empty());
+    }
+    taken_spans
+}
+
+impl<'a> Section<'a> {
     pub fn get_key_range(&self) -> Range<Key> {
         let get_bound = |key: &Option<RecordKey>, table| {
             key.as_ref().map_or(Key::new(table), |key| Key::for_record(key).into_successor())
@@ -118,7 +128,17 @@ impl Section<'_> {
         get_bound(&self.after, Table::Entry)..get_bound(&self.last, Table::NextNumber)
     }
 
-    pub(crate) fn encode_records(&self) -> EncodedRecords {
+    /// Yields the records in order, a few at a time.
+    pub(crate) fn into_pages(mut self) -> impl Iterator<Item = EncodedRecords> + Send + 'a {
+        let mut spans = std::mem::take(&mut self.spans).into_iter().peekable();
+        from_fn(move || {
+            spans.peek()?;
+            self.spans = take_spans(&mut spans, PAGE_RECORD_COUNT);
+            Some(self.encode_records())
+        })
+    }
+
+    fn encode_records(&self) -> EncodedRecords {
         let record_count =
             self.spans.iter().map(|(_, indexes)| (indexes.end - indexes.start) as usize).sum();
         let (mut data, mut offsets) =
@@ -129,7 +149,6 @@ impl Section<'_> {
             data.extend_from_slice(value);
             offsets.push([start, start + key.len() as u32, data.len() as u32]);
         });
-        assert!(u32::try_from(data.len()).is_ok(), "a section has {} bytes", data.len());
         EncodedRecords { data, offsets }
     }
 
