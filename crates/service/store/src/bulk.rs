@@ -78,7 +78,11 @@ impl<'a> BulkLoader<'a> {
     /// The keys of `batch` must be greater than those of all earlier batches.
     pub fn write_batch(&mut self, mut batch: TableBatch) -> Result<(), StoreError> {
         batch.finish_table()?;
-        for BuiltTable { mut table, data, .. } in batch.tables {
+        self.write_tables(batch.tables)
+    }
+
+    fn write_tables(&mut self, tables: Vec<BuiltTable>) -> Result<(), StoreError> {
+        for BuiltTable { mut table, data, .. } in tables {
             let Extent { id, length, .. } = *table.extent;
             table.extent = self.allocator.allocate_table(id, length as usize)?;
             write_padded(self.device, self.config, table.extent.offset, data)?;
@@ -87,12 +91,14 @@ impl<'a> BulkLoader<'a> {
         Ok(())
     }
 
-    /// Panics unless `key` is greater than the previous key. The records are written by `finish`.
+    /// Panics unless `key` is greater than the previous key. No batch may follow.
     pub fn add_record(&mut self, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
         let cluster = ClusterId(self.superblock.ring.nonce);
-        self.last_batch
-            .get_or_insert_with(|| TableBatch::new(self.config, cluster, u64::MAX))
-            .add_record(key, value)
+        let batch =
+            self.last_batch.get_or_insert_with(|| TableBatch::new(self.config, cluster, u64::MAX));
+        batch.add_record(key, value)?;
+        let tables = std::mem::take(&mut batch.tables);
+        self.write_tables(tables)
     }
 
     /// Flushes the device and returns the bytes written.

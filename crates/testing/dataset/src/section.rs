@@ -107,7 +107,10 @@ impl Dataset {
 }
 
 /// Removes the first `max_record_count` records from `spans`.
-fn take_spans(spans: &mut Peekable<impl Iterator<Item = Span>>, max_record_count: u64) -> Vec<Span> {
+fn take_spans(
+    spans: &mut Peekable<impl Iterator<Item = Span>>,
+    max_record_count: u64,
+) -> Vec<Span> {
     let (mut taken_spans, mut free_count) = (Vec::new(), max_record_count);
     while free_count > 0
         && let Some((series, indexes)) = spans.peek_mut()

@@ -119,7 +119,8 @@ impl FastPath {
                 requests.extract_if(.., |request| self.is_base_read(&request.command)),
             );
             // An attempt that misses starts the device read on this thread, at the cost of several hits.
-            let mut is_cold = self.base_reader.as_ref().is_some_and(AsyncFileDevice::has_pending_reads);
+            let mut is_cold =
+                self.base_reader.as_ref().is_some_and(AsyncFileDevice::has_pending_reads);
             reads.retain(|&IoRequest { id, ref command }| {
                 let data = if is_cold { None } else { self.read_page_cache(command) };
                 is_cold = data.is_none();

@@ -59,9 +59,11 @@ fn the_first_lookup_after_a_recovery_reads_only_a_data_block() {
         let mut store = BlockingStore::open(load_image(2000), config).unwrap();
         store.run_until_idle().unwrap();
         let mut miss_count = 0;
-        let value = store.retry_read(|store| {
-            store.get(&1999u64.to_be_bytes()).inspect_err(|_| miss_count += 1)
-        });
-        assert_eq!((value.unwrap().as_deref(), miss_count), (Some(&VALUE[..]), expected_miss_count));
+        let value = store
+            .retry_read(|store| store.get(&1999u64.to_be_bytes()).inspect_err(|_| miss_count += 1));
+        assert_eq!(
+            (value.unwrap().as_deref(), miss_count),
+            (Some(&VALUE[..]), expected_miss_count)
+        );
     }
 }
