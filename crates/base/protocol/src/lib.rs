@@ -50,7 +50,7 @@ pub use path::*;
 pub use peer::*;
 pub use received::Received;
 pub use relay::*;
-pub use sent::{ReplyClass, Sent};
+pub use sent::*;
 pub use stored_proposal::StoredProposal;
 pub use stripes::*;
 pub use time::*;

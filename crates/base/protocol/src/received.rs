@@ -1,12 +1,15 @@
 //! Summaries of the inputs on which the audit of a replica's outputs relies. Drivers derive them from
 //! the messages themselves.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdminRequest, ClientId, ClientMessage, ConsensusMessage, LogPosition, Lsn, Operation,
-    PeerMessage, ReadRound, ReplicaId, ReplicaIndex, RequestId, RestartResponse, Term, VoteRequest,
-    VoteResponse,
+    AdminRequest, ClientId, ClientMessage, ConsensusMessage, Fingerprint, InodeId,
+    IntegrityMessage, LogPosition, Lsn, Operation, PeerMessage, ReadRound, ReplicaId, ReplicaIndex,
+    RequestId, RestartResponse, ServerFault, SnapshotId, StripeRequest, StripeStep, Term,
+    TransactionMessage, VoteRequest, VoteResponse,
 };
 
 /// An input at the moment before the replica handles it.
@@ -16,6 +19,7 @@ pub enum Received {
     Read(RequestId),
     Acknowledgement {
         from: ReplicaIndex,
+        nonce: Fingerprint,
         term: Term,
         lsn: Lsn,
         read_round: ReadRound,
@@ -29,6 +33,7 @@ pub enum Received {
     },
     Vote {
         from: ReplicaIndex,
+        nonce: Fingerprint,
         term: Term,
     },
     EvictionRequest(ClientId),
@@ -39,6 +44,16 @@ pub enum Received {
         position: LogPosition,
         configuration: LogPosition,
     },
+    StripeRead {
+        stripe: InodeId,
+        snapshot: SnapshotId,
+    },
+    /// The sender has verified its disk, so that the replica may erase its own.
+    Verification {
+        from: ReplicaIndex,
+    },
+    /// An injected fault moves the clock of the replica's timers forward.
+    ClockJump(Duration),
 }
 
 impl Received {
@@ -51,12 +66,28 @@ impl Received {
     }
 
     pub fn from_peer_message(sender: ReplicaId, message: &PeerMessage) -> Option<Self> {
-        let PeerMessage::Consensus(message, _) = message else { return None };
-        let from = sender.index;
+        match message {
+            PeerMessage::Consensus(message, _) => {
+                Self::from_consensus_message(sender.index, message)
+            }
+            PeerMessage::Transaction(message) => match **message {
+                TransactionMessage::StripeRequest(StripeRequest {
+                    stripe,
+                    snapshot,
+                    step: StripeStep::Read { .. },
+                    ..
+                }) => Some(Self::StripeRead { stripe, snapshot }),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    fn from_consensus_message(from: ReplicaIndex, message: &ConsensusMessage) -> Option<Self> {
         match *message {
             ConsensusMessage::Append(ref append) => Some(Self::Frontier(append.frontier)),
-            ConsensusMessage::AppendResponse { term, flushed: lsn, read_round, .. } => {
-                Some(Self::Acknowledgement { from, term, lsn, read_round })
+            ConsensusMessage::AppendResponse { term, flushed: lsn, read_round, nonce } => {
+                Some(Self::Acknowledgement { from, nonce: nonce.into(), term, lsn, read_round })
             }
             ConsensusMessage::VoteRequest(VoteRequest { term, last, .. }) => {
                 Some(Self::VoteRequest { from, term, last })
@@ -72,8 +103,13 @@ impl Received {
                 position,
                 configuration: configuration.position,
             }),
-            ConsensusMessage::VoteResponse(VoteResponse { term, is_granted: true, .. }) => {
-                Some(Self::Vote { from, term })
+            ConsensusMessage::VoteResponse(VoteResponse {
+                term, nonce, is_granted: true, ..
+            }) => Some(Self::Vote { from, nonce: nonce.into(), term }),
+            ConsensusMessage::SnapshotChunk(ref chunk) => Some(Self::Frontier(chunk.position.lsn)),
+            ConsensusMessage::Integrity(ref message) => {
+                matches!(**message, IntegrityMessage::VerificationResponse(_))
+                    .then_some(Self::Verification { from })
             }
             _ => None,
         }
@@ -82,6 +118,9 @@ impl Received {
     pub fn from_admin_request(request: &AdminRequest) -> Option<Self> {
         match *request {
             AdminRequest::EvictClient(client) => Some(Self::EvictionRequest(client)),
+            AdminRequest::InjectFault(ServerFault::JumpClock(forward)) => {
+                Some(Self::ClockJump(forward))
+            }
             _ => None,
         }
     }

@@ -1,11 +1,13 @@
 //! Summaries of outgoing messages. Drivers derive them from the messages themselves.
 
 use crate::{
-    ClientId, ConsensusClaim, ConsensusMessage, LogPosition, Lsn, Outcome, PeerMessage, ReadRound,
-    ReplicaId, ReplicaIndex, RequestId, ServerMessage, ShardId, StripeResult, Success, Term,
-    TransactionId, TransactionMessage, VoteRequest,
+    Append, ClientId, ConsensusClaim, ConsensusMessage, InodeId, LogPosition, Lsn, Nonce, Outcome,
+    PeerMessage, ProcessId, ReadRound, ReplicaId, ReplicaIndex, RequestId, RestartResponse,
+    ServerMessage, ShardId, SnapshotId, StripeResponse, StripeResult, Success, Term, TransactionId,
+    TransactionMessage, VoteRequest,
 };
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A message at the moment before it left a replica. Positions are in the sender's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,9 +44,10 @@ pub enum Sent {
     Advisory,
     /// Claims leadership of `term`, and asks for the confirmation of `read_round`.
     Append {
-        to: ReplicaIndex,
+        stamp: Stamp,
         term: Term,
         read_round: ReadRound,
+        frontier: Lsn,
     },
     /// Every prepare of the sender below `lsn` is resolved, as of `position`.
     PreparesResolved {
@@ -56,16 +59,53 @@ pub enum Sent {
         to: ShardId,
         transaction: TransactionId,
     },
-    /// The position of a [`ServerEvent::FactsSent`](crate::ServerEvent::FactsSent), or of the
-    /// contents of a stripe.
+    /// The position of a [`ServerEvent::FactsSent`](crate::ServerEvent::FactsSent).
     Facts {
         position: LogPosition,
     },
     VoteRequest {
-        to: ReplicaIndex,
+        stamp: Stamp,
         term: Term,
         last: LogPosition,
     },
+    /// Claims a [`ConsensusClaim::FlushedState`].
+    RestartResponse {
+        stamp: Stamp,
+        term: Term,
+        position: LogPosition,
+    },
+    /// Answers a [`Received::StripeRead`](crate::Received::StripeRead).
+    StripeContents {
+        stripe: InodeId,
+        snapshot: SnapshotId,
+        position: LogPosition,
+    },
+}
+
+/// What a consensus message shows of the restarts that its sender knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub to: ReplicaIndex,
+    /// The latest process of the receiver that the sender knows.
+    pub process: Option<Fingerprint>,
+    /// The nonce that the answer must echo, if there is an answer.
+    pub nonce: Option<Fingerprint>,
+}
+
+/// Stands for a [`Nonce`] or a [`ProcessId`] in a history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint(pub u32);
+
+impl From<Nonce> for Fingerprint {
+    fn from(nonce: Nonce) -> Self {
+        Self(xxh3_64(&nonce.0.to_le_bytes()) as u32)
+    }
+}
+
+impl From<ProcessId> for Fingerprint {
+    fn from(id: ProcessId) -> Self {
+        Self(xxh3_64(&id.ordinal.to_le_bytes()) as u32 ^ id.random)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,15 +145,8 @@ impl Sent {
 
     pub fn from_peer_message(to: ReplicaId, message: &PeerMessage) -> Self {
         match message {
-            PeerMessage::Consensus(ConsensusMessage::VoteRequest(request), _) => {
-                let VoteRequest { term, last, .. } = *request;
-                Self::VoteRequest { to: to.index, term, last }
-            }
-            PeerMessage::Consensus(ConsensusMessage::Append(append), _) => {
-                Self::Append { to: to.index, term: append.term, read_round: append.read_round }
-            }
-            PeerMessage::Consensus(message, _) => {
-                Self::Consensus { to: to.index, claim: message.to_claim() }
+            PeerMessage::Consensus(message, processes) => {
+                Self::from_consensus_message(to.index, message, processes)
             }
             PeerMessage::Transaction(message) => Self::from_transaction_message(to.shard, message),
             PeerMessage::FindLeader
@@ -121,6 +154,29 @@ impl Sent {
             | PeerMessage::Relay(_)
             | PeerMessage::Receipt { .. }
             | PeerMessage::QueryReceipt => Self::Advisory,
+        }
+    }
+
+    fn from_consensus_message(
+        to: ReplicaIndex,
+        message: &ConsensusMessage,
+        processes: &[(ReplicaIndex, ProcessId)],
+    ) -> Self {
+        let build_stamp = |nonce: Option<Nonce>| {
+            let process = processes.iter().find(|item| item.0 == to).map(|item| item.1.into());
+            Stamp { to, process, nonce: nonce.map(Fingerprint::from) }
+        };
+        match *message {
+            ConsensusMessage::VoteRequest(VoteRequest { term, nonce, last }) => {
+                Self::VoteRequest { stamp: build_stamp(Some(nonce)), term, last }
+            }
+            ConsensusMessage::Append(Append { term, nonce, read_round, frontier, .. }) => {
+                Self::Append { stamp: build_stamp(Some(nonce)), term, read_round, frontier }
+            }
+            ConsensusMessage::RestartResponse(RestartResponse { term, position, .. }) => {
+                Self::RestartResponse { stamp: build_stamp(None), term, position }
+            }
+            _ => Self::Consensus { to, claim: message.to_claim() },
         }
     }
 
@@ -137,10 +193,16 @@ impl Sent {
                 Self::PreparesResolved { lsn, position }
             }
             &TransactionMessage::Retired(transaction) => Self::Retired { to, transaction },
-            TransactionMessage::StripeResponse(response) => match &response.result {
-                StripeResult::Read(contents) => Self::Facts { position: contents.position },
-                _ => Self::Advisory,
-            },
+            TransactionMessage::StripeResponse(StripeResponse { stripe, snapshot, result }) => {
+                match result {
+                    StripeResult::Read(contents) => Self::StripeContents {
+                        stripe: *stripe,
+                        snapshot: *snapshot,
+                        position: contents.position,
+                    },
+                    _ => Self::Advisory,
+                }
+            }
             TransactionMessage::Fetch { .. }
             | TransactionMessage::StripeRequest(_)
             | TransactionMessage::Fetched { .. }

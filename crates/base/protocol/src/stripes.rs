@@ -130,7 +130,9 @@ pub struct StripedRead {
 }
 
 /// One attempt at a snapshot of all stripes of a directory. A later attempt has a greater id.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct SnapshotId {
     /// That of the coordinator, the leader of the shard of stripe 0.
     pub term: Term,

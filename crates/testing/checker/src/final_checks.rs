@@ -85,6 +85,7 @@ impl FinalChecks {
             let (uncertainty, mut findings) =
                 (self.config.clock_uncertainty, self.check_evictions());
             backups = check_backups(&self.router.backups, &self.shards, uncertainty, &mut findings);
+            self.check_subscriptions(&mut findings);
             parts.push(findings);
             parts.push(check_tree(&states, self.router.now, &self.workers));
             if !self.spill.has_error() {
@@ -96,6 +97,25 @@ impl FinalChecks {
             self.findings.report_gap(format!("{error}, so {consequence}"));
         }
         backups
+    }
+
+    /// A subscription ends with its connection. Only a fault can hide that end from the server.
+    fn check_subscriptions(&self, findings: &mut Findings) {
+        let undisturbed_since = self.router.faults.get_latest_end().unwrap_or_default();
+        for &(time, replica, count) in &self.router.subscription_counts {
+            let Some(shard) = self.shards.get(usize::from(replica.shard.0)) else { continue };
+            let allowed_count =
+                shard.executor.notices.subscriptions.count_renewed_before(undisturbed_since);
+            if count > allowed_count {
+                let step = Step::new(
+                    time,
+                    Actor::Server(replica),
+                    format!("keeps {count} subscriptions of closed connections"),
+                );
+                let reason = format!("but faults can account for only {allowed_count}");
+                findings.report_step(Rule::NotIdle, replica.shard, step, &reason, []);
+            }
+        }
     }
 
     /// A live client keeps its session, unless an operator or an outage ends it. A dead one loses it.

@@ -54,6 +54,7 @@ pub(crate) struct Router {
     failovers: Vec<FailoverTracker>,
     waits: WaitGraph,
     pub freezes: FreezeAudit,
+    pub subscription_counts: Vec<(Timestamp, ReplicaId, u64)>,
     pub backups: BTreeMap<u32, Backup>,
 }
 
@@ -77,6 +78,7 @@ impl Router {
             failovers: shards.map(|_| FailoverTracker::new(config.replica_count)).collect(),
             waits: WaitGraph::default(),
             freezes: FreezeAudit::default(),
+            subscription_counts: Vec::new(),
             backups: BTreeMap::new(),
         }
     }
@@ -260,6 +262,9 @@ impl Router {
             }
             HarnessEvent::BackupRestored { backup, shards } => {
                 self.backups.entry(backup).or_default().restore = Some((time, shards))
+            }
+            HarnessEvent::SubscriptionsCounted { replica, count } => {
+                self.subscription_counts.push((time, replica, count))
             }
             HarnessEvent::FaultEnded { fault_id } => self.faults.end_fault(time, fault_id),
             HarnessEvent::FinalStatus { replica, status } => {

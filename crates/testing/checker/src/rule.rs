@@ -86,6 +86,7 @@ pub enum Rule {
     InconsistentSnapshot,
     InconsistentBackup,
     WrongRestore,
+    EarlyErasure,
 }
 
 impl Rule {
@@ -99,6 +100,7 @@ impl Rule {
             | WrongElection
             | WrongMembership
             | EarlyApply
+            | EarlyErasure
             | DivergentLogs
             | MissingOperation
             | LostOperationExecuted

@@ -167,6 +167,9 @@ impl ShardChecker {
             ShardEvent::EarlierEntriesAcknowledged { acknowledged, flushed } => {
                 self.log.add_acknowledgement(time, replica, acknowledged, flushed)
             }
+            ShardEvent::ClockJumped(forward) => {
+                self.executor.sessions.clock_jumps.push((time, replica, forward))
+            }
             ShardEvent::DiskMayBeFull => self.executor.model.may_be_full = true,
         }
     }

@@ -147,6 +147,11 @@ pub enum HarnessEvent {
         first: ShardId,
         count: u16,
     },
+    /// Follows the `FinalStatus` of `replica`, if every client has closed its connections by then.
+    SubscriptionsCounted {
+        replica: ReplicaId,
+        count: u64,
+    },
 }
 
 /// The final scan reads every record of an idle replica, and reports how they differ from the

@@ -1,6 +1,6 @@
 //! The votes of one replica. A wrong vote loses data only in rare schedules, so each is audited.
 
-use flushline_protocol::{Configuration, LogPosition, ReplicaIndex, Term};
+use flushline_protocol::{Configuration, Fingerprint, LogPosition, ReplicaIndex, Term};
 use rustc_hash::FxHashMap;
 
 use super::membership::find_quorum_value;
@@ -15,7 +15,9 @@ pub(super) struct Elections {
     /// process when a request arrived.
     requests: FxHashMap<(Term, ReplicaIndex), Option<LogPosition>>,
     /// The latest term in which each peer voted for the process.
-    received_votes: FxHashMap<ReplicaIndex, Term>,
+    received_votes: FxHashMap<ReplicaIndex, (Term, Fingerprint)>,
+    /// The latest term in which the process has voted or acknowledged.
+    latest_term: Term,
     granted_vote: Option<(Term, ReplicaIndex)>,
 }
 
@@ -31,9 +33,14 @@ impl Elections {
         self.requests.entry((term, from)).or_insert(Some(last)).take_if(|_| last >= flushed);
     }
 
-    pub fn receive_vote(&mut self, from: ReplicaIndex, term: Term) {
-        let latest = self.received_votes.entry(from).or_default();
-        *latest = term.max(*latest);
+    pub fn receive_vote(&mut self, from: ReplicaIndex, term: Term, nonce: Fingerprint) {
+        if self.received_votes.get(&from).is_none_or(|latest| latest.0 <= term) {
+            self.received_votes.insert(from, (term, nonce));
+        }
+    }
+
+    pub fn discard_votes(&mut self, nonce: Fingerprint) {
+        self.received_votes.retain(|_, vote| vote.1 != nonce);
     }
 
     /// Returns why the process may not grant this vote, if it may not.
@@ -55,15 +62,16 @@ impl Elections {
         ))
     }
 
-    /// Returns why the process may not acknowledge the leader of `term`, if it may not.
-    pub fn acknowledge_log(&self, term: Term) -> Option<String> {
-        let (later, _) = self.granted_vote.filter(|vote| vote.0 > term)?;
-        Some(format!("although it has voted in term {later}"))
+    /// Returns why the process may not vote or acknowledge in `term`, if it may not.
+    pub fn enter_term(&mut self, term: Term) -> Option<String> {
+        self.latest_term = self.latest_term.max(term);
+        (term < self.latest_term)
+            .then(|| format!("although it has entered term {}", self.latest_term))
     }
 
     pub fn is_elected(&self, own: ReplicaIndex, term: Term, configuration: &Configuration) -> bool {
         find_quorum_value(configuration, |voter| {
-            voter == own || self.received_votes.get(&voter) >= Some(&term)
+            voter == own || self.received_votes.get(&voter).is_some_and(|vote| vote.0 >= term)
         })
     }
 }

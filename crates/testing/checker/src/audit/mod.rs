@@ -7,6 +7,8 @@ mod flushed_log;
 mod freezes;
 mod log;
 mod membership;
+mod messages;
+mod nonces;
 mod output;
 mod read_rounds;
 mod replica;

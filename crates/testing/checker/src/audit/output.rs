@@ -4,21 +4,23 @@
 //! completions of its own disk, and acknowledgements, each audited against its sender's disk in
 //! turn. All of that is recorded on the sender's machine, so clock uncertainty plays no part.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use flushline_history::{ReplyClass, Sent};
 use flushline_protocol::{
-    Configuration, ConsensusClaim, LogPosition, Lsn, ReadRound, Received, ReplicaId, ReplicaIndex,
-    RequestId, Term, Timestamp,
+    Configuration, ConsensusClaim, Fingerprint, LogPosition, Lsn, ReadRound, Received, ReplicaId,
+    ReplicaIndex, Stamp, Term, Timestamp,
 };
-use serde::{Deserialize, Serialize};
+
 use smallvec::SmallVec;
 
+use super::DiskAudit;
 use super::elections::Elections;
-use super::membership::{find_change_error, find_quorum_value};
-use super::read_rounds::ReadRounds;
-use super::replica::convert_times;
+use super::membership::{find_change_error, find_quorum_value, get_quorum_size};
+use super::messages::{UnverifiedSend, describe_claim, explain_message, to_peer};
+use super::nonces::Nonces;
+use super::read_rounds::{ReadId, ReadRounds};
 use super::restart::RestartAudit;
-use super::{CommittedLog, DiskAudit};
-use crate::request::Request;
 use crate::rule::Findings;
 use crate::{Actor, Rule, Step};
 
@@ -30,22 +32,12 @@ pub(crate) struct ProvisionalSend {
     pub frontier: Lsn,
 }
 
-/// A message that its sender's own records do not justify, or cannot compare with the committed log.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct UnverifiedSend {
-    /// On the clock of `evidence`.
-    time: Timestamp,
-    sent: Sent,
-    position: LogPosition,
-    frontier: Lsn,
-    evidence: Vec<Step>,
-}
-
-struct Acknowledgement {
-    from: ReplicaIndex,
-    flushed: LogPosition,
-    read_round: ReadRound,
-    time: Timestamp,
+pub(super) struct Acknowledgement {
+    pub from: ReplicaIndex,
+    pub flushed: LogPosition,
+    pub read_round: ReadRound,
+    pub nonce: Option<Fingerprint>,
+    pub time: Timestamp,
 }
 
 /// What one process of the replica knows.
@@ -58,23 +50,32 @@ pub(crate) struct Process {
     configuration: Configuration,
     /// A process that formats its disk adopts earlier configurations again.
     latest_configuration: LogPosition,
-    /// The latest from each peer.
+    /// The latest from each peer, for each nonce that still counts.
     acknowledgements: SmallVec<[Acknowledgement; 4]>,
     applied: Lsn,
     /// The first entry that the process applied in the term of its last one.
     term_start: LogPosition,
-    /// What a quorum of an earlier configuration had flushed of the log of `led_term`.
+    /// What a quorum had flushed of the log of `led_term` when it was last counted.
     earlier_quorum: LogPosition,
     /// The highest LSN that the evidence has ever shown to be saved.
     frontier: Lsn,
     elections: Elections,
+    /// The latest term in which it campaigned, and the end of its log then.
+    candidacy: (Term, Lsn),
+    /// The latest term in which it had a quorum of votes before it learned of a restart.
+    elected_term: Term,
+    nonces: Nonces,
+    /// The latest term in which each peer acknowledged an entry.
+    acknowledged_terms: BTreeMap<ReplicaIndex, Term>,
+    /// The peers that have verified their disks for it.
+    verified_peers: BTreeSet<ReplicaIndex>,
     pub(super) restart: RestartAudit,
     read_rounds: ReadRounds,
 }
 
 impl Process {
-    fn find_acknowledgement(&self, from: ReplicaIndex) -> Option<&Acknowledgement> {
-        self.acknowledgements.iter().find(|latest| latest.from == from)
+    fn iter_acknowledgements(&self, from: ReplicaIndex) -> impl Iterator<Item = &Acknowledgement> {
+        self.acknowledgements.iter().filter(move |latest| latest.from == from)
     }
 }
 
@@ -84,9 +85,9 @@ pub(crate) struct OutputAudit {
     /// Absent on a real file. The replica's own flushes are then trusted.
     pub disk: Option<DiskAudit>,
     pub process: Process,
-    /// The highest LSN that a peer has called saved or flushed, to any process. Absent if the history
-    /// records no inputs.
-    reported_lsn: Option<Lsn>,
+    /// The highest LSN that any process knew to be saved, from a leader or as one. Absent if the
+    /// history records no inputs.
+    saved_lsn: Option<Lsn>,
 }
 
 impl OutputAudit {
@@ -96,7 +97,7 @@ impl OutputAudit {
             replica_count,
             disk: None,
             process: Process::default(),
-            reported_lsn: None,
+            saved_lsn: None,
         };
         audit.start_process();
         audit
@@ -108,43 +109,148 @@ impl OutputAudit {
     }
 
     pub fn receive_input(&mut self, time: Timestamp, input: Received) {
-        let reported_lsn = self.reported_lsn.get_or_insert_default();
+        let saved_lsn = self.saved_lsn.get_or_insert_default();
         match input {
-            Received::Read(id) => self.process.read_rounds.receive_read(time, id),
-            Received::Acknowledgement { from, term, lsn, read_round } => {
-                *reported_lsn = lsn.max(*reported_lsn);
-                self.receive_acknowledgement(time, from, LogPosition { term, lsn }, read_round);
+            Received::Read(id) => self.process.read_rounds.receive_read(time, ReadId::Request(id)),
+            Received::StripeRead { stripe, snapshot } => {
+                self.process.read_rounds.receive_read(time, ReadId::Stripe(stripe, snapshot))
             }
-            Received::Frontier(lsn) => *reported_lsn = lsn.max(*reported_lsn),
+            Received::Vote { nonce, .. } if self.process.nonces.is_retired(nonce) => {}
+            Received::Acknowledgement { from, nonce, term, lsn, read_round } => {
+                // A restart can revoke a flush, but not that the peer was in `term` during a round.
+                let lsn = if self.process.nonces.is_retired(nonce) { Lsn(0) } else { lsn };
+                let (flushed, nonce) = (LogPosition { term, lsn }, Some(nonce));
+                self.receive_acknowledgement(Acknowledgement {
+                    from,
+                    flushed,
+                    read_round,
+                    nonce,
+                    time,
+                });
+            }
+            Received::Verification { from } => _ = self.process.verified_peers.insert(from),
+            Received::Frontier(lsn) => *saved_lsn = lsn.max(*saved_lsn),
             Received::VoteRequest { from, term, last } => {
                 let required = self.get_required_position();
                 self.process.elections.receive_request(from, term, last, required);
             }
-            Received::Vote { from, term } => self.process.elections.receive_vote(from, term),
+            Received::Vote { from, nonce, term } => {
+                self.process.elections.receive_vote(from, term, nonce)
+            }
             Received::RestartResponse { from, term, position, configuration } => {
                 self.process.restart.receive_answer(from, (term, position), configuration);
             }
-            Received::EvictionRequest(_) => {}
+            Received::EvictionRequest(_) | Received::ClockJump(_) => {}
         }
     }
 
-    pub fn receive_acknowledgement(
-        &mut self,
-        time: Timestamp,
-        from: ReplicaIndex,
-        flushed: LogPosition,
-        read_round: ReadRound,
-    ) {
-        let Process { acknowledgements, led_term, .. } = &mut self.process;
+    pub(super) fn receive_acknowledgement(&mut self, mut new: Acknowledgement) {
+        let Process { acknowledgements, acknowledged_terms, led_term, .. } = &mut self.process;
         // The rounds of an earlier term may be those of an earlier process.
-        let read_round = if flushed.term == *led_term { read_round } else { ReadRound(0) };
-        let Some(latest) = acknowledgements.iter_mut().find(|latest| latest.from == from) else {
-            return acknowledgements.push(Acknowledgement { from, flushed, read_round, time });
-        };
-        latest.read_round = latest.read_round.max(read_round);
-        if latest.flushed < flushed {
-            (latest.flushed, latest.time) = (flushed, time);
+        if new.flushed.term != *led_term {
+            new.read_round = ReadRound(0);
+        } else if new.flushed.lsn > Lsn(0) {
+            acknowledged_terms.insert(new.from, *led_term);
         }
+        if let Some(latest) = acknowledgements
+            .iter_mut()
+            .find(|latest| latest.from == new.from && latest.nonce == new.nonce)
+        {
+            latest.read_round = latest.read_round.max(new.read_round);
+            if latest.flushed < new.flushed {
+                (latest.flushed, latest.time) = (new.flushed, new.time);
+            }
+        } else {
+            acknowledgements.retain(|earlier| {
+                earlier.from != new.from || earlier.flushed.term >= new.flushed.term
+            });
+            acknowledgements.push(new);
+        }
+        self.count_quorum();
+    }
+
+    /// Call it whenever the flushes of a quorum may have advanced. As in Raft, they count only from the
+    /// first entry of the leader's term.
+    pub fn count_quorum(&mut self) {
+        let (term, (candidate_term, inherited)) = (self.process.led_term, self.process.candidacy);
+        let lsn = self.find_quorum_lsn(term);
+        self.process.earlier_quorum = LogPosition { term, lsn };
+        if let Some(saved) = &mut self.saved_lsn
+            && term > Term(0)
+            && (lsn > inherited || term != candidate_term)
+        {
+            *saved = lsn.max(*saved);
+        }
+    }
+
+    /// Discards what the process may no longer count, if `stamp` shows that it knows of a restart.
+    fn check_stamp(&mut self, time: Timestamp, sent: Sent, stamp: Stamp, findings: &mut Findings) {
+        if let Some(retired) = self.process.nonces.add_stamp(stamp) {
+            self.confirm_read_rounds();
+            let Process { elections, configuration, candidacy: (term, _), elected_term, .. } =
+                &mut self.process;
+            if elections.is_elected(self.replica.index, *term, configuration) {
+                *elected_term = *term;
+            }
+            elections.discard_votes(retired);
+            for latest in &mut self.process.acknowledgements {
+                if latest.nonce == Some(retired) {
+                    latest.flushed.lsn = Lsn(0);
+                }
+            }
+        }
+        if stamp.nonce.is_some_and(|nonce| self.process.nonces.is_retired(nonce)) {
+            self.report_message(
+                Rule::WrongElection,
+                time,
+                sent,
+                "with a nonce from before a peer's restart",
+                findings,
+            );
+        }
+    }
+
+    fn report_message(
+        &self,
+        rule: Rule,
+        time: Timestamp,
+        sent: Sent,
+        reason: &str,
+        findings: &mut Findings,
+    ) {
+        let step = explain_message(self.replica, time, sent);
+        let step = Step { text: format!("sends {}", step.text), ..step };
+        findings.report_step(rule, self.replica.shard, step, reason, []);
+    }
+
+    /// `action` treats `lsn` as saved.
+    fn check_saved(&self, time: Timestamp, action: &str, lsn: Lsn, findings: &mut Findings) {
+        // A shard that was created with one replica may have saved the entry without a peer.
+        if let Some(saved) = self.saved_lsn.filter(|&saved| saved < lsn && self.replica_count > 1) {
+            let step = self.build_step(time, format!("{action} LSN {lsn}"));
+            let reason = format!(
+                "although no leader and no quorum has shown it more than LSN {saved} saved"
+            );
+            findings.report_step(
+                Rule::EarlyApply,
+                self.replica.shard,
+                step,
+                &reason,
+                self.explain_frontier(),
+            );
+        }
+    }
+
+    pub fn erase_disk(&mut self, time: Timestamp, findings: &mut Findings) {
+        let count = self.process.verified_peers.len();
+        if self.saved_lsn.is_some()
+            && count < get_quorum_size(&self.process.configuration.membership)
+        {
+            let step = self.build_step(time, "erases its disk".into());
+            let reason = format!("although only {count} other replicas have verified theirs");
+            findings.report_step(Rule::EarlyErasure, self.replica.shard, step, &reason, []);
+        }
+        self.disk.iter_mut().for_each(DiskAudit::discard_log);
     }
 
     pub fn apply_entry(&mut self, time: Timestamp, position: LogPosition, findings: &mut Findings) {
@@ -159,13 +265,7 @@ impl OutputAudit {
             self.process.term_start = position;
         }
         self.advance_frontier(position.lsn);
-        let Some(reported) = self.reported_lsn.filter(|&lsn| lsn < position.lsn) else { return };
-        // A shard that was created with one replica may have saved the entry without a peer.
-        if self.replica_count > 1 {
-            let step = self.build_step(time, format!("applies {position}"));
-            let reason = format!("although no peer has reported more than LSN {reported} to it");
-            findings.report_step(Rule::EarlyApply, self.replica.shard, step, &reason, []);
-        }
+        self.check_saved(time, "applies", position.lsn, findings);
     }
 
     pub fn adopt_configuration(
@@ -175,14 +275,20 @@ impl OutputAudit {
         findings: &mut Findings,
     ) {
         let term = self.process.led_term;
-        let flushed = LogPosition { term, lsn: self.find_quorum_lsn(term) };
-        self.process.earlier_quorum = flushed;
+        self.count_quorum();
+        let flushed = self.process.earlier_quorum;
         self.confirm_read_rounds();
         let old = &self.process.configuration;
         // Any other entry was appended, and is audited, by another leader.
         if new.position.term == term && new.position > self.process.latest_configuration {
+            let mut new_voters =
+                new.next.iter().flat_map(|next| next.voters.difference(&old.membership.voters));
+            let is_silent = |voter| self.process.acknowledged_terms.get(voter) != Some(&term);
             let reason = find_change_error(old, &new, self.replica_count)
-                .or((flushed.lsn < old.position.lsn).then_some("before the previous one is saved"));
+                .or((flushed.lsn < old.position.lsn).then_some("before the previous one is saved"))
+                .or(new_voters
+                    .any(is_silent)
+                    .then_some("which adds a voter that has not caught up"));
             if let Some(reason) = reason {
                 let step =
                     self.build_step(time, format!("appends a configuration at {}", new.position));
@@ -197,6 +303,7 @@ impl OutputAudit {
         }
         self.process.latest_configuration = self.process.latest_configuration.max(new.position);
         self.process.configuration = new;
+        self.count_quorum();
     }
 
     fn get_flushed_position(&self) -> LogPosition {
@@ -210,7 +317,8 @@ impl OutputAudit {
         let own =
             if self.disk.is_some() { to_lsn(self.get_flushed_position()) } else { Lsn(u64::MAX) };
         let lsn = find_quorum_value(&process.configuration, |voter| {
-            let peer = process.find_acknowledgement(voter).map(|latest| to_lsn(latest.flushed));
+            let peer =
+                process.iter_acknowledgements(voter).map(|latest| to_lsn(latest.flushed)).max();
             if voter == self.replica.index { own } else { peer.unwrap_or_default() }
         });
         lsn.max(to_lsn(process.earlier_quorum))
@@ -235,14 +343,14 @@ impl OutputAudit {
         let process = &mut self.process;
         let own = ReadRound(process.read_rounds.sent.0.saturating_add(1));
         let round = find_quorum_value(&process.configuration, |voter| {
-            let peer = process.find_acknowledgement(voter).map(|latest| latest.read_round);
+            let peer = process.iter_acknowledgements(voter).map(|latest| latest.read_round).max();
             if voter == self.replica.index { own } else { peer.unwrap_or_default() }
         });
         process.read_rounds.confirmed = process.read_rounds.confirmed.max(round);
         process.read_rounds.confirmed
     }
 
-    fn check_read_round(&mut self, time: Timestamp, id: RequestId, findings: &mut Findings) {
+    fn check_read_round(&mut self, time: Timestamp, id: ReadId, findings: &mut Findings) {
         if let Some(read) = self.process.read_rounds.answer_read(id)
             && self.process.read_rounds.confirmed <= read.round
             && self.confirm_read_rounds() <= read.round
@@ -273,10 +381,14 @@ impl OutputAudit {
         findings: &mut Findings,
     ) -> Option<Box<UnverifiedSend>> {
         self.check_barrier(time, sent, findings);
+        if let Sent::Append { stamp, .. }
+        | Sent::VoteRequest { stamp, .. }
+        | Sent::RestartResponse { stamp, .. } = sent
+        {
+            self.check_stamp(time, sent, stamp, findings);
+        }
         if let Some(reason) = self.find_election_error(sent) {
-            let step = explain_message(self.replica, time, sent);
-            let step = Step { text: format!("sends {}", step.text), ..step };
-            findings.report_step(Rule::WrongElection, self.replica.shard, step, &reason, []);
+            self.report_message(Rule::WrongElection, time, sent, &reason, findings);
         }
         let position = match sent {
             Sent::Reply { class: ReplyClass::Provisional, .. }
@@ -290,14 +402,28 @@ impl OutputAudit {
                 self.check_claim(time, to, claim, findings);
                 return None;
             }
-            Sent::Append { to, term, read_round } => {
+            Sent::RestartResponse { stamp, term, position } => {
+                self.check_claim(
+                    time,
+                    stamp.to,
+                    ConsensusClaim::FlushedState { term, position },
+                    findings,
+                );
+                return None;
+            }
+            Sent::Append { stamp: Stamp { to, .. }, term, read_round, frontier } => {
+                self.check_saved(time, "announces the frontier", frontier, findings);
                 let rounds = &mut self.process.read_rounds;
                 rounds.sent = rounds.sent.max(read_round);
                 self.check_claim(time, to, ConsensusClaim::Leadership { term }, findings);
                 return None;
             }
             Sent::Reply { id, position, .. } => {
-                self.check_read_round(time, id, findings);
+                self.check_read_round(time, ReadId::Request(id), findings);
+                position
+            }
+            Sent::StripeContents { stripe, snapshot, position } => {
+                self.check_read_round(time, ReadId::Stripe(stripe, snapshot), findings);
                 position
             }
             Sent::PreparesResolved { position, .. }
@@ -343,13 +469,16 @@ impl OutputAudit {
     /// Returns why the process may not send `sent`, if it is part of an election and it may not.
     fn find_election_error(&mut self, sent: Sent) -> Option<String> {
         use ConsensusClaim::{Acknowledgement, Leadership, Vote};
-        let (own, has_inputs) = (self.replica.index, self.reported_lsn.is_some());
-        let Process { restart, configuration, elections, led_term, .. } = &mut self.process;
+        let (own, has_inputs) = (self.replica.index, self.saved_lsn.is_some());
+        let Process { restart, configuration, elections, led_term, elected_term, .. } =
+            &mut self.process;
         let (candidate, term) = match sent {
             Sent::Append { term, .. } | Sent::Consensus { claim: Leadership { term }, .. } => {
                 let is_new = term > std::mem::replace(led_term, term.max(*led_term));
-                let is_wrong =
-                    is_new && has_inputs && !elections.is_elected(own, term, configuration);
+                let is_wrong = is_new
+                    && has_inputs
+                    && term != *elected_term
+                    && !elections.is_elected(own, term, configuration);
                 return is_wrong.then(|| "although no quorum voted for it".into());
             }
             Sent::VoteRequest { term, .. } => (Some(own), term),
@@ -360,12 +489,16 @@ impl OutputAudit {
         if has_inputs && !restart.join_shard(own, configuration) {
             return Some("before enough peers have answered since its start".into());
         }
-        let Some(candidate) = candidate else { return elections.acknowledge_log(term) };
+        if let Some(reason) = elections.enter_term(term) {
+            return Some(reason);
+        }
+        let candidate = candidate?;
         if term <= restart.reported_term {
             return Some("although it may have voted in that term before its start".into());
         }
         let required = self.get_required_position();
         if let Sent::VoteRequest { last, .. } = sent {
+            self.process.candidacy = (term, last.lsn);
             self.process.elections.receive_request(own, term, last, required);
         }
         self.process.elections.grant_vote(candidate, term, required)
@@ -401,112 +534,5 @@ impl OutputAudit {
                 .with_peer(Actor::Server(self.replica))
         });
         flushes.chain(acknowledgements).collect()
-    }
-}
-
-impl UnverifiedSend {
-    /// `time` is that of the message on the controller's clock.
-    pub fn check_position<'a>(
-        self,
-        time: Timestamp,
-        replica: ReplicaId,
-        log: &CommittedLog,
-        find_request: impl Fn(RequestId) -> Option<&'a Request>,
-        findings: &mut Findings,
-    ) {
-        let Self { time: local_time, sent, position, frontier, mut evidence } = self;
-        if position.lsn <= frontier && !log.contradicts(position) {
-            return;
-        }
-        let request = match sent {
-            Sent::Reply { id, .. }
-            | Sent::Vote { request: id, .. }
-            | Sent::Decision { request: id, .. } => find_request(id),
-            _ => None,
-        };
-        findings.report_violation(select_rule(sent, request), time, replica.shard, || {
-            let step = explain_message(replica, time, sent);
-            let reason = if position.lsn > frontier {
-                format!("while a quorum had flushed the log only to LSN {frontier}")
-            } else {
-                "although another entry is committed at that LSN".into()
-            };
-            let message = format!("{replica} sent {} {reason}", step.text);
-            convert_times(evidence.iter_mut().map(|step| &mut step.time), local_time, time);
-            evidence.extend(request.map(Request::explain_invocation));
-            evidence.push(step);
-            (message, evidence)
-        });
-    }
-}
-
-fn to_peer(replica: ReplicaId, index: ReplicaIndex) -> Actor {
-    Actor::Server(ReplicaId { index, ..replica })
-}
-
-fn explain_message(replica: ReplicaId, time: Timestamp, sent: Sent) -> Step {
-    let (peer, text) = match sent {
-        Sent::Reply { id, position, class } => {
-            let class = match class {
-                ReplyClass::Provisional => "provisional",
-                ReplyClass::Succeeded => "success",
-                ReplyClass::IdGrant => "id grant",
-                ReplyClass::Failed => "error",
-                ReplyClass::Lost => "loss",
-            };
-            (Some(Actor::Client(id.client)), format!("the {class} reply to {id} at {position}"))
-        }
-        Sent::Notice { client, position } => {
-            (Some(Actor::Client(client)), format!("a notice of the change at {position}"))
-        }
-        Sent::Consensus { to, claim } => (Some(to_peer(replica, to)), describe_claim(claim)),
-        Sent::Vote { to, request, position } => {
-            (Some(Actor::Shard(to)), format!("the vote for {request} prepared at {position}"))
-        }
-        Sent::Decision { to, request, position } => {
-            (Some(Actor::Shard(to)), format!("the decision on {request} at {position}"))
-        }
-        Sent::Append { to, term, .. } => {
-            (Some(to_peer(replica, to)), describe_claim(ConsensusClaim::Leadership { term }))
-        }
-        Sent::Retired { to, transaction } => {
-            (Some(Actor::Shard(to)), format!("the report that {transaction} is retired"))
-        }
-        Sent::ResolvedBelow { position } | Sent::PreparesResolved { position, .. } => {
-            (None, format!("a report of the prepares resolved at {position}"))
-        }
-        Sent::Facts { position } => (None, format!("the values of records at {position}")),
-        Sent::VoteRequest { to, term, .. } => {
-            (Some(to_peer(replica, to)), format!("a request for votes in term {term}"))
-        }
-        Sent::Refusal => (None, "a refusal".into()),
-        Sent::Advisory => (None, "a query or a hint".into()),
-    };
-    Step { time, actor: Actor::Server(replica), peer, text }
-}
-
-/// Names the promise that an early release of `sent` breaks.
-fn select_rule(sent: Sent, request: Option<&Request>) -> Rule {
-    let is_read = request.is_some_and(|request| !request.call.operation.is_mutation());
-    match sent {
-        Sent::Reply { class: ReplyClass::Succeeded, .. } if !is_read => Rule::EarlyReply,
-        Sent::Reply { class: ReplyClass::IdGrant, .. } => Rule::EarlyGrant,
-        Sent::Reply { .. } => Rule::EarlyResult,
-        Sent::Notice { .. } => Rule::EarlyNotice,
-        _ => Rule::EarlyTransactionMessage,
-    }
-}
-
-fn describe_claim(claim: ConsensusClaim) -> String {
-    match claim {
-        ConsensusClaim::Acknowledgement { term, lsn } => {
-            format!("the acknowledgement of LSN {lsn} in term {term}")
-        }
-        ConsensusClaim::Vote { term } => format!("the election vote of term {term}"),
-        ConsensusClaim::Leadership { term } => format!("an append as the leader of term {term}"),
-        ConsensusClaim::FlushedState { term, position } => {
-            format!("the report that it flushed term {term} and the log to {position}")
-        }
-        ConsensusClaim::Nothing => "a consensus message".into(),
     }
 }

@@ -3,11 +3,30 @@
 
 use std::time::Duration;
 
-use flushline_protocol::{ReadRound, RequestId, Timestamp};
+use flushline_protocol::{InodeId, ReadRound, RequestId, SnapshotId, Timestamp};
 use rustc_hash::FxHashMap;
+
+use crate::describe::describe_inode;
 
 /// A refused read gets no reply. It is forgotten this long after its last copy arrived.
 const MAX_READ_AGE: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum ReadId {
+    Request(RequestId),
+    Stripe(InodeId, SnapshotId),
+}
+
+impl std::fmt::Display for ReadId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match *self {
+            Self::Request(id) => id.fmt(formatter),
+            Self::Stripe(stripe, snapshot) => {
+                write!(formatter, "{}#{}", describe_inode(stripe), snapshot.number)
+            }
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct ArrivedRead {
@@ -22,12 +41,12 @@ pub(super) struct ArrivedRead {
 pub(super) struct ReadRounds {
     pub sent: ReadRound,
     pub confirmed: ReadRound,
-    reads: FxHashMap<RequestId, ArrivedRead>,
+    reads: FxHashMap<ReadId, ArrivedRead>,
     next_expiry: Timestamp,
 }
 
 impl ReadRounds {
-    pub fn receive_read(&mut self, time: Timestamp, id: RequestId) {
+    pub fn receive_read(&mut self, time: Timestamp, id: ReadId) {
         if time >= self.next_expiry {
             self.reads.retain(|_, read| time - read.time < MAX_READ_AGE);
             self.next_expiry = time + MAX_READ_AGE;
@@ -41,7 +60,7 @@ impl ReadRounds {
         read.unanswered_count += 1;
     }
 
-    pub fn answer_read(&mut self, id: RequestId) -> Option<ArrivedRead> {
+    pub fn answer_read(&mut self, id: ReadId) -> Option<ArrivedRead> {
         let mut read = self.reads.remove(&id)?;
         read.unanswered_count -= 1;
         self.reads.extend((read.unanswered_count > 0).then_some((id, read)));

@@ -3,6 +3,8 @@
 //! It consumes most records of a history, and emits the few events that other checks need. In a run
 //! on several machines it executes on the replica's agent, and its events form the audit stream.
 
+use std::time::Duration;
+
 use flushline_history::{DiskEvent, EntryLabel, ReplyClass, Sent, ServerEvent};
 use flushline_protocol::{
     ClientId, ConsensusClaim, InodeId, LogPosition, Lsn, Received, RecordKey, ReplicaId, Term,
@@ -11,7 +13,8 @@ use flushline_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::DiskAudit;
-use super::output::{OutputAudit, UnverifiedSend};
+use super::messages::UnverifiedSend;
+use super::output::{Acknowledgement, OutputAudit};
 use crate::rule::Findings;
 use crate::spill::SpillContext;
 use crate::{Actor, Config, CrashSummary, Rule, Step, Violation};
@@ -55,6 +58,7 @@ pub(crate) enum ShardEvent {
         acknowledged: LogPosition,
         flushed: LogPosition,
     },
+    ClockJumped(Duration),
 }
 
 /// For the router.
@@ -158,7 +162,11 @@ impl ReplicaAudit {
         }
         let OutputAudit { disk, replica, .. } = &mut self.output;
         let disk = disk.get_or_insert_with(|| DiskAudit::new(*replica, self.spill.clone()));
+        let is_completion = matches!(event, DiskEvent::Completed { .. });
         disk.handle_event(time, event, &mut self.findings);
+        if is_completion {
+            self.output.count_quorum();
+        }
     }
 
     #[inline]
@@ -174,47 +182,27 @@ impl ReplicaAudit {
         let mut emit_to_shard = |event| emit(AuditEvent::Shard(event));
         match event {
             ServerEvent::Sent(sent) => {
-                if let Some(send) = output.check_message(time, sent, &mut self.findings) {
-                    emit_to_shard(ShardEvent::UnverifiedSent(send));
-                }
-                match sent {
-                    Sent::Reply { position, class: ReplyClass::Provisional, .. } => {
-                        let frontier = output.advance_frontier(position.lsn);
-                        emit_to_shard(ShardEvent::ProvisionalSent { position, frontier });
-                    }
-                    Sent::Consensus {
-                        claim: ConsensusClaim::Acknowledgement { term, lsn },
-                        ..
-                    } => {
-                        let disk = output.disk.as_ref();
-                        if let Some(flushed) =
-                            disk.and_then(|disk| disk.log.get_earlier_position(term))
-                        {
-                            let acknowledged = LogPosition { term, lsn };
-                            emit_to_shard(ShardEvent::EarlierEntriesAcknowledged {
-                                acknowledged,
-                                flushed,
-                            });
-                        }
-                    }
-                    Sent::PreparesResolved { lsn, position } => {
-                        emit_to_shard(ShardEvent::PreparesResolved { lsn, position })
-                    }
-                    Sent::Retired { transaction, .. } => {
-                        emit_to_shard(ShardEvent::Retired(transaction))
-                    }
-                    _ => {}
-                }
+                self.handle_message(time, sent, emit_to_shard);
                 if !matches!(sent, Sent::Vote { .. } | Sent::Decision { .. }) {
                     return;
                 }
             }
             ServerEvent::AcknowledgementReceived { from, term, lsn } => {
-                let flushed = LogPosition { term, lsn };
-                return output.receive_acknowledgement(time, from, flushed, Default::default());
+                let (flushed, (read_round, nonce)) =
+                    (LogPosition { term, lsn }, Default::default());
+                return output.receive_acknowledgement(Acknowledgement {
+                    from,
+                    flushed,
+                    read_round,
+                    nonce,
+                    time,
+                });
             }
             ServerEvent::Received(Received::EvictionRequest(client)) => {
                 return emit_to_shard(ShardEvent::EvictionRequested(client));
+            }
+            ServerEvent::Received(Received::ClockJump(forward)) => {
+                return emit_to_shard(ShardEvent::ClockJumped(forward));
             }
             ServerEvent::Received(input) => return output.receive_input(time, input),
             ServerEvent::ConfigurationAdopted(ref configuration) => {
@@ -243,9 +231,7 @@ impl ReplicaAudit {
                 emit_to_shard(ShardEvent::StartedLeading { term, process_number });
             }
             ServerEvent::StoppedLeading => output.process.is_leading = false,
-            ServerEvent::FormattingForSpace => {
-                output.disk.iter_mut().for_each(DiskAudit::discard_log)
-            }
+            ServerEvent::FormattingForSpace => output.erase_disk(time, &mut self.findings),
             ServerEvent::OutOfSpace { position } => emit_to_shard(ShardEvent::OutOfSpace(position)),
             ServerEvent::RecordsDiffer { lsn } => {
                 let text = format!("finds that a peer has other records at LSN {lsn}");
@@ -259,6 +245,37 @@ impl ReplicaAudit {
             | ServerEvent::ClockJumped => {}
         }
         emit(AuditEvent::Cluster(ClusterEvent::Server(event)));
+    }
+
+    #[inline]
+    fn handle_message(
+        &mut self,
+        time: Timestamp,
+        sent: Sent,
+        mut emit_to_shard: impl FnMut(ShardEvent),
+    ) {
+        let output = &mut self.output;
+        if let Some(send) = output.check_message(time, sent, &mut self.findings) {
+            emit_to_shard(ShardEvent::UnverifiedSent(send));
+        }
+        match sent {
+            Sent::Reply { position, class: ReplyClass::Provisional, .. } => {
+                let frontier = output.advance_frontier(position.lsn);
+                emit_to_shard(ShardEvent::ProvisionalSent { position, frontier });
+            }
+            Sent::Consensus { claim: ConsensusClaim::Acknowledgement { term, lsn }, .. } => {
+                let disk = output.disk.as_ref();
+                if let Some(flushed) = disk.and_then(|disk| disk.log.get_earlier_position(term)) {
+                    let acknowledged = LogPosition { term, lsn };
+                    emit_to_shard(ShardEvent::EarlierEntriesAcknowledged { acknowledged, flushed });
+                }
+            }
+            Sent::PreparesResolved { lsn, position } => {
+                emit_to_shard(ShardEvent::PreparesResolved { lsn, position })
+            }
+            Sent::Retired { transaction, .. } => emit_to_shard(ShardEvent::Retired(transaction)),
+            _ => {}
+        }
     }
 
     /// Returns `None` if there has been no record since the previous summary.

@@ -280,7 +280,11 @@ impl Executor {
                 let open_prepares = self.prepares.values().map(OpenPrepare::get_lsn).collect();
                 self.cuts.add_cut(entry, &self.model.state, open_prepares);
             }
-            EntryLabel::Released(_) => self.sessions.has_released = true,
+            EntryLabel::Released(client) => {
+                let (_, term_start) = self.log.find_term_start(entry.position.lsn);
+                self.verdicts
+                    .report_mismatch(self.sessions.release_client(&entry, term_start, client));
+            }
             EntryLabel::IdsSkipped(count) => self.model.state.next_number += count,
             EntryLabel::Internal | EntryLabel::Decided { .. } => {}
         }

@@ -4,7 +4,9 @@
 use std::time::Duration;
 
 use flushline_faults::ActionKind;
-use flushline_protocol::{ClientId, ReplicaId, SESSION_TIMEOUT, Timestamp};
+use flushline_protocol::{
+    ClientId, ReplicaId, SESSION_RELEASE_TIMEOUT, SESSION_TIMEOUT, Timestamp,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::results::Mismatch;
@@ -31,6 +33,7 @@ pub(crate) struct SessionAudit {
     owners: FxHashMap<ClientId, HandleOwner>,
     /// The actions that stop or advance the timers of a replica.
     actions: Vec<(Timestamp, ReplicaId, ActionKind)>,
+    pub clock_jumps: Vec<(Timestamp, ReplicaId, Duration)>,
     pub requested_evictions: FxHashSet<ClientId>,
     pub evicted_clients: FxHashMap<ClientId, Timestamp>,
     /// Whether the shard has deleted the reply records of any idle client.
@@ -73,9 +76,8 @@ impl SessionAudit {
         let reason = match self.owners.get(&client) {
             None => "it holds no handle there".to_owned(),
             Some(owner) => {
-                let silence =
-                    self.measure_running_time(entry, owner.last_request.max(term_start))?;
-                (silence + TIMEOUT_TOLERANCE < SESSION_TIMEOUT).then(|| {
+                let silence = self.measure_running_time(entry, owner.last_request.max(term_start));
+                (silence.saturating_add(TIMEOUT_TOLERANCE) < SESSION_TIMEOUT).then(|| {
                     format!("its leader had run for only {silence:.1?} without a request from it")
                 })?
             }
@@ -85,6 +87,26 @@ impl SessionAudit {
             entry.replica.shard
         );
         Some(Mismatch { rule: Rule::UnjustifiedEviction, message, evidence: vec![entry.to_step()] })
+    }
+
+    /// A leader cannot know that a client was silent before `term_start`.
+    pub(super) fn release_client(
+        &mut self,
+        entry: &Entry,
+        term_start: Timestamp,
+        client: ClientId,
+    ) -> Option<Mismatch> {
+        self.has_released = true;
+        let last_request =
+            self.owners.get(&client).map(|owner| owner.last_request).unwrap_or_default();
+        let silence = self.measure_running_time(entry, last_request.max(term_start));
+        (silence.saturating_add(TIMEOUT_TOLERANCE) < SESSION_RELEASE_TIMEOUT).then(|| {
+            let message = format!(
+                "s{} released the session of c{client} after at most {silence:.1?} of silence",
+                entry.replica.shard
+            );
+            Mismatch { rule: Rule::UnjustifiedEviction, message, evidence: vec![entry.to_step()] }
+        })
     }
 
     /// Returns a client whose handles a leader that has served since `term_start` should have
@@ -104,13 +126,12 @@ impl SessionAudit {
         self.owners.iter().filter(is_abandoned).map(|(&client, _)| client).min()
     }
 
-    /// Returns how long the replica of `entry` ran since `start`, unless a clock jumped meanwhile.
-    fn measure_running_time(&self, entry: &Entry, start: Timestamp) -> Option<Duration> {
+    /// Returns how long the replica of `entry` ran since `start`, by its own clock.
+    fn measure_running_time(&self, entry: &Entry, start: Timestamp) -> Duration {
         let (mut running_time, mut pause) = (entry.time - start, None);
         for &(time, replica, action) in self.actions.iter().filter(|action| action.0 <= entry.time)
         {
             match action {
-                ActionKind::JumpClock if time + TIMEOUT_TOLERANCE >= start => return None,
                 ActionKind::Pause if replica == entry.replica => pause = Some(time.max(start)),
                 ActionKind::Resume if replica == entry.replica => {
                     running_time = running_time.saturating_sub(time - pause.take().unwrap_or(time));
@@ -118,6 +139,9 @@ impl SessionAudit {
                 _ => {}
             }
         }
-        Some(running_time)
+        let jumps = self.clock_jumps.iter().filter(|&&(time, replica, _)| {
+            replica == entry.replica && time + TIMEOUT_TOLERANCE >= start && time <= entry.time
+        });
+        jumps.map(|jump| jump.2).fold(running_time, Duration::saturating_add)
     }
 }

@@ -34,9 +34,17 @@ struct Subscription {
     due: Lsn,
 }
 
-/// Has an item for every directory that a client ever watched, which is `None` once the watch ends.
 #[derive(Default)]
-pub(crate) struct Subscriptions(FxHashMap<InodeId, FxHashMap<ClientId, Option<Subscription>>>);
+struct Watcher {
+    /// `None` once the watch ends.
+    subscription: Option<Subscription>,
+    /// The invocation of its latest successful watch.
+    last_renewal: Timestamp,
+}
+
+/// Has an item for every directory that a client ever watched.
+#[derive(Default)]
+pub(crate) struct Subscriptions(FxHashMap<InodeId, FxHashMap<ClientId, Watcher>>);
 
 impl Subscriptions {
     /// Returns what the application knows, and the LSN up to which that must be complete.
@@ -46,7 +54,7 @@ impl Subscriptions {
         directory: InodeId,
     ) -> Option<(Coverage, Lsn)> {
         let slot = self.0.entry(directory).or_default().entry(client).or_default();
-        let subscription = slot.get_or_insert_default();
+        let subscription = slot.subscription.get_or_insert_default();
         Some((subscription.coverage?, subscription.due))
     }
 
@@ -58,11 +66,16 @@ impl Subscriptions {
         (invoked, completed): (Timestamp, Timestamp),
         bound: Option<Lsn>,
     ) {
-        let Some(slot) = self.find_slot(client, directory) else { return };
+        let Some(Watcher { subscription: slot, last_renewal }) =
+            self.find_watcher(client, directory)
+        else {
+            return;
+        };
         let (Some(subscription), Some(bound)) = (slot.as_mut(), bound) else {
             slot.take_if(|subscription| subscription.coverage.is_none());
             return;
         };
+        *last_renewal = invoked;
         if directory.stripe_index() == 0 {
             subscription.coverage.get_or_insert(Coverage { listed: completed, last_notice: None });
         }
@@ -99,6 +112,15 @@ impl Subscriptions {
         Some(std::mem::replace(coverage, Coverage { last_notice, ..*coverage }))
     }
 
+    /// Counts the subscriptions, ended or not, that were last renewed before `time`.
+    pub fn count_renewed_before(&self, time: Timestamp) -> u64 {
+        self.0
+            .values()
+            .flat_map(FxHashMap::values)
+            .filter(|watcher| watcher.last_renewal < time)
+            .count() as u64
+    }
+
     pub(super) fn was_watched(&self, directory: InodeId) -> bool {
         self.0.contains_key(&directory)
     }
@@ -112,6 +134,10 @@ impl Subscriptions {
         client: ClientId,
         directory: InodeId,
     ) -> Option<&mut Option<Subscription>> {
+        Some(&mut self.find_watcher(client, directory)?.subscription)
+    }
+
+    fn find_watcher(&mut self, client: ClientId, directory: InodeId) -> Option<&mut Watcher> {
         self.0.get_mut(&directory)?.get_mut(&client)
     }
 }

@@ -2,8 +2,8 @@
 
 use flushline_history::{EntryLabel, Sent, ServerEvent};
 use flushline_protocol::{
-    Configuration, ConsensusClaim, Lsn, Membership, ReadRound, Received, ReplicaId, ReplicaIndex,
-    Term,
+    Configuration, ConsensusClaim, Fingerprint, Lsn, Membership, ReadRound, Received, ReplicaId,
+    ReplicaIndex, Stamp, Term,
 };
 
 use crate::builder::{FOLLOWER, History, LEADER, to_position, to_replica};
@@ -25,6 +25,11 @@ super::define_scenarios! {
     WrongElection: vote_before_all_answers,
     WrongElection: vote_in_reported_term,
     EarlyApply: apply_beyond_reported_frontier,
+    EarlyApply: count_acknowledgement_from_before_restart,
+    EarlyApply: count_quorum_for_earlier_term,
+    WrongElection: keep_nonce_after_restart,
+    WrongMembership: promote_silent_learner,
+    EarlyErasure: erase_disk_before_verifications,
     UnconfirmedRead: answer_read_in_earlier_round,
 }
 
@@ -36,7 +41,11 @@ fn build_membership(epoch: u64, voters: &[u8]) -> Membership {
     Membership { epoch, voters, index_count: 4, ..Default::default() }
 }
 
+/// The member with the highest index acknowledges the first entry before.
 fn append_configuration(history: &mut History, membership: Membership, next: Option<Membership>) {
+    let (from, term) =
+        (ReplicaIndex(next.as_ref().map_or(3, |next| next.index_count as u8 - 1)), Term(1));
+    history.record_server(LEADER, ServerEvent::AcknowledgementReceived { from, term, lsn: Lsn(1) });
     let position = history.append_entry(S0, EntryLabel::Internal);
     let configuration = Configuration { position, membership, next };
     history.record_server(LEADER, ServerEvent::ConfigurationAdopted(configuration.into()));
@@ -130,8 +139,9 @@ fn vote_twice(history: &mut History, is_faulty: bool) {
 
 fn lead_without_quorum(history: &mut History, is_faulty: bool) {
     let (to, term) = (FOLLOWER.index, Term(2 + u64::from(is_faulty)));
-    history.receive_input(DISKLESS, Received::Vote { from: to, term: Term(2) });
-    history.send_message(DISKLESS, Sent::Append { to, term, read_round: ReadRound(0) });
+    history
+        .receive_input(DISKLESS, Received::Vote { from: to, nonce: Fingerprint(1), term: Term(2) });
+    history.send_message(DISKLESS, build_append(term, ReadRound(0), Lsn(0)));
 }
 
 fn apply_beyond_reported_frontier(history: &mut History, is_faulty: bool) {
@@ -142,13 +152,19 @@ fn apply_beyond_reported_frontier(history: &mut History, is_faulty: bool) {
 fn answer_read_in_earlier_round(history: &mut History, is_faulty: bool) {
     let (to, term) = (FOLLOWER.index, Term(1));
     let id = history.invoke_sync(build_lookup(A, "f"));
-    history.send_message(LEADER, Sent::Append { to, term, read_round: ReadRound(1) });
+    history.send_message(LEADER, build_append(term, ReadRound(1), Lsn(0)));
     history.receive_input(LEADER, Received::Read(id));
-    history.send_message(LEADER, Sent::Append { to, term, read_round: ReadRound(2) });
+    history.send_message(LEADER, build_append(term, ReadRound(2), Lsn(0)));
     let read_round = ReadRound(2 - u64::from(is_faulty));
     history.receive_input(
         LEADER,
-        Received::Acknowledgement { from: to, term, lsn: Lsn(1), read_round },
+        Received::Acknowledgement {
+            from: to,
+            nonce: Fingerprint(1),
+            term,
+            lsn: Lsn(1),
+            read_round,
+        },
     );
     history.send_reply(id, to_position(1, 1), build_found(A));
 }
@@ -189,4 +205,64 @@ fn keep_overwritten_configuration(history: &mut History, is_faulty: bool) {
     }
     let (position, entry) = (to_position(2, 2), EntryLabel::Internal);
     history.record_server(LEADER, ServerEvent::Applied { position, entry });
+}
+
+/// Names the follower's process and the sender's nonce by their numbers.
+fn build_stamp(process: u32, nonce: Option<u32>) -> Stamp {
+    Stamp { to: FOLLOWER.index, process: Some(Fingerprint(process)), nonce: nonce.map(Fingerprint) }
+}
+
+fn build_append(term: Term, read_round: ReadRound, frontier: Lsn) -> Sent {
+    Sent::Append { stamp: build_stamp(1, Some(1)), term, read_round, frontier }
+}
+
+/// Elects the diskless replica for term 2, with a log that ends at LSN 5.
+fn elect_diskless_replica(history: &mut History) {
+    let (term, last) = (Term(2), to_position(1, 5));
+    history
+        .send_message(DISKLESS, Sent::VoteRequest { stamp: build_stamp(1, Some(1)), term, last });
+    history.receive_input(
+        DISKLESS,
+        Received::Vote { from: FOLLOWER.index, nonce: Fingerprint(1), term },
+    );
+    history.send_message(DISKLESS, build_append(term, ReadRound(0), Lsn(0)));
+}
+
+fn announce_acknowledged_lsn(history: &mut History, lsn: Lsn) {
+    let (from, nonce, term, read_round) = (FOLLOWER.index, Fingerprint(1), Term(2), ReadRound(0));
+    history
+        .receive_input(DISKLESS, Received::Acknowledgement { from, nonce, term, lsn, read_round });
+    let stamp = build_stamp(2, Some(2));
+    history.send_message(DISKLESS, Sent::Append { stamp, term, read_round, frontier: lsn });
+}
+
+fn count_acknowledgement_from_before_restart(history: &mut History, is_faulty: bool) {
+    elect_diskless_replica(history);
+    let (stamp, position) = (build_stamp(1 + u32::from(is_faulty), None), to_position(2, 6));
+    history.send_message(DISKLESS, Sent::RestartResponse { stamp, term: Term(2), position });
+    announce_acknowledged_lsn(history, Lsn(6));
+}
+
+fn count_quorum_for_earlier_term(history: &mut History, is_faulty: bool) {
+    elect_diskless_replica(history);
+    announce_acknowledged_lsn(history, Lsn(6 - u64::from(is_faulty)));
+}
+
+fn keep_nonce_after_restart(history: &mut History, is_faulty: bool) {
+    elect_diskless_replica(history);
+    let (stamp, last) = (build_stamp(2, Some(2 - u32::from(is_faulty))), to_position(2, 6));
+    history.send_message(DISKLESS, Sent::VoteRequest { stamp, term: Term(3), last });
+}
+
+fn promote_silent_learner(history: &mut History, is_faulty: bool) {
+    let next =
+        Membership { index_count: 4 + u16::from(is_faulty), ..build_membership(1, &[0, 1, 3]) };
+    append_configuration(history, Membership::new(3), Some(next));
+}
+
+fn erase_disk_before_verifications(history: &mut History, is_faulty: bool) {
+    for from in (u8::from(is_faulty)..2).map(ReplicaIndex) {
+        history.receive_input(DISKLESS, Received::Verification { from });
+    }
+    history.record_server(DISKLESS, ServerEvent::FormattingForSpace);
 }

@@ -1,9 +1,9 @@
 //! Notices, and the gaps between them.
 
-use flushline_history::ClientEvent;
+use flushline_history::{ClientEvent, HarnessEvent};
 use flushline_protocol::{ClientId, LogPosition, Notice, Operation, Success};
 
-use crate::builder::{History, to_position};
+use crate::builder::{History, LEADER, to_position};
 use crate::namespace::*;
 
 super::define_scenarios! {
@@ -13,6 +13,7 @@ super::define_scenarios! {
     HiddenGap: skip_first_notice,
     HiddenGap: deliver_notice_twice,
     HiddenGap: miss_last_notice,
+    NotIdle: keep_subscription_of_closed_connection,
 }
 
 fn watch_directory(history: &mut History, notice_count: u64) {
@@ -86,4 +87,14 @@ fn miss_last_notice(history: &mut History, is_faulty: bool) {
         report_gap(history);
     }
     watch_directory(history, 1);
+}
+
+fn keep_subscription_of_closed_connection(history: &mut History, is_faulty: bool) {
+    watch_directory(history, 0);
+    history.start_fault(1, S1);
+    history.record_harness(HarnessEvent::FaultEnded { fault_id: 1 });
+    if is_faulty {
+        watch_directory(history, 0);
+    }
+    history.record_harness(HarnessEvent::SubscriptionsCounted { replica: LEADER, count: 1 });
 }
