@@ -125,6 +125,16 @@ pub enum Mutant {
     ImportChangesMtime,
     /// An import that links one inode several times counts only one link.
     ImportCountsOneLink,
+    /// A snapshot of a striped directory reads the stripes without locking them.
+    UnlockedSnapshot,
+    /// A stripe sends its contents before they are saved.
+    EarlyStripeRead,
+    /// A change of a striped directory's attributes reaches only stripe 0.
+    SetattrSkipsStripes,
+    /// A striped directory counts as empty if stripe 0 is.
+    RmdirIgnoresStripes,
+    /// The client reports no gap in the notices of a hidden stripe.
+    HiddenStripeGap,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -194,6 +204,7 @@ impl Mutant {
             | Self::EarlyVote
             | Self::EarlyDecision
             | Self::EarlyFacts
+            | Self::EarlyStripeRead
             | Self::HopChecksExecutedLsn => Promise::Dependency,
             Self::EarlyIdGrant => Promise::UniqueIds,
             Self::PrepareLostAtTruncation | Self::AbortOnTimeout | Self::UnsavedRetirement => {
@@ -207,6 +218,10 @@ impl Mutant {
             | Self::ChangeTimeOnlyGrows
             | Self::ImportChangesMtime
             | Self::ImportCountsOneLink
+            | Self::UnlockedSnapshot
+            | Self::SetattrSkipsStripes
+            | Self::RmdirIgnoresStripes
+            | Self::HiddenStripeGap
             | Self::HiddenWatchGap => Promise::Linearizability,
             Self::SuccessWhileFrozen | Self::FrozenRelayForwards | Self::IgnoredFreeze => {
                 Promise::Barrier

@@ -153,9 +153,8 @@ pub struct StripeLockId {
 pub struct StripeRequest {
     pub stripe: InodeId,
     pub snapshot: SnapshotId,
-    /// The oldest read that waits for the snapshot, which stands for it in lock queues.
+    /// The oldest read that waits for the snapshot, which names it in reports of lock waits.
     pub reader: RequestId,
-    pub age_ms: u64,
     pub step: StripeStep,
 }
 

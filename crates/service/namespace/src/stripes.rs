@@ -2,6 +2,7 @@
 //!
 //! The `device` field of a stripe is its change count. `docs/stripes.md` gives the stored form.
 
+use flushline_faults::Mutant;
 use flushline_protocol::{
     Attributes, Credentials, DirectoryEntry, Effect, Errno, FileTime, Inode, InodeId, LockMode,
     Object, Success,
@@ -33,6 +34,9 @@ impl<V: View> Context<'_, V> {
             stripes.extend(self.read_stored_inode(stripe, mode)?.map(|stripe| stripe.attributes));
         }
         inode.attributes = merge_attributes(&stripes);
+        if Mutant::RmdirIgnoresStripes.is_active() && mode == LockMode::Exclusive {
+            inode.attributes.size = stripes[0].size;
+        }
         Ok(WholeInode { inode, stripes })
     }
 
@@ -48,7 +52,7 @@ impl<V: View> Context<'_, V> {
                 self.effects.extend(hidden.iter().map(|stripe| Effect::DeleteInode(stripe.id)));
             } else {
                 inode.attributes = update_stripe(first);
-                let hidden = hidden.iter();
+                let hidden = hidden.iter().filter(|_| !Mutant::SetattrSkipsStripes.is_active());
                 self.effects.extend(hidden.map(|it| Effect::UpdateInode(update_stripe(it).into())));
             }
         }

@@ -144,6 +144,10 @@ impl CampaignGenerator {
                 ..GroupConfig::default()
             });
         });
+        self.try_change(0.2, |Campaign { load, .. }, sampler| {
+            load.striped_directory_percent = sampler.sample_percent();
+            load.striped_mkdir_percent = sampler.sample_percent();
+        });
     }
 
     fn vary_faults(&mut self, mut faults: Vec<FaultConfig>) {

@@ -242,7 +242,9 @@ impl<T> Session<T> {
 
     fn report_gap(&self, shared: &mut Shared<T>, stripe: InodeId) {
         let directory = self.leases.find_watched_directory(stripe);
-        if !Mutant::HiddenWatchGap.is_active() {
+        let mutant =
+            if stripe == directory { Mutant::HiddenWatchGap } else { Mutant::HiddenStripeGap };
+        if !mutant.is_active() {
             self.emit_watch_event(shared, directory, WatchEvent::Gap);
         }
     }

@@ -52,7 +52,6 @@ impl Scheduler {
         let age_ms = match &task {
             Task::Request(RequestTask { request, .. })
             | Task::Participate(Proposal { request, .. }, _) => request.age_ms,
-            Task::Stripe(task) => task.request.age_ms,
             _ => return Some((id, task)),
         };
         let age_ns = age_ms.saturating_mul(NANOS_PER_MILLI);

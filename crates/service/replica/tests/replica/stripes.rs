@@ -102,3 +102,18 @@ fn a_change_with_an_earlier_time_on_another_stripe_advances_the_times() {
     });
     assert_eq!(times, [(501, 501), (502, 502), (503, 503)]);
 }
+
+#[test]
+fn a_read_outlasts_a_long_transaction_on_stripe_0() {
+    let (mut cluster, parent) = start_cluster();
+    assert_succeeded(&cluster.call(build_create(parent, "c", 10)));
+    cluster.is_dropped = |message| matches!(message, TransactionMessage::Decision(_));
+    let [name, new_name] = ["c", "b"].map(build_name);
+    let rename =
+        Operation::Rename { parent, name, new_parent: parent, new_name, no_replace: false };
+    assert_eq!(cluster.call(build_request(3, 1, rename)), []);
+    cluster.send_request(build_readdir(parent, 10));
+    assert_eq!(cluster.run_for(Duration::from_secs(7)), []);
+    cluster.is_dropped = |_| false;
+    assert_eq!(list_names(&cluster.run_for(Duration::from_millis(1100))[1..]), ["b"]);
+}

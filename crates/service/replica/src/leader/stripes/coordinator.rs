@@ -20,6 +20,9 @@ use crate::leader::tasks::{Task, TaskId};
 const MIN_LOCK_TIMEOUT: Duration = Duration::from_millis(50);
 const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Probes and reads start again after this long, because stripe 0 gets no retransmission.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// How long a coordinator without readers remembers its lock timeout.
 const RETENTION: Duration = Duration::from_secs(5);
 
@@ -34,10 +37,10 @@ pub struct Messenger<'a> {
 pub struct Coordinator {
     directory: InodeId,
     waiting: Readers,
-    /// The reader whose position in lock queues the current attempt takes.
-    oldest_reader: (TaskId, RequestId),
+    oldest_reader: RequestId,
     snapshot: SnapshotId,
     phase: Phase,
+    phase_start: Timestamp,
     lock_timeout: Duration,
     /// The stripes stay unlocked for as long as they were locked, so that mutations do not starve.
     earliest_start: Timestamp,
@@ -47,7 +50,7 @@ pub struct Coordinator {
 enum Phase {
     Idle,
     Probing(Vec<Option<()>>),
-    Locking { order: LockOrder, start: Timestamp, locks: Vec<Option<StripeLockId>> },
+    Locking { order: LockOrder, locks: Vec<Option<StripeLockId>> },
     Reading(Batch, Vec<Option<StripeContents>>),
 }
 
@@ -72,6 +75,7 @@ impl Coordinator {
             oldest_reader: Default::default(),
             snapshot: SnapshotId::default(),
             phase: Phase::Idle,
+            phase_start: Timestamp::default(),
             lock_timeout: Duration::ZERO,
             earliest_start: Timestamp::default(),
         }
@@ -83,9 +87,9 @@ impl Coordinator {
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
         match self.phase {
-            Phase::Idle if !self.waiting.is_empty() => Some(self.earliest_start),
-            Phase::Locking { start, .. } => Some(start + self.lock_timeout),
-            _ => None,
+            Phase::Idle => (!self.waiting.is_empty()).then_some(self.earliest_start),
+            Phase::Locking { .. } => Some(self.phase_start + self.lock_timeout),
+            Phase::Probing(_) | Phase::Reading(..) => Some(self.phase_start + RESPONSE_TIMEOUT),
         }
     }
 
@@ -105,12 +109,11 @@ impl Coordinator {
         match self.phase {
             Phase::Idle if is_due => self.start_locking(messenger, LockOrder::Parallel),
             Phase::Idle if self.waiting.is_empty() => return now < self.earliest_start + RETENTION,
-            Phase::Locking { start, .. } if is_due => {
-                self.end_locking(start, now);
-                // The probe of a later snapshot also unlocks.
-                self.start_phase(messenger, Phase::Probing(self.build_empty_responses()));
-                self.broadcast_step(messenger, |_| StripeStep::Probe);
+            Phase::Locking { .. } if is_due => {
+                self.end_locking(now);
+                self.start_probing(messenger);
             }
+            _ if is_due => self.start_probing(messenger),
             _ => {}
         }
         true
@@ -134,12 +137,12 @@ impl Coordinator {
                 self.broadcast_step(messenger, |_| StripeStep::Unlock);
                 self.start_locking(messenger, LockOrder::Ascending);
             }
-            (&mut Phase::Locking { order, start, ref mut locks }, StripeResult::Locked(lock))
+            (&mut Phase::Locking { order, ref mut locks }, StripeResult::Locked(lock))
                 if locks[usize::from(index)].is_none() =>
             {
                 messenger.router.end_exchange(exchange);
                 if let Some(locks) = collect_response(locks, index, lock) {
-                    self.end_locking(start, messenger.host.now);
+                    self.end_locking(messenger.host.now);
                     self.start_reading(messenger, &locks);
                 } else if order == LockOrder::Ascending {
                     self.send_step(messenger, index + 1, self.build_lock_step(order));
@@ -155,33 +158,44 @@ impl Coordinator {
                     return answers;
                 }
             }
-            (Phase::Reading(batch, stripes), StripeResult::LockLost)
+            (Phase::Reading(_, stripes), StripeResult::LockLost)
                 if stripes[usize::from(index)].is_none() =>
             {
-                self.waiting.append(&mut batch.readers);
                 self.lock_timeout *= 2;
-                self.start_phase(messenger, Phase::Probing(self.build_empty_responses()));
-                self.broadcast_step(messenger, |_| StripeStep::Probe);
+                self.start_probing(messenger);
             }
             _ => {}
         }
         Vec::new()
     }
 
+    /// Abandons the current attempt. The probe of a later snapshot also unlocks.
+    fn start_probing(&mut self, messenger: &mut Messenger) {
+        if let Phase::Reading(batch, _) = &mut self.phase {
+            self.waiting.append(&mut batch.readers);
+        }
+        let (phase, step) = match self.waiting.is_empty() {
+            true => (Phase::Idle, StripeStep::Unlock),
+            false => (Phase::Probing(self.build_empty_responses()), StripeStep::Probe),
+        };
+        self.start_phase(messenger, phase);
+        self.broadcast_step(messenger, |_| step.clone());
+    }
+
     fn start_locking(&mut self, messenger: &mut Messenger, order: LockOrder) {
         let min_timeout = MIN_LOCK_TIMEOUT + messenger.host.config.batching_delay;
         self.lock_timeout = self.lock_timeout.min(MAX_LOCK_TIMEOUT).max(min_timeout);
-        let (start, locks) = (messenger.host.now, self.build_empty_responses());
-        self.start_phase(messenger, Phase::Locking { order, start, locks });
+        let locks = self.build_empty_responses();
+        self.start_phase(messenger, Phase::Locking { order, locks });
         match order {
             LockOrder::Parallel => self.broadcast_step(messenger, |_| self.build_lock_step(order)),
             LockOrder::Ascending => self.send_step(messenger, 0, self.build_lock_step(order)),
         }
     }
 
-    fn end_locking(&mut self, start: Timestamp, now: Timestamp) {
+    fn end_locking(&mut self, now: Timestamp) {
         // A pause of this process must not count.
-        let duration = (now - start).min(self.lock_timeout);
+        let duration = (now - self.phase_start).min(self.lock_timeout);
         (self.earliest_start, self.lock_timeout) = (now + duration, 2 * duration);
     }
 
@@ -193,6 +207,7 @@ impl Coordinator {
             queries: batch.queries.clone(),
         });
         self.phase = Phase::Reading(batch, self.build_empty_responses());
+        self.phase_start = messenger.host.now;
     }
 
     /// Takes a new snapshot id, so that no earlier response counts in `phase`.
@@ -200,8 +215,9 @@ impl Coordinator {
         let (term, number) = (messenger.host.node.term(), messenger.last_snapshot.number + 1);
         *messenger.last_snapshot = SnapshotId { term, number };
         (self.snapshot, self.phase) = (*messenger.last_snapshot, phase);
-        if let Some((task_id, reader)) = self.waiting.first_key_value() {
-            self.oldest_reader = (*task_id, reader.request);
+        self.phase_start = messenger.host.now;
+        if let Some(reader) = self.waiting.values().next() {
+            self.oldest_reader = reader.request;
         }
     }
 
@@ -222,9 +238,9 @@ impl Coordinator {
 
     fn send_step(&self, messenger: &mut Messenger, index: u16, step: StripeStep) {
         let Messenger { host, scheduler, router, .. } = messenger;
-        let (stripe, (task_id, reader)) = (self.directory.get_stripe(index), self.oldest_reader);
-        let (age_ms, has_response) = (task_id.compute_age_ms(host.now), step != StripeStep::Unlock);
-        let request = StripeRequest { stripe, snapshot: self.snapshot, reader, age_ms, step };
+        let (stripe, reader) = (self.directory.get_stripe(index), self.oldest_reader);
+        let has_response = step != StripeStep::Unlock;
+        let request = StripeRequest { stripe, snapshot: self.snapshot, reader, step };
         if index == 0 {
             return scheduler.spawn_task(Task::Stripe(StripeTask::new(None, request, host.now)));
         }

@@ -1,8 +1,11 @@
 //! The part of one stripe in a snapshot: its lock, which exists only in memory, and its read.
+//!
+//! The lock goes ahead of every call in its queues, so it waits only for transactions that are in doubt.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
 use flushline_namespace::value::decode_inode;
 use flushline_protocol::{
@@ -13,7 +16,7 @@ use flushline_protocol::{
 
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
-use crate::leader::locks::LockDuration::{Instant, UntilResolved};
+use crate::leader::locks::LockDuration::UntilResolved;
 use crate::leader::locks::LockSet;
 use crate::leader::overlay::Overlay;
 use crate::leader::scheduler::Scheduler;
@@ -42,6 +45,7 @@ struct StripeLock {
     snapshot: SnapshotId,
     owner: TaskId,
     deadline: Timestamp,
+    is_reading: bool,
 }
 
 impl StripeLock {
@@ -105,7 +109,7 @@ pub fn run_stripe_step(
     stripe_locks.release_if(scheduler, stripe, |other| other < snapshot);
     let result = match *step {
         StripeStep::Probe => {
-            scheduler.acquire_locks(host, task_id, reader, set, Instant)?;
+            scheduler.acquire_locks(host, task_id, reader, set, UntilResolved)?;
             StripeResult::Probed
         }
         StripeStep::Unlock => {
@@ -125,11 +129,12 @@ pub fn run_stripe_step(
             }
             _ => {
                 let deadline = task.arrival_time + Duration::from_millis(timeout_ms.into());
-                let lock = StripeLock { snapshot, owner: task_id, deadline };
+                let lock = StripeLock { snapshot, owner: task_id, deadline, is_reading: false };
                 let id = lock.get_id(host);
                 stripe_locks.0.insert(stripe, lock);
                 scheduler.acquire_locks(host, task_id, reader, set, UntilResolved)?;
-                if scheduler.locks.hold(task_id, reader, &locks) {
+                let locks = if Mutant::UnlockedSnapshot.is_active() { &[][..] } else { &locks };
+                if scheduler.locks.hold(task_id, reader, locks) {
                     host.record_event(ServerEvent::LockWaitEnded { waiter: reader });
                 }
                 StripeResult::Locked(id)
@@ -137,7 +142,9 @@ pub fn run_stripe_step(
         },
         StripeStep::Read { lock: id, ref queries } => match stripe_locks.0.get_mut(&stripe) {
             Some(lock) if lock.get_id(host) == id => {
-                lock.deadline = host.now + READ_TIMEOUT;
+                if !std::mem::replace(&mut lock.is_reading, true) {
+                    lock.deadline = host.now + READ_TIMEOUT;
+                }
                 let contents = read_contents(host, &mut state.overlay, stripe, queries)?;
                 stripe_locks.release_if(scheduler, stripe, |_| true);
                 StripeResult::Read(contents)
@@ -180,7 +187,7 @@ fn send_response(host: &mut Host, coordinator: ReplicaId, response: StripeRespon
     };
     let message = Box::new(TransactionMessage::StripeResponse(response));
     let message = Message::Transaction(coordinator, message);
-    match read_dependency {
+    match read_dependency.map(|it| it.drop_if_active(Mutant::EarlyStripeRead)) {
         Some(dependency) => {
             let round = host.node.request_read_round();
             host.gate.send_when_confirmed_and_saved(round, dependency, message);
