@@ -87,6 +87,8 @@ pub enum Mutant {
     HiddenWatchGap,
     /// A compaction takes the end of the blocks that one step was given for the end of their run.
     MergeDropsUnreadBlocks,
+    /// The result of a search of the runs is still used after a checkpoint has added a run.
+    SearchOutlivesCheckpoint,
     /// A repair does not delete the keys that its peer lacks.
     RepairKeepsAbsentKeys,
     /// A repair writes records from a position below the applied one.
@@ -215,6 +217,7 @@ impl Mutant {
             }
             Self::NoCycleCheck => Promise::Namespace,
             Self::StaleRead
+            | Self::SearchOutlivesCheckpoint
             | Self::ChangeTimeOnlyGrows
             | Self::ImportChangesMtime
             | Self::ImportCountsOneLink

@@ -2,8 +2,8 @@
 
 use flushline_device::{IoCompletion, IoRequest};
 use flushline_protocol::{
-    AdminReply, AdminRequest, ClientMessage, ConnectionId, PeerMessage, ReplicaId, ServerEvent,
-    ServerMessage,
+    AdminReply, AdminRequest, ClientMessage, ConnectionId, PeerMessage, ReplicaId, Request,
+    ServerEvent, ServerMessage,
 };
 
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
@@ -25,6 +25,15 @@ pub enum Input {
     /// A connection to or from this peer was reset or refused, which suggests that it exited.
     PeerReset(ReplicaId),
     Disk(IoCompletion),
+}
+
+impl Input {
+    pub(crate) fn as_request(&self) -> Option<&Request> {
+        match self {
+            Self::Client { message: ClientMessage::Request(request), .. } => Some(request),
+            _ => None,
+        }
+    }
 }
 
 /// The driver must act on outputs in order. It drops those for connections that have closed.
@@ -50,4 +59,6 @@ pub enum Output {
     /// The driver runs it off the core's thread, and then passes
     /// [`MergeCompleted`](crate::ServerInput::MergeCompleted). A replay need not run it.
     Merge(#[serde(skip)] flushline_store::MergeStep),
+    /// The driver may run it on another thread at once, or drop it.
+    Search(#[serde(skip)] crate::Search),
 }

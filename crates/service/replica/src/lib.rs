@@ -24,7 +24,7 @@ use std::time::Duration;
 pub use host::ReplicaConfig;
 pub use io::{Input, Output};
 pub use replica::Replica;
-pub use server_core::{ServerCore, ServerInput};
+pub use server_core::{Search, ServerCore, ServerInput};
 
 /// The most requests and messages that may be parked. Further requests are refused as overloaded.
 pub const MAX_WAITERS: usize = 1 << 16;

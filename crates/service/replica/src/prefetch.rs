@@ -2,40 +2,51 @@
 
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_namespace::value::decode_child;
-use flushline_protocol::{ClientMessage, InodeId, Operation, ShardId};
+use flushline_protocol::{InodeId, Operation, ShardId};
 
 use crate::{Input, Replica};
 
 impl Replica {
     /// Speeds up the handling of `inputs`. It is optional, and changes no result.
     pub(crate) fn prefetch_records(&mut self, inputs: &[Input]) {
-        let Some(leader) = self.leader.as_ref().filter(|_| self.host.node.is_serving()) else {
-            return;
-        };
-        let requests = inputs.iter().filter_map(|input| match input {
-            Input::Client { message: ClientMessage::Request(request), .. } => Some(request),
-            _ => None,
-        });
-        requests.clone().for_each(|request| leader.prefetch_session(request));
-        let (shard, store) = (self.host.config.shard, self.host.node.store_mut());
-        let keys = &mut self.prefetch_keys;
-        keys.clear();
-        let mut last_directory = None;
-        for request in requests {
-            if let Some(directory) = append_named_keys(keys, &request.call.operation)
-                && last_directory.replace(directory) != Some(directory)
-            {
-                keys.push(Key::for_inode(directory));
-            }
-        }
-        let mut children = Vec::new();
-        while !keys.is_empty() {
-            store.prefetch_records(keys.iter().map(|key| &**key), |key, value| {
-                children.extend(decode_local_child(shard, key, value));
+        if self.leader.is_some() && self.host.node.is_serving() {
+            self.prefetch_sessions(inputs);
+            let (shard, store) = (self.host.config.shard, self.host.node.store_mut());
+            search_named_keys(shard, inputs, &mut self.prefetch_keys, |keys, visit| {
+                store.prefetch_records(keys.iter().map(|key| &**key), visit)
             });
-            keys.clear();
-            keys.extend(children.drain(..).map(Key::for_inode));
         }
+    }
+
+    pub(crate) fn prefetch_sessions(&self, inputs: &[Input]) {
+        if let Some(leader) = &self.leader {
+            inputs.iter().filter_map(Input::as_request).for_each(|it| leader.prefetch_session(it));
+        }
+    }
+}
+
+/// Calls `search` with the keys that the requests among `inputs` name, and again with the inodes of
+/// the entries that it visits. `keys` is a reused buffer.
+pub(crate) fn search_named_keys(
+    shard: ShardId,
+    inputs: &[Input],
+    keys: &mut Vec<Key>,
+    mut search: impl FnMut(&[Key], &mut dyn FnMut(&[u8], &[u8])),
+) {
+    keys.reserve(2 * inputs.len() + 1);
+    let mut last_directory = None;
+    for request in inputs.iter().filter_map(Input::as_request) {
+        if let Some(directory) = append_named_keys(keys, &request.call.operation)
+            && last_directory.replace(directory) != Some(directory)
+        {
+            keys.push(Key::for_inode(directory));
+        }
+    }
+    let mut children = Vec::new();
+    while !keys.is_empty() {
+        search(keys, &mut |key, value| children.extend(decode_local_child(shard, key, value)));
+        keys.clear();
+        keys.extend(children.drain(..).map(Key::for_inode));
     }
 }
 

@@ -18,6 +18,7 @@ use flushline_transport::{ClusterDirectory, FileError, UPGRADE_REQUIRED, read_cl
 
 use crate::merge_thread::MergeThread;
 use crate::network::{Network, Transfer};
+use crate::search_threads::SearchThreads;
 use crate::{EventSink, ServerConfig, ServerError, get_store_config_path};
 
 /// How often an idle server advances its history's watermark, and a busy one looks for a role
@@ -29,6 +30,8 @@ const NO_CONNECTION: ConnectionId = ConnectionId(0);
 pub struct Server {
     core: ServerCore,
     merge_thread: MergeThread,
+    /// Present while the I/O threads run.
+    search_threads: Option<SearchThreads>,
     network: Network,
     disk: Box<dyn AsyncDevice>,
     disk_requests: Vec<IoRequest>,
@@ -81,6 +84,7 @@ impl Server {
         let mut server = Self {
             core: ServerCore::new(replica_config, map.into(), RelayConfig::default(), now),
             merge_thread: MergeThread::start(network.endpoint.waker())?,
+            search_threads: None,
             network,
             disk,
             disk_requests: Vec::new(),
@@ -130,6 +134,11 @@ impl Server {
             self.disk.drain_completions(&mut self.disk_completions)?;
         }
         self.deliver_disk_completions()?;
+        if self.network.has_io_threads() != self.search_threads.is_some() {
+            self.search_threads = self.network.has_io_threads().then(SearchThreads::start);
+            let batch_size = self.search_threads.as_ref().and_then(SearchThreads::batch_size);
+            self.deliver_input(ServerInput::OffloadSearches { batch_size })?;
+        }
         if self.merge_thread.poll_completion() {
             self.deliver_input(ServerInput::MergeCompleted)?;
         }
@@ -199,6 +208,11 @@ impl Server {
                 }
                 Output::Admin { connection, reply } => self.send_admin_reply(connection, reply),
                 Output::Disk(request) => self.disk_requests.push(request),
+                Output::Search(search) => {
+                    if let Some(threads) = &mut self.search_threads {
+                        threads.offer_search(search);
+                    }
+                }
                 Output::Merge(step) => self.merge_thread.submit_step(step),
                 Output::Event(event) => {
                     if let ServerEvent::Frozen { crash_point } = event {

@@ -6,6 +6,7 @@ mod event_loop;
 mod io_threads;
 mod merge_thread;
 mod network;
+mod search_threads;
 
 use std::io;
 use std::net::SocketAddr;

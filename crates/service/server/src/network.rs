@@ -131,6 +131,10 @@ impl Network {
         }
     }
 
+    pub fn has_io_threads(&self) -> bool {
+        self.io_threads.is_running()
+    }
+
     pub fn next_deadline(&self) -> Option<Timestamp> {
         self.delayed_transfers.keys().next().map(|&(time, _)| time)
     }
@@ -163,6 +167,8 @@ impl Network {
             .set_external_input(self.io_threads.has_input() || self.datagram_queue.has_input());
         self.endpoint.wait(Some(timeout))?;
         self.budgets = [self.endpoint.get_client_budget(); 2];
+        let [thread_budget, _] = &mut self.budgets;
+        thread_budget.extend_for_backlog(self.io_threads.count_queued_inputs());
         let is_ready = self.endpoint.list_ready_sockets().next().is_some();
         self.datagram_queue.read_socket(&mut self.datagrams, is_ready);
         Ok(())

@@ -6,10 +6,11 @@
 //!
 //! A block is damaged if its checksum is wrong, or if a read of that block alone fails or times out.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use flushline_device::IoId;
@@ -80,7 +81,38 @@ impl BlockReport {
 
 struct CachedBlock {
     data: Bytes,
-    last_used_round: Cell<u64>,
+    /// All threads store the same round, so their order does not matter.
+    last_used_round: AtomicU64,
+}
+
+impl CachedBlock {
+    #[inline]
+    fn mark_used(&self, round: u64) -> &Bytes {
+        // A needless store would take the line from the caches of the other threads.
+        if self.last_used_round.load(Relaxed) != round {
+            self.last_used_round.store(round, Relaxed);
+        }
+        &self.data
+    }
+}
+
+impl Clone for CachedBlock {
+    fn clone(&self) -> Self {
+        Self { data: self.data.clone(), last_used_round: self.last_used_round.load(Relaxed).into() }
+    }
+}
+
+/// The cached blocks, for any thread.
+pub struct SharedBlocks {
+    blocks: Arc<FxHashMap<BlockId, CachedBlock>>,
+    round: u64,
+}
+
+impl SharedBlocks {
+    #[inline]
+    pub fn get_block(&self, id: BlockId) -> Option<&Bytes> {
+        Some(self.blocks.get(&id)?.mark_used(self.round))
+    }
 }
 
 /// A read in flight.
@@ -101,7 +133,8 @@ struct CompletedCommand {
 pub struct BlockCache {
     /// The damaged and the dropped blocks. They are never cached.
     pub bad_blocks: BlockSet,
-    blocks: FxHashMap<BlockId, CachedBlock>,
+    /// Lookups and scans never change it, so it can be shared meanwhile.
+    blocks: Arc<FxHashMap<BlockId, CachedBlock>>,
     /// Every cached block, with the round in which eviction last considered it.
     clock: VecDeque<(BlockId, u64)>,
     size_bytes: usize,
@@ -114,9 +147,11 @@ pub struct BlockCache {
 impl BlockCache {
     #[inline]
     pub fn get_block(&self, id: BlockId) -> Option<&Bytes> {
-        let block = self.blocks.get(&id)?;
-        block.last_used_round.set(self.round);
-        Some(&block.data)
+        Some(self.blocks.get(&id)?.mark_used(self.round))
+    }
+
+    pub fn share_blocks(&self) -> SharedBlocks {
+        SharedBlocks { blocks: Arc::clone(&self.blocks), round: self.round }
     }
 
     pub fn can_read_ahead(&self, id: BlockId) -> bool {
@@ -146,7 +181,7 @@ impl BlockCache {
 
     /// `data` must be a copy, because a slice would keep a whole read or table buffer allocated.
     pub fn insert_block(&mut self, id: BlockId, data: Bytes) {
-        self.blocks.entry(id).or_insert_with(|| {
+        Arc::make_mut(&mut self.blocks).entry(id).or_insert_with(|| {
             self.size_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
             self.clock.push_back((id, self.round));
             CachedBlock { data, last_used_round: self.round.into() }
@@ -155,17 +190,15 @@ impl BlockCache {
 
     /// Returns a block of a table whose write is in flight. A reader must not wait for that write,
     /// which on a full host is repeated until space is freed.
-    pub fn load_unwritten_block(
-        &mut self,
+    pub fn get_unwritten_block(
+        &self,
         io: &IoQueue,
         extent: &Extent,
         handle: BlockHandle,
-    ) -> Option<&Bytes> {
+    ) -> Option<Bytes> {
         let (id, range) = (BlockId::new(extent, handle), handle.to_range());
         let data = io.find_unwritten_data(extent.id).filter(|_| !self.bad_blocks.contains(&id))?;
-        let block = &data[range.start..range.end - CHECKSUM_BYTES];
-        self.insert_block(id, Bytes::copy_from_slice(block));
-        self.get_block(id)
+        Some(data.slice(range.start..range.end - CHECKSUM_BYTES))
     }
 
     /// Starts loading the adjacent blocks `handles`, of which the caller needs the first.
@@ -270,7 +303,7 @@ impl BlockCache {
 
     fn mark_bad(&mut self, id: BlockId) {
         self.bad_blocks.insert(id);
-        if let Some(block) = self.blocks.remove(&id) {
+        if let Some(block) = Arc::make_mut(&mut self.blocks).remove(&id) {
             self.size_bytes -= block.data.len() + ENTRY_OVERHEAD_BYTES;
             self.clock.retain(|(other, _)| *other != id);
         }
@@ -304,12 +337,12 @@ impl BlockCache {
             let is_over_capacity = self.size_bytes > capacity_bytes;
             let Some((id, round)) = self.clock.pop_front_if(|_| is_over_capacity) else { break };
             let block = &self.blocks[&id];
-            let is_needed = block.last_used_round.get() >= protected_round.min(round + 1);
+            let is_needed = block.last_used_round.load(Relaxed) >= protected_round.min(round + 1);
             if is_needed && self.size_bytes <= capacity_bytes + MAX_EXCESS_BYTES {
                 self.clock.push_back((id, self.round));
             } else {
                 self.size_bytes -= block.data.len() + ENTRY_OVERHEAD_BYTES;
-                self.blocks.remove(&id);
+                Arc::make_mut(&mut self.blocks).remove(&id);
             }
         }
     }
@@ -318,7 +351,9 @@ impl BlockCache {
     pub fn retain_extents(&mut self, extent_ids: &FxHashSet<u64>) {
         self.bad_blocks.retain(|id| extent_ids.contains(&id.extent_id));
         self.clock.retain(|(id, _)| extent_ids.contains(&id.extent_id));
-        for (_, block) in self.blocks.extract_if(|id, _| !extent_ids.contains(&id.extent_id)) {
+        for (_, block) in
+            Arc::make_mut(&mut self.blocks).extract_if(|id, _| !extent_ids.contains(&id.extent_id))
+        {
             self.size_bytes -= block.data.len() + ENTRY_OVERHEAD_BYTES;
         }
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use flushline_faults::CrashPoint;
+use flushline_faults::{CrashPoint, Mutant};
 
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
 use crate::merge_step::{MergeProgress, MergeStep, StepInput, StepOutput};
@@ -276,7 +276,9 @@ impl Job {
             tree.checkpointed_count += 1;
             tree.delete_count += memtable.delete_count;
         }
-        tree.row_cache.clear();
+        if !Mutant::SearchOutlivesCheckpoint.is_active() {
+            tree.row_cache.clear();
+        }
         if !self.tables.is_empty() {
             tree.runs.insert(0, Arc::new(Run { tables: self.tables, ..Run::default() }));
         }

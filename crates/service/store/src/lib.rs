@@ -49,6 +49,7 @@ pub use config::{MAX_ENTRY_BYTES, StoreConfig};
 pub use identity::{DiskIdentity, ForeignContent};
 pub use log::Log;
 pub use merge_step::MergeStep;
+pub use prefetch::{RunSearcher, SearchResults};
 pub use store::{RecordDigest, ScrubProgress, Snapshot, SnapshotChunk, Store, TICK_INTERVAL};
 pub use types::{
     CacheMiss, FlushedState, HardState, LogEntry, LogVersion, MalformedData, ReadToken, StoreError,

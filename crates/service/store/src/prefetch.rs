@@ -4,18 +4,30 @@
 //! before the next one starts, so the misses of different keys overlap. A key that needs a disk
 //! read, or that meets a false positive of a filter or a malformed block, is left to `Tree::get`.
 
+use std::sync::Arc;
+
 use crate::block::{BlockSearch, Successor};
-use crate::cache::{BlockCache, BlockHandle, BlockId};
+use crate::cache::{BlockCache, BlockHandle, BlockId, SharedBlocks};
 use crate::cpu_cache::prefetch_bytes;
 use crate::filter::{FilterLine, KeyHash};
-use crate::table::Table;
+use crate::record_map::RecordMap;
+use crate::table::{Run, Table};
 use crate::tree::{Tree, iter_candidate_tables};
 use crate::volume::decode_handle;
+
+/// The typical size of an entry and its inode in the row cache.
+const ROW_BYTES: usize = 128;
 
 #[derive(Clone, Copy)]
 struct Lookup<'a> {
     key: &'a [u8],
     hash: KeyHash,
+}
+
+impl<'a> Lookup<'a> {
+    fn new(key: &'a [u8]) -> Self {
+        Self { key, hash: KeyHash::new(key) }
+    }
 }
 
 /// A lookup that continues in the block `handle` of `table`.
@@ -27,14 +39,57 @@ struct Search<'a> {
     is_last_table: bool,
 }
 
+/// Searches the runs on any thread. Drop it before the store's next completion or `advance`: it keeps
+/// tables allocated, and makes each change of the block cache copy the cache's index.
+pub struct RunSearcher {
+    runs: Vec<Arc<Run>>,
+    blocks: SharedBlocks,
+}
+
+#[derive(Default)]
+pub struct SearchResults {
+    rows: RecordMap,
+    hashes: Vec<KeyHash>,
+}
+
+impl RunSearcher {
+    /// Calls `visit` with each key and value that it finds, which newer records may have replaced.
+    pub fn search_keys<'k>(
+        &self,
+        keys: impl Iterator<Item = &'k [u8]>,
+        results: &mut SearchResults,
+        visit: impl FnMut(&[u8], &[u8]),
+    ) {
+        let lookups = Vec::from_iter(keys.map(Lookup::new));
+        if results.hashes.is_empty() {
+            // Each key may lead the caller to another.
+            results.rows = RecordMap::with_capacity(2 * lookups.len(), ROW_BYTES * lookups.len());
+        }
+        results.hashes.extend(lookups.iter().map(|lookup| lookup.hash));
+        search_runs(&self.runs, &self.blocks, &lookups, &mut results.rows, visit);
+    }
+}
+
 impl Tree {
+    pub fn create_searcher(&self, cache: &BlockCache) -> RunSearcher {
+        RunSearcher { runs: self.runs.clone(), blocks: cache.share_blocks() }
+    }
+
+    /// Exchanges the row cache for that of `results`.
+    pub fn adopt_search_results(&mut self, results: &mut SearchResults) {
+        std::mem::swap(&mut self.row_cache, &mut results.rows);
+        self.row_cache.prefetch_all_records();
+        results.hashes.iter().for_each(|hash| self.prefetch_slots(*hash));
+        self.search_count += results.hashes.len() as u64;
+    }
+
     pub fn prefetch_records<'k>(
         &mut self,
         cache: &BlockCache,
         keys: impl Iterator<Item = &'k [u8]>,
         mut visit: impl FnMut(&[u8], &[u8]),
     ) {
-        let mut lookups = Vec::from_iter(keys.map(|key| Lookup { key, hash: KeyHash::new(key) }));
+        let mut lookups = Vec::from_iter(keys.map(Lookup::new));
         lookups.iter().for_each(|lookup| self.prefetch_slots(lookup.hash));
         lookups.retain(|lookup| {
             let record = self.find_in_memory(lookup.key, lookup.hash);
@@ -42,51 +97,60 @@ impl Tree {
             record.is_none()
         });
         self.search_count += lookups.len() as u64;
-
-        let mut candidates = Vec::with_capacity(lookups.len() * self.runs.len());
-        for (index, lookup) in lookups.iter().enumerate() {
-            for table in iter_candidate_tables(&self.runs, lookup.key) {
-                let filter = table.filter.and_then(|handle| get_block(cache, table, handle));
-                let line = FilterLine::new(filter.unwrap_or_default(), lookup.hash);
-                prefetch_bytes(line.0);
-                candidates.push((index, table, line));
-            }
-        }
-
-        let mut searches = Vec::with_capacity(lookups.len());
-        for tables in candidates.chunk_by(|left, right| left.0 == right.0) {
-            let lookup = lookups[tables[0].0];
-            match tables.iter().position(|(.., line)| line.may_contain(lookup.hash)) {
-                Some(index) => {
-                    let (table, is_last_table) = (tables[index].1, index + 1 == tables.len());
-                    searches.push(Search { lookup, table, handle: table.index, is_last_table });
-                }
-                None => _ = self.row_cache.set_record(lookup.key, lookup.hash, None),
-            }
-        }
-        let mut data_searches = Vec::with_capacity(searches.len());
-        search_blocks(cache, &searches, |search, entry| {
-            data_searches
-                .extend(decode_handle(entry.value).map(|handle| Search { handle, ..*search }));
-        });
-        search_blocks(cache, &data_searches, |search, found| {
-            if found.is_exact || search.is_last_table {
-                let Lookup { key, hash } = search.lookup;
-                let value = found.value.filter(|_| found.is_exact);
-                self.row_cache.set_record(key, hash, value.inspect(|value| visit(key, value)));
-            }
-        });
+        search_runs(&self.runs, &cache.share_blocks(), &lookups, &mut self.row_cache, visit);
     }
 }
 
+/// Adds to `rows` the results of those `lookups` that the cached blocks decide.
+fn search_runs(
+    runs: &[Arc<Run>],
+    cache: &SharedBlocks,
+    lookups: &[Lookup],
+    rows: &mut RecordMap,
+    mut visit: impl FnMut(&[u8], &[u8]),
+) {
+    let mut candidates = Vec::with_capacity(lookups.len() * runs.len());
+    for (index, lookup) in lookups.iter().enumerate() {
+        for table in iter_candidate_tables(runs, lookup.key) {
+            let filter = table.filter.and_then(|handle| get_block(cache, table, handle));
+            let line = FilterLine::new(filter.unwrap_or_default(), lookup.hash);
+            prefetch_bytes(line.0);
+            candidates.push((index, table, line));
+        }
+    }
+
+    let mut searches = Vec::with_capacity(lookups.len());
+    for tables in candidates.chunk_by(|left, right| left.0 == right.0) {
+        let lookup = lookups[tables[0].0];
+        match tables.iter().position(|(.., line)| line.may_contain(lookup.hash)) {
+            Some(index) => {
+                let (table, is_last_table) = (tables[index].1, index + 1 == tables.len());
+                searches.push(Search { lookup, table, handle: table.index, is_last_table });
+            }
+            None => _ = rows.set_record(lookup.key, lookup.hash, None),
+        }
+    }
+    let mut data_searches = Vec::with_capacity(searches.len());
+    search_blocks(cache, &searches, |search, entry| {
+        data_searches.extend(decode_handle(entry.value).map(|handle| Search { handle, ..*search }));
+    });
+    search_blocks(cache, &data_searches, |search, found| {
+        if found.is_exact || search.is_last_table {
+            let Lookup { key, hash } = search.lookup;
+            let value = found.value.filter(|_| found.is_exact);
+            rows.set_record(key, hash, value.inspect(|value| visit(key, value)));
+        }
+    });
+}
+
 #[inline]
-fn get_block<'a>(cache: &'a BlockCache, table: &Table, handle: BlockHandle) -> Option<&'a [u8]> {
+fn get_block<'a>(cache: &'a SharedBlocks, table: &Table, handle: BlockHandle) -> Option<&'a [u8]> {
     Some(cache.get_block(BlockId::new(&table.extent, handle))?)
 }
 
 /// Omits the searches whose block is not cached or has no successor of the key.
 fn search_blocks<'a>(
-    cache: &BlockCache,
+    cache: &SharedBlocks,
     searches: &[Search<'a>],
     mut visit: impl FnMut(&Search<'a>, Successor),
 ) {

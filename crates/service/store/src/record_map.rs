@@ -2,7 +2,7 @@
 //! live in one arena, and the index holds only offsets. The index uses linear probing, so the one
 //! cache line that a lookup usually needs follows from the hash and can be prefetched.
 
-use crate::cpu_cache::{LINE_BYTES, prefetch_line};
+use crate::cpu_cache::{LINE_BYTES, prefetch_bytes, prefetch_line};
 use crate::filter::KeyHash;
 
 const MIN_SLOT_COUNT: usize = 16;
@@ -46,11 +46,12 @@ fn to_tag(hash: KeyHash) -> u32 {
 impl RecordMap {
     /// Returns an empty map that holds as much as `other` without reallocating.
     pub fn with_capacity_of(other: &Self) -> Self {
-        Self {
-            arena: Vec::with_capacity(other.size_bytes() + other.size_bytes() / 8),
-            slots: allocate_slots(other.record_count),
-            record_count: 0,
-        }
+        Self::with_capacity(other.record_count, other.size_bytes() + other.size_bytes() / 8)
+    }
+
+    pub fn with_capacity(record_count: usize, size_bytes: usize) -> Self {
+        let (arena, slots) = (Vec::with_capacity(size_bytes), allocate_slots(record_count));
+        Self { arena, slots, record_count: 0 }
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -75,6 +76,10 @@ impl RecordMap {
     #[inline]
     pub fn prefetch_record(&self, id: RecordId) {
         self.arena[id.0 as usize..].iter().step_by(LINE_BYTES).take(2).for_each(prefetch_line);
+    }
+
+    pub fn prefetch_all_records(&self) {
+        prefetch_bytes(&self.arena);
     }
 
     #[inline]

@@ -41,7 +41,7 @@ use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{
     CacheMiss, DiskIdentity, FlushedState, HardState, LogEntry, LogVersion, MergeStep, ReadToken,
-    StoreConfig, StoreError, StoreOutput, WriteBatch,
+    RunSearcher, SearchResults, StoreConfig, StoreError, StoreOutput, WriteBatch,
 };
 
 /// The interval at which a caller with a clock calls [`Store::handle_tick`].
@@ -422,6 +422,17 @@ impl Store {
     ) {
         self.prepare_lookup();
         self.tree.prefetch_records(&self.volume.cache, keys, visit);
+    }
+
+    /// Lets other threads do the work of `prefetch_records`.
+    pub fn create_searcher(&self) -> RunSearcher {
+        self.tree.create_searcher(&self.volume.cache)
+    }
+
+    /// Speeds up the next lookups of the searched keys. Requires that the store was only read since
+    /// the searcher was created. Afterwards `results` is of no use.
+    pub fn adopt_search_results(&mut self, results: &mut SearchResults) {
+        self.tree.adopt_search_results(results);
     }
 
     fn prepare_lookup(&mut self) {

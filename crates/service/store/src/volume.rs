@@ -52,7 +52,8 @@ impl Volume {
         if let Some(block) = self.cache.get_block(BlockId::new(&table.extent, handle)) {
             return Ok(inspect(block));
         }
-        let result = self.cache.load_unwritten_block(&self.io, &table.extent, handle).map(inspect);
+        let result =
+            self.cache.get_unwritten_block(&self.io, &table.extent, handle).as_ref().map(inspect);
         result.ok_or_else(|| self.cache.request_blocks(&mut self.io, &table.extent, vec![handle]))
     }
 
@@ -67,8 +68,8 @@ impl Volume {
         if let Some(block) = self.cache.get_block(BlockId::new(&table.extent, handle)) {
             return Ok(block.clone());
         }
-        if let Some(block) = self.cache.load_unwritten_block(&self.io, &table.extent, handle) {
-            return Ok(block.clone());
+        if let Some(block) = self.cache.get_unwritten_block(&self.io, &table.extent, handle) {
+            return Ok(block);
         }
         let (mut index, mut handles) = (index.clone(), vec![handle]);
         while handles.len() <= read_ahead_count

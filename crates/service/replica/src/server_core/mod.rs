@@ -7,7 +7,9 @@ mod delivery;
 mod latency;
 mod recorder;
 mod routing;
+mod searches;
 
+use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +24,8 @@ use serde::{Deserialize, Serialize};
 use self::delivery::DeliveryMonitor;
 use self::latency::LatencyTracker;
 use self::recorder::Recorder;
+pub use self::searches::Search;
+use self::searches::SearchQueue;
 use crate::{Input, Output, Replica, ReplicaConfig};
 
 /// Enough to overlap CPU cache misses, and few enough that the loaded lines stay in the cache.
@@ -50,6 +54,10 @@ pub enum ServerInput {
     Advance,
     /// The step of the last [`Output::Merge`] has run.
     MergeCompleted,
+    /// Asks for an [`Output::Search`] for every `batch_size` consecutive requests, or for none.
+    OffloadSearches {
+        batch_size: Option<NonZeroU8>,
+    },
 }
 
 impl From<Input> for ServerInput {
@@ -74,6 +82,8 @@ pub struct ServerCore {
     delivery: DeliveryMonitor,
     latency: LatencyTracker,
     recorder: Recorder,
+    /// These requests precede `queued_inputs`.
+    searches: SearchQueue,
     /// Inputs whose records are prefetched together; at most `PREFETCH_INPUT_COUNT`.
     queued_inputs: Vec<Input>,
     batch_mutation_count: u32,
@@ -95,6 +105,7 @@ impl ServerCore {
             recorder: Recorder::new(config.is_test),
             replica,
             latency: LatencyTracker::default(),
+            searches: SearchQueue::default(),
             queued_inputs: Vec::new(),
             batch_mutation_count: 0,
         }
@@ -125,6 +136,7 @@ impl ServerCore {
             ServerInput::MergeCompleted => {
                 self.replica.host.node.store_mut().handle_merge_completion()
             }
+            ServerInput::OffloadSearches { batch_size } => self.searches.batch_size = batch_size,
             ServerInput::Advance => {
                 self.relay.advance(now);
                 self.run_relay_actions(now, InputDelay::default());
@@ -217,12 +229,23 @@ impl ServerCore {
 
     fn queue_input(&mut self, now: Timestamp, input: Input) {
         self.queued_inputs.push(input);
-        if self.queued_inputs.len() == PREFETCH_INPUT_COUNT {
+        let input_count = self.queued_inputs.len();
+        if self.searches.batch_size.is_some_and(|size| input_count == usize::from(size.get()))
+            && self.queued_inputs.iter().all(|input| input.as_request().is_some())
+            && self.replica.is_serving()
+        {
+            let requests =
+                std::mem::replace(&mut self.queued_inputs, Vec::with_capacity(input_count));
+            let search = self.searches.push_batch(&self.replica, requests);
+            self.recorder.push_output(Output::Search(search));
+            self.searches.execute_excess_batches(&mut self.replica, now);
+        } else if input_count == PREFETCH_INPUT_COUNT {
             self.execute_queued_inputs(now);
         }
     }
 
     fn execute_queued_inputs(&mut self, now: Timestamp) {
+        self.searches.execute_all_batches(&mut self.replica, now);
         self.replica.prefetch_records(&self.queued_inputs);
         self.queued_inputs.drain(..).for_each(|input| self.replica.handle_input(now, input));
     }

@@ -68,7 +68,11 @@ impl Recorder {
                 (self.is_frozen, self.is_relaying_recorded) = (true, false);
             }
             Output::Event(ServerEvent::Thawed) => self.is_frozen = false,
-            Output::Admin { .. } | Output::Event(_) | Output::Fatal(_) | Output::Merge(_) => {}
+            Output::Admin { .. }
+            | Output::Event(_)
+            | Output::Fatal(_)
+            | Output::Merge(_)
+            | Output::Search(_) => {}
         }
     }
 

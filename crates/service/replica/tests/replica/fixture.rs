@@ -238,7 +238,7 @@ impl Cluster {
                 }
                 Output::Fatal(error) => panic!("shard {shard} failed: {error}"),
                 Output::Admin { reply, .. } => self.admin_reply = Some(reply),
-                Output::Event(_) | Output::Merge(_) => {}
+                Output::Event(_) | Output::Merge(_) | Output::Search(_) => {}
             }
         }
         output_count

@@ -82,6 +82,15 @@ impl IoThreads {
         }
     }
 
+    pub fn is_running(&self) -> bool {
+        !self.threads.is_empty()
+    }
+
+    /// The inputs that the core thread has yet to take.
+    pub fn count_queued_inputs(&self) -> usize {
+        self.inputs.len() + self.queued_count.load(Ordering::Acquire)
+    }
+
     pub fn has_connection(&self, connection: ConnectionId) -> bool {
         self.thread_indexes.contains_key(&connection)
     }

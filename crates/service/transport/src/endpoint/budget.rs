@@ -14,6 +14,7 @@ const MAX_TIME: Duration = Duration::from_millis(4);
 pub(super) const MAX_FRAMES: usize = 128;
 /// Sparse traffic is not a closed loop, so only the system calls count.
 const MAX_SPARSE_FRAMES: usize = 512;
+const MAX_BACKLOG_FRAMES: usize = 1024;
 
 /// What one source of client input may still deliver in this iteration. The default is nothing.
 #[derive(Clone, Copy, Default)]
@@ -26,6 +27,11 @@ pub struct ClientBudget {
 impl ClientBudget {
     pub fn new(is_sparse: bool) -> Self {
         Self { frame_count: if is_sparse { MAX_SPARSE_FRAMES } else { MAX_FRAMES }, deadline: None }
+    }
+
+    /// A long queue fills the pipeline with larger batches too, which need fewer system calls.
+    pub fn extend_for_backlog(&mut self, queued_count: usize) {
+        self.frame_count = self.frame_count.max((queued_count / 2).min(MAX_BACKLOG_FRAMES));
     }
 
     pub fn is_exhausted(&mut self) -> bool {

@@ -1,5 +1,6 @@
 //! The event loop of one simulated server: a drive and, while it runs, a process.
 
+use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ const MAX_BUSY_TIME: Duration = Duration::from_millis(1);
 const MAX_MERGE_TIME: Duration = Duration::from_micros(300);
 const STARVED_MERGE_PROBABILITY: f64 = 0.005;
 const MAX_STARVED_MERGE_TIME: Duration = Duration::from_millis(30);
+/// After this share of its iterations, a process starts or stops its search threads.
+const SEARCH_CHANGE_PROBABILITY: f64 = 0.01;
 /// More consecutive iterations whose deadline had already passed are a busy loop.
 const MAX_OVERDUE_ITERATIONS: u32 = 1_000_000;
 
@@ -156,6 +159,11 @@ impl<T> Cluster<T> {
         let now = self.now();
         let is_busy = self.random.sample_bool(BUSY_PROBABILITY);
         let busy_fraction = if is_busy { self.random.sample_fraction() } else { 0.0 };
+        if self.random.sample_bool(SEARCH_CHANGE_PROBABILITY) {
+            let batch_size = NonZeroU8::new(self.random.sample_below(3) as u8);
+            let process = self.get_process_mut(replica).expect("the process runs");
+            process.core.handle_input(now, ServerInput::OffloadSearches { batch_size });
+        }
         loop {
             let process = self.get_process_mut(replica).expect("the process runs");
             match process.core.poll_output() {
@@ -177,6 +185,7 @@ impl<T> Cluster<T> {
                     self.get_machine_mut(replica).drive.submit(now, request);
                     self.record_disk_events(replica);
                 }
+                Some(Output::Search(_)) => {}
                 Some(Output::Merge(_)) => self.schedule_merge_completion(replica),
                 Some(Output::Event(event)) => {
                     self.recorder.record_event(

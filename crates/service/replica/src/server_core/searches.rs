@@ -1,0 +1,98 @@
+//! Lets other threads search the store's runs for some requests while earlier ones execute.
+//!
+//! A search is a pure function of the runs and the cached blocks. Requests change neither, and every
+//! queued batch executes before any other input. So the outputs do not depend on which thread
+//! searches, or when.
+
+use std::collections::VecDeque;
+use std::num::NonZeroU8;
+use std::sync::{Arc, Mutex};
+
+use flushline_protocol::{ShardId, Timestamp};
+use flushline_store::{RunSearcher, SearchResults};
+
+use crate::prefetch::search_named_keys;
+use crate::{Input, Replica};
+
+/// Bounds the work that a driver does not see when it limits the time of an iteration.
+const MAX_QUEUED_BATCHES: usize = 16;
+
+/// The search for one batch of requests.
+#[derive(Clone, Debug)]
+pub struct Search(Arc<Mutex<Batch>>);
+
+struct Batch {
+    requests: Vec<Input>,
+    shard: ShardId,
+    /// Present until the search has run. The store must not be shared any longer than that.
+    searcher: Option<Arc<RunSearcher>>,
+    results: SearchResults,
+}
+
+impl Search {
+    /// Does nothing if another thread has begun the search.
+    pub fn run(&self) {
+        if let Ok(mut batch) = self.0.try_lock() {
+            batch.search_runs();
+        }
+    }
+}
+
+impl Batch {
+    fn search_runs(&mut self) {
+        if let Some(searcher) = self.searcher.take() {
+            search_named_keys(self.shard, &self.requests, &mut Vec::new(), |keys, visit| {
+                searcher.search_keys(keys.iter().map(|key| &**key), &mut self.results, visit)
+            });
+        }
+    }
+}
+
+impl std::fmt::Debug for Batch {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} requests", self.requests.len())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct SearchQueue {
+    /// Present while the driver has threads for searches.
+    pub batch_size: Option<NonZeroU8>,
+    searches: VecDeque<Search>,
+    /// Shared by `searches`.
+    searcher: Option<Arc<RunSearcher>>,
+}
+
+impl SearchQueue {
+    /// Queues `requests`, which arrived at the serving leader `replica`.
+    pub fn push_batch(&mut self, replica: &Replica, requests: Vec<Input>) -> Search {
+        let create_searcher = || Arc::new(replica.host.node.store().create_searcher());
+        let search = Search(Arc::new(Mutex::new(Batch {
+            requests,
+            shard: replica.host.config.shard,
+            searcher: Some(Arc::clone(self.searcher.get_or_insert_with(create_searcher))),
+            results: SearchResults::default(),
+        })));
+        self.searches.push_back(search.clone());
+        search
+    }
+
+    pub fn execute_excess_batches(&mut self, replica: &mut Replica, now: Timestamp) {
+        self.execute_batches(replica, now, self.searches.len().saturating_sub(MAX_QUEUED_BATCHES));
+    }
+
+    pub fn execute_all_batches(&mut self, replica: &mut Replica, now: Timestamp) {
+        self.execute_batches(replica, now, self.searches.len());
+        self.searcher = None;
+    }
+
+    fn execute_batches(&mut self, replica: &mut Replica, now: Timestamp, batch_count: usize) {
+        for Search(batch) in self.searches.drain(..batch_count) {
+            let mut batch = batch.lock().expect("a search has panicked");
+            batch.search_runs();
+            replica.host.node.store_mut().adopt_search_results(&mut batch.results);
+            replica.prefetch_sessions(&batch.requests);
+            batch.requests.drain(..).for_each(|request| replica.handle_input(now, request));
+        }
+    }
+}
