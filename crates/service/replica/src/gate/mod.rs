@@ -73,7 +73,7 @@ pub struct Gate {
     /// Element `i` waits for the entry `frontier + 1 + i`.
     awaiting_frontier: VecDeque<SmallVec<[Waiter; 1]>>,
     /// Reads that first need their leadership confirmed, in round order.
-    awaiting_round: VecDeque<(ReadRound, Vec<Waiter>)>,
+    awaiting_round: VecDeque<(ReadRound, Waiter)>,
     waiter_count: usize,
 }
 
@@ -103,12 +103,8 @@ impl Gate {
         dependency: Dependency,
         message: Message,
     ) {
-        let waiter = Waiter { message, dependency, deadline: None };
+        self.awaiting_round.push_back((round, Waiter { message, dependency, deadline: None }));
         self.waiter_count += 1;
-        match self.awaiting_round.back_mut() {
-            Some((last_round, waiters)) if *last_round == round => waiters.push(waiter),
-            _ => self.awaiting_round.push_back((round, vec![waiter])),
-        }
     }
 
     pub fn advance_frontier(&mut self, frontier: SavedPosition) {
@@ -123,11 +119,11 @@ impl Gate {
     }
 
     pub fn confirm_round(&mut self, confirmed: ReadRound) {
-        while let Some((_, waiters)) =
+        while let Some((_, waiter)) =
             self.awaiting_round.pop_front_if(|(round, _)| *round <= confirmed)
         {
-            self.waiter_count -= waiters.len();
-            waiters.into_iter().for_each(|waiter| self.admit_waiter(waiter));
+            self.waiter_count -= 1;
+            self.admit_waiter(waiter);
         }
     }
 
@@ -184,8 +180,12 @@ impl Gate {
         for waiters in &mut self.awaiting_frontier {
             unwound.extend(waiters.drain_filter(&mut predicate));
         }
-        for (_, waiters) in &mut self.awaiting_round {
-            unwound.extend(waiters.extract_if(.., &mut predicate));
+        for (round, mut waiter) in std::mem::take(&mut self.awaiting_round) {
+            if predicate(&mut waiter) {
+                unwound.push(waiter);
+            } else {
+                self.awaiting_round.push_back((round, waiter));
+            }
         }
         self.waiter_count -= unwound.len();
         for waiter in unwound {
@@ -207,7 +207,7 @@ impl Gate {
     }
 
     fn iter_messages(&self) -> impl Iterator<Item = &Message> {
-        let rounds = self.awaiting_round.iter().flat_map(|(_, waiters)| waiters);
+        let rounds = self.awaiting_round.iter().map(|(_, waiter)| waiter);
         self.awaiting_frontier.iter().flatten().chain(rounds).map(|waiter| &waiter.message)
     }
 

@@ -125,7 +125,7 @@ mod tests {
         for lsn in 6..6 + MAX_RETAINED_CHANGES {
             versions.record_changes(Lsn(lsn), hash_parent(InodeId(100 + lsn)));
         }
-        assert_eq!(versions.changes.key_count() as u64, MAX_RETAINED_CHANGES);
+        assert_eq!(versions.changes.item_count() as u64, MAX_RETAINED_CHANGES);
         assert_eq!([4, 5].map(|lsn| is_unchanged(&versions, lsn)), [false, true]);
     }
 }

@@ -5,7 +5,7 @@
 //! slot of an acknowledged one, so a mutation costs one write and leaves no tombstone.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::ops::ControlFlow;
 
@@ -46,8 +46,8 @@ pub struct Session {
     acknowledged_below: Sequence,
     /// The shard's watermark when the session began. Each reply record stores it.
     release_watermark: Lsn,
-    /// Each unacknowledged record with its slot.
-    replies: BTreeMap<Sequence, (u64, Box<ReplyRecord>)>,
+    /// Each unacknowledged record with its slot, by ascending sequence.
+    replies: VecDeque<(u64, ReplyRecord)>,
     free_slots: Vec<u64>,
 }
 
@@ -65,12 +65,26 @@ impl Session {
 
     pub fn acknowledge_below(&mut self, sequence: Sequence) {
         self.acknowledged_below = self.acknowledged_below.max(sequence);
-        // An empty map keeps its root node, and reading that is a CPU cache miss.
-        while !self.replies.is_empty()
-            && let Some(oldest) = self.replies.first_entry()
-            && *oldest.key() < self.acknowledged_below
+        while let Some((slot, _)) =
+            self.replies.pop_front_if(|(_, oldest)| oldest.sequence < self.acknowledged_below)
         {
-            self.free_slots.push(oldest.remove().0);
+            self.free_slots.push(slot);
+        }
+    }
+
+    /// Returns the index that the record of `sequence` has, or else would have.
+    fn find_reply_index(&self, sequence: Sequence) -> Result<usize, usize> {
+        // Most requests are new, and each step of a binary search is a CPU cache miss.
+        if self.replies.back().is_none_or(|(_, newest)| newest.sequence < sequence) {
+            return Err(self.replies.len());
+        }
+        self.replies.binary_search_by_key(&sequence, |(_, record)| record.sequence)
+    }
+
+    fn insert_reply(&mut self, slot: u64, record: ReplyRecord) {
+        match self.find_reply_index(record.sequence) {
+            Ok(index) => self.replies[index] = (slot, record),
+            Err(index) => self.replies.insert(index, (slot, record)),
         }
     }
 
@@ -79,7 +93,7 @@ impl Session {
     }
 
     pub fn get_reply(&self, sequence: Sequence) -> Option<&ReplyRecord> {
-        self.replies.get(&sequence).map(|(_, record)| &**record)
+        Some(&self.replies[self.find_reply_index(sequence).ok()?].1)
     }
 
     /// Whether `request` may have had a reply record that was released.
@@ -94,7 +108,7 @@ impl Session {
         self.is_evicted
             || self.is_too_old(request)
             || self.is_acknowledged(sequence)
-            || self.replies.contains_key(&sequence)
+            || self.get_reply(sequence).is_some()
     }
 
     /// Whether `request` may take a reply record. The oldest mutation always may, because the
@@ -155,11 +169,11 @@ impl SessionLoad {
             if key == &*prefix {
                 session.is_evicted = true;
             } else {
-                let record: Box<ReplyRecord>;
+                let record: ReplyRecord;
                 (record, session.release_watermark) = codec::decode_extended(value)?;
                 *last_lsn = (*last_lsn).max(Some(record.position.lsn));
                 let acknowledged_below = record.acknowledged_below;
-                session.replies.insert(record.sequence, (decode_integer(key, 1)?, record));
+                session.insert_reply(decode_integer(key, 1)?, record);
                 session.acknowledge_below(acknowledged_below);
             }
             *cursor = Key::from(key).into_successor();
@@ -253,7 +267,7 @@ impl Sessions {
                 &(&record, session.release_watermark),
             );
         }
-        session.replies.insert(id.sequence, (slot, Box::new(record)));
+        session.insert_reply(slot, record);
     }
 
     /// Adds to `draft` the permanent rejection of `client` and the removal of its reply records.
@@ -268,6 +282,7 @@ impl Sessions {
     pub fn drop_idle(&mut self, now: Timestamp) {
         let is_within_limit = self.loaded.len() <= MAX_CACHED_SESSIONS;
         self.loaded.retain(|_, session| {
+            session.replies.shrink_to(4 * session.replies.len().max(1));
             is_within_limit && now - session.active_at < SESSION_RELEASE_TIMEOUT
         });
         self.loading.retain(|_, load| now - load.session.active_at < SESSION_RELEASE_TIMEOUT);

@@ -95,7 +95,7 @@ impl UnsavedWrites {
         let BatchQueue { ref batches, first_batch_number } = self.queue;
         let sorted = self.sorted_tables.entry(table).or_default();
         // Saved keys are not removed one by one. They are dropped once they are the majority.
-        if sorted.keys.len() > 2 * self.index.key_count() {
+        if sorted.keys.len() > 2 * self.index.item_count() {
             *sorted = SortedKeys::default();
         }
         for batch in batches.range(sorted.end_batch_number.saturating_sub(first_batch_number)..) {
