@@ -209,7 +209,7 @@ impl Server {
                 Output::Admin { connection, reply } => self.send_admin_reply(connection, reply),
                 Output::Disk(request) => self.disk_requests.push(request),
                 Output::Search(search) => {
-                    if let Some(threads) = &mut self.search_threads {
+                    if let Some(threads) = &self.search_threads {
                         threads.offer_search(search);
                     }
                 }

@@ -1,10 +1,12 @@
 //! Threads that search the store for the next requests of a core thread that is the bottleneck.
 //!
 //! The core thread runs any search that no thread has begun when it needs the result, so it never
-//! waits for a thread to wake.
+//! waits for a thread to wake. A wakeup costs it as much as several requests, so it wakes only the
+//! first thread, and each thread wakes the next.
 
+use std::collections::VecDeque;
 use std::num::NonZeroU8;
-use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
 use flushline_replica::Search;
 
@@ -12,42 +14,95 @@ const MAX_THREAD_COUNT: usize = 4;
 /// The core thread, the I/O threads and the merge thread come first.
 const RESERVED_CORE_COUNT: usize = 3;
 /// Further searches are left to the core thread.
-const MAX_QUEUED_SEARCHES: usize = 16;
+const MAX_QUEUED_SEARCHES: usize = 64;
 /// Enough to overlap CPU cache misses, and few enough that the first result is soon ready.
 const BATCH_SIZE: u8 = 32;
 
 /// The threads end when this is dropped.
 pub(crate) struct SearchThreads {
-    queues: Vec<SyncSender<Search>>,
-    next_index: usize,
+    shared: Arc<Shared>,
+    thread_count: usize,
+}
+
+#[derive(Default)]
+struct Shared {
+    queue: Mutex<Queue>,
+    wakeup: Condvar,
+}
+
+#[derive(Default)]
+struct Queue {
+    searches: VecDeque<Search>,
+    /// The threads that are running a search.
+    busy_count: usize,
+    is_closed: bool,
 }
 
 impl SearchThreads {
     /// Starts as many threads as the machine has cores and resources for.
     pub fn start() -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let thread_count = core_count.saturating_sub(RESERVED_CORE_COUNT).min(MAX_THREAD_COUNT);
-        let start_thread = |_| {
-            let (queue, searches) = mpsc::sync_channel::<Search>(MAX_QUEUED_SEARCHES);
-            let builder = std::thread::Builder::new().name("search".into());
-            let result = builder.spawn(move || searches.iter().for_each(|search| search.run()));
-            result
-                .inspect_err(|error| tracing::warn!(%error, "cannot start a search thread"))
-                .ok()?;
-            Some(queue)
-        };
-        Self { queues: (0..thread_count).map_while(start_thread).collect(), next_index: 0 }
+        let mut threads = Self { shared: Arc::default(), thread_count: 0 };
+        for _ in 0..core_count.saturating_sub(RESERVED_CORE_COUNT).min(MAX_THREAD_COUNT) {
+            let shared = Arc::clone(&threads.shared);
+            match std::thread::Builder::new()
+                .name("search".into())
+                .spawn(move || shared.serve_queue())
+            {
+                Ok(_) => threads.thread_count += 1,
+                Err(error) => tracing::warn!(%error, "cannot start a search thread"),
+            }
+        }
+        threads
     }
 
     /// `None` without threads.
     pub fn batch_size(&self) -> Option<NonZeroU8> {
-        NonZeroU8::new(BATCH_SIZE).filter(|_| !self.queues.is_empty())
+        NonZeroU8::new(BATCH_SIZE).filter(|_| self.thread_count > 0)
     }
 
-    pub fn offer_search(&mut self, search: Search) {
-        if let Some(queue) = self.queues.get(self.next_index) {
-            _ = queue.try_send(search);
-            self.next_index = (self.next_index + 1) % self.queues.len();
+    pub fn offer_search(&self, search: Search) {
+        let mut queue = self.shared.lock_queue();
+        let needs_wakeup = queue.searches.is_empty() && queue.busy_count == 0;
+        if queue.searches.len() < MAX_QUEUED_SEARCHES {
+            queue.searches.push_back(search);
+        }
+        drop(queue);
+        if needs_wakeup {
+            self.shared.wakeup.notify_one();
+        }
+    }
+}
+
+impl Drop for SearchThreads {
+    fn drop(&mut self) {
+        self.shared.lock_queue().is_closed = true;
+        self.shared.wakeup.notify_all();
+    }
+}
+
+impl Shared {
+    fn lock_queue(&self) -> MutexGuard<'_, Queue> {
+        self.queue.lock().expect("no holder panics")
+    }
+
+    fn serve_queue(&self) {
+        let mut queue = self.lock_queue();
+        while !queue.is_closed {
+            let Some(search) = queue.searches.pop_front() else {
+                queue = self.wakeup.wait(queue).expect("no holder panics");
+                continue;
+            };
+            queue.busy_count += 1;
+            let needs_help = !queue.searches.is_empty();
+            drop(queue);
+            if needs_help {
+                self.wakeup.notify_one();
+            }
+            search.run();
+            drop(search);
+            queue = self.lock_queue();
+            queue.busy_count -= 1;
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! One lookup is a chain of about ten dependent CPU cache misses. Here every step runs for all keys
 //! before the next one starts, so the misses of different keys overlap. A key that needs a disk
-//! read, or that meets a false positive of a filter or a malformed block, is left to `Tree::get`.
+//! read, or that meets a malformed block, is left to `Tree::get`.
 
 use std::sync::Arc;
 
@@ -35,8 +35,19 @@ struct Search<'a> {
     lookup: Lookup<'a>,
     table: &'a Table,
     handle: BlockHandle,
-    /// No older table can hold the key.
-    is_last_table: bool,
+    older_candidates: &'a [Candidate<'a>],
+}
+
+/// The index of a lookup, a table whose range includes its key, and that table's filter.
+type Candidate<'a> = (usize, &'a Table, FilterLine<'a>);
+
+impl<'a> Search<'a> {
+    /// Returns `None` if the filters of all `candidates` exclude the key.
+    fn start(lookup: Lookup<'a>, candidates: &'a [Candidate<'a>]) -> Option<Self> {
+        let index = candidates.iter().position(|(.., line)| line.may_contain(lookup.hash))?;
+        let (table, older_candidates) = (candidates[index].1, &candidates[index + 1..]);
+        Some(Self { lookup, table, handle: table.index, older_candidates })
+    }
 }
 
 /// Searches the runs on any thread. Drop it before the store's next completion or `advance`: it keeps
@@ -122,25 +133,29 @@ fn search_runs(
     let mut searches = Vec::with_capacity(lookups.len());
     for tables in candidates.chunk_by(|left, right| left.0 == right.0) {
         let lookup = lookups[tables[0].0];
-        match tables.iter().position(|(.., line)| line.may_contain(lookup.hash)) {
-            Some(index) => {
-                let (table, is_last_table) = (tables[index].1, index + 1 == tables.len());
-                searches.push(Search { lookup, table, handle: table.index, is_last_table });
-            }
+        match Search::start(lookup, tables) {
+            Some(search) => searches.push(search),
             None => _ = rows.set_record(lookup.key, lookup.hash, None),
         }
     }
-    let mut data_searches = Vec::with_capacity(searches.len());
-    search_blocks(cache, &searches, |search, entry| {
-        data_searches.extend(decode_handle(entry.value).map(|handle| Search { handle, ..*search }));
-    });
-    search_blocks(cache, &data_searches, |search, found| {
-        if found.is_exact || search.is_last_table {
-            let Lookup { key, hash } = search.lookup;
-            let value = found.value.filter(|_| found.is_exact);
-            rows.set_record(key, hash, value.inspect(|value| visit(key, value)));
-        }
-    });
+    while !searches.is_empty() {
+        let mut data_searches = Vec::with_capacity(searches.len());
+        search_blocks(cache, &searches, |search, entry| {
+            data_searches
+                .extend(decode_handle(entry.value).map(|handle| Search { handle, ..*search }));
+        });
+        searches.clear();
+        search_blocks(cache, &data_searches, |search, found| {
+            let lookup @ Lookup { key, hash } = search.lookup;
+            if found.is_exact {
+                rows.set_record(key, hash, found.value.inspect(|value| visit(key, value)));
+            } else if let Some(next) = Search::start(lookup, search.older_candidates) {
+                searches.push(next);
+            } else {
+                rows.set_record(key, hash, None);
+            }
+        });
+    }
 }
 
 #[inline]

@@ -8,14 +8,16 @@ use std::collections::VecDeque;
 use std::num::NonZeroU8;
 use std::sync::{Arc, Mutex};
 
-use flushline_protocol::{ShardId, Timestamp};
+use flushline_protocol::{Operation, ShardId, Timestamp};
 use flushline_store::{RunSearcher, SearchResults};
 
 use crate::prefetch::search_named_keys;
 use crate::{Input, Replica};
 
 /// Bounds the work that a driver does not see when it limits the time of an iteration.
-const MAX_QUEUED_BATCHES: usize = 16;
+const MAX_QUEUED_COST: usize = 1024;
+/// Any other request costs 1.
+const READDIR_COST: usize = 32;
 
 /// The search for one batch of requests.
 #[derive(Clone, Debug)]
@@ -58,7 +60,9 @@ impl std::fmt::Debug for Batch {
 pub(super) struct SearchQueue {
     /// Present while the driver has threads for searches.
     pub batch_size: Option<NonZeroU8>,
-    searches: VecDeque<Search>,
+    /// Each with the cost of its requests.
+    searches: VecDeque<(Search, usize)>,
+    total_cost: usize,
     /// Shared by `searches`.
     searcher: Option<Arc<RunSearcher>>,
 }
@@ -66,6 +70,9 @@ pub(super) struct SearchQueue {
 impl SearchQueue {
     /// Queues `requests`, which arrived at the serving leader `replica`.
     pub fn push_batch(&mut self, replica: &Replica, requests: Vec<Input>) -> Search {
+        let operations = requests.iter().filter_map(Input::as_request).map(|it| &it.call.operation);
+        let cost = operations.map(estimate_cost).sum();
+        self.total_cost += cost;
         let create_searcher = || Arc::new(replica.host.node.store().create_searcher());
         let search = Search(Arc::new(Mutex::new(Batch {
             requests,
@@ -73,21 +80,29 @@ impl SearchQueue {
             searcher: Some(Arc::clone(self.searcher.get_or_insert_with(create_searcher))),
             results: SearchResults::default(),
         })));
-        self.searches.push_back(search.clone());
+        self.searches.push_back((search.clone(), cost));
         search
     }
 
     pub fn execute_excess_batches(&mut self, replica: &mut Replica, now: Timestamp) {
-        self.execute_batches(replica, now, self.searches.len().saturating_sub(MAX_QUEUED_BATCHES));
+        self.execute_batches(replica, now, MAX_QUEUED_COST);
     }
 
     pub fn execute_all_batches(&mut self, replica: &mut Replica, now: Timestamp) {
-        self.execute_batches(replica, now, self.searches.len());
+        self.execute_batches(replica, now, 0);
         self.searcher = None;
     }
 
-    fn execute_batches(&mut self, replica: &mut Replica, now: Timestamp, batch_count: usize) {
-        for Search(batch) in self.searches.drain(..batch_count) {
+    fn execute_batches(
+        &mut self,
+        replica: &mut Replica,
+        now: Timestamp,
+        max_remaining_cost: usize,
+    ) {
+        while let Some((Search(batch), cost)) =
+            self.searches.pop_front_if(|_| self.total_cost > max_remaining_cost)
+        {
+            self.total_cost -= cost;
             let mut batch = batch.lock().expect("a search has panicked");
             batch.search_runs();
             replica.host.node.store_mut().adopt_search_results(&mut batch.results);
@@ -95,4 +110,8 @@ impl SearchQueue {
             batch.requests.drain(..).for_each(|request| replica.handle_input(now, request));
         }
     }
+}
+
+fn estimate_cost(operation: &Operation) -> usize {
+    if matches!(operation, Operation::Readdir { .. }) { READDIR_COST } else { 1 }
 }
