@@ -157,6 +157,9 @@ impl Server {
 
     /// The core only queues them, so there are no outputs to dispatch.
     fn deliver_disk_completions(&mut self) -> Result<(), ServerError> {
+        if self.disk_completions.is_empty() {
+            return Ok(());
+        }
         let mut completions = std::mem::take(&mut self.disk_completions);
         completions.drain(..).try_for_each(|it| self.deliver_input(Input::Disk(it).into()))?;
         self.disk_completions = completions;

@@ -123,7 +123,9 @@ impl Leader {
         } else {
             let task =
                 RequestTask { connection, request, deadline, prediction: Prediction::default() };
-            self.scheduler.spawn_task(Task::Request(task));
+            self.run_spawned_tasks(host);
+            let task_id = self.scheduler.allocate_call_id(host.now, task.request.age_ms);
+            self.run_task(host, task_id, Task::Request(task));
             return self.run_spawned_tasks(host);
         }
         self.record_activity(requester.id.client, host.now);

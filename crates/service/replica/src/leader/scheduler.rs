@@ -48,14 +48,18 @@ impl Scheduler {
     }
 
     pub fn take_spawned(&mut self, now: Timestamp) -> Option<(TaskId, Task)> {
-        let (task, id) = (self.spawned.pop_front()?, self.allocate_id());
+        let task = self.spawned.pop_front()?;
         let age_ms = match &task {
             Task::Request(RequestTask { request, .. })
             | Task::Participate(Proposal { request, .. }, _) => request.age_ms,
-            _ => return Some((id, task)),
+            _ => return Some((self.allocate_id(), task)),
         };
+        Some((self.allocate_call_id(now, age_ms), task))
+    }
+
+    pub fn allocate_call_id(&mut self, now: Timestamp, age_ms: u64) -> TaskId {
         let age_ns = age_ms.saturating_mul(NANOS_PER_MILLI);
-        Some((TaskId((now.0 as i64).saturating_sub_unsigned(age_ns), id.1), task))
+        TaskId((now.0 as i64).saturating_sub_unsigned(age_ns), self.allocate_id().1)
     }
 
     pub fn park(&mut self, id: TaskId, task: Task, wait: Wait) {

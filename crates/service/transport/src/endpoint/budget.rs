@@ -15,6 +15,8 @@ pub(super) const MAX_FRAMES: usize = 128;
 /// Sparse traffic is not a closed loop, so only the system calls count.
 const MAX_SPARSE_FRAMES: usize = 512;
 const MAX_BACKLOG_FRAMES: usize = 1024;
+/// A server executes its requests in larger groups than this anyway.
+const FRAMES_PER_CLOCK_READ: usize = 8;
 
 /// What one source of client input may still deliver in this iteration. The default is nothing.
 #[derive(Clone, Copy, Default)]
@@ -37,6 +39,9 @@ impl ClientBudget {
     pub fn is_exhausted(&mut self) -> bool {
         if self.frame_count == 0 {
             return true;
+        } else if self.deadline.is_some() && !self.frame_count.is_multiple_of(FRAMES_PER_CLOCK_READ)
+        {
+            return false;
         }
         let now = read_clock();
         now >= *self.deadline.get_or_insert(now + MAX_TIME)
