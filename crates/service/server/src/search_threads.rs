@@ -10,7 +10,8 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 
 use flushline_replica::Search;
 
-const MAX_THREAD_COUNT: usize = 4;
+/// A lookup takes about as long to search as to execute, so two threads stay ahead.
+const MAX_THREAD_COUNT: usize = 2;
 /// The core thread, the I/O threads and the merge thread come first.
 const RESERVED_CORE_COUNT: usize = 3;
 /// Further searches are left to the core thread.
