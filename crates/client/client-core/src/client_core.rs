@@ -412,7 +412,8 @@ impl<T> ClientCore<T> {
             self.open_session(client, ConnectionGroup::default());
         }
         let ids_per_grant = self.shared.config.ids_per_grant;
-        let count = self.shared.id_pool_mut(shard).choose_grant_size(ids_per_grant);
+        let pending_count = self.shared.leader_mut(shard).pending_count();
+        let count = self.shared.id_pool_mut(shard).choose_grant_size(ids_per_grant, pending_count);
         let operation = Operation::GrantIds { shard, count };
         let session = self.sessions.get_mut(&client).expect("the grant session is open");
         session.submit_internal(&mut self.shared, Credentials::default(), operation);

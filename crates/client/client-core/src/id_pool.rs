@@ -42,11 +42,11 @@ impl IdPool {
         None
     }
 
-    pub(crate) fn choose_grant_size(&mut self, ids_per_grant: u32) -> u32 {
+    pub(crate) fn choose_grant_size(&mut self, ids_per_grant: u32, pending_count: usize) -> u32 {
         let needs_aligned_id = std::mem::take(&mut self.needs_aligned_id);
         // One grant is in flight at a time, so a fixed size would limit the rate of creates. As many
-        // operations as wait now may arrive before the reply.
-        let demand = (2 * self.waiters.len()).min(MAX_GRANT_IDS as usize);
+        // operations as are pending may arrive before the reply.
+        let demand = (2 * self.waiters.len().max(pending_count)).min(MAX_GRANT_IDS as usize);
         ids_per_grant.max(demand as u32).max(if needs_aligned_id {
             STRIPED_ID_ALIGNMENT as u32
         } else {

@@ -125,6 +125,10 @@ impl LeaderTracker {
         is_due
     }
 
+    pub(crate) fn pending_count(&self) -> usize {
+        self.pending_count
+    }
+
     pub(crate) fn term(&self) -> Term {
         self.claim.term
     }

@@ -209,7 +209,9 @@ impl<T> Shared<T> {
     }
 
     pub(crate) fn refill_id_pool(&mut self, shard: ShardId) {
-        let threshold = u64::from(self.config.ids_per_grant / 2);
+        // As many operations as are pending may follow them before a grant returns.
+        let pending_count = self.leader_mut(shard).pending_count() as u64;
+        let threshold = pending_count.max((self.config.ids_per_grant / 2).into());
         let pool = self.id_pool_mut(shard);
         if !pool.is_grant_pending && pool.count_ids() <= threshold {
             pool.is_grant_pending = true;
