@@ -137,6 +137,18 @@ pub enum Mutant {
     RmdirIgnoresStripes,
     /// The client reports no gap in the notices of a hidden stripe.
     HiddenStripeGap,
+    /// A backup cuts each shard as soon as that one has paused.
+    StaggeredBackupCut,
+    /// A leader accepts the cut of a backup although it has appended entries since its pause.
+    BackupTrustsPause,
+    /// A leader confirms the cut of a backup before it is saved.
+    UnsavedBackupCut,
+    /// A backup omits the part of a decided transaction that a participant has not applied yet.
+    BackupSplitsTransaction,
+    /// A restore keeps open counts, and the unlinked files that were open.
+    RestoreKeepsOrphans,
+    /// A restored cluster grants the ids that directly follow the backup's.
+    RestoreReusesIds,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -214,6 +226,12 @@ impl Mutant {
             }
             Self::ReplyNotPersisted | Self::LateCopyExecutes | Self::ReleasedCopyExecutes => {
                 Promise::ExactlyOnce
+            }
+            Self::StaggeredBackupCut | Self::BackupTrustsPause | Self::UnsavedBackupCut => {
+                Promise::Linearizability
+            }
+            Self::BackupSplitsTransaction | Self::RestoreKeepsOrphans | Self::RestoreReusesIds => {
+                Promise::Durability
             }
             Self::NoCycleCheck => Promise::Namespace,
             Self::StaleRead

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::io::Read;
 
 use flushline_device::BlockDevice;
+use flushline_faults::Mutant;
 use flushline_namespace::effects::{count_created_inodes, encode_effect};
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_namespace::value::{
@@ -141,7 +142,7 @@ impl Restorer<'_> {
     /// Writes the inode as the close of its last handle would leave it.
     fn write_closed_inode(&mut self, key: &[u8], value: &[u8]) -> Result<(), RestoreError> {
         let inode = decode_inode(InodeId(decode_integer(key, 0)?), value)?;
-        if inode.open_count == 0 {
+        if inode.open_count == 0 || Mutant::RestoreKeepsOrphans.is_active() {
             self.disk.add_record(key, value)?;
         } else if inode.attributes.link_count == 0 {
             self.inode_count_change -= 1;
@@ -169,7 +170,8 @@ impl Restorer<'_> {
 /// Skips at most half of the remaining numbers, so that no chain of restores uses them up.
 fn skip_inode_numbers(next_number: u64) -> Option<u64> {
     let remaining_count = InodeId::GRANTED_NUMBER_LIMIT.checked_sub(next_number)?;
-    Some(next_number + SKIPPED_INODE_NUMBERS.min(remaining_count / 2))
+    let max_count = if Mutant::RestoreReusesIds.is_active() { 0 } else { SKIPPED_INODE_NUMBERS };
+    Some(next_number + max_count.min(remaining_count / 2))
 }
 
 struct DiskWriter<'a> {

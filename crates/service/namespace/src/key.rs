@@ -2,7 +2,9 @@
 
 use std::ops::Deref;
 
-use flushline_protocol::{ClientId, Effect, InodeId, Name, Object, RecordKey, Sequence};
+use flushline_protocol::{
+    ClientId, Effect, InodeId, InternalRecordCounts, Name, Object, RecordKey, Sequence,
+};
 use smallvec::SmallVec;
 
 use crate::value::MalformedRecord;
@@ -147,4 +149,14 @@ pub fn decode_name(key: &[u8]) -> Result<Name, MalformedRecord> {
 pub fn decode_handle(key: &[u8]) -> Result<(ClientId, InodeId, Sequence), MalformedRecord> {
     let decode = |index| decode_integer(key, index);
     Ok((ClientId(decode(0)?), InodeId(decode(1)?), Sequence(decode(2)?)))
+}
+
+/// Counts `key` if it belongs to a session or a transaction.
+pub fn count_internal_record(counts: &mut InternalRecordCounts, key: &[u8]) {
+    let is_in = |table: Table| key[0] == table as u8;
+    // A session key without a slot marks an eviction.
+    counts.reply_count += u64::from(is_in(Table::Session) && decode_integer(key, 1).is_ok());
+    counts.handle_count += u64::from(is_in(Table::Handle));
+    counts.prepare_count += u64::from(is_in(Table::Prepare));
+    counts.decision_count += u64::from(is_in(Table::Decision));
 }

@@ -5,6 +5,7 @@
 
 use std::ops::ControlFlow;
 
+use flushline_faults::Mutant;
 use flushline_protocol::{
     AdminReply, BACKUP_SNAPSHOT_TIMEOUT, BackupReply, BackupRequest, ConnectionId, KeyRange,
     LogPosition, MAX_BACKUP_PAGE_BYTES, MAX_BACKUP_PAUSE, RecordPageBuilder, Timestamp,
@@ -66,11 +67,11 @@ impl Replica {
         after: LogPosition,
     ) -> Result<(), &'static str> {
         let (host, leader) = (&mut self.host, self.leader.as_mut().expect("the replica serves"));
-        if *host.node.executed_position() != after {
+        if *host.node.executed_position() != after && !Mutant::BackupTrustsPause.is_active() {
             return Err("the log has grown since the pause began");
         }
         let cut = leader.append_backup_cut(host).ok_or("the log is full")?;
-        let dependency = Dependency::from(cut);
+        let dependency = Dependency::from(cut).drop_if_active(Mutant::UnsavedBackupCut);
         host.gate.send_when_saved(dependency, Message::BackupCut(connection, *cut));
         Ok(())
     }

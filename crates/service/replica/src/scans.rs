@@ -4,7 +4,7 @@
 use std::ops::ControlFlow;
 
 use flushline_consensus::{Node, ScrubNumber};
-use flushline_namespace::key::{Key, Table, decode_integer};
+use flushline_namespace::key::{Key, Table, count_internal_record};
 use flushline_namespace::value::decode_record;
 use flushline_protocol::{
     AdminReply, ConnectionId, InternalRecordCounts, KeyRange, MAX_SCAN_RECORDS, RecordKey,
@@ -166,7 +166,7 @@ impl DigestScan {
         });
         let flow = store.visit_snapshot(snapshot, MAX_DIGEST_STEP_BYTES, |key, value| {
             self.visited_bytes += (key.len() + value.len()) as u64;
-            count_record(&mut self.counts, key);
+            count_internal_record(&mut self.counts, key);
             digest.add_record(key, value)
         });
         let result = StateDigest { applied: snapshot.position().lsn, digest: digest.0 };
@@ -178,15 +178,6 @@ impl DigestScan {
             ControlFlow::Break(()) => Err(store.request_next_round()),
         }
     }
-}
-
-fn count_record(counts: &mut InternalRecordCounts, key: &[u8]) {
-    let is_in = |table: Table| key[0] == table as u8;
-    // A session key without a slot marks an eviction.
-    counts.reply_count += u64::from(is_in(Table::Session) && decode_integer(key, 1).is_ok());
-    counts.handle_count += u64::from(is_in(Table::Handle));
-    counts.prepare_count += u64::from(is_in(Table::Prepare));
-    counts.decision_count += u64::from(is_in(Table::Decision));
 }
 
 /// Returns a short page at a cache miss, unless that page would be empty.

@@ -12,7 +12,7 @@ use flushline_store::StoreConfig;
 use flushline_workload::{LoadConfig, PhaseConfig, RenamePattern};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{CoverageGroup, FaultConfig, LoadRequirements};
+use crate::{BackupConfig, CoverageGroup, FaultConfig, LoadRequirements};
 
 pub(crate) const SECONDS: RangeInclusive<f64> = 0.0..=1_000_000.0;
 pub(crate) const PERCENT: RangeInclusive<f64> = 0.0..=100.0;
@@ -36,6 +36,7 @@ pub struct Campaign {
     pub phases: Vec<PhaseConfig>,
     pub schedule: ScheduleConfig,
     pub faults: Vec<FaultConfig>,
+    pub backups: Option<BackupConfig>,
     pub require: Requirements,
     /// Maps a dotted key to the values among which each seed chooses; see [`Campaign::resolve`].
     pub vary: BTreeMap<String, Vec<toml::Value>>,
@@ -216,6 +217,9 @@ pub struct Requirements {
     pub pending_write_crashes: Option<u64>,
     pub replayed_crashes_percent: Option<f64>,
     pub dead_clients: Option<u64>,
+    /// Those that the checker accepted after their restore.
+    pub backups: Option<u64>,
+    pub backups_in_doubt: Option<u64>,
     pub refused_operations: Option<u64>,
     pub overload_factor: Option<f64>,
     pub overload_throughput_percent: Option<f64>,
@@ -429,6 +433,7 @@ impl Campaign {
             self.get_final_cluster().shards,
             1..=MAX_SHARD_COUNT,
         )?;
+        self.backups.map_or(Ok(()), BackupConfig::validate)?;
         self.validate_load_requirements()?;
         self.require.validate(&self.faults)
     }

@@ -8,7 +8,10 @@ use flushline_history::HarnessEvent;
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, ReplicaStatus, ShardId, Timestamp};
 use flushline_workload::{Context, LoadRequest, LoadStatus, RecordedCore};
 
-use crate::{Action, ActionId, ClusterConfig, Observation, RunResults, Scheduler, is_shard_idle};
+use crate::{
+    Action, ActionId, BackupOutcome, BackupStep, ClusterConfig, Observation, RunResults, Scheduler,
+    is_shard_idle,
+};
 
 /// How long a server that should be running may take to report its status.
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,6 +63,12 @@ pub trait Driver {
     ) -> anyhow::Result<BTreeMap<ReplicaId, ReplicaStatus>>;
 
     fn call_admin(&mut self, replica: ReplicaId, request: AdminRequest) -> Option<AdminReply>;
+
+    /// Starts to take a backup and to restore it, and records both. No other may be running.
+    fn start_backup(&mut self, number: u32, killed_at: Option<BackupStep>);
+
+    /// Returns the outcome of each backup once.
+    fn poll_backup(&mut self) -> anyhow::Result<Option<BackupOutcome>>;
 
     /// Creates the clients of the campaign's load, which then waits for [`LoadRequest::Start`].
     fn spawn_load(&mut self) -> anyhow::Result<()>;

@@ -1,6 +1,7 @@
 //! Campaign files, the fault scheduler and reports: what the process harness and the simulator share.
 
 mod action;
+mod backups;
 mod config;
 mod driver;
 mod fault;
@@ -8,11 +9,13 @@ mod file;
 mod health;
 mod replacement;
 mod report;
+mod restores;
 mod run;
 mod scheduler;
 mod vary;
 
 pub use action::*;
+pub use backups::{BackupConfig, BackupOutcome, BackupStep};
 pub use config::*;
 pub use driver::*;
 pub use fault::*;
@@ -20,6 +23,7 @@ pub use file::{CampaignError, Override};
 pub use health::*;
 pub use replacement::Replacement;
 pub use report::*;
+pub use restores::RestoreInspector;
 pub use run::drive_campaign;
 pub use scheduler::*;
 pub use vary::PROFILES_KEY;

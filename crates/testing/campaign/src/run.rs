@@ -9,6 +9,7 @@ use flushline_faults::ExitCause;
 use flushline_protocol::Timestamp;
 use flushline_workload::LoadRequest;
 
+use crate::backups::BackupSchedule;
 use crate::{
     Campaign, ClusterEvent, Driver, IDLE_TIMEOUT, Observation, Placement, Scheduler,
     SchedulerOutput, find_busy_shard,
@@ -28,11 +29,23 @@ pub fn drive_campaign(
 ) -> anyhow::Result<()> {
     driver.get_results_mut().is_campaign = true;
     let scheduler = Scheduler::new(campaign, placement, driver.now());
-    let mut run =
-        CampaignRun { campaign, driver, scheduler, abort_time: None, lock_poll_time: Timestamp(0) };
+    let mut run = CampaignRun {
+        campaign,
+        driver,
+        scheduler,
+        backups: None,
+        abort_time: None,
+        lock_poll_time: Timestamp(0),
+    };
     let result = run.run_stages();
     run.driver.get_results_mut().schedule = run.scheduler.into_report();
-    if campaign.phases.is_empty() && !campaign.schedule.external_faults {
+    if let Some(backups) = run.backups {
+        backups.add_failures(&mut run.driver.get_results_mut().schedule);
+    }
+    if campaign.phases.is_empty()
+        && campaign.backups.is_none_or(|backups| backups.count == 0)
+        && !campaign.schedule.external_faults
+    {
         let schedule = &mut run.driver.get_results_mut().schedule;
         if schedule.planned_fault_count == 0 {
             let reason =
@@ -47,6 +60,7 @@ struct CampaignRun<'a, D> {
     campaign: &'a Campaign,
     driver: &'a mut D,
     scheduler: Scheduler,
+    backups: Option<BackupSchedule>,
     abort_time: Option<Timestamp>,
     lock_poll_time: Timestamp,
 }
@@ -75,17 +89,29 @@ impl<D: Driver> CampaignRun<'_, D> {
         Ok(())
     }
 
-    /// Runs the load until the faults and the phases have ended.
+    /// Runs the load until the faults, the phases and the backups have ended.
     fn run_load(&mut self) -> anyhow::Result<()> {
         self.driver.call_load(LoadRequest::Start)?;
         let start_time = self.driver.now();
         self.scheduler.start_faults(start_time);
-        let result = self.wait_until(Duration::MAX, |run| Ok(run.scheduler.is_finished()));
+        self.backups = BackupSchedule::new(self.campaign, start_time);
+        let result = self.wait_until(Duration::MAX, |run| {
+            Ok(run.advance_backups()? && run.scheduler.is_finished())
+        });
         let status = self.driver.call_load(LoadRequest::Stop);
         let load_time = self.driver.now() - start_time;
         let results = self.driver.get_results_mut();
         (results.load_start, results.load_time) = (start_time, load_time);
         result.and(status.map(|status| results.load = status.counts))
+    }
+
+    /// Returns whether the load may end.
+    fn advance_backups(&mut self) -> anyhow::Result<bool> {
+        let Self { backups: Some(backups), scheduler, .. } = self else { return Ok(true) };
+        let has_fault =
+            self.campaign.cluster.list_shards().any(|shard| scheduler.is_faulted(shard));
+        backups.advance(self.driver, has_fault, scheduler.is_finished())?;
+        Ok(backups.is_finished())
     }
 
     /// An operation that outlives its deadline is left for the checker to report.
@@ -150,7 +176,11 @@ impl<D: Driver> CampaignRun<'_, D> {
             if self.driver.now() >= deadline {
                 break;
             }
-            self.run_step(deadline.min(self.scheduler.next_deadline()))?;
+            let backup_time = self.backups.as_ref().and_then(BackupSchedule::next_deadline);
+            let times = backup_time.filter(|&time| time > self.driver.now()).into_iter();
+            self.run_step(
+                times.fold(deadline.min(self.scheduler.next_deadline()), Timestamp::min),
+            )?;
         }
         Ok(false)
     }

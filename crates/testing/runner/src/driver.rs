@@ -11,8 +11,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use flushline_agent::AgentError;
 use flushline_campaign::{
-    Action, ActionId, ActionResult, ClusterConfig, ClusterEvent, Core, Driver, IDLE_TIMEOUT,
-    Observation, RunResults, STATUS_TIMEOUT, Scheduler, divide_count,
+    Action, ActionId, ActionResult, BackupOutcome, BackupStep, ClusterConfig, ClusterEvent, Core,
+    Driver, IDLE_TIMEOUT, Observation, RunResults, STATUS_TIMEOUT, Scheduler, divide_count,
 };
 use flushline_client_core::{Config, ConnectionGroup, Route};
 use flushline_history::HarnessEvent;
@@ -24,6 +24,7 @@ use flushline_transport::read_clock;
 use flushline_workload::{LoadRequest, LoadStatus};
 
 use crate::action_order::ActionOrder;
+use crate::backups::Backups;
 use crate::load_group::LoadGroup;
 use crate::observer::Observer;
 use crate::recorder::Recorder;
@@ -66,6 +67,8 @@ pub struct ProcessDriver<'scope, 'run> {
     has_final_state: bool,
     actions: Vec<RunningAction<'scope>>,
     action_order: ActionOrder,
+    /// Present from the first backup on.
+    backups: Option<Backups<'scope, 'run>>,
     events: Vec<ClusterEvent>,
     statuses: BTreeMap<ReplicaId, ReplicaStatus>,
     poll_intervals: BTreeMap<ShardId, Duration>,
@@ -110,6 +113,7 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
             has_final_state: false,
             actions: Vec::new(),
             action_order: ActionOrder::default(),
+            backups: None,
             events: Vec::new(),
             statuses: BTreeMap::new(),
             poll_intervals: BTreeMap::new(),
@@ -295,6 +299,19 @@ impl Driver for ProcessDriver<'_, '_> {
 
     fn call_admin(&mut self, replica: ReplicaId, request: AdminRequest) -> Option<AdminReply> {
         self.deployment.call_server(replica, request).ok()
+    }
+
+    fn start_backup(&mut self, number: u32, killed_at: Option<BackupStep>) {
+        self.record_event(HarnessEvent::BackupStarted { backup: number });
+        let backups = self.backups.get_or_insert_with(|| Backups::new(self.run, self.deployment));
+        backups.start_backup(self.scope, number, killed_at);
+    }
+
+    fn poll_backup(&mut self) -> anyhow::Result<Option<BackupOutcome>> {
+        let Some(backups) = &mut self.backups else { return Ok(None) };
+        let (events, outcome) = backups.poll_backup()?;
+        events.into_iter().for_each(|event| self.record_event(event));
+        Ok(outcome)
     }
 
     fn spawn_load(&mut self) -> anyhow::Result<()> {

@@ -5,6 +5,7 @@
 //! the controller's connection closes, so no way of ending the controller leaves one behind.
 
 mod action_order;
+mod backups;
 mod driver;
 mod live_check;
 mod load_group;

@@ -4,7 +4,9 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use clap::{Command, Subcommand};
-use flushline_campaign::{ActionResult, ClusterConfig, CrashPointPattern, FaultCommand};
+use flushline_campaign::{
+    ActionResult, BackupStep, ClusterConfig, CrashPointPattern, FaultCommand,
+};
 use flushline_protocol::{Name, parse_mode};
 
 use crate::expansion::is_name_character;
@@ -43,7 +45,16 @@ pub enum ClusterCommand {
     },
     StartLoad,
     StopLoad,
+    Backup(BackupOptions),
+    StartBackup(BackupOptions),
+    JoinBackup,
     Nothing,
+}
+
+#[derive(clap::Args)]
+pub struct BackupOptions {
+    #[arg(long)]
+    pub kill_at: Option<BackupStep>,
 }
 
 #[derive(Subcommand)]

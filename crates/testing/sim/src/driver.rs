@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_campaign::{
-    Action, ActionId, ActionResult, Campaign, ClusterConfig, ClusterEvent, Core, Driver,
-    Observation, RunResults,
+    Action, ActionId, ActionResult, BackupOutcome, BackupStep, Campaign, ClusterConfig,
+    ClusterEvent, Core, Driver, Observation, RunResults,
 };
 use flushline_client_core::Config;
 use flushline_dataset::Dataset;
@@ -160,6 +160,14 @@ impl Driver for Simulation<'_> {
 
     fn call_admin(&mut self, replica: ReplicaId, request: AdminRequest) -> Option<AdminReply> {
         self.cluster.call_admin(replica, request)
+    }
+
+    fn start_backup(&mut self, number: u32, killed_at: Option<BackupStep>) {
+        self.cluster.start_backup(number, killed_at);
+    }
+
+    fn poll_backup(&mut self) -> anyhow::Result<Option<BackupOutcome>> {
+        Ok(self.cluster.backups.outcome.take())
     }
 
     fn spawn_load(&mut self) -> anyhow::Result<()> {

@@ -1,6 +1,6 @@
 //! The operations and faults of one run, from which a reproducer is built.
 
-use flushline_campaign::Action;
+use flushline_campaign::{Action, BackupStep};
 use flushline_client_core::{AUTOMATIC_ID, select_shard};
 use flushline_history::{ClientEvent, Event, ServerEvent, Source};
 use flushline_protocol::{ClientId, Durability, Operation, RequestId, Timestamp};
@@ -16,6 +16,9 @@ pub enum RunInput {
     ClientDeath(ClientId),
     /// One that was applied. `ArmCrashPoints` and `PowerOn` list only the crash point that fired.
     Action(Action),
+    Backup {
+        killed_at: Option<BackupStep>,
+    },
 }
 
 /// In time order.

@@ -37,10 +37,6 @@ impl<'a> AdminConnections<'a> {
         self.endpoint.send(connection, request);
     }
 
-    pub fn flush_requests(&mut self) {
-        self.endpoint.flush_all();
-    }
-
     pub fn close_connection(&mut self, replica: ReplicaId) {
         if let Some(connection) = self.connections.remove(&replica) {
             self.replicas.remove(&connection);

@@ -20,8 +20,8 @@ pub enum BackupError {
     /// The user named a directory that cannot hold a backup, or does not hold a valid one.
     #[error("{}: {reason}", path.display())]
     Invalid { path: PathBuf, reason: String },
-    #[error("the backup made no progress for {timeout:?}: {reason}")]
-    TimedOut { timeout: Duration, reason: String },
+    #[error("the backup failed, because {0}")]
+    Abandoned(String),
     #[error("the backup was cancelled")]
     Cancelled,
     #[error(transparent)]
@@ -46,12 +46,15 @@ pub fn take_backup(
     mut report_progress: impl FnMut(BackupProgress),
     should_cancel: impl Fn(&AdminRequest) -> bool,
 ) -> Result<Manifest, BackupError> {
-    /// Each cut is progress, so only a limit ends a backup whose snapshots are always lost.
-    const MAX_CUTS: u32 = 10;
     let mut state = deployment.get_state();
     let mut connections = AdminConnections::new(deployment)?;
-    let mut coordinator = Coordinator::new(state.topology.map.clone(), MAX_BACKUP_PAGE_BYTES);
-    let (mut progress_time, mut unix_time_s, mut cut_count) = (read_running_clock(), 0, 0);
+    let mut coordinator = Coordinator::new(
+        state.topology.map.clone(),
+        MAX_BACKUP_PAGE_BYTES,
+        timeout,
+        read_running_clock(),
+    );
+    let mut unix_time_s = 0;
     loop {
         coordinator.advance(read_running_clock());
         while let Some(output) = coordinator.poll_output() {
@@ -63,23 +66,22 @@ pub fn take_backup(
                 Output::Disconnect(replica) => connections.close_connection(replica),
                 Output::Cut(positions) => {
                     report_progress(BackupProgress::Cut(&positions));
-                    (unix_time_s, cut_count) =
-                        (UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(), cut_count + 1);
+                    unix_time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
                     writer.create_files(positions.len() as u16)?;
                 }
                 Output::Append { shard, bytes } => {
                     report_progress(BackupProgress::Copied(writer.append_bytes(shard, &bytes)?));
-                    progress_time = read_running_clock();
                 }
-                Output::Retry(error) if cut_count == MAX_CUTS => {
-                    let message = format!("the backup failed after {MAX_CUTS} cuts: {error}");
-                    return Err(AgentError::Failed(message).into());
+                Output::Abandoned(reason) => {
+                    return Err(BackupError::Abandoned(match connections.last_rejection {
+                        Some(rejection) => format!("{reason}; {rejection}"),
+                        None => reason,
+                    }));
                 }
-                Output::Retry(error) => {
-                    connections.flush_requests();
-                    report_progress(BackupProgress::Retry(&error));
+                Output::Retry(error) => report_progress(BackupProgress::Retry(&error)),
+                Output::RefreshMap => {
                     state = deployment.refresh_state()?;
-                    coordinator.set_cluster_map(state.topology.map.clone());
+                    coordinator.set_cluster_map(read_running_clock(), state.topology.map.clone());
                 }
                 Output::Finished(shards) => {
                     return writer.commit_manifest(Manifest {
@@ -91,11 +93,6 @@ pub fn take_backup(
                     });
                 }
             }
-        }
-        if read_running_clock() - progress_time > timeout {
-            let delay = coordinator.explain_delay().map(|error| error.to_string());
-            let reason = connections.last_rejection.or(delay).unwrap_or("no cut was saved".into());
-            return Err(BackupError::TimedOut { timeout, reason });
         }
         connections.receive_replies(Coordinator::TICK_INTERVAL, |from, reply| {
             coordinator.handle_reply(read_running_clock(), from, reply)

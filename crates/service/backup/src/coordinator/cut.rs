@@ -12,6 +12,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use flushline_faults::Mutant;
 use flushline_protocol::{
     AdminReply, AdminRequest, BackupReply, BackupRequest, ClusterMap, LogPosition, Lsn, ReplicaId,
     Timestamp,
@@ -58,7 +59,8 @@ impl CutAttempt {
             (LeaderState::Pausing, Some(AdminReply::Backup(BackupReply::Paused(position)))) => {
                 *state = LeaderState::Paused(position);
                 self.paused_count += 1;
-                if self.paused_count == self.leaders.len() {
+                if self.paused_count == self.leaders.len() || Mutant::StaggeredBackupCut.is_active()
+                {
                     self.request_cuts(links);
                 }
             }
@@ -75,6 +77,10 @@ impl CutAttempt {
             _ => None,
         };
         Ok(self.leaders.values().map(get_cut).collect())
+    }
+
+    pub fn list_leaders(&self) -> Vec<ReplicaId> {
+        self.leaders.keys().copied().collect()
     }
 
     fn request_cuts(&mut self, links: &mut Links) {

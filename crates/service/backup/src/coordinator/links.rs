@@ -7,11 +7,12 @@ use flushline_protocol::{AdminRequest, BackupRequest, ReplicaId, Timestamp};
 
 use super::Output;
 
-/// The timeout of a link doubles each time that it expires, so that a slow link still works.
+/// Except for a status, the timeout doubles each time that it expires, so that a slow disk or link
+/// still works.
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(16);
 /// The delay before a replica that refused or failed gets its next request.
-const RETRY_DELAY: Duration = Duration::from_millis(50);
+const RETRY_DELAY: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub struct Links {
@@ -31,6 +32,7 @@ struct Link {
 
 struct PendingRequest {
     deadline: Timestamp,
+    timeout: Duration,
     is_awaited: bool,
 }
 
@@ -61,7 +63,9 @@ impl Links {
     fn start_request(&mut self, to: ReplicaId, request: AdminRequest, is_awaited: bool) {
         let link = self.links.entry(to).or_default();
         link.timeout = link.timeout.clamp(MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT);
-        let pending = PendingRequest { deadline: self.now + link.timeout, is_awaited };
+        let is_status = matches!(request, AdminRequest::GetStatus { .. });
+        let timeout = if is_status { MIN_REQUEST_TIMEOUT } else { link.timeout };
+        let pending = PendingRequest { deadline: self.now + timeout, timeout, is_awaited };
         assert!(link.pending.replace(pending).is_none(), "{to} already has a pending request");
         self.outputs.push_back(Output::Request { to, request });
     }
@@ -92,8 +96,10 @@ impl Links {
     pub fn close_expired(&mut self) -> Vec<ReplicaId> {
         let mut expired = Vec::new();
         for (&replica, link) in &mut self.links {
-            if link.pending.as_ref().is_some_and(|pending| self.now >= pending.deadline) {
-                link.timeout *= 2;
+            if let Some(pending) = &link.pending
+                && self.now >= pending.deadline
+            {
+                link.timeout = 2 * pending.timeout;
                 self.outputs.push_back(Output::Disconnect(replica));
                 expired.push(replica);
             }

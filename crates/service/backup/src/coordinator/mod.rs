@@ -1,24 +1,25 @@
 //! The coordinator of one backup: finds the leaders, takes a cut, and copies its snapshots.
 //!
-//! It keeps no durable state and never gives up. A failure before the cut is saved, or the loss of
+//! It keeps no durable state. A failure before the cut is saved, or the loss of
 //! all snapshots of a shard, starts another attempt.
 
 mod copy;
 mod cut;
+mod leaders;
 mod links;
 mod source;
 mod transactions;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_protocol::{
-    AdminReply, AdminRequest, BackupRequest, ClusterMap, LogPosition, MAX_BACKUP_PAUSE, ReplicaId,
-    ShardId, Timestamp,
+    AdminReply, AdminRequest, BackupReply, BackupRequest, ClusterMap, LogPosition,
+    MAX_BACKUP_PAUSE, ReplicaId, ShardId, Timestamp,
 };
 
 use self::copy::SnapshotCopy;
 use self::cut::CutAttempt;
+use self::leaders::LeaderSearch;
 use self::links::Links;
 use crate::ShardSummary;
 
@@ -26,6 +27,10 @@ use crate::ShardSummary;
 const INITIAL_PAUSE_TIMEOUT: Duration = Duration::from_millis(50);
 /// After a failed attempt, clients run undisturbed for this many pause timeouts.
 const RETRY_DELAY_FACTOR: u32 = 4;
+/// Each cut is progress, so only this limit ends a backup whose snapshots are always lost.
+const MAX_LOST_CUTS: u32 = 10;
+/// A leader that is not found may be a member that the map lacks.
+const MAP_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a finished backup waits for the replicas to confirm the release of their snapshots.
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -47,8 +52,12 @@ pub enum Output {
     },
     /// An attempt has failed, and another follows.
     Retry(AttemptError),
+    /// The driver calls [`Coordinator::set_cluster_map`] with the newest map that it can get.
+    RefreshMap,
     /// The files are complete. This is the last output.
     Finished(Vec<ShardSummary>),
+    /// The backup has failed for this reason. This is the last output.
+    Abandoned(String),
 }
 
 /// Why an attempt failed or does not advance.
@@ -60,6 +69,8 @@ pub enum AttemptError {
     NoReply(ReplicaId),
     #[error("{0} refused the cut: {1}")]
     Refused(ReplicaId, String),
+    #[error("the cut is not saved on all shards")]
+    UnsavedCut,
     #[error("no replica of shard {0} sends its snapshot")]
     NoSource(ShardId),
     #[error("the replicas of shard {0} lost their snapshots, by a restart or for lack of space")]
@@ -75,17 +86,20 @@ pub enum AttemptError {
 pub struct Coordinator {
     map: ClusterMap,
     page_bytes: u32,
+    timeout: Duration,
+    progress_time: Timestamp,
+    lost_cut_count: u32,
     links: Links,
-    leaders: BTreeMap<ShardId, ReplicaId>,
+    search: LeaderSearch,
     /// Exceeds the shards of `map` while that is known to be stale.
     min_shard_count: u16,
     pause_timeout: Duration,
-    last_error: Option<AttemptError>,
+    last_error: AttemptError,
     phase: Phase,
 }
 
 enum Phase {
-    FindingLeaders { start_time: Timestamp },
+    FindingLeaders { start_time: Timestamp, refresh_time: Timestamp },
     Cutting(CutAttempt),
     Copying(SnapshotCopy),
     Releasing { summaries: Vec<ShardSummary>, deadline: Timestamp },
@@ -95,22 +109,32 @@ enum Phase {
 impl Coordinator {
     pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
 
-    pub fn new(map: ClusterMap, page_bytes: u32) -> Self {
+    /// The backup is abandoned if it can write nothing for `timeout`.
+    pub fn new(map: ClusterMap, page_bytes: u32, timeout: Duration, now: Timestamp) -> Self {
         Self {
             map,
             page_bytes,
+            timeout,
+            progress_time: now,
+            lost_cut_count: 0,
             links: Links::default(),
-            leaders: BTreeMap::new(),
+            search: LeaderSearch::default(),
             min_shard_count: 0,
             pause_timeout: INITIAL_PAUSE_TIMEOUT,
-            last_error: None,
-            phase: Phase::FindingLeaders { start_time: Timestamp::default() },
+            last_error: AttemptError::UnsavedCut,
+            phase: Phase::FindingLeaders {
+                start_time: now,
+                refresh_time: now + MAP_REFRESH_INTERVAL,
+            },
         }
     }
 
     /// The next attempt uses the shards and members of `map`.
-    pub fn set_cluster_map(&mut self, map: ClusterMap) {
+    pub fn set_cluster_map(&mut self, now: Timestamp, map: ClusterMap) {
         self.map = map;
+        if let Phase::FindingLeaders { refresh_time, .. } = &mut self.phase {
+            *refresh_time = now + MAP_REFRESH_INTERVAL;
+        }
     }
 
     /// `reply` is `None` if the connection to `from` has closed or could not be opened.
@@ -129,7 +153,17 @@ impl Coordinator {
             self.handle_reply(now, replica, None);
         }
         match &mut self.phase {
-            Phase::FindingLeaders { start_time } if now >= *start_time => self.find_leaders(),
+            Phase::FindingLeaders { .. } | Phase::Copying(_)
+                if now - self.progress_time > self.timeout =>
+            {
+                let (timeout, cause) = (self.timeout, self.explain_delay());
+                self.abandon_backup(format!("it made no progress for {timeout:?}: {cause}"));
+            }
+            Phase::FindingLeaders { start_time, .. } if now < *start_time => {}
+            Phase::FindingLeaders { refresh_time, .. } if now >= *refresh_time => {
+                self.links.outputs.push_back(Output::RefreshMap)
+            }
+            Phase::FindingLeaders { .. } => self.find_leaders(),
             Phase::Cutting(attempt) => {
                 attempt.check_deadline(now).unwrap_or_else(|error| self.restart_attempt(error))
             }
@@ -149,35 +183,26 @@ impl Coordinator {
     }
 
     /// Returns the most likely reason for a lack of progress.
-    pub fn explain_delay(&self) -> Option<AttemptError> {
+    pub fn explain_delay(&self) -> AttemptError {
         let current = match &self.phase {
-            Phase::FindingLeaders { start_time } if self.links.now >= *start_time => {
-                self.iter_leaderless_shards().next().map(AttemptError::NoLeader)
+            Phase::FindingLeaders { start_time, .. } if self.links.now >= *start_time => {
+                self.search.find_leaderless_shard(self.count_shards()).map(AttemptError::NoLeader)
             }
             Phase::Copying(copy) => copy.find_unread_shard().map(AttemptError::NoSource),
             _ => None,
         };
-        current.or(self.last_error.clone())
+        current.unwrap_or(self.last_error.clone())
     }
 
-    fn iter_leaderless_shards(&self) -> impl Iterator<Item = ShardId> {
-        let shards = (0..self.map.shard_count().max(self.min_shard_count)).map(ShardId);
-        shards.filter(|shard| !self.leaders.contains_key(shard))
+    fn count_shards(&self) -> u16 {
+        self.map.open_shard_count().max(self.min_shard_count)
     }
 
-    /// Pauses no shard until each has a leader with an open connection.
     fn find_leaders(&mut self) {
-        let shards = Vec::from_iter(self.iter_leaderless_shards());
-        if shards.is_empty() {
-            self.links.start_phase();
-            let leaders = Vec::from_iter(self.leaders.values().copied());
+        let shard_count = self.count_shards();
+        if let Some(leaders) = self.search.advance(&mut self.links, &self.map, shard_count) {
             let attempt = CutAttempt::start(&mut self.links, &leaders, self.pause_timeout);
             self.phase = Phase::Cutting(attempt);
-        }
-        for member in shards.into_iter().flat_map(|shard| self.map.list_members(shard)) {
-            if self.links.is_ready(member) {
-                self.links.send_request(member, AdminRequest::GetStatus { with_details: false });
-            }
         }
     }
 
@@ -188,20 +213,18 @@ impl Coordinator {
     ) -> Result<(), AttemptError> {
         let Self { links, map, .. } = self;
         match &mut self.phase {
-            Phase::FindingLeaders { .. } => match reply {
-                Some(AdminReply::Status(status)) if status.is_serving && !status.is_frozen => {
-                    self.leaders.insert(from.shard, from);
-                }
-                _ => links.delay_retry(from),
-            },
+            Phase::FindingLeaders { .. } => self.search.handle_reply(links, from, reply),
             Phase::Cutting(attempt) => {
                 if let Some(cuts) = attempt.handle_reply(links, from, reply)? {
-                    let leaders = Vec::from_iter(self.leaders.values().copied());
+                    let leaders = attempt.list_leaders();
                     self.phase = Phase::Copying(SnapshotCopy::new(map, &leaders, &cuts));
                     links.outputs.push_back(Output::Cut(cuts));
                 }
             }
             Phase::Copying(copy) => {
+                if let Some(AdminReply::Backup(BackupReply::Page { .. })) = reply {
+                    self.progress_time = links.now;
+                }
                 if let Some(summaries) = copy.handle_reply(links, map, from, reply)? {
                     let deadline = links.now + RELEASE_TIMEOUT;
                     self.phase = Phase::Releasing { summaries, deadline };
@@ -212,23 +235,35 @@ impl Coordinator {
         Ok(())
     }
 
-    fn restart_attempt(&mut self, error: AttemptError) {
+    fn cancel_phase(&mut self, next_phase: Phase) {
         self.links.start_phase();
-        let start_time = self.links.now + RETRY_DELAY_FACTOR * self.pause_timeout;
-        match std::mem::replace(&mut self.phase, Phase::FindingLeaders { start_time }) {
-            Phase::Cutting(attempt) => {
-                attempt.queue_cleanups(&mut self.links, &self.map);
-                self.pause_timeout = MAX_BACKUP_PAUSE.min(2 * self.pause_timeout);
-            }
+        match std::mem::replace(&mut self.phase, next_phase) {
+            Phase::Cutting(attempt) => attempt.queue_cleanups(&mut self.links, &self.map),
             Phase::Copying(copy) => copy.queue_cleanups(&mut self.links, &self.map),
-            _ => unreachable!("only a cut or a copy can fail"),
+            _ => {}
         }
+    }
+
+    fn abandon_backup(&mut self, reason: String) {
+        self.cancel_phase(Phase::Finished);
+        self.links.outputs.push_back(Output::Abandoned(reason));
+    }
+
+    fn restart_attempt(&mut self, error: AttemptError) {
+        let start_time = self.links.now + RETRY_DELAY_FACTOR * self.pause_timeout;
+        match self.phase {
+            Phase::Cutting(_) => self.pause_timeout = MAX_BACKUP_PAUSE.min(2 * self.pause_timeout),
+            _ => self.lost_cut_count += 1,
+        }
+        if self.lost_cut_count == MAX_LOST_CUTS {
+            return self.abandon_backup(format!("{MAX_LOST_CUTS} cuts were lost: {error}"));
+        }
+        self.cancel_phase(Phase::FindingLeaders { start_time, refresh_time: start_time });
         if let AttemptError::ShardAdded(shard) = error {
             self.min_shard_count = shard.0.saturating_add(1);
         }
-        self.leaders.clear();
         self.links.outputs.push_back(Output::Retry(error.clone()));
-        self.last_error = Some(error);
+        self.last_error = error;
     }
 }
 

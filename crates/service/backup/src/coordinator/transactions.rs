@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_namespace::value::MalformedRecord;
 use flushline_protocol::{
@@ -54,7 +55,9 @@ impl CutTransactions {
     pub fn list_missing_effects(&self, shard: ShardId) -> Vec<Effect> {
         let prepares = self.in_doubt.range((shard, LogPosition::default())..);
         prepares
-            .take_while(|prepare| prepare.0 == shard)
+            .take_while(|prepare| {
+                prepare.0 == shard && !Mutant::BackupSplitsTransaction.is_active()
+            })
             .filter_map(|prepare| self.decided_effects.get(prepare))
             .flatten()
             .cloned()

@@ -76,6 +76,7 @@ impl Report {
         let has_faults = self.planned_fault_count > 0;
         let defaults = Requirements {
             completed_operations: Some(1),
+            backups: campaign.backups.map(|config| config.count.into()).filter(|&count| count > 0),
             effective_faults: (has_faults || schedule.external_faults).then_some(1),
             // A sample may pair a fault with a configuration in which it cannot take effect.
             effective_faults_percent: (has_faults && schedule.sampled_faults.is_none())
@@ -126,6 +127,7 @@ impl Requirements {
                 && crash.pending_write_count >= self.pending_writes.unwrap_or(1)
                 && crash.overwrite_count >= self.pending_overwrites.unwrap_or(0)
         });
+        let backups = measurements.backups;
         let rss_bytes = report.storage.max_server_rss_bytes;
         // Clients request ids by themselves, even without a load.
         let completed_count = report.operations.completed.min(report.operations.offered);
@@ -141,6 +143,8 @@ impl Requirements {
             ("pending_writes", self.pending_writes, coverage.pending_writes),
             ("pending_overwrites", self.pending_overwrites, coverage.pending_overwrites),
             ("pending_write_crashes", self.pending_write_crashes, large_crashes.count() as u64),
+            ("backups", self.backups, backups.verified),
+            ("backups_in_doubt", self.backups_in_doubt, backups.with_in_doubt_transaction),
             ("dead_clients", self.dead_clients, measurements.operations.dead_clients),
             ("refused_operations", self.refused_operations, measurements.operations.refused),
             ("max_client_errors", self.max_client_errors, measurements.operations.failed),

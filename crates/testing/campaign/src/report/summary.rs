@@ -61,6 +61,14 @@ impl Report {
         text
     }
 
+    fn describe_backups(&self) -> String {
+        let flushline_checker::BackupCounts { verified, with_in_doubt_transaction } =
+            self.measurements.backups;
+        format!(
+            "{verified} restored and verified, {with_in_doubt_transaction} with a transaction in doubt"
+        )
+    }
+
     fn list_measurements(&self) -> Vec<(&'static str, String)> {
         let Self { operations, coverage, storage, cpu_s, healthy_latency_ms: healthy, .. } = self;
         let campaign = format!("{}, seed {}", self.campaign, self.seed);
@@ -100,6 +108,7 @@ impl Report {
             ("faults", self.describe_faults(), true),
             ("failovers", failovers, true),
             ("crashes", crashes, !self.crashes.is_empty()),
+            ("backups", self.describe_backups(), self.measurements.backups.verified > 0),
             ("operations", counts, true),
             ("without result", operations.describe_failures(), true),
             ("highest rate", overload, self.overload.is_some()),

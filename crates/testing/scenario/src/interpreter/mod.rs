@@ -3,6 +3,7 @@
 //! Every wait has a timeout. After the last line, or the first that fails, all faults end and the
 //! final state is recorded, so that the checker judges failed cases too.
 
+mod backups;
 mod clients;
 mod faults;
 mod requests;
@@ -18,6 +19,7 @@ use flushline_random::{Random, derive_seed};
 use flushline_sim::START_WALL_TIME;
 use flushline_workload::LoadRequest;
 
+use self::backups::Backups;
 use self::clients::Clients;
 use self::faults::Faults;
 use crate::case::{Case, Line};
@@ -71,6 +73,7 @@ pub struct Interpreter<'a, D> {
     start_time: Timestamp,
     clients: Clients,
     faults: Faults,
+    backups: Backups,
     has_started_load: bool,
     action_result: Option<ActionResult>,
     executed_lines: Vec<Step>,
@@ -89,6 +92,7 @@ impl<'a, D: Driver> Interpreter<'a, D> {
             driver,
             clients: Clients::default(),
             faults: Faults::default(),
+            backups: Backups::default(),
             has_started_load: false,
             action_result: None,
             executed_lines: Vec::new(),
@@ -110,7 +114,7 @@ impl<'a, D: Driver> Interpreter<'a, D> {
         self.driver.call_load(LoadRequest::Stop)?;
         let recovery = self.recover_cluster();
         if has_passed && recovery.is_ok() {
-            let result = self.join_remaining_jobs();
+            let result = self.join_remaining_jobs().and_then(|()| self.join_backup());
             self.report_stop("end", result)?;
         }
         let result = recovery.and_then(|()| self.end_clients());
@@ -137,6 +141,11 @@ impl<'a, D: Driver> Interpreter<'a, D> {
             Statement::Cluster(ClusterCommand::Sleep { duration }) => self.sleep(*duration),
             Statement::Cluster(ClusterCommand::StartLoad) => self.start_load(),
             Statement::Cluster(ClusterCommand::StopLoad) => self.call_load(LoadRequest::Stop),
+            Statement::Cluster(ClusterCommand::Backup(options)) => {
+                self.start_backup(options).and_then(|()| self.join_backup())
+            }
+            Statement::Cluster(ClusterCommand::StartBackup(options)) => self.start_backup(options),
+            Statement::Cluster(ClusterCommand::JoinBackup) => self.join_backup(),
             Statement::Cluster(ClusterCommand::Nothing) => Ok(()),
         }
     }
@@ -239,6 +248,6 @@ impl<'a, D: Driver> Interpreter<'a, D> {
                 ClusterEvent::Observation(_) => {}
             }
         }
-        result
+        result.and(self.collect_backup_outcome())
     }
 }

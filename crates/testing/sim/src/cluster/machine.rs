@@ -178,7 +178,7 @@ impl<T> Cluster<T> {
                     self.send_packet(Packet::Peer { from: replica, to, message });
                 }
                 Some(Output::Admin { connection, reply }) => {
-                    self.admin_reply = Some((connection, reply))
+                    self.route_admin_reply(replica, connection, reply)
                 }
                 Some(Output::Disk(request)) => {
                     self.recorder.trace_value(now, &(replica, &request));

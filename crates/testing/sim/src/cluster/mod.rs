@@ -3,6 +3,7 @@
 //! Everything that happens is a function of the campaign, its seed and the calls made. The cluster
 //! knows nothing of workloads or fault schedules.
 
+mod backup;
 mod fabric;
 mod faults;
 mod final_state;
@@ -57,6 +58,7 @@ enum Event {
     Network(NetworkEvent),
     MachineTimer(ReplicaId),
     ClientTimer(usize),
+    Backup(backup::BackupEvent),
     TriggerTimeout(ActionId),
     ReplacementTimer(flushline_campaign::Replacement),
     GrowthTimer(growth::Growth),
@@ -82,6 +84,7 @@ pub struct Cluster<T> {
     /// Each admin request has its own connection. Their ids count down from the maximum.
     admin_request_count: u64,
     admin_reply: Option<(ConnectionId, AdminReply)>,
+    pub(crate) backups: backup::Backups,
     pub(crate) recorder: Recorder,
     events: VecDeque<ClusterEvent<T>>,
 }
@@ -111,6 +114,7 @@ impl<T> Cluster<T> {
             pending_power_losses: Vec::new(),
             admin_request_count: 0,
             admin_reply: None,
+            backups: backup::Backups::new(campaign, dataset.clone()),
             recorder: Recorder::new(campaign, dataset.clone(), output_directory),
             dataset,
             events: VecDeque::new(),
@@ -232,10 +236,14 @@ impl<T> Cluster<T> {
         self.get_machine_mut(replica).process.as_deref_mut()
     }
 
+    fn open_admin_connection(&mut self) -> ConnectionId {
+        self.admin_request_count += 1;
+        ConnectionId(self.admin_request_count.wrapping_neg())
+    }
+
     /// The request bypasses the network and takes effect at once, unless the process is paused.
     fn send_admin_request(&mut self, replica: ReplicaId, request: AdminRequest) -> ConnectionId {
-        let connection = ConnectionId(u64::MAX - self.admin_request_count);
-        self.admin_request_count += 1;
+        let connection = self.open_admin_connection();
         self.get_process_mut(replica).expect("the process runs").busy_until = self.now();
         self.deliver_input(replica, Input::Admin { connection, request });
         connection
@@ -275,6 +283,7 @@ impl<T> Cluster<T> {
             Event::GrowthTimer(growth) => self.advance_growth(growth),
             Event::GrowthEnd(id) => self.finish_action(id, ActionResult::Applied),
             Event::MapDelivery(replica) => self.deliver_map(replica),
+            Event::Backup(event) => self.handle_backup_event(event),
             Event::TriggerTimeout(id) => self.handle_trigger_timeout(id),
         }
         true

@@ -31,6 +31,8 @@ pub(crate) enum Command {
     Setup(Vec<Word>),
     Client(ClientId, Vec<Word>),
     Fault(ReplicaId, String),
+    /// A line without a subject.
+    Cluster(String),
     /// Marks the time of the violation, until which the faults last.
     End,
 }
@@ -95,6 +97,7 @@ impl Script {
                 Command::Client(client, words) => names
                     .format_words(words)
                     .map(|text| format!("c{}: {text}", assign_number(&mut clients, *client))),
+                Command::Cluster(line) => Some(line.clone()),
                 Command::End => None,
                 Command::Fault(_, text) => {
                     Some(format!("{}: try {text}", self.format_replicas(steps)))

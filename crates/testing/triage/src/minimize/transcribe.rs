@@ -118,6 +118,10 @@ impl Transcriber {
             RunInput::ClientDeath(client) => {
                 self.add_step(Command::Client(client, vec![to_word("die")]))
             }
+            RunInput::Backup { killed_at } => {
+                let option = format_option("kill-at", killed_at);
+                self.add_step(Command::Cluster(format!("start-backup{option}")));
+            }
             RunInput::Action(Action::SetNetworkRules(rules)) => {
                 let faults = translate_network_rules(&rules);
                 let previous_faults = std::mem::replace(&mut self.network_faults, faults.clone());
