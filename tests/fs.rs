@@ -1,6 +1,8 @@
 //! `fs`, `fs batch`, `fsck`, `bench` and the Rust client on a real cluster.
 
 mod common;
+#[path = "fs/transfer.rs"]
+mod transfer;
 
 use std::ffi::OsStr;
 use std::io::Write;

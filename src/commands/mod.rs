@@ -30,6 +30,7 @@ mod run;
 mod scenario;
 mod server;
 mod sim;
+mod transfer;
 
 use crate::exit::Exit;
 
@@ -39,6 +40,8 @@ pub enum Command {
     Load(load::Arguments),
     Fs(fs::Arguments),
     Fsck(fsck::Arguments),
+    Import(transfer::ImportArguments),
+    Export(transfer::ExportArguments),
     Agent(agent::Arguments),
     Server(server::Arguments),
     Sim(sim::Arguments),
@@ -69,6 +72,8 @@ impl Command {
             Self::Load(arguments) => arguments.run(),
             Self::Fs(arguments) => arguments.run(),
             Self::Fsck(arguments) => arguments.run(),
+            Self::Import(arguments) => arguments.run(),
+            Self::Export(arguments) => arguments.run(),
             Self::Agent(arguments) => arguments.run(),
             Self::Server(arguments) => arguments.run(),
             Self::Sim(arguments) => arguments.run(),

@@ -1,0 +1,85 @@
+//! Groups the entries whose parents exist into import calls.
+
+use std::collections::VecDeque;
+
+use flushline_protocol::{FileKind, ImportedEntry, MAX_IMPORT_BYTES, MAX_IMPORT_ENTRIES, ShardId};
+use rustc_hash::FxHashMap;
+
+/// Per lane. It covers the latency of a slow flush at the full rate of one shard.
+const MAX_PENDING_CALLS: usize = 256;
+/// Transactions hold their locks for several flushes, and each new one is compared with the holders.
+const MAX_PENDING_TRANSACTIONS: usize = 16;
+
+/// An entry that is ready to be sent.
+pub(super) struct Item {
+    pub chunk_number: u64,
+    pub path: Vec<u8>,
+    pub entry: ImportedEntry,
+}
+
+/// The entries that may share a call, which then involves at most two shards.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct LaneKey {
+    origin: ShardId,
+    inode_shard: ShardId,
+    /// Other entries wait for a directory, so it must not queue behind files.
+    is_directory: bool,
+}
+
+#[derive(Default)]
+struct Lane {
+    items: VecDeque<Item>,
+    pending_call_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Batcher {
+    lanes: FxHashMap<LaneKey, Lane>,
+}
+
+impl Batcher {
+    pub fn push_item(&mut self, item: Item) {
+        let ImportedEntry { parent, name, inode } = &item.entry;
+        let key = LaneKey {
+            origin: parent.find_stripe(name).shard(),
+            inode_shard: inode.id().shard(),
+            is_directory: inode
+                .as_new()
+                .is_some_and(|it| it.attributes.kind == FileKind::Directory),
+        };
+        self.lanes.entry(key).or_default().items.push_back(item);
+    }
+
+    /// Passes every batch that may be sent now to `send`. A lane sends a partial batch only if it has
+    /// no pending call, so batches grow with the load.
+    pub fn take_batches(&mut self, mut send: impl FnMut(LaneKey, Vec<Item>)) {
+        self.lanes.retain(|&key, lane| {
+            let limit = if key.origin == key.inode_shard {
+                MAX_PENDING_CALLS
+            } else {
+                MAX_PENDING_TRANSACTIONS
+            };
+            while lane.pending_call_count < limit
+                && lane.items.len()
+                    >= if lane.pending_call_count == 0 { 1 } else { MAX_IMPORT_ENTRIES }
+            {
+                let mut byte_count = 0;
+                let fitting = lane.items.iter().take(MAX_IMPORT_ENTRIES).take_while(|item| {
+                    byte_count +=
+                        item.entry.inode.as_new().map_or(0, |it| it.count_variable_bytes());
+                    // The other half is for the parents.
+                    byte_count <= MAX_IMPORT_BYTES / 2
+                });
+                let item_count = fitting.count().max(1);
+                lane.pending_call_count += 1;
+                send(key, lane.items.drain(..item_count).collect());
+            }
+            lane.pending_call_count > 0
+        });
+    }
+
+    pub fn finish_batch(&mut self, key: LaneKey) {
+        self.lanes.get_mut(&key).expect("a lane with a pending call exists").pending_call_count -=
+            1;
+    }
+}

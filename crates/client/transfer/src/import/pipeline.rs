@@ -1,0 +1,362 @@
+//! Sends each entry as soon as what it depends on is saved.
+//!
+//! An entry depends on its parent directory. A hard link also depends on its target, and therefore
+//! waits for all earlier entries that are no hard links. Memory is bounded by a window of chunks and
+//! by a cache of directories, whose misses are looked up in the cluster.
+
+use std::collections::VecDeque;
+
+use flushline_client::{Client, Error};
+use flushline_client_core::{place_directory, select_shard};
+use flushline_protocol::{
+    Child, Errno, FileKind, ImportedEntry, ImportedInode, Inode, InodeId, Name, Operation,
+    OperationKind, Success,
+};
+use futures_util::future::LocalBoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use rustc_hash::FxHashMap;
+
+use super::ImportProgress;
+use super::batches::{Batcher, Item, LaneKey};
+use crate::entry::{quote_path, split_path};
+use crate::{Entry, EntryContent, TransferError};
+
+/// The window must last for as many transactions in turn as the tree is deep.
+const MAX_WINDOW_CHUNKS: usize = 256;
+const MAX_CACHED_DIRECTORIES: usize = 2 << 20;
+const MAX_PENDING_LOOKUPS: usize = 4096;
+
+type Result<T = ()> = std::result::Result<T, TransferError>;
+
+/// An entry with the number of its chunk.
+type NumberedEntry = (u64, Entry);
+
+enum Directory {
+    Saved(InodeId),
+    /// It is being created or looked up, and these entries wait for it.
+    Pending(Vec<NumberedEntry>),
+}
+
+#[derive(Default)]
+struct Chunk {
+    entry_count: u64,
+    unsaved_count: usize,
+    held_links: Vec<Entry>,
+}
+
+/// The result of one import call.
+struct SavedBatch {
+    items: Vec<Item>,
+    existing: Vec<(u32, Child)>,
+    directories: Vec<InodeId>,
+}
+
+enum Completion {
+    Batch(LaneKey, Vec<SavedBatch>),
+    DirectoryLookup(Vec<u8>, InodeId),
+    TargetLookup(Item),
+}
+
+pub(super) struct Pipeline<'a> {
+    client: &'a Client,
+    root_id: InodeId,
+    resumed_count: Option<u64>,
+    read_count: u64,
+    directories: FxHashMap<Vec<u8>, Directory>,
+    window: VecDeque<Chunk>,
+    first_chunk_number: u64,
+    /// The chunks below this number hold no links back.
+    released_chunk_number: u64,
+    batcher: Batcher,
+    queued_lookups: VecDeque<LocalBoxFuture<'a, Result<Completion>>>,
+    pending_lookup_count: usize,
+    requests: FuturesUnordered<LocalBoxFuture<'a, Result<Completion>>>,
+    pub progress: ImportProgress,
+    /// The attributes that the source gives to the destination itself.
+    pub root: Option<Box<Inode>>,
+}
+
+impl<'a> Pipeline<'a> {
+    pub fn new(client: &'a Client, root_id: InodeId, resumed_count: Option<u64>) -> Self {
+        Self {
+            client,
+            root_id,
+            resumed_count,
+            read_count: 0,
+            directories: FxHashMap::default(),
+            window: VecDeque::new(),
+            first_chunk_number: 0,
+            released_chunk_number: 0,
+            batcher: Batcher::default(),
+            queued_lookups: VecDeque::new(),
+            pending_lookup_count: 0,
+            requests: FuturesUnordered::new(),
+            progress: ImportProgress::default(),
+            root: None,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.window.is_empty()
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.window.len() < MAX_WINDOW_CHUNKS
+    }
+
+    pub fn add_chunk(&mut self, entries: Vec<Entry>) -> Result {
+        if self.directories.len() >= MAX_CACHED_DIRECTORIES {
+            self.directories.retain(|_, directory| matches!(directory, Directory::Pending(_)));
+        }
+        let chunk_number = self.first_chunk_number + self.window.len() as u64;
+        let mut chunk = Chunk { entry_count: entries.len() as u64, ..Chunk::default() };
+        for entry in entries {
+            self.read_count += 1;
+            let is_directory = entry.is_directory();
+            match entry.content {
+                EntryContent::Inode { inode, stripe_count } if entry.path.is_empty() => {
+                    if stripe_count > 1 && stripe_count != self.root_id.stripe_count() {
+                        let message = format!(
+                            "expected a destination with {stripe_count} stripes, or this entry first and no destination"
+                        );
+                        return Err(TransferError::from_source(quote_path(&[]), message));
+                    }
+                    self.root = Some(inode);
+                }
+                // A saved directory is sent again, because the reply has its id.
+                _ if !is_directory && Some(self.read_count) <= self.resumed_count => {
+                    self.progress.existing_count += 1
+                }
+                EntryContent::HardLink(_) => chunk.held_links.push(entry),
+                EntryContent::Inode { .. } => {
+                    if is_directory {
+                        self.directories
+                            .entry(entry.path.clone())
+                            .or_insert(Directory::Pending(Vec::new()));
+                    }
+                    chunk.unsaved_count += 1;
+                    self.route_entry((chunk_number, entry));
+                }
+            }
+        }
+        chunk.unsaved_count += chunk.held_links.len();
+        self.window.push_back(chunk);
+        self.advance_window()
+    }
+
+    /// Handles at least one result. Dropping the future loses none.
+    pub async fn wait_for_results(&mut self) -> Result {
+        let completion =
+            self.requests.next().await.expect("an unsaved entry waits for a request")?;
+        self.handle_completion(completion)?;
+        self.advance_window()
+    }
+
+    /// Handles the available results, and starts every request that they allow.
+    fn advance_window(&mut self) -> Result {
+        while let Some(Some(completion)) = self.requests.next().now_or_never() {
+            self.handle_completion(completion?)?;
+        }
+        while let Some(chunk) =
+            self.window.get_mut((self.released_chunk_number - self.first_chunk_number) as usize)
+            && chunk.unsaved_count == chunk.held_links.len()
+        {
+            for link in std::mem::take(&mut chunk.held_links) {
+                self.route_entry((self.released_chunk_number, link));
+            }
+            self.released_chunk_number += 1;
+        }
+        while let Some(Chunk { unsaved_count: 0, entry_count, .. }) = self.window.front() {
+            self.progress.saved_count += entry_count;
+            self.first_chunk_number += 1;
+            self.window.pop_front();
+        }
+        let lookup_count =
+            self.queued_lookups.len().min(MAX_PENDING_LOOKUPS - self.pending_lookup_count);
+        self.pending_lookup_count += lookup_count;
+        self.requests.extend(self.queued_lookups.drain(..lookup_count));
+        self.batcher.take_batches(|key, items| {
+            let request =
+                send_batch(self.client, items).map(move |saved| Ok(Completion::Batch(key, saved?)));
+            self.requests.push(request.boxed_local());
+        });
+        Ok(())
+    }
+
+    fn route_entry(&mut self, entry: NumberedEntry) {
+        let (parent_path, _) = split_path(&entry.1.path);
+        match self.directories.get_mut(parent_path) {
+            Some(&mut Directory::Saved(parent)) => self.queue_entry(parent, entry),
+            Some(Directory::Pending(waiters)) => waiters.push(entry),
+            None => {
+                let (path, parent_path) = (entry.1.path.clone(), parent_path.to_vec());
+                let lookup = self.look_up_path(&parent_path);
+                self.directories.insert(parent_path.clone(), Directory::Pending(vec![entry]));
+                self.queued_lookups.push_back(Box::pin(async move {
+                    let id = require_earlier_entry(lookup.await, &path, true)?;
+                    Ok(Completion::DirectoryLookup(parent_path, id))
+                }));
+            }
+        }
+    }
+
+    fn queue_entry(
+        &mut self,
+        parent: InodeId,
+        (chunk_number, Entry { path, content }): NumberedEntry,
+    ) {
+        let name = Name::new(split_path(&path).1).expect("a source yields only valid names");
+        let shard = parent.find_stripe(&name).shard();
+        let build_item = move |path, name, inode| Item {
+            chunk_number,
+            path,
+            entry: ImportedEntry { parent, name, inode },
+        };
+        match content {
+            EntryContent::Inode { mut inode, stripe_count } => {
+                inode.attributes.id = match inode.attributes.kind {
+                    FileKind::Directory => {
+                        place_directory(parent, &name, stripe_count, self.client.shard_count())
+                    }
+                    _ => select_shard(shard),
+                };
+                self.batcher.push_item(build_item(path, name, ImportedInode::New(inode)));
+            }
+            EntryContent::HardLink(target) => {
+                let lookup = self.look_up_path(&target);
+                self.queued_lookups.push_back(Box::pin(async move {
+                    let id = require_earlier_entry(lookup.await, &path, false)?;
+                    Ok(Completion::TargetLookup(build_item(path, name, ImportedInode::Link(id))))
+                }));
+            }
+        }
+    }
+
+    /// Follows no symbolic link, so that no entry can leave the destination.
+    fn look_up_path(
+        &self,
+        path: &[u8],
+    ) -> impl Future<Output = flushline_client::Result<Child>> + use<'a> {
+        let (client, (parent_path, name)) = (self.client, split_path(path));
+        let (id, remainder) = match self.directories.get(parent_path) {
+            Some(&Directory::Saved(parent)) => (parent, name.to_vec()),
+            _ => (self.root_id, path.to_vec()),
+        };
+        async move {
+            let mut child = Child { id, kind: FileKind::Directory };
+            for name in remainder.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
+                child = client.lookup(child.id, Name::new(name)?).await?;
+            }
+            Ok(child)
+        }
+    }
+
+    fn handle_completion(&mut self, completion: Completion) -> Result {
+        match completion {
+            Completion::Batch(key, batches) => {
+                self.batcher.finish_batch(key);
+                return batches.into_iter().try_for_each(|batch| self.handle_saved_batch(batch));
+            }
+            Completion::DirectoryLookup(path, id) => self.release_directory(path, id),
+            Completion::TargetLookup(item) => self.batcher.push_item(item),
+        }
+        self.pending_lookup_count -= 1;
+        Ok(())
+    }
+
+    fn handle_saved_batch(&mut self, batch: SavedBatch) -> Result {
+        let mut existing = batch.existing.into_iter().peekable();
+        let mut new_directories = batch.directories.into_iter();
+        for (index, Item { chunk_number, path, entry }) in (0..).zip(batch.items) {
+            let found = existing.next_if(|&(other, _)| other == index).map(|(_, child)| child);
+            let kind = entry.inode.as_new().map(|inode| inode.attributes.kind);
+            if let Some(child) = found {
+                let is_equal = kind.map_or(child.id == entry.inode.id(), |kind| child.kind == kind);
+                if !is_equal || self.resumed_count.is_none() {
+                    let message =
+                        "the source has this path twice, or another client has created it";
+                    return Err(TransferError::from_source(quote_path(&path), message));
+                }
+                self.progress.existing_count += 1;
+            }
+            self.window[(chunk_number - self.first_chunk_number) as usize].unsaved_count -= 1;
+            if kind == Some(FileKind::Directory) {
+                let Some(id) = found.map(|child| child.id).or_else(|| new_directories.next())
+                else {
+                    return Err(TransferError::from_operation(
+                        quote_path(&path),
+                        Error::UnexpectedReply(OperationKind::Import),
+                    ));
+                };
+                self.release_directory(path, id);
+            }
+        }
+        Ok(())
+    }
+
+    fn release_directory(&mut self, path: Vec<u8>, id: InodeId) {
+        if let Some(Directory::Pending(waiters)) =
+            self.directories.insert(path, Directory::Saved(id))
+        {
+            waiters.into_iter().for_each(|entry| self.queue_entry(id, entry));
+        }
+    }
+}
+
+/// A call fails as a whole, so a failed one is halved until it fits or one entry is to blame.
+async fn send_batch(client: &Client, items: Vec<Item>) -> Result<Vec<SavedBatch>> {
+    let (mut parts, mut saved) = (vec![items], Vec::new());
+    while let Some(mut items) = parts.pop() {
+        let entries = Vec::from_iter(items.iter().map(|item| item.entry.clone()));
+        let shard = entries[0].parent.find_stripe(&entries[0].name).shard();
+        let result = client.execute(Operation::Import { shard, entries }).await;
+        match result.map(|response| response.success) {
+            Ok(Success::Imported { existing, directories }) => {
+                saved.push(SavedBatch { items, existing, directories })
+            }
+            Err(Error::Errno(_) | Error::Failed(flushline_client::Failure::NoSuchShard))
+                if items.len() > 1 =>
+            {
+                let second_half = items.split_off(items.len() / 2);
+                parts.extend([second_half, items]);
+            }
+            result => {
+                let error = result.err().unwrap_or(Error::UnexpectedReply(OperationKind::Import));
+                let needs_root =
+                    matches!(error, Error::Errno(Errno::EPERM)) && client.caller().uid != 0;
+                let hint = if needs_root {
+                    " (only root can import the entries of other users and groups)"
+                } else {
+                    ""
+                };
+                return Err(TransferError::from_operation(
+                    quote_path(&items[0].path) + hint,
+                    error,
+                ));
+            }
+        }
+    }
+    Ok(saved)
+}
+
+/// `result` is the lookup of the parent of the entry `path` if `is_parent`, and else of its target.
+fn require_earlier_entry(
+    result: flushline_client::Result<Child>,
+    path: &[u8],
+    is_parent: bool,
+) -> Result<InodeId> {
+    match result {
+        Ok(child) if (child.kind == FileKind::Directory) == is_parent => Ok(child.id),
+        Ok(_) | Err(Error::Errno(Errno::ENOENT | Errno::ENOTDIR)) => {
+            let message = match is_parent {
+                true => "expected its parent directory earlier in the listing",
+                false => {
+                    "expected its target earlier in the listing, as neither a directory nor a hardlink"
+                }
+            };
+            Err(TransferError::from_source(quote_path(path), message))
+        }
+        Err(error) => Err(TransferError::from_operation(quote_path(path), error)),
+    }
+}
