@@ -221,6 +221,18 @@ impl Operation {
         }
     }
 
+    /// Like [`Self::new_id_mut`], with the new inodes of an import in the order of their entries.
+    pub fn iter_new_ids_mut(&mut self) -> impl Iterator<Item = &mut InodeId> {
+        let (single, entries) = match self {
+            Self::Import { entries, .. } => (None, &mut entries[..]),
+            other => (other.new_id_mut(), &mut [][..]),
+        };
+        single.into_iter().chain(entries.iter_mut().filter_map(|entry| match &mut entry.inode {
+            crate::ImportedInode::New(inode) => Some(&mut inode.attributes.id),
+            crate::ImportedInode::Link(_) => None,
+        }))
+    }
+
     /// The shard that receives the request, keeps its reply record and replies.
     pub fn origin_shard(&self) -> ShardId {
         match self {

@@ -1,7 +1,7 @@
 //! What a client recorded about one operation.
 
 use flushline_history::Completion;
-use flushline_protocol::{Call, LogPosition, OperationResult, RequestId, Timestamp};
+use flushline_protocol::{Call, InodeId, LogPosition, OperationResult, RequestId, Timestamp};
 
 use crate::describe::{describe_completion, describe_operation, describe_result};
 use crate::{Actor, Step};
@@ -33,6 +33,11 @@ pub(crate) struct ProvisionalResult {
     pub time: Timestamp,
     pub position: LogPosition,
     pub result: OperationResult,
+}
+
+/// Whether the client library replaces `id` by a granted one.
+pub(crate) fn is_placeholder(id: InodeId) -> bool {
+    id.to_granted().number() == 0 || id.0 == u64::MAX
 }
 
 /// Returns the position of the reply, if the operation got a result.

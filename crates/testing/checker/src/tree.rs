@@ -192,7 +192,13 @@ mod tests {
         let (time, size_change) = (Default::default(), change.into());
         vec![
             Effect::SetEntry { parent, name, child },
-            Effect::UpdateContents { directory: parent, time, size_change, link_change: change },
+            Effect::UpdateContents {
+                directory: parent,
+                time,
+                size_change,
+                link_change: change,
+                keeps_mtime: false,
+            },
         ]
     }
 
@@ -250,6 +256,7 @@ mod tests {
                 time,
                 size_change: 1,
                 link_change: 0,
+                keeps_mtime: false,
             });
             check_tree(&[&state], Timestamp(0), &Workers::default()).take_violations()
         });

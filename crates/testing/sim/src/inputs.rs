@@ -1,7 +1,7 @@
 //! The operations and faults of one run, from which a reproducer is built.
 
 use flushline_campaign::{Action, BackupStep};
-use flushline_client_core::{AUTOMATIC_ID, select_shard};
+use flushline_client_core::{AUTOMATIC_ID, is_placeholder, select_shard};
 use flushline_history::{ClientEvent, Event, ServerEvent, Source};
 use flushline_protocol::{ClientId, Durability, Operation, RequestId, Timestamp};
 
@@ -50,7 +50,7 @@ impl InputTrace {
             Event::Client(ClientEvent::IdAssigned { id, inode }) => {
                 let placeholder = self.0.iter_mut().rev().find_map(|(_, input)| match input {
                     RunInput::Operation { id: other, operation, .. } if *other == id => {
-                        operation.new_id_mut()
+                        operation.iter_new_ids_mut().find(|inode| is_placeholder(**inode))
                     }
                     _ => None,
                 });

@@ -53,10 +53,7 @@ impl RandomCalls {
             (kind, weight * random.sample_choice(&[0.25, 1.0, 1.0, 3.0]))
         };
         Self {
-            weights: OperationKind::iter()
-                .filter(|&kind| kind != Import)
-                .map(sample_weight)
-                .collect(),
+            weights: OperationKind::iter().map(sample_weight).collect(),
             directories: [InodeId::ROOT].into(),
             inodes: [InodeId::ROOT].into(),
             granted_id: None,

@@ -4,7 +4,7 @@
 //! contributes only witnesses that the checker verifies: log positions, the inode ids that it sends,
 //! and the requests that it issues by itself.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
@@ -23,8 +23,8 @@ pub struct RecordedCore<T> {
     core: ClientCore<T>,
     outputs: VecDeque<Output<T>>,
     schedule_delay: Duration,
-    /// The calls with a placeholder for their inode id that have not been sent.
-    unassigned_calls: BTreeSet<RequestId>,
+    /// The calls with placeholders that have not been sent, with the indexes of those among their new ids.
+    unassigned_calls: FxHashMap<RequestId, Vec<usize>>,
     /// What the application was told of each unsettled mutation.
     provisional_results: FxHashMap<RequestId, Success>,
     error_position: LogPosition,
@@ -36,7 +36,7 @@ impl<T> RecordedCore<T> {
             core: ClientCore::new(Config { is_recording: true, ..config }),
             outputs: VecDeque::new(),
             schedule_delay: Duration::ZERO,
-            unassigned_calls: BTreeSet::new(),
+            unassigned_calls: FxHashMap::default(),
             provisional_results: FxHashMap::default(),
             error_position: LogPosition::default(),
         }
@@ -50,7 +50,7 @@ impl<T> RecordedCore<T> {
     pub fn abandon_session(&mut self, client: ClientId) {
         self.core.abandon_session(client);
         self.drain_core();
-        self.unassigned_calls.retain(|id| id.client != client);
+        self.unassigned_calls.retain(|id, _| id.client != client);
         self.provisional_results.retain(|id, _| id.client != client);
         self.record_event(ClientEvent::Died(client));
     }
@@ -70,9 +70,12 @@ impl<T> RecordedCore<T> {
     ) -> RequestId {
         self.drain_core();
         let id = self.core.submit(now, client, call.clone(), durability, context);
-        let inode = call.operation.new_id_mut();
-        if inode.is_some_and(|inode| is_placeholder(*inode)) {
-            self.unassigned_calls.insert(id);
+        let new_ids = call.operation.iter_new_ids_mut().enumerate();
+        let indexes = Vec::from_iter(
+            new_ids.filter_map(|(index, inode)| is_placeholder(*inode).then_some(index)),
+        );
+        if !indexes.is_empty() {
+            self.unassigned_calls.insert(id, indexes);
         }
         let schedule_delay = self.schedule_delay;
         self.record_event(ClientEvent::Invoked { id, call, durability, schedule_delay });
@@ -114,10 +117,15 @@ impl<T> RecordedCore<T> {
         }
     }
 
-    fn derive_assignment(&mut self, message: &mut ClientMessage) -> Option<ClientEvent> {
-        let ClientMessage::Request(request) = message else { return None };
-        let inode = *request.call.operation.new_id_mut()?;
-        Some(ClientEvent::IdAssigned { id: self.unassigned_calls.take(&request.id)?, inode })
+    /// Records the ids that `message` is the first to show.
+    fn record_assignments(&mut self, message: &mut ClientMessage) {
+        let ClientMessage::Request(request) = message else { return };
+        let Some(indexes) = self.unassigned_calls.remove(&request.id) else { return };
+        for (index, &mut inode) in request.call.operation.iter_new_ids_mut().enumerate() {
+            if indexes.contains(&index) {
+                self.record_event(ClientEvent::IdAssigned { id: request.id, inode });
+            }
+        }
     }
 
     fn derive_event(&mut self, output: &mut Output<T>) -> Option<ClientEvent> {
@@ -125,9 +133,13 @@ impl<T> RecordedCore<T> {
             Output::Send { message: ClientMessage::Relay(envelope), .. }
                 if !self.unassigned_calls.is_empty() =>
             {
-                self.derive_assignment(&mut envelope.payload.decode_message()?)?
+                self.record_assignments(&mut envelope.payload.decode_message()?);
+                return None;
             }
-            Output::Send { message, .. } => self.derive_assignment(message)?,
+            Output::Send { message, .. } => {
+                self.record_assignments(message);
+                return None;
+            }
             &mut Output::Returned { id, result: Ok(ref response), .. } => {
                 let Response { ref success, position, is_saved } = *response;
                 if is_saved {

@@ -7,7 +7,7 @@ use flushline_protocol::{
 };
 
 use crate::execution::WatchTransition;
-use crate::request::{HistoryVersion, ProvisionalResult, Request};
+use crate::request::{HistoryVersion, ProvisionalResult, Request, is_placeholder};
 
 /// What the client checks need of a call.
 #[derive(Clone, Copy)]
@@ -134,10 +134,8 @@ impl ClientInput {
             ClientEvent::Invoked { id, mut call, durability, schedule_delay } => {
                 let mut invocation = Invocation::new(id, &call.operation, time, schedule_delay);
                 invocation.version = *version;
-                invocation.lacks_id = call
-                    .operation
-                    .new_id_mut()
-                    .is_some_and(|id| id.to_granted().number() == 0 || id.0 == u64::MAX);
+                invocation.lacks_id =
+                    call.operation.iter_new_ids_mut().any(|id| is_placeholder(*id));
                 invocation.is_async = durability == Durability::Async;
                 Self::Invoked { invocation, request: Request::new(*version, id, call, time) }
             }

@@ -322,7 +322,11 @@ impl Lane {
         session.order.add_provisional(operation, now);
         session.fsyncs.add_unsaved(id, now, false);
         let is_grant = operation.invocation.kind == OperationKind::GrantIds;
-        if is_grant || !operation.invocation.is_async || !operation.invocation.is_mutation {
+        if is_grant
+            || operation.invocation.kind == OperationKind::Import
+            || !operation.invocation.is_async
+            || !operation.invocation.is_mutation
+        {
             let rule = if is_grant { Rule::EarlyGrant } else { Rule::EarlyReply };
             self.findings.report_violation(rule, now.time, operation.invocation.shard, || {
                 let reply = operation.explain_event(now.time, "returns provisionally");

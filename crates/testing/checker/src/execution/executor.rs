@@ -28,7 +28,7 @@ use crate::Rule;
 use crate::audit::{Entry, SentFacts};
 use crate::model::{Effect, Footprint, ShardState, evaluate_call};
 use crate::partition::END_OF_TIME;
-use crate::request::{HistoryVersion, ProvisionalResult, Request};
+use crate::request::{HistoryVersion, ProvisionalResult, Request, is_placeholder};
 use crate::spill::SpillTimer;
 
 /// How long a committed entry waits for pending operations before they are deferred.
@@ -92,7 +92,9 @@ impl Executor {
 
     pub fn assign_id(&mut self, id: RequestId, inode: InodeId) {
         let request = self.mutations.find_request(id);
-        if let Some(placeholder) = request.and_then(|request| request.call.operation.new_id_mut()) {
+        if let Some(placeholder) = request.and_then(|request| {
+            request.call.operation.iter_new_ids_mut().find(|id| is_placeholder(**id))
+        }) {
             *placeholder = inode;
         }
     }

@@ -129,6 +129,13 @@ fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
     let is_origin = operation.origin_shard() == shard;
     match operation {
         Operation::Mkdir { id, .. } => is_origin || id.has_stripe_on(shard),
+        Operation::Import { entries, .. } => {
+            is_origin
+                || entries
+                    .iter()
+                    .filter_map(|entry| entry.inode.as_new())
+                    .any(|inode| inode.attributes.id.has_stripe_on(shard))
+        }
         Operation::Rename { new_parent, new_name, .. } => {
             new_parent.find_stripe(new_name).shard() == shard
         }

@@ -14,6 +14,17 @@ const USER_PREFIX: &[u8] = b"user.";
 const TRUSTED_PREFIX: &[u8] = b"trusted.";
 const SECURITY_PREFIX: &[u8] = b"security.";
 
+pub(super) fn check_xattr_name(name: &[u8]) -> Checked<()> {
+    require_condition((1..=MAX_XATTR_NAME_BYTES).contains(&name.len()), ERANGE)?;
+    let prefixes = [USER_PREFIX, TRUSTED_PREFIX, SECURITY_PREFIX];
+    require_condition(prefixes.iter().any(|prefix| name.starts_with(prefix)), EOPNOTSUPP)?;
+    require_condition(!name.contains(&0), EINVAL)
+}
+
+pub(super) fn count_xattr_bytes(inode: &Inode) -> usize {
+    inode.xattrs.iter().map(|(name, value)| name.len() + value.len()).sum()
+}
+
 impl Evaluation<'_> {
     pub fn setattr(&mut self, id: InodeId, changes: &AttributeChanges) -> Checked {
         let mut inode = self.read_inode(id)?;
@@ -99,8 +110,7 @@ impl Evaluation<'_> {
         let previous = inode.xattrs.insert(name.clone(), value.clone());
         require_condition(mode != XattrMode::Create || previous.is_none(), EEXIST)?;
         require_condition(mode != XattrMode::Replace || previous.is_some(), ENODATA)?;
-        let sizes = inode.xattrs.iter().map(|(name, value)| name.len() + value.len());
-        require_condition(sizes.sum::<usize>() <= MAX_XATTR_BYTES, ENOSPC)?;
+        require_condition(count_xattr_bytes(&inode) <= MAX_XATTR_BYTES, ENOSPC)?;
         self.merge_stripes(&mut inode.attributes)?;
         self.touch_inode(inode)
     }
@@ -113,22 +123,25 @@ impl Evaluation<'_> {
     }
 
     fn read_xattr_inode(&mut self, id: InodeId, name: &[u8]) -> Checked<Inode> {
-        require_condition((1..=MAX_XATTR_NAME_BYTES).contains(&name.len()), ERANGE)?;
-        let prefixes = [USER_PREFIX, TRUSTED_PREFIX, SECURITY_PREFIX];
-        require_condition(prefixes.iter().any(|prefix| name.starts_with(prefix)), EOPNOTSUPP)?;
-        require_condition(!name.contains(&0), EINVAL)?;
+        check_xattr_name(name)?;
         self.read_inode(id)
     }
 
     fn read_writable_xattr_inode(&mut self, id: InodeId, name: &[u8]) -> Checked<Inode> {
         let inode = self.read_xattr_inode(id, name)?;
+        self.check_xattr_namespace(inode.attributes.kind, name)?;
         if name.starts_with(USER_PREFIX) {
-            let kind = inode.attributes.kind;
-            require_condition(matches!(kind, FileKind::File | FileKind::Directory), EPERM)?;
             self.check_access(&inode.attributes, WRITE)?;
-        } else {
-            require_condition(self.is_root(), EPERM)?;
         }
         Ok(inode)
+    }
+
+    /// Checks that the caller may change attributes with the prefix of `name` on inodes of `kind`.
+    pub fn check_xattr_namespace(&self, kind: FileKind, name: &[u8]) -> Checked<()> {
+        let has_user_xattrs = matches!(kind, FileKind::File | FileKind::Directory);
+        require_condition(
+            if name.starts_with(USER_PREFIX) { has_user_xattrs } else { self.is_root() },
+            EPERM,
+        )
     }
 }

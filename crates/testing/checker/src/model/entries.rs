@@ -14,6 +14,20 @@ fn is_directory(child: Child) -> bool {
     child.kind == FileKind::Directory
 }
 
+pub(super) fn check_symlink_target(target: &[u8]) -> Checked<()> {
+    require_condition(!target.is_empty(), ENOENT)?;
+    require_condition(target.len() <= MAX_SYMLINK_BYTES, ENAMETOOLONG)?;
+    require_condition(!target.contains(&0), EINVAL)
+}
+
+pub(super) fn add_link(attributes: &mut Attributes) -> Checked<()> {
+    require_condition(attributes.kind != FileKind::Directory, EPERM)?;
+    require_condition(attributes.link_count > 0, ENOENT)?;
+    require_condition(attributes.link_count < MAX_LINK_COUNT, EMLINK)?;
+    attributes.link_count += 1;
+    Ok(())
+}
+
 impl Evaluation<'_> {
     pub fn create(
         &mut self,
@@ -39,12 +53,8 @@ impl Evaluation<'_> {
         id: InodeId,
         target: &Bytes,
     ) -> Checked {
-        require_condition(!target.is_empty(), ENOENT)?;
-        require_condition(target.len() <= MAX_SYMLINK_BYTES, ENAMETOOLONG)?;
-        require_condition(
-            !target.contains(&0) && id.shard() == parent.find_stripe(name).shard(),
-            EINVAL,
-        )?;
+        check_symlink_target(target)?;
+        require_condition(id.shard() == parent.find_stripe(name).shard(), EINVAL)?;
         let mut inode =
             self.add_child(parent, name, Child { id, kind: FileKind::Symlink }, 0o777)?;
         inode.attributes.size = target.len() as u64;
@@ -62,10 +72,7 @@ impl Evaluation<'_> {
         self.check_absent(parent, name)?;
         let mut inode = self.read_inode(id)?;
         let child = Child { id, kind: inode.attributes.kind };
-        require_condition(!is_directory(child), EPERM)?;
-        require_condition(inode.attributes.link_count > 0, ENOENT)?;
-        require_condition(inode.attributes.link_count < MAX_LINK_COUNT, EMLINK)?;
-        inode.attributes.link_count += 1;
+        add_link(&mut inode.attributes)?;
         self.replace_entry(parent, name, None, Some(child));
         self.touch_inode(inode)
     }
@@ -249,6 +256,7 @@ impl Evaluation<'_> {
                 time: super::CallTime(self.time, self.version),
                 size_change: added_size,
                 link_change: added_links,
+                keeps_mtime: false,
             }),
         }
         effects.insert(effects.len() - 1, Effect::SetEntry { parent, name: name.clone(), child });

@@ -126,7 +126,7 @@ impl<'a> Evaluation<'a> {
             Removexattr { inode, name } => self.removexattr(*inode, name),
             Open { inode, access } => self.open(*inode, *access),
             Close { inode, handle } => self.close(*inode, *handle),
-            Import { .. } => Err(Errno::EINVAL.into()),
+            Import { shard, entries } => self.import(*shard, entries),
             GrantIds { shard, count } => self.grant_ids(*shard, *count),
         }
     }

@@ -8,6 +8,7 @@ mod attributes;
 mod cold_records;
 mod entries;
 mod evaluation;
+mod import;
 mod pages;
 mod restored;
 mod state;
@@ -68,12 +69,36 @@ impl fmt::Display for Object {
 /// One change to one shard. A value of `None` deletes.
 #[derive(Clone, Debug)]
 pub(crate) enum Effect {
-    SetEntry { parent: InodeId, name: Name, child: Option<Child> },
-    SetInode { id: InodeId, inode: Option<Inode> },
-    UpdateContents { directory: InodeId, time: CallTime, size_change: i64, link_change: i32 },
-    SetParent { directory: InodeId, parent: Option<InodeId> },
-    SetHandle { inode: InodeId, handle: RequestId, is_open: bool },
-    SetNextNumber { shard: ShardId, number: u64 },
+    SetEntry {
+        parent: InodeId,
+        name: Name,
+        child: Option<Child>,
+    },
+    SetInode {
+        id: InodeId,
+        inode: Option<Inode>,
+    },
+    UpdateContents {
+        directory: InodeId,
+        time: CallTime,
+        size_change: i64,
+        link_change: i32,
+        /// The change count of a stripe then stays too.
+        keeps_mtime: bool,
+    },
+    SetParent {
+        directory: InodeId,
+        parent: Option<InodeId>,
+    },
+    SetHandle {
+        inode: InodeId,
+        handle: RequestId,
+        is_open: bool,
+    },
+    SetNextNumber {
+        shard: ShardId,
+        number: u64,
+    },
 }
 
 impl Effect {

@@ -196,18 +196,19 @@ impl ShardState {
                 let previous = previous.unwrap_or_else(|| get_spilled_inode(id));
                 self.inode_count -= u64::from(previous.is_some());
             }
-            Effect::UpdateContents { directory, time, size_change, link_change } => {
+            Effect::UpdateContents { directory, time, size_change, link_change, keeps_mtime } => {
                 let slot = hot.inodes.entry(directory);
                 // The directory is absent only after a conflict, which the caller reports.
                 if let Some(inode) = slot.or_insert_with(|| get_spilled_inode(directory)) {
                     let attributes = &mut inode.attributes;
                     attributes.size = attributes.size.wrapping_add_signed(size_change);
                     attributes.link_count = attributes.link_count.wrapping_add_signed(link_change);
-                    if is_stripe(directory) {
+                    if is_stripe(directory) && !keeps_mtime {
                         attributes.device = attributes.device.checked_add(1).unwrap_or(1);
                     }
                     if let Some(time) = time.compute_next_ctime(attributes.ctime) {
-                        (attributes.mtime, attributes.ctime) = (time, time);
+                        attributes.mtime = if keeps_mtime { attributes.mtime } else { time };
+                        attributes.ctime = time;
                     }
                 }
             }
@@ -267,7 +268,13 @@ mod tests {
                 0 => Effect::SetEntry { parent: directory, name: name.clone(), child },
                 1 => Effect::SetInode { id, inode: exists.then_some(inode) },
                 2 => Effect::SetParent { directory: id, parent: exists.then_some(directory) },
-                _ => Effect::UpdateContents { directory: id, time, size_change: 1, link_change: 0 },
+                _ => Effect::UpdateContents {
+                    directory: id,
+                    time,
+                    size_change: 1,
+                    link_change: 0,
+                    keeps_mtime: false,
+                },
             };
             expected.apply_effect(effect.clone());
             actual.apply_effect(effect);

@@ -7,14 +7,15 @@ use flushline_history::{
     ClientEvent, Completion, EntryLabel, Event, ScanEvent, ServerEvent, Source,
 };
 use flushline_protocol::{
-    Attributes, ClientId, DirectoryEntry, Errno, InodeId, InternalRecordCounts, NamespaceRecord,
-    Operation, Received, RecordKey, Success,
+    Attributes, ClientId, DirectoryEntry, Errno, ImportedEntry, ImportedInode, InodeId,
+    InternalRecordCounts, NamespaceRecord, Operation, Received, RecordKey, Success,
 };
 
 use crate::builder::{FOLLOWER, History, LEADER, MIN_FULL_SECTOR, to_position};
 use crate::namespace::*;
 
 super::define_scenarios! {
+    LinkCount: count_imported_links_once,
     WrongResult: find_removed_file,
     WrongResult: list_old_name,
     WrongResult: count_removed_inode,
@@ -300,4 +301,17 @@ fn keep_handle_of_silent_client(history: &mut History, is_faulty: bool) {
     history.advance_time(Duration::from_secs(if is_faulty { 120 } else { 60 }));
     let inode = flushline_protocol::Inode { open_count: 1, ..get_initial_attributes(F).into() };
     history.end_run(0, &[ScanEvent::Changed(NamespaceRecord::Inode(inode))]);
+}
+
+fn count_imported_links_once(history: &mut History, is_faulty: bool) {
+    let entries = ["g", "f", "h"].map(|name| ImportedEntry {
+        parent: A,
+        name: to_name(name),
+        inode: ImportedInode::Link(F),
+    });
+    let result = Success::Imported { existing: vec![(1, FILE)], directories: Vec::new() };
+    history.run_mutation(Operation::Import { shard: S0, entries: entries.into() }, Ok(result));
+    let attributes =
+        Attributes { link_count: 3 - u32::from(is_faulty), ..get_initial_attributes(F) };
+    history.run_read(Operation::Getattr { inode: F }, Ok(Success::Attributes(attributes)));
 }
