@@ -13,17 +13,24 @@ use flushline_protocol::{ClientId, Timestamp};
 const MIN_WINDOW_SIZE: usize = 4;
 /// The window grows with the backlog, so that all sessions resume within this many round trips.
 const MAX_ROUND_COUNT: usize = 16;
-/// A session leaves the window after this time, since its requests may be lost or wait for locks.
+/// A session leaves the window once it has waited this much longer than a new request does, since
+/// its requests may be lost or wait for locks.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(80);
+/// A leader refuses what has queued for longer, so a higher latency has another cause.
+const MAX_LATENCY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(crate) struct Backlog {
     deferred_sessions: BTreeSet<ClientId>,
     /// Ordered by the time of each session's oldest request, so repeated outages starve none.
     resume_order: BTreeSet<(Timestamp, ClientId)>,
-    /// The resumed sessions that have had no answer, with their deadlines in ascending order.
+    /// The resumed sessions that have had no answer, with the times at which they resumed.
     window: VecDeque<(Timestamp, ClientId)>,
     window_size: usize,
+    /// The scheduled time of the newest answered request, or else the start of the resumption.
+    newest_request_time: Timestamp,
+    /// The latency of that request.
+    latency: Duration,
     /// The time of this backlog's entry in the timer queue.
     pub(crate) timer: Option<Timestamp>,
 }
@@ -47,8 +54,17 @@ impl Backlog {
     }
 
     /// Empties the backlog, and returns the sessions that had not resumed.
-    pub(crate) fn take_sessions(&mut self) -> BTreeSet<ClientId> {
-        std::mem::replace(self, Self { timer: self.timer, ..Self::default() }).deferred_sessions
+    pub(crate) fn take_sessions(&mut self, now: Timestamp) -> BTreeSet<ClientId> {
+        let empty = Self { timer: self.timer, newest_request_time: now, ..Self::default() };
+        std::mem::replace(self, empty).deferred_sessions
+    }
+
+    /// Notes that the leader has answered a request that was scheduled at `request_time`.
+    pub(crate) fn record_latency(&mut self, now: Timestamp, request_time: Timestamp) {
+        if request_time >= self.newest_request_time {
+            self.newest_request_time = request_time;
+            self.latency = (now - request_time).min(MAX_LATENCY);
+        }
     }
 
     /// Returns whether the leader's answer to `client` has made room in the window.
@@ -59,13 +75,15 @@ impl Backlog {
 
     /// Returns a session that must send its requests now.
     pub(crate) fn admit_session(&mut self, now: Timestamp) -> Option<ClientId> {
-        while self.window.pop_front_if(|(deadline, _)| *deadline <= now).is_some() {}
+        while self.next_deadline().is_some_and(|deadline| deadline <= now) {
+            self.window.pop_front();
+        }
         if self.window.len() >= self.window_size {
             return None;
         }
         let (_, client) = self.resume_order.pop_first()?;
         self.deferred_sessions.remove(&client);
-        self.window.push_back((now + ANSWER_TIMEOUT, client));
+        self.window.push_back((now, client));
         if self.resume_order.is_empty() {
             self.window.clear();
         }
@@ -73,7 +91,7 @@ impl Backlog {
     }
 
     pub(crate) fn next_deadline(&self) -> Option<Timestamp> {
-        self.window.front().map(|&(deadline, _)| deadline)
+        self.window.front().map(|&(time, _)| time + self.latency + ANSWER_TIMEOUT)
     }
 }
 
@@ -106,6 +124,15 @@ mod tests {
         assert!(backlog.handle_answer(clients[3]) && !backlog.handle_answer(clients[3]));
         let expected_client = ClientId(SESSION_COUNT - WINDOW_SIZE as u64);
         assert_eq!(admit_sessions(&mut backlog, now), [expected_client]);
+    }
+
+    #[test]
+    fn a_slow_leader_gets_more_time_for_the_window() {
+        let (mut backlog, start) = (build_backlog(), Timestamp(SESSION_COUNT));
+        admit_sessions(&mut backlog, start);
+        backlog.record_latency(start + ANSWER_TIMEOUT / 2, start);
+        assert_eq!(admit_sessions(&mut backlog, start + ANSWER_TIMEOUT), []);
+        assert_eq!(admit_sessions(&mut backlog, start + ANSWER_TIMEOUT * 3 / 2).len(), WINDOW_SIZE);
     }
 
     #[test]

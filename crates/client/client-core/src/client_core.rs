@@ -340,7 +340,7 @@ impl<T> ClientCore<T> {
         let now = self.shared.now;
         let leader = self.shared.leader_mut(sender.shard);
         let Some(confirmation) = leader.handle_hint(now, sender.index, hint) else { return };
-        let deferred_sessions = leader.backlog.take_sessions();
+        let deferred_sessions = leader.backlog.take_sessions(now);
         match confirmation {
             Confirmation::NewTerm => {
                 for (_, client) in &self.group_members {

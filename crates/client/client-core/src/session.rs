@@ -298,9 +298,10 @@ impl<T> Session<T> {
             }
         };
         if let Some(operation) = self.operations.get(&id.sequence) {
-            shared
-                .leader_mut(operation.shard)
-                .record_saved_lsn(position.lsn, operation.submission_time);
+            let now = shared.now;
+            let leader = shared.leader_mut(operation.shard);
+            leader.record_saved_lsn(position.lsn, operation.submission_time);
+            leader.backlog.record_latency(now, operation.scheduled_time);
         }
         self.resolve_operation(shared, id.sequence, resolution);
     }
