@@ -19,7 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{CHECKSUM_BYTES, verify_checksum};
 use crate::io::{IoQueue, Purpose};
+use crate::probation::{Probation, ProbationEntry};
 use crate::space::Extent;
+use crate::table::Table;
 use crate::{CacheMiss, ReadToken, StoreOutput};
 
 /// The rounds within which a caller must repeat its operation after `ReadReady`.
@@ -27,7 +29,9 @@ const RETRY_ROUNDS: u64 = 8;
 /// How far protected blocks may exceed the capacity, if a read never completes.
 const MAX_EXCESS_BYTES: usize = 64 << 20;
 /// At this limit a miss waits for an existing read instead of starting its own.
-const MAX_PENDING_READS: usize = 256;
+const MAX_PENDING_READS: usize = 2048;
+/// Only this many of the oldest reads can time out. The others may just be queued behind them.
+const MAX_TIMED_READS: usize = 256;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// A read counts as stalled, and later as failed, once it has been pending at this many ticks.
 const READ_STALL_TICKS: u32 = 3;
@@ -86,6 +90,10 @@ struct CachedBlock {
 }
 
 impl CachedBlock {
+    fn is_used_since(&self, round: u64) -> bool {
+        self.last_used_round.load(Relaxed) >= round
+    }
+
     #[inline]
     fn mark_used(&self, round: u64) -> &Bytes {
         // A needless store would take the line from the caches of the other threads.
@@ -121,6 +129,8 @@ struct PendingCommand {
     handles: Vec<BlockHandle>,
     /// `None` if the read only verifies its blocks, so that no caller waits for them.
     start_round: Option<u64>,
+    /// Whether the blocks hold records, and are neither an index nor a filter.
+    is_data: bool,
     tick_count: u32,
 }
 
@@ -135,7 +145,8 @@ pub struct BlockCache {
     pub bad_blocks: BlockSet,
     /// Lookups and scans never change it, so it can be shared meanwhile.
     blocks: Arc<FxHashMap<BlockId, CachedBlock>>,
-    /// Every cached block, with the round in which eviction last considered it.
+    probation: Probation,
+    /// Every other cached block, with the round in which eviction last considered it.
     clock: VecDeque<(BlockId, u64)>,
     size_bytes: usize,
     round: u64,
@@ -181,9 +192,17 @@ impl BlockCache {
 
     /// `data` must be a copy, because a slice would keep a whole read or table buffer allocated.
     pub fn insert_block(&mut self, id: BlockId, data: Bytes) {
+        self.add_block(id, data, false);
+    }
+
+    fn add_block(&mut self, id: BlockId, data: Bytes, needs_probation: bool) {
         Arc::make_mut(&mut self.blocks).entry(id).or_insert_with(|| {
-            self.size_bytes += data.len() + ENTRY_OVERHEAD_BYTES;
-            self.clock.push_back((id, self.round));
+            let size_bytes = data.len() + ENTRY_OVERHEAD_BYTES;
+            self.size_bytes += size_bytes;
+            let entry = ProbationEntry { id, size_bytes, load_round: self.round };
+            if !(needs_probation && self.probation.add_block(entry)) {
+                self.clock.push_back((id, self.round));
+            }
             CachedBlock { data, last_used_round: self.round.into() }
         });
     }
@@ -205,10 +224,10 @@ impl BlockCache {
     pub fn request_blocks(
         &mut self,
         io: &mut IoQueue,
-        extent: &Arc<Extent>,
+        table: &Table,
         handles: Vec<BlockHandle>,
     ) -> CacheMiss {
-        let first_id = BlockId::new(extent, handles[0]);
+        let first_id = BlockId::new(&table.extent, handles[0]);
         if self.bad_blocks.contains(&first_id) {
             return CacheMiss(ReadToken::REPAIR);
         }
@@ -217,7 +236,8 @@ impl BlockCache {
         let id = if let Some(id) = self.loading.get(&first_id).or(limiting_id) {
             *id
         } else {
-            self.submit_read(io, extent.clone(), handles, start_round)
+            let is_data = handles[0] != table.index && Some(handles[0]) != table.filter;
+            self.submit_read(io, table.extent.clone(), handles, start_round, is_data)
         };
         CacheMiss(ReadToken(id.0))
     }
@@ -229,7 +249,7 @@ impl BlockCache {
         extent: &Arc<Extent>,
         handles: Vec<BlockHandle>,
     ) -> IoId {
-        self.submit_read(io, extent.clone(), handles, None)
+        self.submit_read(io, extent.clone(), handles, None, false)
     }
 
     fn submit_read(
@@ -238,6 +258,7 @@ impl BlockCache {
         extent: Arc<Extent>,
         handles: Vec<BlockHandle>,
         start_round: Option<u64>,
+        is_data: bool,
     ) -> IoId {
         let start = extent.offset + u64::from(handles[0].offset);
         let end = extent.offset + handles[handles.len() - 1].to_range().end as u64;
@@ -245,7 +266,8 @@ impl BlockCache {
         if start_round.is_some() {
             self.loading.extend(handles.iter().map(|handle| (BlockId::new(&extent, *handle), id)));
         }
-        self.pending.insert(id, PendingCommand { extent, handles, start_round, tick_count: 0 });
+        self.pending
+            .insert(id, PendingCommand { extent, handles, start_round, is_data, tick_count: 0 });
         id
     }
 
@@ -257,14 +279,15 @@ impl BlockCache {
         data: &[u8],
     ) -> Vec<BlockReport> {
         let mut reports = Vec::new();
-        let Some(PendingCommand { extent, handles, start_round, .. }) = self.pending.remove(&id)
+        let Some(PendingCommand { extent, handles, start_round, is_data, .. }) =
+            self.pending.remove(&id)
         else {
             return reports;
         };
         for &handle in &handles {
             if data.is_empty() && handles.len() > 1 {
                 // The failure does not tell which of the blocks is unreadable.
-                self.submit_read(io, extent.clone(), vec![handle], start_round);
+                self.submit_read(io, extent.clone(), vec![handle], start_round, is_data);
                 continue;
             }
             let block_id = BlockId::new(&extent, handle);
@@ -285,7 +308,7 @@ impl BlockCache {
             match block {
                 _ if is_bad => {}
                 Some(block) if start_round.is_some() => {
-                    self.insert_block(block_id, Bytes::copy_from_slice(block))
+                    self.add_block(block_id, Bytes::copy_from_slice(block), is_data)
                 }
                 Some(_) => {}
                 None => self.mark_bad(block_id),
@@ -306,50 +329,62 @@ impl BlockCache {
         if let Some(block) = Arc::make_mut(&mut self.blocks).remove(&id) {
             self.size_bytes -= block.data.len() + ENTRY_OVERHEAD_BYTES;
             self.clock.retain(|(other, _)| *other != id);
+            self.probation.retain_blocks(|other| *other != id);
         }
     }
 
     /// Fails the reads that have timed out.
     pub fn handle_tick(&mut self, io: &mut IoQueue) -> Vec<BlockReport> {
         let mut expired_ids = Vec::new();
-        for (id, read) in self.pending.iter_mut() {
+        for (id, read) in self.pending.iter_mut().take(MAX_TIMED_READS) {
             read.tick_count += 1;
             expired_ids.extend((read.tick_count == READ_TIMEOUT_TICKS).then_some(*id));
         }
         expired_ids.into_iter().flat_map(|id| self.handle_completion(io, id, &[])).collect()
     }
 
-    /// Starts a round and evicts blocks down to `capacity_bytes`.
-    pub fn evict_blocks(&mut self, capacity_bytes: usize) {
+    /// Starts a round and evicts blocks down to `capacity_bytes`. If all `stored_bytes` fit in that,
+    /// every block passes its probation.
+    pub fn evict_blocks(&mut self, capacity_bytes: usize, stored_bytes: u64) {
         self.round += 1;
         while self
             .completed
             .pop_front_if(|read| read.end_round + RETRY_ROUNDS < self.round)
             .is_some()
         {}
-        if self.size_bytes <= capacity_bytes {
-            return;
-        }
         let oldest_pending = self.pending.values().find_map(|read| read.start_round);
         let start_rounds = self.completed.iter().map(|read| read.start_round).chain(oldest_pending);
         let protected_round = start_rounds.min().unwrap_or(self.round);
+        // In a full cache, the clock decides about protected blocks too, which bounds their size.
+        let end_round = if self.size_bytes > capacity_bytes { u64::MAX } else { protected_round };
+        while let Some(id) = self.probation.pop_excess(capacity_bytes, end_round) {
+            let is_needed = self.blocks[&id].is_used_since(protected_round);
+            self.keep_or_evict(id, is_needed || stored_bytes <= capacity_bytes as u64);
+        }
         for _ in 0..self.clock.len() {
             let is_over_capacity = self.size_bytes > capacity_bytes;
             let Some((id, round)) = self.clock.pop_front_if(|_| is_over_capacity) else { break };
-            let block = &self.blocks[&id];
-            let is_needed = block.last_used_round.load(Relaxed) >= protected_round.min(round + 1);
-            if is_needed && self.size_bytes <= capacity_bytes + MAX_EXCESS_BYTES {
-                self.clock.push_back((id, self.round));
-            } else {
-                self.size_bytes -= block.data.len() + ENTRY_OVERHEAD_BYTES;
-                Arc::make_mut(&mut self.blocks).remove(&id);
-            }
+            let is_needed = self.blocks[&id].is_used_since(protected_round.min(round + 1));
+            self.keep_or_evict(
+                id,
+                is_needed && self.size_bytes <= capacity_bytes + MAX_EXCESS_BYTES,
+            );
+        }
+    }
+
+    /// Requires that the block `id` is in neither queue.
+    fn keep_or_evict(&mut self, id: BlockId, is_kept: bool) {
+        if is_kept {
+            self.clock.push_back((id, self.round));
+        } else if let Some(block) = Arc::make_mut(&mut self.blocks).remove(&id) {
+            self.size_bytes -= block.data.len() + ENTRY_OVERHEAD_BYTES;
         }
     }
 
     /// Evicts the blocks of deleted tables.
     pub fn retain_extents(&mut self, extent_ids: &FxHashSet<u64>) {
         self.bad_blocks.retain(|id| extent_ids.contains(&id.extent_id));
+        self.probation.retain_blocks(|id| extent_ids.contains(&id.extent_id));
         self.clock.retain(|(id, _)| extent_ids.contains(&id.extent_id));
         for (_, block) in
             Arc::make_mut(&mut self.blocks).extract_if(|id, _| !extent_ids.contains(&id.extent_id))

@@ -68,7 +68,7 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
         };
         let mut next_key = keys.start.to_vec();
         while merge.visit_records(&mut volume, &mut next_key, &mut visit_record).is_err() {
-            volume.cache.evict_blocks(0);
+            volume.cache.evict_blocks(0, u64::MAX);
             while let Some(output) = volume.io.poll_output() {
                 let StoreOutput::Io(request) = output else { continue };
                 let data = (self.execute_read)(request.command)?;

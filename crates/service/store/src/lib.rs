@@ -30,6 +30,7 @@ mod memtable;
 mod merge;
 mod merge_step;
 mod prefetch;
+mod probation;
 mod record_map;
 mod recovery;
 mod scan;

@@ -250,7 +250,10 @@ impl Store {
             compactor.schedule_job(config, tree, volume, is_low_on_space);
         }
         compactor.prepare_step(tree, volume);
-        volume.cache.evict_blocks(config.cache_bytes);
+        let table_count: usize = tree.runs.iter().map(|run| run.tables.len()).sum();
+        volume
+            .cache
+            .evict_blocks(config.cache_bytes, table_count as u64 * volume.allocator.table_bytes());
         self.fullness.is_exhausted |= self.begin_commit().is_err();
     }
 

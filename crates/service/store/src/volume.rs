@@ -54,7 +54,7 @@ impl Volume {
         }
         let result =
             self.cache.get_unwritten_block(&self.io, &table.extent, handle).as_ref().map(inspect);
-        result.ok_or_else(|| self.cache.request_blocks(&mut self.io, &table.extent, vec![handle]))
+        result.ok_or_else(|| self.cache.request_blocks(&mut self.io, table, vec![handle]))
     }
 
     /// Reads the data block at `index`. A miss also loads up to `read_ahead_count` later blocks.
@@ -81,7 +81,7 @@ impl Volume {
             handle = next;
             handles.push(next);
         }
-        Err(self.cache.request_blocks(&mut self.io, &table.extent, handles))
+        Err(self.cache.request_blocks(&mut self.io, table, handles))
     }
 
     /// Calls `visit` with the last key and the handle of each data block.

@@ -76,6 +76,9 @@ pub struct Leader {
     sweep_schedule: SweepSchedule,
     /// Whether the stored prepares hold their locks again. Nothing executes before that.
     is_loaded: bool,
+    /// Each block that was loaded since the last `advance` lets one more woken task run. Otherwise a
+    /// leader with a cold cache would admit requests faster than it finishes them.
+    loaded_block_count: usize,
     tick_deadline: Timestamp,
     cleanup_deadline: Timestamp,
 }
@@ -91,6 +94,7 @@ impl Leader {
             transactions: Transactions::default(),
             sweep_schedule: SweepSchedule::default(),
             is_loaded: false,
+            loaded_block_count: 0,
             tick_deadline: host.now,
             cleanup_deadline: host.now + CLEANUP_INTERVAL,
         }
@@ -107,6 +111,7 @@ impl Leader {
 
     pub fn handle_block_loaded(&mut self, token: ReadToken) {
         self.scheduler.wake_waiters(Block(token));
+        self.loaded_block_count += 1;
     }
 
     pub fn handle_request(&mut self, host: &mut Host, connection: ConnectionId, request: Request) {
@@ -203,7 +208,7 @@ impl Leader {
             self.scheduler.wake_waiters(LogSpace);
         }
         self.run_spawned_tasks(host);
-        for _ in 0..MAX_TASKS_PER_ADVANCE {
+        for _ in 0..MAX_TASKS_PER_ADVANCE + std::mem::take(&mut self.loaded_block_count) {
             let Some((task_id, task)) = self.scheduler.take_woken() else { break };
             self.run_task(host, task_id, task);
             self.run_spawned_tasks(host);

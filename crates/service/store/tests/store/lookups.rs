@@ -67,3 +67,14 @@ fn the_first_lookup_after_a_recovery_reads_only_a_data_block() {
         );
     }
 }
+
+#[test]
+fn blocks_that_are_read_once_do_not_evict_one_that_was_read_twice() {
+    let config = StoreConfig { cache_bytes: 256 << 10, ..build_config() };
+    let mut store = BlockingStore::open(load_image(10_000), config).unwrap();
+    for key in (0..500).chain([0]).chain(500..10_000u64) {
+        store.retry_read(|store| store.get(&key.to_be_bytes())).unwrap();
+    }
+    assert!(store.store.get(&1u64.to_be_bytes()).is_ok());
+    assert!(store.store.get(&9000u64.to_be_bytes()).is_err());
+}
