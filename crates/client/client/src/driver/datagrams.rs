@@ -180,13 +180,15 @@ impl Datagrams {
                 continue;
             };
             let payload = &mut self.payload;
-            if !*is_confirmed || now - *channel.unanswered_since.get_or_insert(now) > MAX_SILENCE {
+            let is_silent = now - *channel.unanswered_since.get_or_insert(now) > MAX_SILENCE;
+            if !*is_confirmed || is_silent {
                 if now >= channel.next_ping_time {
                     channel.next_ping_time = now + PING_INTERVAL;
                     socket.send_datagram(session, *port, DatagramKind::Ping, payload);
                 }
-                // A server that has fallen silent may be overloaded, and should get no handshakes.
-                let group = if *is_confirmed { ConnectionGroup::default() } else { route.group };
+                // A server that is new or has fallen silent may be busy, and gets no handshakes.
+                let is_blocked = is_silent && !*is_confirmed;
+                let group = if is_blocked { route.group } else { ConnectionGroup::default() };
                 stream_requests.extend(messages.map(|message| (Route { group, ..route }, message)));
                 continue;
             }

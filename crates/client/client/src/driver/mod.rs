@@ -1,9 +1,11 @@
 //! A [`ClientCore`] on sockets and the real clock, for one thread.
 
 mod datagrams;
+mod standby;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
-use std::collections::hash_map::Entry;
 use std::io;
 use std::marker::PhantomData;
 use std::path::Path;
@@ -22,6 +24,7 @@ use flushline_transport::{
 use rustc_hash::FxHashMap;
 
 use self::datagrams::Datagrams;
+use self::standby::StandbySchedule;
 
 /// The addresses of a cluster and the credentials of its clients.
 #[derive(Clone)]
@@ -77,6 +80,7 @@ pub struct Driver<T, C = ClientCore<T>> {
     cluster: Cluster,
     endpoint: Endpoint,
     datagrams: Datagrams,
+    standby: StandbySchedule,
     /// Whether the cluster is so large that requests travel in batches through relays.
     is_grouped: bool,
     connections: FxHashMap<Route, ConnectionId>,
@@ -122,6 +126,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             cluster,
             endpoint,
             datagrams: Datagrams::default(),
+            standby: StandbySchedule::default(),
             is_grouped,
             connections: FxHashMap::default(),
             routes: FxHashMap::default(),
@@ -154,9 +159,14 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         // A timer that falls due after this time waits for the next batch of input.
         let start_time = read_clock();
         let has_results = self.dispatch_outputs(&mut handler);
-        let core_timeout =
-            self.core.core_mut().next_deadline().map(|deadline| deadline - start_time);
-        let timeouts = [timeout, core_timeout, has_results.then_some(Duration::ZERO)];
+        while let Some(route) = self.standby.pop_due(start_time) {
+            self.connect_route(route);
+        }
+        let [core_timeout, standby_timeout] =
+            [self.core.core_mut().next_deadline(), self.standby.next_deadline()]
+                .map(|deadline| deadline.map(|time| time - start_time));
+        let timeouts =
+            [timeout, core_timeout, standby_timeout, has_results.then_some(Duration::ZERO)];
         self.endpoint.wait(timeouts.into_iter().flatten().min())?;
         self.receive_messages()?;
         self.dispatch_outputs(&mut handler);
@@ -166,6 +176,9 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
     /// Closes the connections of `group`, whose sessions were abandoned.
     pub fn close_group(&mut self, group: ConnectionGroup) {
         self.datagrams.close_group(group);
+        for (replica, _) in self.cluster.topology.list_replicas() {
+            self.standby.cancel_attempts(Route { group, replica });
+        }
         self.close_routes(|route| route.group == group);
     }
 
@@ -206,6 +219,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                     let message = decode_message(route, payload)?;
                     record_input(&mut self.endpoint, route, &message);
                     if let ServerMessage::Datagrams(offer) = message {
+                        self.standby.cancel_attempts(route);
                         self.datagrams.open_session(&mut self.endpoint, connection, replica, offer);
                     } else {
                         self.core.core_mut().handle_message(now, route, message);
@@ -219,6 +233,8 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                     tracing::debug!(replica = %route.replica, %reason, "connection closed");
                     if matches!(reason, CloseReason::Rejected(_) | CloseReason::Tls(_)) {
                         self.handle_rejection(now, route.replica, reason)?;
+                    } else if self.holds_datagram_session(route) {
+                        self.standby.schedule_attempt(now, route);
                     }
                 }
                 Event::Accepted { .. } => unreachable!("a client has no listener"),
@@ -294,26 +310,31 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         has_results
     }
 
+    fn holds_datagram_session(&self, route: Route) -> bool {
+        route.group == ConnectionGroup::default() && !self.is_grouped
+    }
+
     fn send_message(&mut self, route: Route, message: &ClientMessage) {
-        let connection = match self.connections.entry(route) {
-            Entry::Occupied(entry) => *entry.get(),
-            Entry::Vacant(entry) => {
-                // The member may have been removed since the core queued this message.
-                let Some(address) = self.cluster.topology.get_address(route.replica) else {
-                    return;
-                };
-                let connector =
-                    self.cluster.connector.with_destination(&self.cluster.topology, route.replica);
-                let connection = self.endpoint.connect(address, &connector);
-                self.routes.insert(connection, route);
-                self.endpoint.send(connection, &ClientMessage::Identify(self.process_id));
-                if route.group == ConnectionGroup::default() && !self.is_grouped {
-                    self.endpoint.send(connection, &ClientMessage::OpenDatagrams);
-                }
-                *entry.insert(connection)
-            }
-        };
-        self.endpoint.send(connection, message);
+        if let Some(connection) = self.connect_route(route) {
+            self.endpoint.send(connection, message);
+        }
+    }
+
+    /// Returns `None` if the member has been removed.
+    fn connect_route(&mut self, route: Route) -> Option<ConnectionId> {
+        if let Some(&connection) = self.connections.get(&route) {
+            return Some(connection);
+        }
+        let Cluster { topology, connector, .. } = &self.cluster;
+        let connector = connector.with_destination(topology, route.replica);
+        let connection = self.endpoint.connect(topology.get_address(route.replica)?, &connector);
+        self.connections.insert(route, connection);
+        self.routes.insert(connection, route);
+        self.endpoint.send(connection, &ClientMessage::Identify(self.process_id));
+        if self.holds_datagram_session(route) {
+            self.endpoint.send(connection, &ClientMessage::OpenDatagrams);
+        }
+        Some(connection)
     }
 }
 
