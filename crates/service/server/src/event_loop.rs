@@ -61,7 +61,7 @@ impl Server {
         let map = topology.map.clone();
         let seed = RandomState::new().hash_one(replica);
         // The port is exclusive, so a second process of this replica fails before it has any effect.
-        let network = Network::open(replica, topology, &cluster, seed)?;
+        let mut network = Network::open(replica, topology, &cluster, seed)?;
         let disk = open_disk()?;
         network.endpoint.register_descriptor(disk.as_fd())?;
 

@@ -13,13 +13,13 @@ use rustc_hash::FxBuildHasher;
 
 /// The bounds of the interval at which a server reads its clients. Each batch of requests costs a read
 /// round, an append and three flushes.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(3);
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(32);
 /// Peers and the disk are polled more often, because a transaction waits for a poll at each hop.
 const MIN_PEER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_PEER_POLLS_PER_BATCH: u32 = 8;
-/// For an endpoint without a listener, where an operation waits for two polls.
-const CLIENT_POLLS_PER_BATCH: u32 = 2;
+/// For an endpoint without a listener, where an operation waits for two polls. Each costs only a wakeup.
+const CLIENT_POLLS_PER_BATCH: u32 = 5;
 /// Batches grow while the thread waits for a core for more than this fraction of the time.
 const MAX_RUN_QUEUE_FRACTION: f64 = 0.2;
 /// The factors by which one sample changes the batch interval.
@@ -98,8 +98,10 @@ impl Coalescer {
         is_due
     }
 
-    pub fn has_admitted_clients(&self) -> bool {
-        self.last_client_time == self.iteration_start
+    /// Whether a follower's answer or a disk completion ends the delay. While CPU time is scarce only
+    /// the first one after a batch does, for which all the reads of that batch wait.
+    pub fn is_delay_interruptible(&self) -> bool {
+        self.extra_interval.is_zero() || self.last_client_time == self.iteration_start
     }
 
     pub fn is_active(&self) -> bool {
@@ -133,7 +135,8 @@ impl Coalescer {
 mod tests {
     use super::*;
 
-    const IDLE_CLIENT_DELAY: Duration = MIN_BATCH_INTERVAL.checked_div(2).unwrap();
+    const IDLE_CLIENT_DELAY: Duration =
+        MIN_BATCH_INTERVAL.checked_div(CLIENT_POLLS_PER_BATCH).unwrap();
 
     /// Reads `session_count` sessions of one connection in turn for one second.
     /// Returns the final delay.

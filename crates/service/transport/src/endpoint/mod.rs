@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::hash::Hash;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,6 +82,8 @@ pub struct Endpoint {
     poll: Poll,
     readiness_events: Events,
     waker: Waker,
+    /// A duplicate of the argument of [`Self::register_descriptor`].
+    descriptor: Option<OwnedFd>,
     listener: Option<Listener>,
     connections: FxHashMap<ConnectionId, Connection>,
     last_id: ConnectionId,
@@ -106,6 +108,7 @@ impl Endpoint {
             poll,
             readiness_events: Events::with_capacity(MAX_READINESS_EVENTS),
             listener: None,
+            descriptor: None,
             connections: FxHashMap::default(),
             last_id: ConnectionId(0),
             input: InputState::new(),
@@ -167,7 +170,8 @@ impl Endpoint {
     }
 
     /// Makes [`Self::wait`] also return each time `descriptor` gets new input (edge-triggered).
-    pub fn register_descriptor(&self, descriptor: BorrowedFd<'_>) -> io::Result<()> {
+    pub fn register_descriptor(&mut self, descriptor: BorrowedFd<'_>) -> io::Result<()> {
+        self.descriptor = Some(descriptor.try_clone_to_owned()?);
         let descriptor = descriptor.as_raw_fd();
         let source = &mut SourceFd(&descriptor);
         self.poll.registry().register(source, DESCRIPTOR_TOKEN, Interest::READABLE)
@@ -338,15 +342,16 @@ impl Endpoint {
         Ok(())
     }
 
-    /// Input does not end this sleep, except for a follower's first answer to a batch of requests,
-    /// for which all the reads of that batch wait.
+    /// Neither clients nor other shards end this sleep.
     fn sleep_for_batch(&self, delay: Duration) {
         if delay.is_zero() {
             return;
         }
-        let ids = self.prioritized_ids.iter().filter(|_| self.coalescer.has_admitted_clients());
+        let streams = self.prioritized_ids.iter().map(|id| self.connections[id].stream.as_fd());
+        let sources = streams.chain(self.descriptor.as_ref().map(AsFd::as_fd));
+        let sources = sources.filter(|_| self.coalescer.is_delay_interruptible());
         let mut descriptors =
-            Vec::from_iter(ids.map(|id| PollFd::new(&self.connections[id].stream, PollFlags::IN)));
+            Vec::from_iter(sources.map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN)));
         // An error only shortens the sleep.
         let _ = rustix::event::poll(&mut descriptors, Some(&delay.try_into().unwrap_or_default()));
     }
