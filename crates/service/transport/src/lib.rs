@@ -12,6 +12,7 @@ mod datagram;
 mod endpoint;
 mod frame;
 mod handshake;
+mod resumption;
 mod run_queue;
 mod secret_files;
 mod secrets;
