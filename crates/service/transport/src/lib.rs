@@ -12,7 +12,6 @@ mod datagram;
 mod endpoint;
 mod frame;
 mod handshake;
-mod resumption;
 mod run_queue;
 mod secret_files;
 mod secrets;

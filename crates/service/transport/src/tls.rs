@@ -18,7 +18,6 @@ use rustls::{
     ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection, Side, quic,
 };
 
-use crate::resumption::{ClusterTicketer, TicketStore};
 use crate::{CloseReason, TlsIdentity};
 
 /// The certificate is pinned, so it need not name the machines.
@@ -58,7 +57,6 @@ pub(crate) fn create_client_config(certificate: &str) -> Result<Arc<ClientConfig
     let builder = ClientConfig::builder_with_provider(create_provider());
     let builder = builder.with_safe_default_protocol_versions()?;
     let mut config = builder.with_root_certificates(roots).with_no_client_auth();
-    config.resumption = rustls::client::Resumption::store(Arc::new(TicketStore::default()));
     config.alpn_protocols = vec![fingerprint.as_bytes().into()];
     Ok(Arc::new(config))
 }
@@ -89,13 +87,7 @@ pub(crate) fn create_server_config(
     let builder = ServerConfig::builder_with_provider(create_provider());
     let builder = builder.with_safe_default_protocol_versions()?;
     let mut config = builder.with_no_client_auth().with_cert_resolver(Arc::new(resolver));
-    let secret = blake3::derive_key("flushline ticket key", identities[0].private_key.as_bytes());
-    let suite = ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256.tls13();
-    let suite = suite.and_then(|suite| suite.quic_suite()).expect("the suite supports QUIC");
-    config.ticketer = Arc::new(ClusterTicketer(
-        suite.keys(&secret, Side::Server, quic::Version::V1).local.packet,
-    ));
-    config.send_tls13_tickets = 2;
+    config.send_tls13_tickets = 0;
     Ok(Arc::new(config))
 }
 

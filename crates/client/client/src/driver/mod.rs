@@ -2,6 +2,8 @@
 
 mod datagrams;
 mod standby;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -231,7 +233,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                     tracing::debug!(replica = %route.replica, %reason, "connection closed");
                     if matches!(reason, CloseReason::Rejected(_) | CloseReason::Tls(_)) {
                         self.handle_rejection(now, route.replica, reason)?;
-                    } else if self.keeps_standby_connections() {
+                    } else if self.holds_datagram_session(route) {
                         self.standby.schedule_attempt(now, route);
                     }
                 }
@@ -308,8 +310,8 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         has_results
     }
 
-    fn keeps_standby_connections(&self) -> bool {
-        !self.is_grouped
+    fn holds_datagram_session(&self, route: Route) -> bool {
+        route.group == ConnectionGroup::default() && !self.is_grouped
     }
 
     fn send_message(&mut self, route: Route, message: &ClientMessage) {
@@ -329,14 +331,8 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         self.connections.insert(route, connection);
         self.routes.insert(connection, route);
         self.endpoint.send(connection, &ClientMessage::Identify(self.process_id));
-        if self.keeps_standby_connections() {
-            self.standby.cancel_attempts(route);
-            let routes = topology
-                .list_members(route.replica.shard)
-                .map(|replica| Route { replica, ..route });
-            for route in routes.filter(|route| !self.connections.contains_key(route)) {
-                self.standby.schedule_attempt(read_clock(), route);
-            }
+        if self.holds_datagram_session(route) {
+            self.endpoint.send(connection, &ClientMessage::OpenDatagrams);
         }
         Some(connection)
     }

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 /// The bounds of the longest delay of an attempt, which doubles with each failure. The shortest is
 /// half of it.
-const INITIAL_DELAY: Duration = Duration::from_secs(1);
+const INITIAL_DELAY: Duration = Duration::from_secs(3);
 const MAX_DELAY: Duration = Duration::from_secs(60);
 
 struct Attempt {
@@ -65,7 +65,7 @@ mod tests {
     fn only_failed_attempts_lengthen_the_delay_and_a_success_resets_it() {
         let route = Route { group: Default::default(), replica: Default::default() };
         let (mut schedule, mut now) = (StandbySchedule::default(), Timestamp(0));
-        for max_delays_s in [&[1, 2, 4, 8, 16, 32, 60][..], &[1]] {
+        for max_delays_s in [&[3, 6, 12, 24, 48, 60, 60][..], &[3]] {
             for max_delay in max_delays_s.iter().copied().map(Duration::from_secs) {
                 // During an outage, probes fail too.
                 (0..10).for_each(|_| schedule.schedule_attempt(now, route));
