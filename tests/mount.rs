@@ -2,6 +2,8 @@
 //! they were skipped.
 
 mod common;
+#[path = "mount/paths.rs"]
+mod paths;
 #[path = "mount/races.rs"]
 mod races;
 #[path = "mount/stripes.rs"]

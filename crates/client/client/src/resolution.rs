@@ -1,16 +1,17 @@
 //! Runs a [`PathResolver`] on a [`Client`].
 
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use flushline_client_core::{
-    Config, Failure, PathCache, PathResolver, Progress, Resolution, Response,
+    Config, Failure, PathCache, PathResolver, Progress, Resolution, Response, StepId,
 };
 use flushline_protocol::{
-    Child, Durability, FileKind, InodeId, LogPosition, Operation, PathCall, Permissions, Success,
-    Traversal,
+    Child, Durability, FileKind, InodeId, LogPosition, Name, Operation, PathCall, Permissions,
+    Success, Traversal,
 };
-use futures_util::stream::{FuturesUnordered, StreamExt};
+use futures_util::future::BoxFuture;
 
 use crate::executor::spawn_inline;
 use crate::io_thread::Command;
@@ -48,38 +49,102 @@ impl PathState {
     }
 }
 
-impl Client {
-    /// Continues on the I/O thread, which saves two wakeups for each round.
-    pub(crate) async fn resolve_call(&self, call: PathCall) -> Result<Resolution> {
-        let client = self.clone();
-        spawn_inline(async move { client.run_resolver(PathResolver::new(call)).await }).await
+/// The outer error means that the client has stopped.
+type StepResult = Result<Result<Response, Failure>>;
+
+/// A resolution in progress, from [`Client::traverse_names`].
+pub struct PathSteps {
+    client: Client,
+    resolver: PathResolver,
+    round: VecDeque<(StepId, BoxFuture<'static, StepResult>)>,
+    resolution: Option<Resolution>,
+    has_failed: bool,
+}
+
+impl PathSteps {
+    fn new(client: Client, call: PathCall) -> Self {
+        let (resolver, round) = (PathResolver::new(call), VecDeque::new());
+        let mut steps = Self { client, resolver, round, resolution: None, has_failed: false };
+        steps.poll_resolver();
+        steps
     }
 
-    async fn run_resolver(&self, mut resolver: PathResolver) -> Result<Resolution> {
-        let state = self.path_state();
-        let mut progress = state.poll_resolver(&mut resolver);
-        loop {
-            let requests = match progress {
-                Progress::Round(requests) => requests,
-                Progress::Finished(resolution) => return Ok(resolution),
-                Progress::Pending => unreachable!("the round has ended"),
-            };
-            let step_count = requests.len();
-            state.pending_step_count.fetch_add(step_count, Ordering::Relaxed);
-            let execute = |(id, operation)| async move { (id, self.execute_step(operation).await) };
-            let mut results = FuturesUnordered::from_iter(requests.into_iter().map(execute));
-            progress = Progress::Pending;
-            while matches!(progress, Progress::Pending) {
-                let (id, result) = results.next().await.expect("a pending round lacks a result");
-                resolver.handle_result(id, result?);
-                progress = state.poll_resolver(&mut resolver);
+    /// Returns the result of the walk's next step, and waits for no later one. Returns `None` after the
+    /// last step, and after an error.
+    pub async fn receive_step(&mut self) -> Result<Option<Success>> {
+        while self.resolution.is_none() && !self.has_failed {
+            let (id, result) = self.receive_result().await?;
+            // A step that fails because its inode was deleted makes the resolver start again.
+            if self.resolver.accepted_steps().last().is_none_or(|last| *last == id) {
+                self.has_failed = result.is_err();
+                return Ok(Some(result?.success));
             }
-            state.pending_step_count.fetch_sub(step_count, Ordering::Relaxed);
+        }
+        Ok(None)
+    }
+
+    async fn receive_result(&mut self) -> Result<(StepId, Result<Response, Failure>)> {
+        let (id, result) = self.round.front_mut().expect("a pending round lacks a result");
+        let (id, result) = (*id, result.await.inspect_err(|_| self.has_failed = true)?);
+        self.round.pop_front();
+        self.resolver.handle_result(id, result.clone());
+        self.poll_resolver();
+        Ok((id, result))
+    }
+
+    fn poll_resolver(&mut self) {
+        match self.client.path_state().poll_resolver(&mut self.resolver) {
+            Progress::Round(requests) => {
+                let start_step = |(id, operation)| (id, self.client.start_step(operation));
+                self.round = requests.into_iter().map(start_step).collect();
+            }
+            Progress::Pending => {}
+            Progress::Finished(resolution) => self.resolution = Some(resolution),
         }
     }
+}
 
-    /// The outer error means that the client has stopped.
-    async fn execute_step(&self, operation: Operation) -> Result<Result<Response, Failure>> {
+impl Client {
+    /// Starts to resolve `names` from the directory `start`, for a caller that needs the result of each
+    /// step, such as a filesystem driver. A final symlink is not followed.
+    pub fn traverse_names(
+        &self,
+        start: InodeId,
+        names: &[Name],
+        needs_attributes: bool,
+    ) -> PathSteps {
+        let path = Vec::from_iter(names.iter().map(Name::as_bytes)).join(&b'/').into();
+        let caller = self.caller().clone();
+        let call = PathCall { caller, start, path, follows_final_symlink: false, needs_attributes };
+        PathSteps::new(self.clone(), call)
+    }
+
+    /// Continues on the I/O thread, which saves two wakeups for each step.
+    pub(crate) async fn resolve_call(&self, call: PathCall) -> Result<Resolution> {
+        let mut steps = PathSteps::new(self.clone(), call);
+        spawn_inline(async move {
+            loop {
+                if let Some(resolution) = steps.resolution.take() {
+                    return Ok(resolution);
+                }
+                _ = steps.receive_result().await?;
+            }
+        })
+        .await
+    }
+
+    fn start_step(&self, operation: Operation) -> BoxFuture<'static, StepResult> {
+        let client = self.clone();
+        Box::pin(spawn_inline(async move {
+            let pending_count = &client.path_state().pending_step_count;
+            pending_count.fetch_add(1, Ordering::Relaxed);
+            let result = client.execute_step(operation).await;
+            pending_count.fetch_sub(1, Ordering::Relaxed);
+            result
+        }))
+    }
+
+    async fn execute_step(&self, operation: Operation) -> StepResult {
         if let (Operation::Traverse { parent, name, .. }, Durability::Async) =
             (&operation, self.durability())
         {

@@ -9,12 +9,14 @@ use flushline_client::{
     AttributeChanges, Attributes, ChangedInode, Credentials, Errno, FileKind, FileTime, Mutation,
     Name, TimeChange, to_file_time,
 };
-use fuser::{FileAttr, FileType, INodeNo, Request, SetAttr, TimeOrNow};
+use fuser::{FileAttr, FileType, Generation, INodeNo, Request, SetAttr, TimeOrNow};
 
 use crate::nodes::Location;
 use crate::threads::ThreadId;
 
 pub(crate) const BLOCK_BYTES: u32 = 4096;
+/// Inode ids are never reused.
+pub(crate) const GENERATION: Generation = Generation(0);
 /// Linux's uid and gid for an identity that has no mapping.
 const OVERFLOW_ID: u32 = 65_534;
 

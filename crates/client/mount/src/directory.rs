@@ -1,16 +1,24 @@
 //! Maps the kernel's numeric directory offsets to the service's paging by name.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::time::Duration;
 
-use flushline_client::{Client, DirectoryEntry, Errno, Error, InodeId};
+use flushline_client::{
+    Attributes, Child, Client, DirectoryEntry, Errno, Error, FileKind, InodeId, Name,
+};
 use flushline_protocol::MAX_PAGE_ENTRIES;
-use fuser::{FileType, INodeNo, ReplyDirectory};
+use fuser::{FileHandle, INodeNo, ReplyDirectory, ReplyDirectoryPlus};
+use futures_util::future::try_join_all;
+use tokio::sync::OwnedMutexGuard;
 
-use crate::convert::to_file_type;
+use crate::convert::{GENERATION, to_file_attr, to_file_type, to_location};
 use crate::name_log::NameLog;
+use crate::state::{MountState, ignore_missing};
 
+/// The size of an entry of a readdirplus reply, without its name and the padding to 8 bytes.
+const ENTRY_HEADER_BYTES: usize = 152;
 /// Offset 0 is the start, and 1 and 2 follow `.` and `..`.
 const FIRST_NAME_OFFSET: u64 = 3;
 
@@ -39,7 +47,7 @@ impl DirectoryStream {
     }
 
     /// Fetches the entries after `offset`, unless the current page has them.
-    pub async fn seek_to_offset(&mut self, client: &Client, offset: u64) -> Result<(), Error> {
+    async fn seek_to_offset(&mut self, client: &Client, offset: u64) -> Result<(), Error> {
         let index = self.find_next_index(offset);
         if index.is_some_and(|index| index < self.page.len() || self.is_last_page) {
             return Ok(());
@@ -65,24 +73,97 @@ impl DirectoryStream {
 
     /// Adds the entries after `offset`, which was just passed to `seek_to_offset`, to `reply`.
     pub fn fill_reply(&self, offset: u64, reply: &mut ReplyDirectory) {
-        for (next_offset, name, inode) in [(1, ".", self.directory), (2, "..", self.parent)] {
-            if offset < next_offset
-                && reply.add(INodeNo(inode.0), next_offset, FileType::Directory, name)
-            {
-                return;
-            }
-        }
-        let entries = self.page.iter().zip(&self.offsets);
-        for (entry, next_offset) in entries.skip(self.find_next_index(offset).unwrap_or(0)) {
-            let (name, child) = (OsStr::from_bytes(entry.name.as_bytes()), entry.child);
-            if reply.add(INodeNo(child.id.0), *next_offset, to_file_type(child.kind), name) {
+        for (next_offset, name, child) in self.iterate_entries(offset) {
+            if reply.add(INodeNo(child.id.0), next_offset, to_file_type(child.kind), name) {
                 return;
             }
         }
     }
 
+    /// Yields each entry after `offset`, with the offset that follows it.
+    fn iterate_entries(&self, offset: u64) -> impl Iterator<Item = (u64, &OsStr, Child)> {
+        let dots = [(1, ".", self.directory), (2, "..", self.parent)].map(|(offset, name, id)| {
+            (offset, OsStr::new(name), Child { id, kind: FileKind::Directory })
+        });
+        let entries = self.page.iter().zip(&self.offsets);
+        let entries = entries.skip(self.find_next_index(offset).unwrap_or(0));
+        dots.into_iter().filter(move |dot| offset < dot.0).chain(entries.map(|(entry, offset)| {
+            (*offset, OsStr::from_bytes(entry.name.as_bytes()), entry.child)
+        }))
+    }
+
     fn find_next_index(&self, offset: u64) -> Option<usize> {
         self.offsets.binary_search(&offset).ok().map(|index| index + 1)
+    }
+}
+
+pub(crate) struct ListedEntry {
+    next_offset: u64,
+    name: OsString,
+    child: Child,
+    attributes: Option<Attributes>,
+}
+
+impl MountState {
+    pub async fn seek_directory(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+    ) -> Result<OwnedMutexGuard<DirectoryStream>, Error> {
+        let mut stream = self.get_directory(handle)?.lock_owned().await;
+        stream.seek_to_offset(&self.get_root_client(), offset).await?;
+        Ok(stream)
+    }
+
+    /// Returns the entries after `offset` that fit in `capacity` bytes. The page may be old, so the names
+    /// are looked up again, in parallel. Only files on the shard of their entry get attributes, so a
+    /// listing waits for no other shard.
+    pub async fn list_with_attributes(
+        &self,
+        handle: FileHandle,
+        offset: u64,
+        mut capacity: usize,
+    ) -> Result<Vec<ListedEntry>, Error> {
+        let stream = self.seek_directory(handle, offset).await?;
+        let (client, directory) = (&self.get_root_client(), stream.directory);
+        let entries = Vec::from_iter(stream.iterate_entries(offset).map_while(
+            |(next_offset, name, child)| {
+                capacity =
+                    capacity.checked_sub((ENTRY_HEADER_BYTES + name.len()).next_multiple_of(8))?;
+                Some(ListedEntry { next_offset, name: name.to_owned(), child, attributes: None })
+            },
+        ));
+        try_join_all(entries.into_iter().map(|mut entry| async move {
+            if entry.child.kind != FileKind::Directory {
+                let lookup = client.lookup_entry(directory, Name::new(entry.name.as_bytes())?);
+                entry.attributes = ignore_missing(lookup.await)?.and_then(|found| found.1);
+            }
+            Ok(entry)
+        }))
+        .await
+    }
+
+    /// The kernel counts each entry with attributes as a lookup in `parent`, valid for `timeout`.
+    pub fn fill_reply_with_attributes(
+        &self,
+        parent: INodeNo,
+        entries: Vec<ListedEntry>,
+        timeout: Duration,
+        reply: &mut ReplyDirectoryPlus,
+    ) {
+        for ListedEntry { next_offset, name, child, attributes } in entries {
+            let is_full = match attributes.zip(to_location(parent, &name).ok()) {
+                Some((attributes, location)) => {
+                    self.add_entry(location, attributes);
+                    reply.add(next_offset, name, &timeout, &to_file_attr(&attributes), GENERATION)
+                }
+                None => {
+                    let (node, kind) = (INodeNo(child.id.0), to_file_type(child.kind));
+                    reply.add_without_attr(node, next_offset, kind, name)
+                }
+            };
+            assert!(!is_full, "the entries were chosen to fit in the reply");
+        }
     }
 }
 

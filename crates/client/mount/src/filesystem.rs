@@ -6,32 +6,29 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flushline_client::{Attributes, Client, Error, InodeId, Mutation, Name, XattrMode};
+use flushline_client::{Attributes, Client, Error, InodeId, Mutation, Name, Operation, XattrMode};
 use fuser::{
-    FileAttr, FileHandle, FileType, FopenFlags, Generation, INodeNo, InitFlags, KernelConfig,
-    LockOwner, LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite,
-    ReplyXattr, Request, RequestId, SecurityContext, SetAttr, WriteFlags, XattrFlags,
+    FileAttr, FileHandle, FileType, FopenFlags, INodeNo, InitFlags, KernelConfig, LockOwner,
+    LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
+    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs,
+    ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, WriteFlags, XattrFlags,
 };
 use tokio::runtime::{self, Runtime};
 
 use crate::MountOptions;
 use crate::convert::{
-    BLOCK_BYTES, read_credentials, to_bytes, to_changes, to_file_attr, to_file_kind, to_location,
-    to_saved_attributes,
+    BLOCK_BYTES, GENERATION, read_credentials, to_bytes, to_changes, to_file_attr, to_file_kind,
+    to_location, to_saved_attributes,
 };
 use crate::directory::DirectoryStream;
 use crate::requests::Target;
 use crate::state::{Entry, Handle, MountState};
 
-/// Inode ids are never reused.
-const GENERATION: Generation = Generation(0);
 /// Direct I/O makes a write or a shared mapping fail at once, instead of in a later writeback.
 const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_NOFLUSH);
 /// Only for the free inode count of statfs.
@@ -41,7 +38,8 @@ const MAX_PROCESS_WAIT_THREADS: usize = 16;
 pub struct Filesystem {
     state: MountState,
     options: MountOptions,
-    /// Runs the timers and child processes of signalled requests and moved directories.
+    /// Sends replies under load, and runs the timers and child processes of signalled requests and moved
+    /// directories.
     runtime: Runtime,
 }
 
@@ -50,14 +48,20 @@ impl Filesystem {
         client: Client,
         mountpoint: PathBuf,
         options: MountOptions,
+        thread_count: usize,
     ) -> io::Result<Self> {
         let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(1)
+            .worker_threads(thread_count.div_ceil(4))
             .max_blocking_threads(MAX_PROCESS_WAIT_THREADS)
             .enable_time()
             .build()?;
-        let state =
-            MountState::new(client, mountpoint, options.cache_timeout, runtime.handle().clone());
+        let state = MountState::new(
+            client,
+            mountpoint,
+            options.cache_timeout,
+            runtime.handle().clone(),
+            thread_count,
+        );
         Ok(Self { state, options, runtime })
     }
 
@@ -65,7 +69,7 @@ impl Filesystem {
         self.state.get_client(read_credentials(request))
     }
 
-    fn spawn_empty<T>(
+    fn spawn_empty<T: Send + 'static>(
         &self,
         request: &Request,
         target: Target,
@@ -106,8 +110,26 @@ impl Filesystem {
         let location = to_location(parent, name);
         self.spawn_entry(request, reply, async move {
             let location = location?;
-            let added = add_name(client, state.get_inode(parent), location.name.clone()).await?;
+            let mutation = add_name(client, state.get_inode(parent), location.name.clone());
+            let added = state.change_entry(&location, mutation).await?;
             Ok(state.add_entry(location, added.value))
+        });
+    }
+
+    fn spawn_removal(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        reply: ReplyEmpty,
+        build_operation: fn(InodeId, Name) -> Operation,
+    ) {
+        let (state, client) = (self.state.clone(), self.get_client(request));
+        let location = to_location(parent, name);
+        self.spawn_empty(request, Target::Name, reply, async move {
+            let location = location?;
+            let operation = build_operation(state.get_inode(parent), location.name.clone());
+            state.change_entry(&location, client.execute(operation)).await
         });
     }
 
@@ -146,6 +168,10 @@ impl fuser::Filesystem for Filesystem {
         let mut flags = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_HANDLE_KILLPRIV;
         if !self.options.has_local_locks {
             flags |= InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS;
+        }
+        // Without caching, the kernel would discard the attributes in a listing.
+        if self.state.is_caching() {
+            flags |= InitFlags::FUSE_DO_READDIRPLUS;
         }
         config
             .add_capabilities(flags)
@@ -263,17 +289,17 @@ impl fuser::Filesystem for Filesystem {
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (client, name) = (self.get_client(request), Name::new(name.as_bytes()));
-        let parent = self.state.get_inode(parent);
-        let operation = async move { client.unlink(parent, name?).await };
-        self.spawn_empty(request, Target::Name, reply, operation);
+        self.spawn_removal(request, parent, name, reply, |parent, name| Operation::Unlink {
+            parent,
+            name,
+        });
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (client, name) = (self.get_client(request), Name::new(name.as_bytes()));
-        let parent = self.state.get_inode(parent);
-        let operation = async move { client.rmdir(parent, name?).await };
-        self.spawn_empty(request, Target::Name, reply, operation);
+        self.spawn_removal(request, parent, name, reply, |parent, name| Operation::Rmdir {
+            parent,
+            name,
+        });
     }
 
     fn symlink(
@@ -444,12 +470,8 @@ impl fuser::Filesystem for Filesystem {
         offset: u64,
         reply: ReplyDirectory,
     ) {
-        let (client, stream) = (self.state.get_root_client(), self.state.get_directory(handle));
-        let operation = async move {
-            let mut stream = stream?.lock_owned().await;
-            stream.seek_to_offset(&client, offset).await?;
-            Ok(stream)
-        };
+        let state = self.state.clone();
+        let operation = async move { state.seek_directory(handle, offset).await };
         self.state.spawn_request(
             request,
             Target::Name,
@@ -457,6 +479,29 @@ impl fuser::Filesystem for Filesystem {
             operation,
             move |mut reply, stream| {
                 stream.fill_reply(offset, &mut reply);
+                reply.ok();
+            },
+        );
+    }
+
+    fn readdirplus(
+        &self,
+        request: &Request,
+        node: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        reply: ReplyDirectoryPlus,
+    ) {
+        let (state, reply_state) = (self.state.clone(), self.state.clone());
+        let (capacity, timeout) = (reply.remaining_capacity(), self.options.cache_timeout);
+        let operation = async move { state.list_with_attributes(handle, offset, capacity).await };
+        self.state.spawn_request(
+            request,
+            Target::Name,
+            reply,
+            operation,
+            move |mut reply, entries| {
+                reply_state.fill_reply_with_attributes(node, entries, timeout, &mut reply);
                 reply.ok();
             },
         );

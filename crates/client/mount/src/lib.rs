@@ -11,9 +11,12 @@ mod lookup;
 mod name_log;
 mod nodes;
 mod open;
+mod prediction;
+mod prefetch;
 mod relocation;
 mod requests;
 mod state;
+mod system_call;
 mod threads;
 mod traversal;
 
@@ -26,7 +29,8 @@ use fuser::{MountOption, Session, SessionACL};
 
 pub use self::filesystem::Filesystem;
 
-const MAX_THREAD_COUNT: usize = 4;
+const MIN_THREAD_COUNT: usize = 4;
+const MAX_THREAD_COUNT: usize = 16;
 
 /// The defaults give POSIX results across all mounts of a cluster.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,7 +52,10 @@ pub fn mount_namespace(
 ) -> io::Result<Session<Filesystem>> {
     let mut config = fuser::Config::default();
     config.acl = if client.caller().uid == 0 { SessionACL::All } else { SessionACL::Owner };
-    config.n_threads = Some(std::thread::available_parallelism()?.get().min(MAX_THREAD_COUNT));
+    let core_count = std::thread::available_parallelism()?.get();
+    let thread_count = core_count.clamp(MIN_THREAD_COUNT, MAX_THREAD_COUNT);
+    config.clone_fd = true;
+    config.n_threads = Some(thread_count);
     config.mount_options = vec![
         MountOption::FSName("flushline".to_owned()),
         // Without it nothing would check the opening of a FIFO or a socket.
@@ -59,5 +66,6 @@ pub fn mount_namespace(
     ];
     let client = client.with_durability(flushline_client::Durability::Sync);
     client.prefetch_ids();
-    Session::new(Filesystem::new(client, mountpoint.canonicalize()?, options)?, mountpoint, &config)
+    let filesystem = Filesystem::new(client, mountpoint.canonicalize()?, options, thread_count)?;
+    Session::new(filesystem, mountpoint, &config)
 }

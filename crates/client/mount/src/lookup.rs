@@ -65,7 +65,9 @@ impl MountState {
         no_replace: bool,
     ) -> Result<(), Error> {
         let [parent, new_parent] = [from.parent, to.parent].map(|node| self.get_inode(node));
-        client.rename(parent, from.name.clone(), new_parent, to.name.clone(), no_replace).await?;
+        let rename =
+            client.rename(parent, from.name.clone(), new_parent, to.name.clone(), no_replace);
+        self.change_entry(&from, self.change_entry(&to, rename)).await?;
         self.lock_tables().nodes.rename_directory(&from, to);
         Ok(())
     }
@@ -74,7 +76,7 @@ impl MountState {
     fn find_rename_source(&self, thread: ThreadId, location: &Location) -> Option<RenameSource> {
         let sources = &mut self.lock_tables().rename_sources;
         // The kernel repeats a lookup whose result differs from its dentry.
-        let source = sources.remove(thread).filter(|source| source.location != *location)?;
+        let source = sources.remove(&thread).filter(|source| source.location != *location)?;
         sources.insert(thread, source.clone());
         Some(source)
     }

@@ -4,12 +4,14 @@
 //! counts as having preceded the deletion. No other client can reach such a file, so it lives on
 //! in this mount alone.
 
-use flushline_client::{AttributeChanges, Client, Errno, Error, FileKind, OpenFile};
+use std::sync::Arc;
+
+use flushline_client::{AttributeChanges, Client, Errno, Error, FileKind, spawn_detached};
 use fuser::{FileHandle, INodeNo, OpenFlags};
 
 use crate::convert::to_saved_attributes;
 use crate::nodes::Location;
-use crate::state::{Entry, Handle, MountState, ignore_missing};
+use crate::state::{Entry, FileSlot, Handle, MountState, ignore_missing};
 use crate::threads::ThreadId;
 
 impl MountState {
@@ -24,7 +26,7 @@ impl MountState {
         if file.is_none() && self.begin_retry(thread) {
             return Ok(None);
         }
-        Ok(Some(self.finish_open(thread, file.map(|file| file.value))))
+        Ok(Some(self.finish_open(thread, Arc::new(file.map(|file| file.value).into()))))
     }
 
     /// Creates at most one file. Returns `None` if it created none, and the kernel must resolve
@@ -39,18 +41,12 @@ impl MountState {
     ) -> Result<Option<(Entry, FileHandle)>, Error> {
         let (parent, name) = (self.get_inode(location.parent), location.name.clone());
         loop {
-            match client.create(parent, name.clone(), mode).await {
+            match self.change_entry(&location, client.create(parent, name.clone(), mode)).await {
                 Ok(created) => {
-                    // A creator may open a file of any mode.
-                    let file = ignore_missing(client.open(created.value.id, 0).await)?;
                     let entry = self.add_entry(location, created.value);
-                    if file.is_none() {
-                        self.update_node(entry.node, |node| node.local_xattrs = Some([].into()))?;
-                    }
-                    return Ok(Some((
-                        entry,
-                        self.finish_open(thread, file.map(|file| file.value)),
-                    )));
+                    let file = self.open_in_background(&entry);
+                    self.expect_getattr(thread, entry.attributes);
+                    return Ok(Some((entry, self.finish_open(thread, file))));
                 }
                 Err(Error::Errno(Errno::EEXIST)) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error),
@@ -71,9 +67,35 @@ impl MountState {
                 attributes =
                     to_saved_attributes(client.setattr(attributes.id, changes).await?).value;
             }
-            let handle = self.finish_open(thread, Some(file.value));
+            let handle = self.finish_open(thread, Arc::new(Some(file.value).into()));
             return Ok(Some((self.add_entry(location, attributes), handle)));
         }
+    }
+
+    /// Returns once it is known whether the service or this mount keeps the extended attributes of `node`.
+    pub async fn wait_until_open(&self, node: INodeNo) {
+        if let Ok(Some(file)) = self.update_node(node, |node| node.first_open.upgrade()) {
+            drop(file.lock().await);
+        }
+    }
+
+    /// The create of `entry` succeeds whatever the result of this open is, so it does not wait for
+    /// a second flush.
+    fn open_in_background(&self, entry: &Entry) -> Arc<FileSlot> {
+        let (state, node, inode) = (self.clone(), entry.node, entry.attributes.id);
+        let slot = Arc::new(FileSlot::default());
+        let mut file = Arc::clone(&slot).try_lock_owned().expect("the slot is new");
+        _ = self.update_node(node, |node| node.first_open = Arc::downgrade(&slot));
+        spawn_detached(async move {
+            match state.get_root_client().open(inode, 0).await {
+                Ok(opened) => *file = Some(opened.value),
+                Err(error) => {
+                    state.handle_error(&error);
+                    _ = state.update_node(node, |node| node.local_xattrs = Some([].into()));
+                }
+            }
+        });
+        slot
     }
 
     /// Returns false if `thread` may have used up the kernel's single retry after `ESTALE`.
@@ -81,8 +103,8 @@ impl MountState {
         self.lock_tables().retried_opens.insert(thread, ()).is_none()
     }
 
-    fn finish_open(&self, thread: ThreadId, file: Option<OpenFile>) -> FileHandle {
-        self.lock_tables().retried_opens.remove(thread);
+    fn finish_open(&self, thread: ThreadId, file: Arc<FileSlot>) -> FileHandle {
+        self.lock_tables().retried_opens.remove(&thread);
         self.insert_handle(Handle::File(file))
     }
 }

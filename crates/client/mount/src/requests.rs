@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use flushline_client::{Errno, Error, spawn_detached};
 use fuser::{
-    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen,
-    ReplyStatfs, ReplyXattr, Request, RequestId,
+    ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry,
+    ReplyOpen, ReplyStatfs, ReplyXattr, Request, RequestId,
 };
 use futures_util::future::{AbortHandle, Aborted, abortable};
 
@@ -17,6 +17,10 @@ use crate::threads::ThreadId;
 
 /// The kernel reports only the first signal of a request, so a later fatal one is found by polling.
 const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A reply wakes its caller, which takes longer than the rest of a request. With more pending requests
+/// than this, the client's I/O thread leaves that to the runtime's threads.
+const MAX_PENDING_FOR_INLINE_REPLY: usize = 8;
 
 #[derive(Clone)]
 pub(crate) struct PendingRequest {
@@ -51,6 +55,7 @@ implement_reply!(
     ReplyCreate,
     ReplyData,
     ReplyDirectory,
+    ReplyDirectoryPlus,
     ReplyEmpty,
     ReplyEntry,
     ReplyOpen,
@@ -59,7 +64,7 @@ implement_reply!(
 );
 
 impl MountState {
-    pub fn spawn_request<R: Reply, T>(
+    pub fn spawn_request<R: Reply, T: Send + 'static>(
         &self,
         request: &Request,
         target: Target,
@@ -71,15 +76,30 @@ impl MountState {
         let (operation, task) = abortable(operation);
         self.lock_tables().requests.insert(id, PendingRequest { thread: request.into(), task });
         spawn_detached(async move {
+            let receiving_thread = std::thread::current().id();
             let result = operation.await;
-            state.lock_tables().requests.remove(&id);
-            match (result, target) {
-                (Ok(Ok(value)), _) => send_value(reply, value),
-                (Ok(Err(Error::Errno(Errno::ENOENT))), Target::Inode) => {
-                    reply.send_error(fuser::Errno::ESTALE)
+            let pending_count = {
+                let requests = &mut state.lock_tables().requests;
+                requests.remove(&id);
+                requests.len()
+            };
+            let send_reply = {
+                let state = state.clone();
+                move || match (result, target) {
+                    (Ok(Ok(value)), _) => send_value(reply, value),
+                    (Ok(Err(Error::Errno(Errno::ENOENT))), Target::Inode) => {
+                        reply.send_error(fuser::Errno::ESTALE)
+                    }
+                    (Ok(Err(error)), _) => reply.send_error(state.handle_error(&error)),
+                    (Err(Aborted), _) => reply.send_error(fuser::Errno::EINTR),
                 }
-                (Ok(Err(error)), _) => reply.send_error(state.handle_error(&error)),
-                (Err(Aborted), _) => reply.send_error(fuser::Errno::EINTR),
+            };
+            if pending_count <= MAX_PENDING_FOR_INLINE_REPLY
+                || std::thread::current().id() == receiving_thread
+            {
+                send_reply();
+            } else {
+                state.get_runtime().spawn(async { send_reply() });
             }
         });
     }

@@ -9,17 +9,21 @@ use flushline_client::{Attributes, Client, Credentials, Errno, Error, Failure, I
 use fuser::{FileHandle, INodeNo, RequestId};
 use rustc_hash::FxHashMap;
 use tokio::runtime;
+use tokio::sync::Semaphore;
 
 use crate::directory::DirectoryStream;
 use crate::lookup::RenameSource;
 use crate::nodes::{Location, Node, NodeTable};
+use crate::prefetch::{LocalMutations, PrefetchedWalk};
 use crate::relocation::Relocation;
 use crate::requests::PendingRequest;
 use crate::threads::{ThreadId, ThreadMap};
 
+/// Locked while the open is pending. `None` if the service deleted the file before it was opened.
+pub(crate) type FileSlot = tokio::sync::Mutex<Option<OpenFile>>;
+
 pub(crate) enum Handle {
-    /// `None` if the service deleted the file before it was opened.
-    File(#[expect(dead_code, reason = "dropping it closes the file")] Option<OpenFile>),
+    File(#[expect(dead_code, reason = "dropping it closes the file")] Arc<FileSlot>),
     Directory(Arc<tokio::sync::Mutex<DirectoryStream>>),
 }
 
@@ -36,6 +40,9 @@ struct Shared {
     mountpoint: PathBuf,
     cache_timeout: Duration,
     runtime: runtime::Handle,
+    /// A read of a caller's memory can wait for a page fault on this mount, so one of the threads that
+    /// receive requests must stay free to serve that.
+    memory_readers: Semaphore,
     client: Mutex<Client>,
     tables: Mutex<Tables>,
 }
@@ -48,8 +55,10 @@ pub(crate) struct Tables {
     pub requests: FxHashMap<RequestId, PendingRequest>,
     pub relocations: FxHashMap<ThreadId, Relocation>,
     pub rename_sources: ThreadMap<RenameSource>,
-    /// The directory that each thread has just looked up, and searches next in the same call.
-    pub walked_directories: ThreadMap<Attributes>,
+    pub walks: ThreadMap<Box<PrefetchedWalk>>,
+    pub mutations: LocalMutations,
+    /// The two paths of each thread's latest rename or link, and the index of the one that it walks.
+    pub path_addresses: ThreadMap<([u64; 2], usize)>,
     /// The threads whose last open got `ESTALE`.
     pub retried_opens: ThreadMap<()>,
 }
@@ -60,9 +69,18 @@ impl MountState {
         mountpoint: PathBuf,
         cache_timeout: Duration,
         runtime: runtime::Handle,
+        thread_count: usize,
     ) -> Self {
+        let memory_readers = Semaphore::new(thread_count - 1);
         let (client, tables) = (Mutex::new(client), Mutex::default());
-        Self(Arc::new(Shared { mountpoint, cache_timeout, runtime, client, tables }))
+        Self(Arc::new(Shared {
+            mountpoint,
+            cache_timeout,
+            runtime,
+            memory_readers,
+            client,
+            tables,
+        }))
     }
 
     pub fn get_mountpoint(&self) -> &Path {
@@ -75,6 +93,10 @@ impl MountState {
 
     pub fn get_runtime(&self) -> &runtime::Handle {
         &self.0.runtime
+    }
+
+    pub fn get_memory_readers(&self) -> &Semaphore {
+        &self.0.memory_readers
     }
 
     pub fn get_client(&self, caller: Credentials) -> Client {

@@ -1,11 +1,10 @@
 //! The threads that call into the mount.
 
+use flushline_client_core::RecentMap;
 use fuser::Request;
-use rustc_hash::FxHashMap;
 
 /// A [`ThreadMap`] keeps an entry until at least this many other threads have got one.
 const MIN_RETAINED_THREADS: usize = 16_384;
-const MAX_STACK_READ_COUNT: usize = 16;
 /// The signals whose default action does not end a process.
 const NONFATAL_SIGNALS: [i32; 8] = [
     libc::SIGCHLD,
@@ -29,31 +28,6 @@ impl ThreadId {
     pub fn read_status(self) -> ThreadStatus {
         let text = std::fs::read(format!("/proc/{}/status", self.0)).unwrap_or_default();
         ThreadStatus(String::from_utf8_lossy(&text).into_owned())
-    }
-
-    /// Whether the thread's pending getattr is known to be for a permission check.
-    pub fn is_checking_permissions(self) -> bool {
-        self.has_kernel_frame(" fuse_permission")
-    }
-
-    /// Whether the thread's pending lookup is known to be for a component before the last.
-    pub fn is_walking_path(self) -> bool {
-        self.has_kernel_frame(" link_path_walk")
-    }
-
-    /// Only root can read a kernel stack.
-    fn has_kernel_frame(self, function: &str) -> bool {
-        for _ in 0..MAX_STACK_READ_COUNT {
-            let Ok(stack) = std::fs::read_to_string(format!("/proc/{}/stack", self.0)) else {
-                break;
-            };
-            if stack.contains(" fuse_") {
-                return stack.contains(function);
-            }
-            // The thread has sent its request, but is still running.
-            std::thread::yield_now();
-        }
-        false
     }
 }
 
@@ -91,28 +65,4 @@ impl ThreadStatus {
 
 /// State of the current system call of each thread. The kernel does not report that a thread has
 /// exited, so old entries are dropped.
-pub(crate) struct ThreadMap<T> {
-    recent: FxHashMap<ThreadId, T>,
-    old: FxHashMap<ThreadId, T>,
-}
-
-impl<T> Default for ThreadMap<T> {
-    fn default() -> Self {
-        Self { recent: FxHashMap::default(), old: FxHashMap::default() }
-    }
-}
-
-impl<T> ThreadMap<T> {
-    pub fn insert(&mut self, thread: ThreadId, value: T) -> Option<T> {
-        let previous = self.remove(thread);
-        if self.recent.len() == MIN_RETAINED_THREADS {
-            self.old = std::mem::take(&mut self.recent);
-        }
-        self.recent.insert(thread, value);
-        previous
-    }
-
-    pub fn remove(&mut self, thread: ThreadId) -> Option<T> {
-        self.recent.remove(&thread).or_else(|| self.old.remove(&thread))
-    }
-}
+pub(crate) type ThreadMap<T> = RecentMap<ThreadId, T, MIN_RETAINED_THREADS>;

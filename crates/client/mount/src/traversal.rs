@@ -8,13 +8,15 @@
 use std::pin::pin;
 use std::time::SystemTime;
 
-use flushline_client::{Attributes, Error, FileKind, Permissions, to_file_time};
+use flushline_client::{Attributes, Error, FileKind, InodeId, Permissions, to_file_time};
 use fuser::INodeNo;
 use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, try_join};
 
 use crate::nodes::Location;
+use crate::prediction::WalkPosition;
 use crate::state::{MountState, ignore_missing};
+use crate::system_call::KernelStack;
 use crate::threads::ThreadId;
 
 impl MountState {
@@ -29,14 +31,17 @@ impl MountState {
         if self.is_caching() {
             return client.lookup_attributes(parent, location.name.clone()).await;
         }
+        let found = self.lookup_prefetched(thread, location).await?;
         // The name probably still refers to the same directory, so one round trip suffices.
-        let expected = self.lock_tables().nodes.find_directory(location);
+        let expected =
+            found.is_none().then(|| self.lock_tables().nodes.find_directory(location)).flatten();
         let prefetch = pin!(OptionFuture::from(expected.map(|id| client.get_permissions(id))));
-        let lookup = pin!(client.lookup_entry(parent, location.name.clone()));
-        let (prefetch, lookup) = (start_future(prefetch), start_future(lookup));
-        let is_walking = expected.is_some() && thread.is_walking_path();
-
-        let child = match lookup.await? {
+        let prefetch = start_future(prefetch);
+        let found = match found {
+            Some(found) => found,
+            None => client.lookup_entry(parent, location.name.clone()).await?,
+        };
+        let child = match found {
             (_, Some(attributes)) => return Ok(attributes),
             (child, None) => child,
         };
@@ -48,13 +53,10 @@ impl MountState {
             FileKind::Directory => client.get_permissions(child.id).await.map(to_attributes),
             _ => client.getattr(child.id).await,
         };
-        let Some(attributes) = ignore_missing(result)? else {
-            return client.lookup_attributes(parent, location.name.clone()).await;
-        };
-        if is_walking && child.kind == FileKind::Directory {
-            self.lock_tables().walked_directories.insert(thread, attributes);
+        match ignore_missing(result)? {
+            Some(attributes) => Ok(attributes),
+            None => client.lookup_attributes(parent, location.name.clone()).await,
         }
-        Ok(attributes)
     }
 
     /// Returns the attributes for the reply to a getattr.
@@ -63,29 +65,58 @@ impl MountState {
         thread: ThreadId,
         node: INodeNo,
     ) -> Result<Attributes, Error> {
-        let (walked, inode, is_directory) = {
+        let (mut walk, inode, is_directory) = {
             let tables = &mut *self.lock_tables();
-            tables.rename_sources.remove(thread);
+            tables.rename_sources.remove(&thread);
             let is_directory = node == INodeNo::ROOT || tables.nodes.get_location(node).is_some();
-            (tables.walked_directories.remove(thread), tables.nodes.get_inode(node), is_directory)
+            (tables.walks.remove(&thread), tables.nodes.get_inode(node), is_directory)
         };
-        if let Some(attributes) = walked.filter(|attributes| attributes.id == inode) {
-            return Ok(attributes);
+        if let Some(current) = &mut walk
+            && let Some(attributes) = self.getattr_prefetched(thread, current, inode).await?
+            && let Some(walk) = walk.take()
+        {
+            self.keep_walk(thread, walk);
+            return Ok(self.record_attributes(node, attributes));
+        }
+        let needs_stack = is_directory && !self.is_caching();
+        let stack = if needs_stack { KernelStack::read(thread) } else { KernelStack::default() };
+        if let Some(walk) = walk.filter(|walk| walk.is_preparing_mutation(thread, &stack))
+            && let permissions = walk.get_permissions()
+            && permissions.id == inode
+            && self.has_permissions(permissions)
+        {
+            self.keep_walk(thread, walk);
+            return Ok(self.fill_attributes(node, permissions));
         }
         let fetch = async {
-            if is_directory && !self.is_caching() && thread.is_checking_permissions() {
-                let result = self.get_root_client().get_permissions(inode).await;
-                if let Some(permissions) = ignore_missing(result)? {
-                    return Ok(self.fill_attributes(node, permissions));
-                }
+            if stack.is_checking_permissions()
+                && let Some(permissions) = self.fetch_permissions(thread, &stack, inode).await?
+            {
+                return Ok(self.record_attributes(node, self.fill_attributes(node, permissions)));
             }
             self.fetch_attributes(node).await
         };
         Ok(try_join(fetch, self.refresh_location(thread, node)).await?.0)
     }
 
+    /// If `thread` is about to search `directory`, this also prefetches the rest of its walk.
+    async fn fetch_permissions(
+        &self,
+        thread: ThreadId,
+        stack: &KernelStack,
+        directory: InodeId,
+    ) -> Result<Option<Permissions>, Error> {
+        let position = WalkPosition::Start { is_mount_root: directory == InodeId::ROOT };
+        let Some(walk) = self.start_walk(thread, stack, directory, position).await? else {
+            return ignore_missing(self.get_root_client().get_permissions(directory).await);
+        };
+        let permissions = walk.get_permissions();
+        self.keep_walk(thread, walk);
+        Ok(Some(permissions))
+    }
+
     /// Completes `permissions` with the last known attributes, or those of a new directory.
-    fn fill_attributes(&self, node: INodeNo, permissions: Permissions) -> Attributes {
+    pub fn fill_attributes(&self, node: INodeNo, permissions: Permissions) -> Attributes {
         let Permissions { id, kind, mode, uid, gid } = permissions;
         if let Ok(attributes) = self.update_node(node, |node| node.last_attributes) {
             return Attributes { mode, uid, gid, ..attributes };

@@ -107,7 +107,7 @@ impl<T> Resolutions<T> {
                     }
                 }
                 Progress::Finished(resolution) => {
-                    let completion = build_completion(&resolution, &pending.sequences);
+                    let completion = build_completion(&resolution, pending);
                     core.record_path_event(ClientEvent::PathCompleted { id, completion });
                     return Some((resolution, self.pending.remove(&id)?.context));
                 }
@@ -116,15 +116,16 @@ impl<T> Resolutions<T> {
     }
 }
 
-fn build_completion(
+fn build_completion<T>(
     resolution: &Resolution,
-    sequences: &[Sequence],
+    pending: &PendingResolution<T>,
 ) -> Option<Box<PathCompletion>> {
     let result = match resolution.result {
         Ok(target) => Ok(target),
         Err(Failure::Errno(errno)) => Err(errno),
         Err(_) => return None,
     };
-    let steps = resolution.steps.iter().map(|step| sequences[step.0]).collect();
+    let steps =
+        pending.resolver.accepted_steps().iter().map(|step| pending.sequences[step.0]).collect();
     Some(Box::new(PathCompletion { result, steps }))
 }

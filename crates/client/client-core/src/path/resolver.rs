@@ -21,8 +21,6 @@ pub enum Progress {
 
 pub struct Resolution {
     pub result: Result<PathTarget, Failure>,
-    /// The requests from which `result` follows.
-    pub steps: Vec<StepId>,
     /// Present if the result is `ENOENT` for a component of the path itself, not of a symlink.
     pub missing_component: Option<MissingComponent>,
 }
@@ -81,6 +79,11 @@ impl PathResolver {
         &self.call
     }
 
+    /// The steps that have taken effect in order so far. A deleted inode can empty the list.
+    pub fn accepted_steps(&self) -> &[StepId] {
+        &self.accepted_steps
+    }
+
     pub fn handle_result(&mut self, id: StepId, result: Result<Response, Failure>) {
         if let Some(index) = id.0.checked_sub(self.first_id.0) {
             self.round[index].result = Some(result);
@@ -90,28 +93,28 @@ impl PathResolver {
     /// A new round has one necessary step, and at most `max_predicted_steps` after it.
     pub fn poll_progress(&mut self, cache: &mut PathCache, max_predicted_steps: usize) -> Progress {
         if self.call.path.is_empty() {
-            return self.finish_resolution(Err(Errno::ENOENT.into()), None);
+            return finish_resolution(Err(Errno::ENOENT.into()), None);
         }
         let Err(end) = self.apply_results(cache) else { return Progress::Pending };
         match (self.restart_point.take(), end) {
             (Some(walk), _) => self.walk = walk,
             (None, RoundEnd::UnpredictedStep) => {}
-            (None, RoundEnd::Finished(result)) => return self.finish_resolution(result, None),
+            (None, RoundEnd::Finished(result)) => return finish_resolution(result, None),
             (None, RoundEnd::MissingName) => {
                 let component = self.walk.get_missing_component();
-                return self.finish_resolution(Err(Errno::ENOENT.into()), component);
+                return finish_resolution(Err(Errno::ENOENT.into()), component);
             }
             // A rename may have replaced the inode, so that its name never stopped existing.
             (None, RoundEnd::DeletedInode(step)) => {
                 if self.deleted_step.replace(step.clone()) == Some(step) {
-                    return self.finish_resolution(Err(Errno::ENOENT.into()), None);
+                    return finish_resolution(Err(Errno::ENOENT.into()), None);
                 }
                 self.walk = Walk::new(&self.call);
                 self.accepted_steps.clear();
             }
         }
         match take_step(&mut self.walk.clone()) {
-            Err(result) => self.finish_resolution(result, None),
+            Err(result) => finish_resolution(result, None),
             Ok(_) => Progress::Round(self.start_round(cache, max_predicted_steps)),
         }
     }
@@ -194,15 +197,13 @@ impl PathResolver {
         }
         Ok(())
     }
+}
 
-    fn finish_resolution(
-        &mut self,
-        result: Result<PathTarget, Failure>,
-        missing_component: Option<MissingComponent>,
-    ) -> Progress {
-        let steps = std::mem::take(&mut self.accepted_steps);
-        Progress::Finished(Resolution { result, steps, missing_component })
-    }
+fn finish_resolution(
+    result: Result<PathTarget, Failure>,
+    missing_component: Option<MissingComponent>,
+) -> Progress {
+    Progress::Finished(Resolution { result, missing_component })
 }
 
 /// Returns the next step of `walk`, or else its result.

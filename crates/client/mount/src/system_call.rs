@@ -1,0 +1,141 @@
+//! The system call in which a caller waits for the mount, as `/proc` shows it to root.
+
+use std::fs::File;
+use std::io::Read;
+use std::os::unix::fs::FileExt;
+
+use crate::threads::ThreadId;
+
+const MAX_READ_ATTEMPTS: usize = 16;
+const MAX_STACK_BYTES: usize = 4096;
+/// A path is read in aligned chunks of this size, so that little of what follows it is read too.
+const CHUNK_BYTES: usize = 128;
+/// A first argument below this is a descriptor, not an address.
+const MIN_ADDRESS: u64 = 1 << 20;
+
+/// The functions that a thread is in. Their names are no stable interface, so each test is false for
+/// an unknown stack, and the mount is correct without them.
+#[derive(Default)]
+pub(crate) struct KernelStack(String);
+
+impl KernelStack {
+    pub fn read(thread: ThreadId) -> Self {
+        Self(
+            read_blocked_thread(thread, "stack", |text| text.contains(" fuse_"))
+                .unwrap_or_default(),
+        )
+    }
+
+    pub fn is_checking_permissions(&self) -> bool {
+        self.0.contains(" fuse_permission")
+    }
+
+    /// True while the thread searches a directory, or looks up a component before the last.
+    pub fn is_walking_path(&self) -> bool {
+        self.0.contains(" link_path_walk")
+    }
+
+    /// Whether the thread is checking a dentry again. Other lookups hold a lock on their directory.
+    pub fn is_revalidating(&self) -> bool {
+        self.0.contains(" lookup_fast")
+    }
+
+    pub fn is_in_stat(&self) -> bool {
+        self.0.contains(" vfs_statx")
+    }
+}
+
+/// The registers of a thread at the start of a call.
+#[derive(PartialEq, Eq)]
+pub(crate) struct SystemCall {
+    number: libc::c_long,
+    /// Six arguments, the stack pointer and the program counter.
+    registers: [u64; 8],
+}
+
+impl SystemCall {
+    pub fn read(thread: ThreadId) -> Option<Self> {
+        let text = read_blocked_thread(thread, "syscall", |text| !text.starts_with("running"))?;
+        let (number, registers) = text.trim_end().split_once(" 0x")?;
+        let registers = registers.split(" 0x").map_while(|text| u64::from_str_radix(text, 16).ok());
+        Some(Self {
+            number: number.parse().ok()?,
+            registers: Vec::from_iter(registers).try_into().ok()?,
+        })
+    }
+
+    /// Whether the call adds or removes a name. It then searches a directory before it checks any
+    /// other permission there.
+    pub fn changes_entry(&self) -> bool {
+        let has_create_flag = |index: usize| self.registers[index] & libc::O_CREAT as u64 != 0;
+        match self.number {
+            libc::SYS_openat => has_create_flag(2),
+            libc::SYS_mkdirat | libc::SYS_mknodat | libc::SYS_symlinkat | libc::SYS_unlinkat => {
+                true
+            }
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_open => has_create_flag(1),
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_creat
+            | libc::SYS_mkdir
+            | libc::SYS_mknod
+            | libc::SYS_symlink
+            | libc::SYS_unlink
+            | libc::SYS_rmdir => true,
+            _ => false,
+        }
+    }
+
+    /// Returns the addresses of the paths that the call probably resolves, in that order.
+    pub fn list_path_addresses(&self) -> Vec<u64> {
+        let Self { number, registers: arguments } = *self;
+        let indexes: &[usize] = match number {
+            libc::SYS_renameat2 | libc::SYS_linkat => &[1, 3],
+            libc::SYS_symlinkat => &[2],
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_renameat => &[1, 3],
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_rename | libc::SYS_link => &[0, 1],
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_symlink => &[1],
+            _ if arguments[0] < MIN_ADDRESS || arguments[0] as i32 == libc::AT_FDCWD => &[1],
+            _ => &[0],
+        };
+        indexes.iter().map(|&index| arguments[index]).collect()
+    }
+}
+
+/// Reads the string at `address`. It can block while the memory map of `thread` is locked.
+pub(crate) fn read_path_argument(thread: ThreadId, address: u64) -> Option<Vec<u8>> {
+    let memory = File::open(format!("/proc/{}/mem", thread.0)).ok()?;
+    let (mut path, mut chunk) = (Vec::new(), [0; CHUNK_BYTES]);
+    while path.len() < libc::PATH_MAX as usize {
+        let address = address.checked_add(path.len() as u64)?;
+        let bytes = &mut chunk[address as usize % CHUNK_BYTES..];
+        memory.read_exact_at(bytes, address).ok()?;
+        let length = bytes.iter().position(|&byte| byte == 0);
+        path.extend_from_slice(&bytes[..length.unwrap_or(bytes.len())]);
+        if length.is_some() {
+            return Some(path);
+        }
+    }
+    None
+}
+
+/// A thread that has just sent its request may still be running, so this repeats until `is_blocked`.
+fn read_blocked_thread(
+    thread: ThreadId,
+    file_name: &str,
+    is_blocked: impl Fn(&str) -> bool,
+) -> Option<String> {
+    let (path, mut buffer) = (format!("/proc/{}/{file_name}", thread.0), [0; MAX_STACK_BYTES]);
+    for _ in 0..MAX_READ_ATTEMPTS {
+        let length = File::open(&path).ok()?.read(&mut buffer).ok()?;
+        let text = str::from_utf8(&buffer[..length]).ok()?;
+        if is_blocked(text) {
+            return Some(text.to_owned());
+        }
+        std::thread::yield_now();
+    }
+    None
+}

@@ -1,0 +1,100 @@
+//! Path walks whose reads the mount sends in advance.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+
+use rustix::fs::{AtFlags, Mode, OFlags, open, statat};
+use rustix::io::Errno;
+
+use crate::Mounts;
+use crate::common::report_skipped_test;
+
+/// With one replica, no request is repeated because of a leader change.
+const CLUSTER_OPTIONS: &str = "--shards 3 --replicas 1";
+
+impl Mounts {
+    fn count_reads(&self, action: impl FnOnce()) -> u64 {
+        let read_count = || -> u64 {
+            let metrics = self.cluster.run("cluster metrics");
+            let samples =
+                metrics.lines().filter(|line| line.contains("read_latency_seconds_count"));
+            samples.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+        };
+        let initial_count = read_count();
+        action();
+        read_count() - initial_count
+    }
+}
+
+#[test]
+fn known_path_takes_one_read_per_component() {
+    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
+    if fs::read("/proc/self/stack").is_err() {
+        return report_skipped_test("needs to read kernel stacks");
+    }
+    let directory = ["d"; 11].join("/");
+    mounts.cluster.run(&format!("fs mkdir -p {directory}"));
+    mounts.cluster.run(&format!("fs create {directory}/f"));
+    let path = mounts.path().join(format!("a/{directory}/f"));
+    // The first call sees the directories. A caller that is preempted has no readable stack.
+    let counts = [(); 8].map(|()| mounts.count_reads(|| _ = path.metadata().unwrap()));
+    assert_eq!(counts.into_iter().min(), Some(12), "{counts:?}");
+    let create_file = |index| _ = File::create(path.with_file_name(format!("{index}"))).unwrap();
+    let counts: [_; 8] = std::array::from_fn(|index| mounts.count_reads(|| create_file(index)));
+    assert_eq!(counts.into_iter().min(), Some(12), "{counts:?}");
+}
+
+#[test]
+fn call_never_gets_what_was_read_for_an_earlier_one() {
+    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
+    mounts.cluster.run("fs mkdir -p /d/d/d");
+    let root = mounts.path().join("a");
+    // The mount predicts more names than these walks look up, and no getattr ends the call.
+    for path in ["d", "d/../d", "d/d/../../d", "./d/d/../../d/d/.."] {
+        let directory = open(root.join(path), OFlags::PATH, Mode::empty()).unwrap();
+        mounts.cluster.run("fs mv /d/d /d/moved");
+        assert_eq!(statat(&directory, "d", AtFlags::empty()).err(), Some(Errno::NOENT), "{path}");
+        mounts.cluster.run("fs mv /d/moved /d/d");
+    }
+
+    mounts.cluster.run("fs create /d/f");
+    let file = File::open(root.join("d/f")).unwrap();
+    let (flags, mask) = (AtFlags::STATX_DONT_SYNC, rustix::fs::StatxFlags::SIZE);
+    rustix::fs::statx(rustix::fs::CWD, root.join("d/f"), flags, mask).unwrap();
+    mounts.cluster.run("fs truncate 7 /d/f");
+    assert_eq!(file.metadata().unwrap().size(), 7);
+}
+
+#[test]
+fn deep_path_shows_every_change_of_an_ancestor() {
+    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &["setpriv"]) else { return };
+    let output = mounts.run_script(
+        "probe_path() {
+            setpriv --reuid 7 --regid 7 --clear-groups stat -c %s a/1/2/3/4/f 2>&1 | sed 's/.*: //' || :
+        }
+        mkdir -p b/1/2/3/4 b/other/3/4; truncate -s 1 b/1/2/3/4/f; truncate -s 2 b/other/3/4/f
+        probe_path; probe_path
+        chmod 700 b/1/2; probe_path
+        chmod 755 b/1/2; probe_path
+        mv b/1/2 b/old; probe_path
+        mv b/other b/1/2; probe_path
+        rm -r b/1/2; ln -s ../old b/1/2; probe_path",
+    );
+    assert_eq!(output, "1\n1\nPermission denied\n1\nNo such file or directory\n2\n1\n");
+}
+
+#[test]
+fn listing_of_a_caching_mount_has_the_attributes_of_its_files() {
+    let Some(mounts) = Mounts::start_with_options(CLUSTER_OPTIONS, "--cache-timeout 600", &[])
+    else {
+        return;
+    };
+    let paths = Vec::from_iter((0..300).map(|index| format!("{}{index}", "f".repeat(index % 9))));
+    mounts.cluster.run(&format!("fs create --mode 604 {}", paths.join(" ")));
+    let entries = Vec::from_iter(mounts.path().join("a").read_dir().unwrap().flatten());
+    assert_eq!(entries.len(), paths.len());
+    let request_count = mounts.count_reads(|| {
+        assert!(entries.iter().all(|entry| entry.metadata().unwrap().mode() == 0o100_604));
+    });
+    assert!(request_count < 10, "{request_count} requests");
+}
