@@ -149,6 +149,14 @@ pub enum Mutant {
     RestoreKeepsOrphans,
     /// A restored cluster grants the ids that directly follow the backup's.
     RestoreReusesIds,
+    /// A new leader reports an entry as unchanged since a position of an earlier term.
+    PathVersionIgnoresTerm,
+    /// A change of a directory's permissions leaves its entries reported as unchanged.
+    ChmodKeepsPathVersion,
+    /// The client accepts parallel lookups that match its cache, whatever their versions.
+    PathIgnoresVersion,
+    /// The client continues a path in the cached directory, although its name now leads elsewhere.
+    PathTrustsCache,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -236,6 +244,10 @@ impl Mutant {
             Self::NoCycleCheck => Promise::Namespace,
             Self::StaleRead
             | Self::SearchOutlivesCheckpoint
+            | Self::PathVersionIgnoresTerm
+            | Self::ChmodKeepsPathVersion
+            | Self::PathIgnoresVersion
+            | Self::PathTrustsCache
             | Self::ChangeTimeOnlyGrows
             | Self::ImportChangesMtime
             | Self::ImportCountsOneLink

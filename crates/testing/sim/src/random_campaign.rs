@@ -115,6 +115,7 @@ impl CampaignGenerator {
             load.negative_lookup_percent = sampler.sample_percent();
             load.conflict_percent = sampler.sample_percent();
             load.random_call_percent = sampler.sample_percent();
+            load.path_percent = sampler.sample_percent() / 4.0;
             load.max_tracked_entries = sampler.sample_count(8, 10_000) as u32;
             load.chain_depth = sampler.sample_count(1, 12) as u32;
             load.mix_percent = sampler.sample_shares::<MixOperation>(100.0);

@@ -1,6 +1,7 @@
 //! Sends the predicted steps of a walk in parallel, and accepts those that took effect in order.
 
 use bytes::Bytes;
+use flushline_faults::Mutant;
 use flushline_protocol::{Errno, InodeId, Operation, PathCall, PathTarget, Success};
 
 use super::PathCache;
@@ -173,10 +174,15 @@ impl PathResolver {
     ) -> Result<(), RoundEnd> {
         match (step, result.map(|response| (response.success, response.position))) {
             (Step::Traverse(edge), Ok((Success::Traversed(traversal), position))) => {
+                let trusted = Mutant::PathTrustsCache.is_active().then(|| cache.find_edge(&edge));
                 cache.update_edge(edge, traversal.child, position);
-                let child = traversal.child.ok_or(RoundEnd::MissingName)?;
+                let child = trusted
+                    .flatten()
+                    .map(|edge| edge.child)
+                    .or(traversal.child)
+                    .ok_or(RoundEnd::MissingName)?;
                 self.walk.enter_child(child, traversal.attributes);
-                if !traversal.is_unchanged {
+                if !traversal.is_unchanged && !Mutant::PathIgnoresVersion.is_active() {
                     self.restart_point.get_or_insert_with(|| self.walk.clone());
                 }
             }

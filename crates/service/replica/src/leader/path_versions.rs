@@ -4,6 +4,7 @@
 //! back to an earlier mode never repeats one. Versions are not stored. About the time before its
 //! term, or before its oldest retained change, a leader claims nothing.
 
+use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
 use flushline_namespace::value::decode_inode;
 use flushline_protocol::{
@@ -62,8 +63,9 @@ impl PathVersions {
             }
             _ => return false,
         };
-        let is_retained =
-            since.term == position.term && (self.dropped_lsn..=position.lsn).contains(&since.lsn);
+        let is_retained = (since.term == position.term
+            || Mutant::PathVersionIgnoresTerm.is_active())
+            && (self.dropped_lsn..=position.lsn).contains(&since.lsn);
         let has_changed = |object| {
             let change = self.changes.find_newest(ObjectHash::new(&object).0, |_| true);
             change.is_some_and(|change| change.lsn > since.lsn)
@@ -86,7 +88,7 @@ pub fn changes_version(effect: &Effect, overlay: &Overlay, store: &mut Store) ->
             let stored = overlay.get(store, &Key::for_inode(id))?;
             let previous = stored.map(|value| decode_inode(id, value)).transpose()?;
             let previous = previous.map(|inode| Permissions::from(inode.attributes));
-            previous != Some(inode.attributes.into())
+            previous != Some(inode.attributes.into()) && !Mutant::ChmodKeepsPathVersion.is_active()
         }
         _ => false,
     })
