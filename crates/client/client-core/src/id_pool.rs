@@ -4,8 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use flushline_protocol::{
-    ImportedInode, InodeId, MAX_GRANT_IDS, Name, Operation, RequestId, STRIPED_ID_ALIGNMENT,
-    ShardId,
+    InodeId, MAX_GRANT_IDS, Name, Operation, RequestId, STRIPED_ID_ALIGNMENT, ShardId,
 };
 use flushline_random::derive_seed;
 
@@ -92,17 +91,4 @@ pub fn place_directory(
     let first_shard = (run_index * stripe_count).min(shard_count.saturating_sub(stripe_count));
     let unstriped = select_shard(ShardId(first_shard));
     unstriped.to_striped(stripe_count).unwrap_or(unstriped)
-}
-
-/// Returns the `id` of `operation` if it names only a shard and a stripe count.
-pub(crate) fn find_unassigned_id(operation: &mut Operation) -> Option<&mut InodeId> {
-    if let Operation::Import { entries, .. } = operation {
-        return entries.iter_mut().find_map(|entry| match &mut entry.inode {
-            ImportedInode::New(inode) if is_placeholder(inode.attributes.id) => {
-                Some(&mut inode.attributes.id)
-            }
-            _ => None,
-        });
-    }
-    operation.new_id_mut().filter(|id| is_placeholder(**id))
 }

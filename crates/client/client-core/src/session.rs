@@ -31,10 +31,10 @@ use rustc_hash::FxHashMap;
 use self::fsync::Fsyncs;
 use self::leases::Leases;
 use self::transmit::RETRANSMIT_CHECK_INTERVAL;
-use crate::id_pool::{choose_shard, find_unassigned_id};
+use crate::id_pool::choose_shard;
 use crate::mutation_window::MutationWindow;
 use crate::shared::{Shared, Timer};
-use crate::{ConnectionGroup, Failure, Output, Response};
+use crate::{ConnectionGroup, Failure, Output, Response, is_placeholder};
 
 pub(crate) struct Session<T> {
     client: ClientId,
@@ -404,7 +404,7 @@ impl<T> Session<T> {
         if !shared.has_shard(operation.shard) {
             return shared.wait_for_shard(id, operation.shard);
         }
-        while let Some(inode) = find_unassigned_id(&mut operation.call.operation) {
+        for inode in operation.call.operation.iter_new_ids_mut().filter(|id| is_placeholder(**id)) {
             let last_shard = inode.last_stripe().shard();
             if !shared.is_open(last_shard) && last_shard != operation.shard {
                 return shared.wait_for_shard(id, last_shard);

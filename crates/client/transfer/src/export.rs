@@ -1,22 +1,23 @@
 //! Lists a tree depth first, with the names of each directory in byte order, while it reads ahead.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
-use std::sync::Arc;
 
 use flushline_client::{Child, Client, Errno, Error, FileKind, FinalSymlink, InodeId, Name};
 use flushline_protocol::{Inode, MAX_PAGE_ENTRIES};
-use futures_util::future::{try_join, try_join_all};
+use futures_util::StreamExt;
+use futures_util::future::{LocalBoxFuture, try_join, try_join_all};
+use futures_util::stream::FuturesUnordered;
 use tokio::sync::Semaphore;
-use tokio::task::JoinHandle;
 
 use crate::entry::{join_path, quote_path};
 use crate::import::MARKER_XATTR;
 use crate::tree::LinkTracker;
 use crate::{Entry, TransferError};
 
-/// On each level of the tree, the first pages of this many further subdirectories are read ahead.
-const READ_AHEAD_DIRECTORIES: usize = 64;
+const MAX_PENDING_PAGES: usize = 256;
+/// Beyond this many unconsumed entries, no page is read ahead.
+const MAX_BUFFERED_ENTRIES: usize = 1 << 20;
 const MAX_PENDING_ENTRIES: usize = 4 * MAX_PAGE_ENTRIES as usize;
 
 #[derive(Default)]
@@ -26,26 +27,31 @@ struct Page {
     cursor: Option<Name>,
 }
 
-type PageTask = JoinHandle<Result<Page, Error>>;
+/// The page number and entry index of each ancestor, and then the number of the page itself. Pages
+/// are consumed in the order of their keys.
+type PageKey = Vec<usize>;
 
 /// A page of a directory on the path from the root to the current entry.
 struct Frame {
     path: Vec<u8>,
-    id: InodeId,
-    entries: VecDeque<(Name, Box<Inode>)>,
-    unrequested_directories: VecDeque<InodeId>,
-    first_pages: VecDeque<PageTask>,
-    next_page: Option<PageTask>,
+    page: Page,
 }
 
-#[derive(Clone)]
-struct PageReader {
-    client: Client,
-    permits: Arc<Semaphore>,
+/// Always requests the known pages that are needed first, whichever directories they are in.
+struct PageReader<'a> {
+    client: &'a Client,
+    permits: &'a Semaphore,
+    /// The directory of each page, and the name after which it starts.
+    unrequested: BTreeMap<PageKey, (InodeId, Option<Name>)>,
+    requests: FuturesUnordered<LocalBoxFuture<'a, (PageKey, InodeId, PageResult)>>,
+    /// Every known page that is not consumed, with its result once that has arrived.
+    pages: BTreeMap<PageKey, Option<PageResult>>,
+    buffered_count: usize,
 }
+
+type PageResult = Result<Page, Error>;
 
 /// Passes the directory `path` and everything below it to `emit`. It omits what is removed meanwhile.
-/// It needs a Tokio runtime.
 pub async fn export_tree(
     client: &Client,
     path: &Path,
@@ -61,70 +67,101 @@ pub async fn export_tree(
     let mut links = LinkTracker::new();
     emit(links.build_entry(root.id, Vec::new(), inode))?;
 
-    let reader =
-        PageReader { client: client.clone(), permits: Semaphore::new(MAX_PENDING_ENTRIES).into() };
-    let mut stack =
-        vec![reader.open_frame(Vec::new(), root.id, reader.spawn_read(root.id, None)).await?];
+    let permits = Semaphore::new(MAX_PENDING_ENTRIES);
+    let mut reader = PageReader::new(client, &permits, root.id);
+    let mut stack = vec![reader.read_next_frame(Vec::new()).await?];
     while let Some(frame) = stack.last_mut() {
-        while frame.first_pages.len() < READ_AHEAD_DIRECTORIES
-            && let Some(id) = frame.unrequested_directories.pop_front()
-        {
-            frame.first_pages.push_back(reader.spawn_read(id, None));
-        }
-        if let Some((name, inode)) = frame.entries.pop_front() {
-            let (path, id) = (join_path(&frame.path, name.as_bytes()), inode.attributes.id);
-            let is_directory = inode.attributes.kind == FileKind::Directory;
-            emit(links.build_entry(id, path.clone(), inode))?;
-            if is_directory {
-                let task =
-                    frame.first_pages.pop_front().expect("the next subdirectory is requested");
-                stack.push(reader.open_frame(path, id, task).await?);
+        if let Some((name, inode)) = frame.page.entries.pop_front() {
+            let path = join_path(&frame.path, name.as_bytes());
+            let subdirectory = (inode.attributes.kind == FileKind::Directory).then(|| path.clone());
+            emit(links.build_entry(inode.attributes.id, path, inode))?;
+            if let Some(path) = subdirectory {
+                stack.push(reader.read_next_frame(path).await?);
             }
-        } else if let Some(Frame { path, id, next_page: Some(task), .. }) = stack.pop() {
-            stack.push(reader.open_frame(path, id, task).await?);
+        } else if let Some(Frame { path, page: Page { cursor: Some(_), .. } }) = stack.pop() {
+            stack.push(reader.read_next_frame(path).await?);
         }
     }
     Ok(())
 }
 
-impl PageReader {
-    async fn open_frame(
-        &self,
-        path: Vec<u8>,
-        id: InodeId,
-        task: PageTask,
-    ) -> Result<Frame, TransferError> {
-        let page = task.await.expect("the task panicked");
-        let Page { entries, cursor } =
-            page.map_err(|error| TransferError::from_operation(quote_path(&path), error))?;
-        let attributes = entries.iter().map(|(_, inode)| &inode.attributes);
-        let directories = attributes.filter(|it| it.kind == FileKind::Directory).map(|it| it.id);
-        Ok(Frame {
-            path,
-            id,
-            unrequested_directories: directories.collect(),
-            entries,
-            first_pages: VecDeque::new(),
-            next_page: cursor.map(|name| self.spawn_read(id, Some(name))),
-        })
+impl<'a> PageReader<'a> {
+    fn new(client: &'a Client, permits: &'a Semaphore, root: InodeId) -> Self {
+        let (unrequested, requests, pages) = Default::default();
+        let mut reader = Self { client, permits, unrequested, requests, pages, buffered_count: 0 };
+        reader.add_page(vec![0], root, None);
+        reader
     }
 
-    fn spawn_read(&self, directory: InodeId, after: Option<Name>) -> PageTask {
-        tokio::spawn(self.clone().read_page(directory, after))
+    /// Returns the next page in listing order, which belongs to the directory `path`.
+    async fn read_next_frame(&mut self, path: Vec<u8>) -> Result<Frame, TransferError> {
+        let result = loop {
+            self.start_requests();
+            let mut first = self.pages.first_entry().expect("an earlier page has named this one");
+            if let Some(result) = first.get_mut().take() {
+                first.remove();
+                break result;
+            }
+            let (key, directory, result) =
+                self.requests.next().await.expect("the first page is requested");
+            if let Ok(page) = &result {
+                self.add_successors(&key, directory, page);
+            }
+            self.pages.insert(key, Some(result));
+        };
+        let page =
+            result.map_err(|error| TransferError::from_operation(quote_path(&path), error))?;
+        self.buffered_count -= page.entries.len();
+        Ok(Frame { path, page })
     }
 
-    async fn read_page(self, directory: InodeId, after: Option<Name>) -> Result<Page, Error> {
-        let page = self.client.readdir(directory, after, MAX_PAGE_ENTRIES).await;
-        let Some(page) = ignore_removal(page)? else { return Ok(Page::default()) };
-        let cursor = page.entries.last().filter(|_| !page.is_last).map(|entry| entry.name.clone());
-        let _permits = self.permits.acquire_many(page.entries.len() as u32).await;
-        let client = &self.client;
-        let reads = page.entries.into_iter().map(|entry| async move {
-            let inode = ignore_removal(read_inode(client, entry.child).await)?;
-            Ok::<_, Error>(inode.map(|inode| (entry.name, inode)))
-        });
-        Ok(Page { entries: try_join_all(reads).await?.into_iter().flatten().collect(), cursor })
+    fn start_requests(&mut self) {
+        let limit = if self.buffered_count < MAX_BUFFERED_ENTRIES { MAX_PENDING_PAGES } else { 1 };
+        while self.requests.len() < limit
+            && let Some((key, (directory, after))) = self.unrequested.pop_first()
+        {
+            let request = read_page(self.client, self.permits, directory, after);
+            self.requests.push(Box::pin(async move { (key, directory, request.await) }));
+        }
     }
+
+    fn add_successors(&mut self, key: &[usize], directory: InodeId, page: &Page) {
+        self.buffered_count += page.entries.len();
+        for (index, (_, inode)) in page.entries.iter().enumerate() {
+            if inode.attributes.kind == FileKind::Directory {
+                self.add_page([key, &[index, 0]].concat(), inode.attributes.id, None);
+            }
+        }
+        if let (Some(cursor), [ancestors @ .., page_number]) = (&page.cursor, key) {
+            self.add_page(
+                [ancestors, &[page_number + 1]].concat(),
+                directory,
+                Some(cursor.clone()),
+            );
+        }
+    }
+
+    fn add_page(&mut self, key: PageKey, directory: InodeId, after: Option<Name>) {
+        self.pages.insert(key.clone(), None);
+        self.unrequested.insert(key, (directory, after));
+    }
+}
+
+async fn read_page(
+    client: &Client,
+    permits: &Semaphore,
+    directory: InodeId,
+    after: Option<Name>,
+) -> PageResult {
+    let page = client.readdir(directory, after, MAX_PAGE_ENTRIES).await;
+    let Some(page) = ignore_removal(page)? else { return Ok(Page::default()) };
+    let cursor = page.entries.last().filter(|_| !page.is_last).map(|entry| entry.name.clone());
+    let _permits = permits.acquire_many(page.entries.len() as u32).await;
+    let reads = page.entries.into_iter().map(|entry| async move {
+        let inode = ignore_removal(read_inode(client, entry.child).await)?;
+        Ok::<_, Error>(inode.map(|inode| (entry.name, inode)))
+    });
+    Ok(Page { entries: try_join_all(reads).await?.into_iter().flatten().collect(), cursor })
 }
 
 async fn read_inode(client: &Client, Child { id, kind }: Child) -> Result<Box<Inode>, Error> {
