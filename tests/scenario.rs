@@ -16,6 +16,9 @@ fn selected_scenarios_pass_on_processes_and_leave_nothing_behind() {
     let mut command = build_command("scenario --driver process --jobs 1 --row 2 --output");
     command.arg(output_directory.path());
     for name in [
+        "backup/dead-coordinator",
+        "backup/failure-during-copy",
+        "backup/in-doubt",
         "bugs/frontier-after-failed-flush",
         "cross-shard/two-shards",
         "load/failovers",
@@ -25,7 +28,7 @@ fn selected_scenarios_pass_on_processes_and_leave_nothing_behind() {
         command.arg(format!("scenarios/{name}.scenario"));
     }
     let output = run_command(&mut command, 0);
-    assert!(output.contains("5 passed, 0 failed"), "{output}");
+    assert!(output.contains("8 passed, 0 failed"), "{output}");
     assert_eq!(output_directory.path().read_dir().unwrap().count(), 0);
     assert!(list_processes(output_directory.path()).is_empty());
 }

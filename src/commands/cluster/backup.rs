@@ -3,8 +3,10 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use flushline_agent::Deployment;
+use flushline_backup::compute_restore_capacity;
 use flushline_operator::backup::{Backup, BackupProgress, BackupWriter, take_backup};
 use flushline_protocol::ClusterConfig;
+use flushline_store::StoreConfig;
 use flushline_transport::{ClusterDirectory, FileError};
 
 use super::OperatorOptions;
@@ -40,7 +42,7 @@ impl BackupArguments {
         let deployment = options.attach_deployment()?;
         let (writer, printer) = (BackupWriter::create(&self.backup_directory)?, Printer::new());
         let report_progress = |progress: BackupProgress| match progress {
-            BackupProgress::Cut(_) => {}
+            BackupProgress::Cut { duration, .. } => eprintln!("cut all shards in {duration:.1?}"),
             BackupProgress::Copied(bytes) => {
                 printer.print_progress(format_args!("copied {}", format_mib(bytes)))
             }
@@ -80,7 +82,10 @@ impl RestoreArguments {
             shards: manifest.shards.len() as u16,
             replicas: manifest.replica_count,
         };
-        let config = self.options.build_config(cluster, Some(manifest.capacity_bytes), false);
+        let store = StoreConfig::new(manifest.capacity_bytes, 4096);
+        let capacities =
+            manifest.shards.iter().map(|&shard| compute_restore_capacity(shard, store));
+        let config = self.options.build_config(cluster, capacities.max(), false);
         let deployment = Deployment::create(directory, config, inventory.as_ref())?;
         backup.restore_cluster(&deployment, |bytes| report_progress("restored", bytes))?;
         let summary = self.options.wait_until_serving(deployment, timeout)?;

@@ -157,6 +157,8 @@ pub enum Mutant {
     PathIgnoresVersion,
     /// The client continues a path in the cached directory, although its name now leads elsewhere.
     PathTrustsCache,
+    /// A backup covers only the shards of a stale cluster map.
+    BackupOmitsAddedShard,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -235,9 +237,10 @@ impl Mutant {
             Self::ReplyNotPersisted | Self::LateCopyExecutes | Self::ReleasedCopyExecutes => {
                 Promise::ExactlyOnce
             }
-            Self::StaggeredBackupCut | Self::BackupTrustsPause | Self::UnsavedBackupCut => {
-                Promise::Linearizability
-            }
+            Self::BackupOmitsAddedShard
+            | Self::StaggeredBackupCut
+            | Self::BackupTrustsPause
+            | Self::UnsavedBackupCut => Promise::Linearizability,
             Self::BackupSplitsTransaction | Self::RestoreKeepsOrphans | Self::RestoreReusesIds => {
                 Promise::Durability
             }

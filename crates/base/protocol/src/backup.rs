@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError};
-use crate::{EntryLabel, KeyRange, LogPosition};
+use crate::{EntryLabel, KeyRange, LogPosition, ShardId};
 
 /// The longest pause that a leader grants.
 pub const MAX_BACKUP_PAUSE: Duration = Duration::from_secs(2);
@@ -40,8 +40,8 @@ pub enum BackupRequest {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BackupReply {
-    /// The leader's log ends at this position.
-    Paused(LogPosition),
+    /// The leader's log ends at `position`, and has no transaction with a shard above `last_peer`.
+    Paused { position: LogPosition, last_peer: ShardId },
     /// The cut entry at this position is saved.
     Cut(LogPosition),
     /// `next_key` starts the unread part of the range, if there is one.

@@ -46,6 +46,18 @@ impl From<DecodeError> for RestoreError {
     }
 }
 
+/// Returns the capacity of `config`, or a larger one if the file of `summary` may not fit in it with
+/// space left to work. The log and the reserve of a full shard hold records too.
+pub fn compute_restore_capacity(summary: ShardSummary, config: StoreConfig) -> u64 {
+    let block_bytes = summary.size_bytes.saturating_mul(5) / 4;
+    // An index record and a footer for each block, and the alignment of each table.
+    let overhead_bytes = [(config.block_bytes, 64), (config.table_bytes, 8192)]
+        .map(|(unit_bytes, overhead)| (block_bytes / unit_bytes as u64).saturating_mul(overhead));
+    let required_bytes =
+        overhead_bytes.into_iter().fold(block_bytes + 2 * config.log_bytes, u64::saturating_add);
+    config.capacity_bytes.max(required_bytes >> 20 << 20)
+}
+
 /// Formats `device` for `cluster` with the content of `input`, which must match `summary`. Equal
 /// arguments give equal disks. After an error, `device` has no superblock.
 pub fn restore_shard(

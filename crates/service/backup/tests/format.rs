@@ -203,3 +203,20 @@ fn records_span_many_batches_until_the_disk_is_full() {
         Err(RestoreError::Store(StoreError::NoSpace { .. }))
     ));
 }
+
+#[test]
+fn computed_capacity_holds_a_shard_that_exceeds_the_original_disk() {
+    let entries = Vec::from_iter((0..200_000).map(|n| build_entry(&format!("{n:06}-{n}"), n)));
+    let (file, summary) = write_file(&[], &build_page(&entries), NEXT_NUMBER);
+    for (block_bytes, table_bytes) in [(128, 2048), (512, 4096), (8192, 1 << 20)] {
+        let config = StoreConfig { block_bytes, table_bytes, ..StoreConfig::tiny(4 << 20, 4096) };
+        let results = [config.capacity_bytes, compute_restore_capacity(summary, config)].map(
+            |capacity_bytes| {
+                let (config, mut image) =
+                    (StoreConfig { capacity_bytes, ..config }, Image::new(capacity_bytes));
+                restore_shard(&*file, summary, &mut image, config, ClusterId(7)).is_ok()
+            },
+        );
+        assert_eq!(results, [false, true]);
+    }
+}

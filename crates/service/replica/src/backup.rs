@@ -36,7 +36,10 @@ impl Replica {
             }
             BackupRequest::Pause { timeout } => {
                 host.pause_deadline = Some(host.now + timeout.min(MAX_BACKUP_PAUSE));
-                Some(AdminReply::Backup(BackupReply::Paused(*host.node.executed_position())))
+                Some(AdminReply::Backup(BackupReply::Paused {
+                    position: *host.node.executed_position(),
+                    last_peer: self.leader.as_ref().expect("the replica serves").find_last_peer(),
+                }))
             }
             BackupRequest::Resume => {
                 host.pause_deadline = None;

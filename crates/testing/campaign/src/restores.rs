@@ -3,7 +3,7 @@
 use std::io::Read;
 use std::sync::{Arc, OnceLock};
 
-use flushline_backup::{RestoreError, ShardSummary, restore_shard};
+use flushline_backup::{RestoreError, ShardSummary, compute_restore_capacity, restore_shard};
 use flushline_dataset::Dataset;
 use flushline_disk::Image;
 use flushline_history::{RestoredShard, hash_record};
@@ -36,12 +36,14 @@ impl RestoreInspector {
         file: impl Read,
         summary: ShardSummary,
     ) -> Result<RestoredShard, RestoreError> {
-        let mut image = Image::new(self.config.capacity_bytes);
-        restore_shard(file, summary, &mut image, self.config, ClusterId(summary.checksum))?;
+        let capacity_bytes = compute_restore_capacity(summary, self.config);
+        let (config, mut image) =
+            (StoreConfig { capacity_bytes, ..self.config }, Image::new(capacity_bytes));
+        restore_shard(file, summary, &mut image, config, ClusterId(summary.checksum))?;
         let digest_change = self.get_initial_digest(summary.shard).wrapping_neg();
         let (mut shard, mut result) =
             (RestoredShard { digest_change, ..Default::default() }, Ok(()));
-        BlockingStore::open(image, self.config)?
+        BlockingStore::open(image, config)?
             .scan_all(|key, value| result = result.and(add_record(&mut shard, key, value)))?;
         Ok(result.map(|()| shard)?)
     }

@@ -74,7 +74,7 @@ impl BackupContext<'_> {
         let directory = self.run.options.directory.path().join(format!("backup-{number}"));
         let timeout = Duration::from_secs_f64(self.run.campaign.schedule.recovery_timeout_s);
         let record_cut = |progress: BackupProgress| {
-            if let BackupProgress::Cut(positions) = progress {
+            if let BackupProgress::Cut { positions, .. } = progress {
                 let positions = positions.to_vec();
                 self.record_event(HarnessEvent::BackupCut { backup: number, positions });
             }

@@ -29,6 +29,11 @@ fn every_scenario_passes() {
 fn scenario_fails_with_the_mutant_of_its_bug() {
     use flushline_faults::Mutant::*;
     for (name, mutant) in [
+        ("backup/in-doubt", BackupSplitsTransaction),
+        ("backup/unsaved", UnsavedBackupCut),
+        ("backup/open-files", RestoreKeepsOrphans),
+        ("backup/open-files", RestoreReusesIds),
+        ("backup/added-shard", BackupOmitsAddedShard),
         ("bugs/id-range-granted-after-barrier", EarlyIdGrant),
         ("membership/uncommitted-exclusion", UncommittedExclusionCounts),
         ("membership/foreign-disk", ForeignDiskAccepted),

@@ -31,7 +31,10 @@ pub enum BackupError {
 }
 
 pub enum BackupProgress<'a> {
-    Cut(&'a [LogPosition]),
+    Cut {
+        positions: &'a [LogPosition],
+        duration: Duration,
+    },
     /// The bytes written since the last cut.
     Copied(u64),
     Retry(&'a AttemptError),
@@ -64,8 +67,8 @@ pub fn take_backup(
                 }
                 Output::Request { to, request } => connections.send_request(to, &request),
                 Output::Disconnect(replica) => connections.close_connection(replica),
-                Output::Cut(positions) => {
-                    report_progress(BackupProgress::Cut(&positions));
+                Output::Cut { positions, duration } => {
+                    report_progress(BackupProgress::Cut { positions: &positions, duration });
                     unix_time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
                     writer.create_files(positions.len() as u16)?;
                 }

@@ -71,19 +71,15 @@ impl SnapshotCopy {
         if self.find_unread_shard().is_some() {
             Ok(None)
         } else if self.writers.is_empty() {
-            self.start_files(links).map(|()| None)
+            self.start_files(links);
+            Ok(None)
         } else {
             Ok(Some(self.writers.iter().map(ShardFileWriter::summary).collect()))
         }
     }
 
-    fn start_files(&mut self, links: &mut Links) -> Result<(), AttemptError> {
+    fn start_files(&mut self, links: &mut Links) {
         let transactions = std::mem::take(&mut self.transactions);
-        // A new shard gets its first record through a transaction with an older one. So the records
-        // show whether the cut lacks a shard that matters, however stale the cluster map is.
-        if usize::from(transactions.last_participant.0) >= self.sources.len() {
-            return Err(AttemptError::ShardAdded(transactions.last_participant));
-        }
         for (shard, source) in (0..).map(ShardId).zip(&mut self.sources) {
             let effects = transactions.list_missing_effects(shard);
             let (writer, bytes) = ShardFileWriter::new(shard, source.cut, &effects);
@@ -92,7 +88,6 @@ impl SnapshotCopy {
             let end = KeyBound::after(&Key::new(Table::InodeCount));
             source.unread_keys = Some(KeyRange { start: Vec::new(), end });
         }
-        Ok(())
     }
 
     pub fn find_unread_shard(&self) -> Option<ShardId> {

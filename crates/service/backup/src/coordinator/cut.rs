@@ -24,6 +24,7 @@ use super::{AttemptError, release_snapshots};
 pub struct CutAttempt {
     leaders: BTreeMap<ReplicaId, LeaderState>,
     paused_count: usize,
+    pub start_time: Timestamp,
     pause_deadline: Timestamp,
 }
 
@@ -43,6 +44,7 @@ impl CutAttempt {
         Self {
             leaders: leaders.iter().map(|&leader| (leader, LeaderState::Pausing)).collect(),
             paused_count: 0,
+            start_time: links.now,
             pause_deadline: links.now + timeout,
         }
     }
@@ -54,13 +56,21 @@ impl CutAttempt {
         from: ReplicaId,
         reply: Option<AdminReply>,
     ) -> Result<Option<Vec<LogPosition>>, AttemptError> {
+        let shard_count = self.leaders.len();
         let state = self.leaders.get_mut(&from).expect("only leaders get requests");
         match (*state, reply) {
-            (LeaderState::Pausing, Some(AdminReply::Backup(BackupReply::Paused(position)))) => {
+            (
+                LeaderState::Pausing,
+                Some(AdminReply::Backup(BackupReply::Paused { position, last_peer })),
+            ) => {
+                if usize::from(last_peer.0) >= shard_count
+                    && !Mutant::BackupOmitsAddedShard.is_active()
+                {
+                    return Err(AttemptError::ShardAdded(last_peer));
+                }
                 *state = LeaderState::Paused(position);
                 self.paused_count += 1;
-                if self.paused_count == self.leaders.len() || Mutant::StaggeredBackupCut.is_active()
-                {
+                if self.paused_count == shard_count || Mutant::StaggeredBackupCut.is_active() {
                     self.request_cuts(links);
                 }
             }

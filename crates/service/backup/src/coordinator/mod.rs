@@ -45,7 +45,11 @@ pub enum Output {
     /// The driver closes the connection, and reports nothing more about it.
     Disconnect(ReplicaId),
     /// The cut entries of all shards are saved. The files start again, empty.
-    Cut(Vec<LogPosition>),
+    Cut {
+        positions: Vec<LogPosition>,
+        /// From the first request of the attempt, so no leader has paused for longer.
+        duration: Duration,
+    },
     Append {
         shard: ShardId,
         bytes: Vec<u8>,
@@ -75,7 +79,7 @@ pub enum AttemptError {
     NoSource(ShardId),
     #[error("the replicas of shard {0} lost their snapshots, by a restart or for lack of space")]
     SnapshotsLost(ShardId),
-    #[error("the cut lacks shard {0}, which was added")]
+    #[error("shard {0} was added")]
     ShardAdded(ShardId),
     #[error("{0} has a malformed transaction record")]
     MalformedRecord(ReplicaId),
@@ -91,8 +95,8 @@ pub struct Coordinator {
     lost_cut_count: u32,
     links: Links,
     search: LeaderSearch,
-    /// Exceeds the shards of `map` while that is known to be stale.
-    min_shard_count: u16,
+    /// The shards that were open at the start, and those that a cut has shown to be in use since.
+    shard_count: u16,
     pause_timeout: Duration,
     last_error: AttemptError,
     phase: Phase,
@@ -112,6 +116,7 @@ impl Coordinator {
     /// The backup is abandoned if it can write nothing for `timeout`.
     pub fn new(map: ClusterMap, page_bytes: u32, timeout: Duration, now: Timestamp) -> Self {
         Self {
+            shard_count: map.open_shard_count(),
             map,
             page_bytes,
             timeout,
@@ -119,7 +124,6 @@ impl Coordinator {
             lost_cut_count: 0,
             links: Links::default(),
             search: LeaderSearch::default(),
-            min_shard_count: 0,
             pause_timeout: INITIAL_PAUSE_TIMEOUT,
             last_error: AttemptError::UnsavedCut,
             phase: Phase::FindingLeaders {
@@ -129,7 +133,6 @@ impl Coordinator {
         }
     }
 
-    /// The next attempt uses the shards and members of `map`.
     pub fn set_cluster_map(&mut self, now: Timestamp, map: ClusterMap) {
         self.map = map;
         if let Phase::FindingLeaders { refresh_time, .. } = &mut self.phase {
@@ -186,7 +189,7 @@ impl Coordinator {
     pub fn explain_delay(&self) -> AttemptError {
         let current = match &self.phase {
             Phase::FindingLeaders { start_time, .. } if self.links.now >= *start_time => {
-                self.search.find_leaderless_shard(self.count_shards()).map(AttemptError::NoLeader)
+                self.search.find_leaderless_shard(self.shard_count).map(AttemptError::NoLeader)
             }
             Phase::Copying(copy) => copy.find_unread_shard().map(AttemptError::NoSource),
             _ => None,
@@ -194,13 +197,8 @@ impl Coordinator {
         current.unwrap_or(self.last_error.clone())
     }
 
-    fn count_shards(&self) -> u16 {
-        self.map.open_shard_count().max(self.min_shard_count)
-    }
-
     fn find_leaders(&mut self) {
-        let shard_count = self.count_shards();
-        if let Some(leaders) = self.search.advance(&mut self.links, &self.map, shard_count) {
+        if let Some(leaders) = self.search.advance(&mut self.links, &self.map, self.shard_count) {
             let attempt = CutAttempt::start(&mut self.links, &leaders, self.pause_timeout);
             self.phase = Phase::Cutting(attempt);
         }
@@ -216,9 +214,10 @@ impl Coordinator {
             Phase::FindingLeaders { .. } => self.search.handle_reply(links, from, reply),
             Phase::Cutting(attempt) => {
                 if let Some(cuts) = attempt.handle_reply(links, from, reply)? {
-                    let leaders = attempt.list_leaders();
+                    let (leaders, duration) =
+                        (attempt.list_leaders(), links.now - attempt.start_time);
                     self.phase = Phase::Copying(SnapshotCopy::new(map, &leaders, &cuts));
-                    links.outputs.push_back(Output::Cut(cuts));
+                    links.outputs.push_back(Output::Cut { positions: cuts, duration });
                 }
             }
             Phase::Copying(copy) => {
@@ -260,7 +259,7 @@ impl Coordinator {
         }
         self.cancel_phase(Phase::FindingLeaders { start_time, refresh_time: start_time });
         if let AttemptError::ShardAdded(shard) = error {
-            self.min_shard_count = shard.0.saturating_add(1);
+            self.shard_count = shard.0.saturating_add(1);
         }
         self.links.outputs.push_back(Output::Retry(error.clone()));
         self.last_error = error;

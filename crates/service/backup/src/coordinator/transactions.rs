@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use flushline_faults::Mutant;
-use flushline_namespace::key::{Key, Table, decode_integer};
+use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::MalformedRecord;
 use flushline_protocol::{
     Decision, Effect, KeyBound, KeyRange, LogPosition, Proposal, ShardId, codec,
@@ -18,13 +18,11 @@ pub struct CutTransactions {
     in_doubt: BTreeSet<(ShardId, LogPosition)>,
     /// By the prepare that they complete.
     decided_effects: BTreeMap<(ShardId, LogPosition), Vec<Effect>>,
-    /// The highest shard with which any shard has begun a transaction.
-    pub last_participant: ShardId,
 }
 
 impl CutTransactions {
     pub fn build_key_range() -> KeyRange {
-        let end = KeyBound::Before(vec![Table::PeerLsn as u8 + 1]);
+        let end = KeyBound::Before(vec![Table::Decision as u8 + 1]);
         KeyRange { start: Key::new(Table::Prepare).to_vec(), end }
     }
 
@@ -34,8 +32,6 @@ impl CutTransactions {
             let proposal = Proposal::from_record(value)?;
             let prepare = proposal.prepares.last().ok_or(MalformedRecord)?;
             self.in_doubt.insert((prepare.shard, prepare.position));
-            let participants = proposal.locks.iter().map(|lock| lock.object.shard());
-            self.last_participant = participants.fold(self.last_participant, ShardId::max);
         } else if is_in(Table::Decision) {
             let Decision { prepares, effects, .. } = codec::decode(value)?;
             for effect in effects {
@@ -44,9 +40,6 @@ impl CutTransactions {
                 let position = prepare.ok_or(MalformedRecord)?.position;
                 self.decided_effects.entry((shard, position)).or_default().push(effect);
             }
-        } else if is_in(Table::PeerLsn) {
-            let peer = decode_integer(key, 0)?.try_into().or(Err(MalformedRecord))?;
-            self.last_participant = self.last_participant.max(ShardId(peer));
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! Everything here is either unsaved or a cache of the store, and is dropped with the leadership.
 
 mod availability;
+mod backup;
 mod entry;
 mod eviction;
 mod indexed_queue;
@@ -28,12 +29,12 @@ mod watches;
 
 use std::time::Duration;
 
-use flushline_consensus::{ExecutedPosition, SavedPosition};
+use flushline_consensus::SavedPosition;
 use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
-    ClientId, ConnectionId, EntryLabel, InDoubtTransaction, Refusal, ReplicaId, ReplicaStatus,
-    Request, Timestamp,
+    ClientId, ConnectionId, InDoubtTransaction, Refusal, ReplicaId, ReplicaStatus, Request,
+    Timestamp,
 };
 use flushline_store::ReadToken;
 
@@ -158,12 +159,6 @@ impl Leader {
     pub fn accept_rollback(&mut self, host: &mut Host, connection: Option<ConnectionId>) {
         self.scheduler.spawn_task(Task::AcceptRollback(connection));
         self.run_spawned_tasks(host);
-    }
-
-    /// Returns `None` if the log is full.
-    pub fn append_backup_cut(&mut self, host: &mut Host) -> Option<ExecutedPosition> {
-        let draft = self.state.draft_entry(host, &[]).ok()?;
-        Some(self.state.append_entry(host, &EntryLabel::BackupCut, draft))
     }
 
     pub fn handle_peer_reset(&mut self, peer: ReplicaId) {

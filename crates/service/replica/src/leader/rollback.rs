@@ -90,6 +90,10 @@ impl RollbackDetector {
         self.peer_lsns.get(&peer).copied().unwrap_or_default()
     }
 
+    pub fn find_last_peer(&self) -> Option<ShardId> {
+        self.peer_lsns.keys().next_back().copied()
+    }
+
     pub fn record_peer_lsn(&mut self, peer: ShardId, lsn: Lsn) {
         if lsn > self.get_peer_lsn(peer) {
             self.peer_lsns.insert(peer, lsn);

@@ -163,7 +163,7 @@ impl<T> Cluster<T> {
                 let input = Input::ConnectionClosed(link.connection);
                 self.send_backup_message(BackupEvent::ToServer(link, input.into()));
             }
-            Output::Cut(positions) => {
+            Output::Cut { positions, .. } => {
                 backup.files = vec![Vec::new(); positions.len()];
                 self.record_harness_event(HarnessEvent::BackupCut {
                     backup: backup.number,
