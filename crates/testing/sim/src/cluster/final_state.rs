@@ -8,8 +8,11 @@ use flushline_history::{Event, HarnessEvent, ScanEvent, Source};
 use flushline_protocol::{AdminReply, AdminRequest, MAX_SCAN_RECORDS, ReplicaId, ShardId};
 
 use super::Cluster;
+use super::network::Packet;
 
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long servers may take to learn that the clients have closed their connections.
+const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A scan may be the first to read a corrupted block, after which the replica rebuilds itself.
 /// A leader may also evict a dead client meanwhile.
 const MAX_SCAN_ATTEMPTS: usize = 8;
@@ -18,8 +21,14 @@ impl<T> Cluster<T> {
     /// Runs until every shard has a leader, equal frontiers, and no lock or waiter. Returns false
     /// after a timeout. Events that occur meanwhile wait for [`Self::run_until`].
     pub fn wait_until_idle(&mut self) -> bool {
-        let deadline = self.now() + IDLE_TIMEOUT;
-        while !self.config.list_shards().all(|shard| self.is_shard_idle(shard)) {
+        self.wait_until(IDLE_TIMEOUT, |cluster| {
+            cluster.config.list_shards().all(|shard| cluster.is_shard_idle(shard))
+        })
+    }
+
+    fn wait_until(&mut self, timeout: Duration, is_reached: impl Fn(&Self) -> bool) -> bool {
+        let deadline = self.now() + timeout;
+        while !is_reached(self) {
             if self.now() >= deadline {
                 return false;
             }
@@ -33,7 +42,14 @@ impl<T> Cluster<T> {
     pub fn record_final_state(&mut self) {
         for replica in self.list_replicas() {
             if let Some(status) = self.get_status(replica, true).map(Box::new) {
+                let count = status.subscription_count;
                 self.record_harness_event(HarnessEvent::FinalStatus { replica, status });
+                if self.are_clients_stopped && !self.network.has_disturbed_envelope {
+                    self.record_harness_event(HarnessEvent::SubscriptionsCounted {
+                        replica,
+                        count,
+                    });
+                }
             }
         }
         for (replica, events) in
@@ -75,6 +91,15 @@ impl<T> Cluster<T> {
         self.are_clients_stopped = true;
         let last_arrival = self.network.last_arrival;
         while self.run_next_event(last_arrival) {}
+        for id in self.network.list_open_connections(|_| true) {
+            self.send_packet(Packet::ClientClose(id));
+            self.network.close_client_end(id);
+        }
+        self.wait_until(DISCONNECT_TIMEOUT, |cluster| {
+            let replicas = cluster.list_replicas().into_iter();
+            let mut statuses = replicas.filter_map(|replica| cluster.get_status(replica, true));
+            statuses.all(|status| status.subscription_count == 0)
+        });
     }
 
     fn is_shard_idle(&self, shard: ShardId) -> bool {

@@ -100,6 +100,9 @@ pub struct Network {
     filters: BTreeMap<ReplicaId, NetworkFilter>,
     /// When every packet that has left its sender will have arrived.
     pub last_arrival: Timestamp,
+    /// Whether an envelope between servers was lost, delayed or repeated. A relayed connection can
+    /// then outlive its client until its idle timeout.
+    pub has_disturbed_envelope: bool,
     latency: Latency,
     pub(super) fabric: Fabric,
     pub relay_config: RelayConfig,
@@ -130,6 +133,7 @@ impl Network {
             rules: Vec::new(),
             filters: BTreeMap::new(),
             last_arrival: Timestamp(0),
+            has_disturbed_envelope: false,
             latency: to_latency(campaign.network.latency_ms),
             fabric: Fabric::new(campaign, random.next_u64()),
             random: Random::new(random.next_u64()),
@@ -199,6 +203,8 @@ impl Network {
         let (link, message) = packet.split();
         let (from, to) = self.get_link_ends(link);
         let delivery = message.map_or(Delivery::Immediate, |it| self.filter_message(from, to, it));
+        self.has_disturbed_envelope |= delivery != Delivery::Immediate
+            && matches!(packet, Packet::Peer { message: PeerMessage::Relay(_), .. });
         if self.pacers.is_none() && !self.fabric.has_limits() {
             let arrival = self.sample_arrival(queue.now(), link);
             return self.schedule_arrival(queue, arrival, packet, delivery);
