@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use flushline_disk::Strategy;
-use flushline_drive::{DriveFault, SectorDamage};
+use flushline_drive::DriveFault::{self, *};
+use flushline_drive::SectorDamage;
 use flushline_faults::{ActionKind, CrashPoint, ProcessExit};
 use flushline_history::HarnessEvent;
 use flushline_protocol::{
@@ -17,9 +18,8 @@ pub struct ActionId(pub u64);
 
 /// A primitive step of a fault. One that does not fit the replica's state, such as freezing a
 /// process that has exited, changes nothing and ends as [`ActionResult::Skipped`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-#[strum(serialize_all = "kebab-case")]
 pub enum Action {
     /// Cuts the power of all `replicas` at once and silently, whether or not their processes run.
     /// It ends every flush stall, flush failure and full-disk fault on their disks.
@@ -50,40 +50,8 @@ pub enum Action {
         /// Restricts the points to the steps of transactions that involve this shard.
         participant: Option<ShardId>,
     },
-    StallFlush(ReplicaId),
-    ResumeFlush(ReplicaId),
-    /// The next flush fails.
-    FailFlush(ReplicaId),
-    /// The next flush fails, and no later one covers its writes.
-    FailFlushDroppingWrites(ReplicaId),
-    /// Ends either of the two if the replica has not flushed since.
-    CancelFlushFailure(ReplicaId),
-    /// While `is_full`, writes fail with `NoSpace`.
-    SetDiskFull {
-        replica: ReplicaId,
-        is_full: bool,
-    },
-    /// The disk cannot grow beyond its reserved space, until `SetDiskFull` frees it.
-    FillHost(ReplicaId),
-    /// Damages one written sector, chosen by `seed`.
-    CorruptBlock {
-        replica: ReplicaId,
-        seed: u64,
-    },
-    /// Inverts one bit, preferably of a sector that was read recently.
-    FlipBit {
-        replica: ReplicaId,
-        seed: u64,
-    },
-    /// Reads of one such sector fail until it is written again.
-    FailRead {
-        replica: ReplicaId,
-        seed: u64,
-    },
-    BlockReads(ReplicaId),
-    ResumeReads(ReplicaId),
-    /// Keeps the disk's current durable image for a later [`DiskContent::Old`].
-    SaveDisk(ReplicaId),
+    /// Concerns only the drive of the replica.
+    Drive(ReplicaId, DriveFault),
     /// Replaces the rules of the whole cluster. They also apply to processes that start later.
     SetNetworkRules(Vec<NetworkRule>),
     /// Moves the clock that drives the replica's timers forward. History timestamps do not move.
@@ -151,9 +119,9 @@ impl Action {
             Self::Pause(_) => state == Running,
             Self::Resume(_) => state == Paused,
             // These concern the medium, which needs no power.
-            Self::SaveDisk(_) | Self::ReplaceMember(_) => true,
+            Self::Drive(_, SaveImage) | Self::ReplaceMember(_) => true,
             // A full host outlasts a power loss, so skipping this would leave it full for good.
-            Self::SetDiskFull { is_full: false, .. } => true,
+            Self::Drive(_, SetFull(false)) => true,
             _ if self.damages_sector() => true,
             _ if self.to_admin_request().is_some() => state == Running,
             _ => state != PoweredOff,
@@ -165,31 +133,7 @@ impl Action {
     }
 
     pub fn damages_sector(&self) -> bool {
-        matches!(self, Self::CorruptBlock { .. } | Self::FlipBit { .. } | Self::FailRead { .. })
-    }
-
-    /// Returns what to apply to the replica's drive, if the action concerns only the drive.
-    pub fn to_drive_fault(&self) -> Option<DriveFault> {
-        Some(match *self {
-            Self::StallFlush(_) => DriveFault::StallFlushes,
-            Self::ResumeFlush(_) => DriveFault::ResumeFlushes,
-            Self::CancelFlushFailure(_) => DriveFault::CancelFlushFailure,
-            Self::FailFlush(_) => DriveFault::FailNextFlush,
-            Self::FailFlushDroppingWrites(_) => DriveFault::FailNextFlushDroppingWrites,
-            Self::SetDiskFull { is_full, .. } => DriveFault::SetFull(is_full),
-            Self::CorruptBlock { seed, .. } => DriveFault::CorruptSector { seed },
-            Self::FlipBit { seed, .. } => {
-                DriveFault::DamageSector { damage: SectorDamage::FlippedBit, sector: None, seed }
-            }
-            Self::FailRead { seed, .. } => {
-                DriveFault::DamageSector { damage: SectorDamage::Unreadable, sector: None, seed }
-            }
-            Self::FillHost(_) => DriveFault::FillHost,
-            Self::BlockReads(_) => DriveFault::BlockReads,
-            Self::ResumeReads(_) => DriveFault::ResumeReads,
-            Self::SaveDisk(_) => DriveFault::SaveImage,
-            _ => return None,
-        })
+        matches!(self, Self::Drive(_, CorruptSector { .. } | DamageSector { .. }))
     }
 
     /// Returns what to send to the replica, if its process executes the action.
@@ -240,15 +184,15 @@ impl Action {
                     Self::Thaw(replica),
                 ]
             }
-            Self::FailFlush(replica) | Self::FailFlushDroppingWrites(replica) => {
-                vec![Self::CancelFlushFailure(replica)]
-            }
             Self::Pause(replica) => vec![Self::Resume(replica)],
             Self::Freeze(replica) => vec![Self::Thaw(replica)],
-            Self::BlockReads(replica) => vec![Self::ResumeReads(replica)],
-            Self::StallFlush(replica) => vec![Self::ResumeFlush(replica)],
-            Self::SetDiskFull { replica, is_full: true } | Self::FillHost(replica) => {
-                vec![Self::SetDiskFull { replica, is_full: false }]
+            Self::Drive(replica, FailNextFlush | FailNextFlushDroppingWrites) => {
+                vec![Self::Drive(replica, CancelFlushFailure)]
+            }
+            Self::Drive(replica, BlockReads) => vec![Self::Drive(replica, ResumeReads)],
+            Self::Drive(replica, StallFlushes) => vec![Self::Drive(replica, ResumeFlushes)],
+            Self::Drive(replica, SetFull(true) | FillHost) => {
+                vec![Self::Drive(replica, SetFull(false))]
             }
             Self::SetNetworkRules(_) => vec![Self::SetNetworkRules(Vec::new())],
             Self::SkewClientClocks { .. } => vec![Self::SkewClientClocks { offset_ms: 0 }],
@@ -279,19 +223,25 @@ impl Action {
             Self::Freeze { .. } => ActionKind::Freeze,
             Self::Thaw { .. } => ActionKind::Thaw,
             Self::ArmCrashPoints { .. } => ActionKind::ArmCrashPoints,
-            Self::StallFlush { .. } => ActionKind::StallFlush,
-            Self::ResumeFlush { .. } => ActionKind::ResumeFlush,
-            Self::FailFlush(_) | Self::FailFlushDroppingWrites(_) => ActionKind::FailFlush,
-            Self::CancelFlushFailure(_) => ActionKind::CancelFlushFailure,
-            Self::SetDiskFull { .. } => ActionKind::SetDiskFull,
-            Self::CorruptBlock { .. } => ActionKind::CorruptBlock,
-            Self::FillHost { .. } => ActionKind::FillHost,
-            Self::FlipBit { .. } => ActionKind::FlipBit,
-            Self::FailRead { .. } => ActionKind::FailRead,
-            Self::BlockReads { .. } => ActionKind::BlockReads,
-            Self::ResumeReads { .. } => ActionKind::ResumeReads,
+            Self::Drive(_, fault) => match fault {
+                StallFlushes => ActionKind::StallFlush,
+                ResumeFlushes => ActionKind::ResumeFlush,
+                FailNextFlush | FailNextFlushDroppingWrites => ActionKind::FailFlush,
+                CancelFlushFailure => ActionKind::CancelFlushFailure,
+                SetFull(_) => ActionKind::SetDiskFull,
+                FillHost => ActionKind::FillHost,
+                DamageSector { damage: SectorDamage::FlippedBit, .. } => ActionKind::FlipBit,
+                DamageSector { damage: SectorDamage::Unreadable, .. } => ActionKind::FailRead,
+                CorruptSector { .. } | DamageSector { .. } => ActionKind::CorruptBlock,
+                BlockReads => ActionKind::BlockReads,
+                ResumeReads => ActionKind::ResumeReads,
+                SaveImage => ActionKind::SaveDisk,
+                // These are steps of `PowerOff` and `PowerOn`, which are recorded instead.
+                WithholdCompletions { .. } | ReleaseCompletions | RestoreSavedImage | Erase => {
+                    return None;
+                }
+            },
             Self::ReplaceMember { .. } => ActionKind::ReplaceMember,
-            Self::SaveDisk { .. } => ActionKind::SaveDisk,
             Self::JumpClock { .. } => ActionKind::JumpClock,
             Self::TransferLeadership { .. } => ActionKind::TransferLeadership,
             Self::SetNetworkRules(_)
@@ -317,19 +267,7 @@ impl Action {
             | Self::Freeze(replica)
             | Self::Thaw(replica)
             | Self::ArmCrashPoints { replica, .. }
-            | Self::StallFlush(replica)
-            | Self::ResumeFlush(replica)
-            | Self::FailFlush(replica)
-            | Self::CancelFlushFailure(replica)
-            | Self::FailFlushDroppingWrites(replica)
-            | Self::SetDiskFull { replica, .. }
-            | Self::CorruptBlock { replica, .. }
-            | Self::FlipBit { replica, .. }
-            | Self::FailRead { replica, .. }
-            | Self::FillHost(replica)
-            | Self::BlockReads(replica)
-            | Self::ResumeReads(replica)
-            | Self::SaveDisk(replica)
+            | Self::Drive(replica, _)
             | Self::ReplaceMember(replica)
             | Self::JumpClock { replica, .. }
             | Self::CallAdmin { replica, .. }

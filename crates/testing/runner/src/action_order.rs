@@ -4,15 +4,16 @@
 //! cancel a fault that has begun, or restore one that has ended. [`Action::AddShards`] continues from
 //! the shards of its predecessor.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
+use std::mem::{Discriminant, discriminant};
 use std::sync::mpsc::{self, Receiver, Sender};
 
 use flushline_campaign::Action;
 
 #[derive(Default)]
 pub struct ActionOrder {
-    /// By the name of an ordered action. It disconnects when the latest such action has ended.
-    latest_ends: BTreeMap<&'static str, Receiver<()>>,
+    /// By the variant of an ordered action. It disconnects when the latest such action has ended.
+    latest_ends: HashMap<Discriminant<Action>, Receiver<()>>,
 }
 
 pub struct Ticket {
@@ -25,7 +26,7 @@ impl ActionOrder {
         let (sender, receiver) = mpsc::channel();
         let is_ordered = matches!(action, Action::SetNetworkRules(_) | Action::AddShards { .. });
         let predecessor_end =
-            if is_ordered { self.latest_ends.insert(action.into(), receiver) } else { None };
+            if is_ordered { self.latest_ends.insert(discriminant(action), receiver) } else { None };
         Ticket { predecessor_end, _end: sender }
     }
 }

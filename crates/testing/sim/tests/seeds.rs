@@ -8,6 +8,7 @@ use flushline_campaign::{
 use flushline_client_core::Config;
 use flushline_dataset::Dataset;
 use flushline_disk::Strategy;
+use flushline_drive::DriveFault;
 use flushline_protocol::{
     AdminReply, AdminRequest, AttributeChanges, Call, ClientId, Durability, FileTime, InodeId,
     NamespaceRecord, Operation, ReplicaId, ReplicaIndex, ShardId,
@@ -118,7 +119,8 @@ fn stopped_client_does_not_replay_a_timed_out_mutation() {
             core.open_session(client, Default::default());
             core.submit(now, client, call, Durability::Async, ());
         });
-        apply_and_run(&mut cluster, &list_replicas().map(Action::StallFlush), 1);
+        let stalls = list_replicas().map(|id| Action::Drive(id, DriveFault::StallFlushes));
+        apply_and_run(&mut cluster, &stalls, 1);
         let (replicas, strategy) = (list_replicas().into(), Some(Strategy::LoseAll));
         apply_and_run(
             &mut cluster,

@@ -15,6 +15,7 @@ use std::time::Duration;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use flushline_dataset::{ConfigError, check_range};
 use flushline_disk::Strategy;
+use flushline_drive::{DriveFault, SectorDamage};
 use flushline_faults::CrashPoint;
 use flushline_protocol::{MAX_SHARD_COUNT, NetworkRule, ReplicaId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -230,6 +231,15 @@ impl FaultScope<'_> {
         flushline_random::derive_seed(self.seed, replica.index.0.into())
     }
 
+    fn map_drives(self, fault: DriveFault) -> Vec<Action> {
+        self.map_targets(|replica| Action::Drive(replica, fault))
+    }
+
+    fn damage_sectors(self, damage: SectorDamage) -> Vec<Action> {
+        let build_fault = |seed| DriveFault::DamageSector { damage, sector: None, seed };
+        self.map_targets(|replica| Action::Drive(replica, build_fault(self.derive_seed(replica))))
+    }
+
     fn map_targets(self, build_action: impl Fn(ReplicaId) -> Action) -> Vec<Action> {
         self.targets.iter().copied().map(build_action).collect()
     }
@@ -260,27 +270,21 @@ impl Fault {
                     participant: participant.map(ShardId),
                 })
             }
-            Self::FlushStall {} => scope.map_targets(Action::StallFlush),
-            Self::FlushFailure { drops_writes: false } => scope.map_targets(Action::FailFlush),
+            Self::FlushStall {} => scope.map_drives(DriveFault::StallFlushes),
+            Self::FlushFailure { drops_writes: false } => {
+                scope.map_drives(DriveFault::FailNextFlush)
+            }
             Self::FlushFailure { drops_writes: true } => {
-                scope.map_targets(Action::FailFlushDroppingWrites)
+                scope.map_drives(DriveFault::FailNextFlushDroppingWrites)
             }
-            Self::DiskFull {} => {
-                scope.map_targets(|replica| Action::SetDiskFull { replica, is_full: true })
-            }
+            Self::DiskFull {} => scope.map_drives(DriveFault::SetFull(true)),
             Self::CorruptBlock {} => {
-                scope.map_targets(|replica| Action::CorruptBlock { replica, seed: scope.seed })
+                scope.map_drives(DriveFault::CorruptSector { seed: scope.seed })
             }
-            Self::BitFlip {} => scope.map_targets(|replica| Action::FlipBit {
-                replica,
-                seed: scope.derive_seed(replica),
-            }),
-            Self::ReadError {} => scope.map_targets(|replica| Action::FailRead {
-                replica,
-                seed: scope.derive_seed(replica),
-            }),
-            Self::HostFull {} => scope.map_targets(Action::FillHost),
-            Self::BlockedRead {} => scope.map_targets(Action::BlockReads),
+            Self::BitFlip {} => scope.damage_sectors(SectorDamage::FlippedBit),
+            Self::ReadError {} => scope.damage_sectors(SectorDamage::Unreadable),
+            Self::HostFull {} => scope.map_drives(DriveFault::FillHost),
+            Self::BlockedRead {} => scope.map_drives(DriveFault::BlockReads),
             Self::JumpClock { milliseconds } => {
                 let forward = Duration::from_millis(milliseconds.into());
                 scope.map_targets(|replica| Action::JumpClock { replica, forward })
@@ -408,14 +412,12 @@ impl FaultCommand {
                         .collect(),
                 })
             }
-            Self::End(Repair::SaveDisk) => scope.map_targets(Action::SaveDisk),
+            Self::End(Repair::SaveDisk) => scope.map_drives(DriveFault::SaveImage),
             Self::End(Repair::Resume) => scope.map_targets(Action::Resume),
             Self::End(Repair::Thaw) => scope.map_targets(Action::Thaw),
-            Self::End(Repair::ResumeFlush) => scope.map_targets(Action::ResumeFlush),
-            Self::End(Repair::ResumeReads) => scope.map_targets(Action::ResumeReads),
-            Self::End(Repair::FreeDisk) => {
-                scope.map_targets(|replica| Action::SetDiskFull { replica, is_full: false })
-            }
+            Self::End(Repair::ResumeFlush) => scope.map_drives(DriveFault::ResumeFlushes),
+            Self::End(Repair::ResumeReads) => scope.map_drives(DriveFault::ResumeReads),
+            Self::End(Repair::FreeDisk) => scope.map_drives(DriveFault::SetFull(false)),
             Self::End(Repair::RestoreNetwork) => {
                 rules.retain(|rule| !names_replica(rule, scope.targets));
                 vec![Action::SetNetworkRules(rules)]

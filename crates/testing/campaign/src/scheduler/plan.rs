@@ -5,6 +5,7 @@ mod sequences;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use flushline_drive::DriveFault;
 use flushline_faults::CrashPoint;
 use flushline_protocol::{
     AdminRequest, ClientId, EndpointSet, Lsn, NetworkRule, ReplicaId, ShardId, Timestamp,
@@ -172,7 +173,7 @@ impl Planner<'_> {
         let rebuilding_replica = self.prepare_state();
         self.steps.push_back(Step::Apply(actions));
         self.steps.extend(rules.clone().map(Step::SetNetworkRules));
-        self.apply_to_stalled_peers(Action::ResumeFlush);
+        self.apply_to_stalled_peers(DriveFault::ResumeFlushes);
         self.continue_rebuild(rebuilding_replica);
         if matches!(self.fault.kind, Fault::FlushFailure { .. }) {
             self.steps.push_back(Step::WaitForFlushFailures);
@@ -184,7 +185,7 @@ impl Planner<'_> {
             self.steps.push_back(Step::Apply(actions.collect()));
         }
         if self.fault.flush_stall_s.is_some() {
-            self.apply_to_targets(Action::ResumeFlush);
+            self.apply_to_drives(DriveFault::ResumeFlushes);
         }
     }
 
@@ -234,7 +235,7 @@ impl Planner<'_> {
             return self.plan_return_without_leader();
         }
         if self.fault.get_power_loss().disk == Some(DiskContent::Old) {
-            self.apply_to_targets(Action::SaveDisk);
+            self.apply_to_drives(DriveFault::SaveImage);
             self.add_sleep(self.duration);
         }
         self.plan_cut();
@@ -260,7 +261,7 @@ impl Planner<'_> {
         let peers = [EndpointSet::ReplicasExcept(minority.clone())];
         let partition = NetworkRule { loss_percent: 100, ..NetworkRule::default() };
 
-        self.apply_to_targets(Action::SaveDisk);
+        self.apply_to_drives(DriveFault::SaveImage);
         let rules = build_link_rules(&minority, &peers, Direction::Both, &partition);
         self.steps.push_back(Step::SetNetworkRules(rules));
         self.add_sleep(self.duration);
@@ -301,7 +302,7 @@ impl Planner<'_> {
             // Before the cut, because a drive chooses among the sectors written since power-on.
             for replica in select_expendable(&self.targets, self.monitor) {
                 let seed = self.random.next_u64();
-                self.apply_action(Action::CorruptBlock { replica, seed });
+                self.apply_action(Action::Drive(replica, DriveFault::CorruptSector { seed }));
             }
         }
         let rebuilding_replica = self.prepare_state();
@@ -315,7 +316,7 @@ impl Planner<'_> {
         }
         if loss.freeze_s.is_some() {
             self.apply_to_targets(Action::Freeze);
-            self.apply_to_stalled_peers(Action::ResumeFlush);
+            self.apply_to_stalled_peers(DriveFault::ResumeFlushes);
         }
         self.sleep_and_kill_clients(Duration::from_secs_f64(loss.freeze_s.unwrap_or(0.0)));
         let timeout = self.fault.get_trigger_timeout().unwrap_or(PENDING_WRITES_TIMEOUT);
@@ -419,8 +420,8 @@ impl Planner<'_> {
             replica
         });
         if let Some(flush_stall_s) = self.fault.flush_stall_s {
-            self.apply_to_targets(Action::StallFlush);
-            self.apply_to_stalled_peers(Action::StallFlush);
+            self.apply_to_drives(DriveFault::StallFlushes);
+            self.apply_to_stalled_peers(DriveFault::StallFlushes);
             self.add_sleep(Duration::from_secs_f64(flush_stall_s));
         }
         if state.waiters > 0 || state.in_doubt > 0 || state.lock_chain_depth > 0 {
@@ -436,12 +437,13 @@ impl Planner<'_> {
         }
     }
 
-    fn apply_to_stalled_peers(&mut self, build_action: fn(ReplicaId) -> Action) {
+    fn apply_to_stalled_peers(&mut self, fault: DriveFault) {
         if self.fault.stall_peers == Some(true) {
             let shards = list_shards(&self.targets).into_iter();
             let replicas = shards.flat_map(|shard| self.monitor.get_shard(shard).rank_replicas());
             let peers = replicas.filter(|replica| !self.targets.contains(replica));
-            self.steps.push_back(Step::Apply(peers.map(build_action).collect()));
+            self.steps
+                .push_back(Step::Apply(peers.map(|peer| Action::Drive(peer, fault)).collect()));
         }
     }
 
@@ -474,6 +476,10 @@ impl Planner<'_> {
         self.steps.push_back(Step::Apply(vec![action]));
     }
 
+    fn apply_to_drives(&mut self, fault: DriveFault) {
+        self.apply_to_targets(|replica| Action::Drive(replica, fault));
+    }
+
     fn apply_to_targets(&mut self, build_action: impl FnMut(ReplicaId) -> Action) {
         self.steps.push_back(Step::Apply(self.targets.iter().copied().map(build_action).collect()));
     }
@@ -482,8 +488,9 @@ impl Planner<'_> {
 /// The steps that replace the rest of a plan when no armed crash point was reached.
 pub(super) fn plan_cancellation(targets: &[ReplicaId]) -> VecDeque<Step> {
     // The thaw covers a point that is reached between the timeout and the disarming.
-    let actions: [fn(ReplicaId) -> Action; 3] =
-        [build_disarming, Action::Thaw, Action::ResumeFlush];
+    let actions: [fn(ReplicaId) -> Action; 3] = [build_disarming, Action::Thaw, |replica| {
+        Action::Drive(replica, DriveFault::ResumeFlushes)
+    }];
     let steps = actions.map(|action| Step::Apply(targets.iter().copied().map(action).collect()));
     steps.into_iter().chain([Step::PowerOnStopped, Step::WaitForRecovery]).collect()
 }

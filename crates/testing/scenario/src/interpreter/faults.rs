@@ -255,7 +255,7 @@ impl<D: Driver> Interpreter<'_, D> {
         if let Action::AddShards { count, .. } = action {
             self.cluster.shards += count;
         }
-        let name: &str = (&action).into();
+        let name = action.kind().map_or("the action", <&str>::from);
         // The timeout of a trigger that has fired must not match the action of a later line.
         let fault_id = self.faults.started_count;
         self.driver.start_action(ActionId(fault_id.into()), fault_id, action);

@@ -138,9 +138,9 @@ impl<T> Cluster<T> {
             Action::Pause(replica) => self.change_process(replica, |it| it.is_paused = true),
             Action::Resume(replica) => self.resume_process(replica),
             Action::SetNetworkRules(rules) => self.network.set_rules(rules),
-            _ => match (action.replicas(), action.to_drive_fault(), action.to_admin_request()) {
-                (&[replica], Some(fault), _) => self.inject_drive_fault(replica, fault),
-                (&[replica], _, Some(request)) => _ = self.send_admin_request(replica, request),
+            Action::Drive(replica, fault) => self.inject_drive_fault(replica, fault),
+            _ => match (action.replicas(), action.to_admin_request()) {
+                (&[replica], Some(request)) => _ = self.send_admin_request(replica, request),
                 _ => unreachable!("{action:?} is never applicable"),
             },
         }

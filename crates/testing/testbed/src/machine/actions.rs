@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use flushline_agent::{
     Machine, ManagedServer, ProcessSlot, RestartMode, ServerState, fetch_status, run_in_parallel,
 };
@@ -152,11 +152,8 @@ impl FaultTarget<'_> {
                 slot.set_state(ServerState::Running);
                 self.send_network_rules(slot)?;
             }
-            _ => {
-                let fault = action.to_drive_fault();
-                let fault = fault.with_context(|| format!("{action:?} has its own request"))?;
-                self.extension.get_drive(replica)?.apply_fault(fault)?;
-            }
+            Action::Drive(_, fault) => self.extension.get_drive(replica)?.apply_fault(fault)?,
+            _ => bail!("{action:?} has its own request"),
         }
         Ok(ActionResult::Applied)
     }

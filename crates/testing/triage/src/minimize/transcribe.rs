@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use flushline_campaign::{Action, Campaign, DiskContent};
 use flushline_dataset::Dataset;
+use flushline_drive::DriveFault;
 use flushline_protocol::{
     Attributes, Durability, EndpointSet, FileKind, ImportedEntry, InodeId, NamespaceRecord,
     NetworkRule, Operation, ReplicaId, RequestId, Timestamp,
@@ -251,8 +252,12 @@ fn translate_action(action: &Action) -> Option<String> {
                 format_option("participant", *participant)
             )
         }
-        Action::SetDiskFull { is_full: true, .. } => "fill-disk".into(),
-        Action::SetDiskFull { is_full: false, .. } => "free-disk".into(),
+        Action::Drive(_, DriveFault::CancelFlushFailure) => return None,
+        Action::Drive(_, DriveFault::FailNextFlushDroppingWrites) => {
+            "fail-flush-dropping-writes".into()
+        }
+        Action::Drive(_, DriveFault::SetFull(true)) => "fill-disk".into(),
+        Action::Drive(_, DriveFault::SetFull(false)) => "free-disk".into(),
         Action::JumpClock { forward, .. } => format!("jump-clock {}", forward.as_millis()),
         Action::AddShards { .. } | Action::ReplaceMember(_) => return None,
         Action::TransferLeadership { .. } => "lead".into(),
@@ -261,23 +266,12 @@ fn translate_action(action: &Action) -> Option<String> {
         | Action::Resume(_)
         | Action::Freeze(_)
         | Action::Thaw(_)
-        | Action::StallFlush(_)
-        | Action::ResumeFlush(_)
-        | Action::FailFlush(_)
-        | Action::FailFlushDroppingWrites(_)
-        | Action::SaveDisk(_)
-        | Action::FlipBit { .. }
-        | Action::FailRead { .. }
-        | Action::BlockReads(_)
-        | Action::FillHost(_)
-        | Action::ResumeReads(_)
-        | Action::CorruptBlock { .. } => <&str>::from(action).into(),
+        | Action::Drive(..) => action.kind()?.to_string(),
         Action::SetNetworkRules(_)
         | Action::SkewClientClocks { .. }
         | Action::RequestIds(_)
         | Action::StartLoadBurst { .. }
         | Action::CallAdmin { .. }
-        | Action::CancelFlushFailure(_)
         | Action::KillClients { .. } => return None,
     })
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use flushline_drive::DriveFault;
 use flushline_protocol::{EndpointSet, NetworkRule, ReplicaId};
 
 use super::{Planner, Step};
@@ -30,7 +31,7 @@ impl Planner<'_> {
         let damaged = self.select_damaged(disk);
         let witness = majority[majority.len() - 1];
 
-        self.apply_to_targets(Action::SaveDisk);
+        self.apply_to_drives(DriveFault::SaveImage);
         if let Some(pause_s) = pause_s {
             self.apply_action(Action::Pause(witness));
             self.add_sleep(Duration::from_secs_f64(pause_s));
@@ -60,7 +61,7 @@ impl Planner<'_> {
     ) {
         self.random.shuffle(&mut self.targets);
         let damaged = self.select_damaged(disk);
-        self.apply_to_targets(Action::SaveDisk);
+        self.apply_to_drives(DriveFault::SaveImage);
 
         // A sequence of few kinds repeats each of them more often than an even mix would.
         let kinds = [
