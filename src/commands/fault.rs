@@ -88,7 +88,7 @@ impl Arguments {
         }
         let mut actions = self.fault.build_actions(scope, rules);
         // Only the load of a campaign or a scenario has clocks to skew.
-        actions.retain(|action| !matches!(action, Action::SkewClientClocks { .. }));
+        actions.retain(|action| !matches!(action, Action::Load(_)));
         for action in actions {
             let outcome = deployment.apply_action(&action)?;
             let targets = if action.replicas().is_empty() { &replicas } else { action.replicas() };

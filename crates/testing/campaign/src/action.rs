@@ -59,22 +59,8 @@ pub enum Action {
         replica: ReplicaId,
         forward: Duration,
     },
-    /// Sets the offset of the wall clock from which clients take the times of their operations.
-    SkewClientClocks {
-        offset_ms: i64,
-    },
-    /// Stops `count` clients, chosen by `seed`, without resolving their operations, and replaces
-    /// them with clients that have new ids.
-    KillClients {
-        count: u32,
-        seed: u64,
-    },
-    /// Makes the load ask this shard for inode ids, which it otherwise rarely does.
-    RequestIds(ShardId),
-    StartLoadBurst {
-        ops_per_s: u32,
-        duration: Duration,
-    },
+    /// Concerns the clients of the load.
+    Load(LoadRequest),
     /// An operator's request, whose reply is ignored. The history has no record of it, so it excuses
     /// nothing.
     CallAdmin {
@@ -156,19 +142,6 @@ impl Action {
         }))
     }
 
-    /// Returns what to send to the load, if the action concerns its clients.
-    pub fn to_load_request(&self) -> Option<LoadRequest> {
-        match *self {
-            Self::KillClients { count, seed } => Some(LoadRequest::KillClients { count, seed }),
-            Self::StartLoadBurst { ops_per_s, duration } => {
-                Some(LoadRequest::StartBurst { ops_per_s, duration })
-            }
-            Self::RequestIds(shard) => Some(LoadRequest::RequestIds(shard)),
-            Self::SkewClientClocks { offset_ms } => Some(LoadRequest::SkewClocks { offset_ms }),
-            _ => None,
-        }
-    }
-
     /// Returns the actions that end the effect of this one, in the order in which they must run.
     pub fn list_undo_actions(&self) -> Vec<Self> {
         match *self {
@@ -195,7 +168,9 @@ impl Action {
                 vec![Self::Drive(replica, SetFull(false))]
             }
             Self::SetNetworkRules(_) => vec![Self::SetNetworkRules(Vec::new())],
-            Self::SkewClientClocks { .. } => vec![Self::SkewClientClocks { offset_ms: 0 }],
+            Self::Load(LoadRequest::SkewClocks { .. }) => {
+                vec![Self::Load(LoadRequest::SkewClocks { offset_ms: 0 })]
+            }
             _ => Vec::new(),
         }
     }
@@ -245,10 +220,7 @@ impl Action {
             Self::JumpClock { .. } => ActionKind::JumpClock,
             Self::TransferLeadership { .. } => ActionKind::TransferLeadership,
             Self::SetNetworkRules(_)
-            | Self::SkewClientClocks { .. }
-            | Self::KillClients { .. }
-            | Self::RequestIds(_)
-            | Self::StartLoadBurst { .. }
+            | Self::Load(_)
             | Self::AddShards { .. }
             | Self::CallAdmin { .. } => {
                 return None;
@@ -272,12 +244,7 @@ impl Action {
             | Self::JumpClock { replica, .. }
             | Self::CallAdmin { replica, .. }
             | Self::TransferLeadership { leader: replica, .. } => std::slice::from_ref(replica),
-            Self::SetNetworkRules(_)
-            | Self::SkewClientClocks { .. }
-            | Self::KillClients { .. }
-            | Self::RequestIds(_)
-            | Self::AddShards { .. }
-            | Self::StartLoadBurst { .. } => &[],
+            Self::SetNetworkRules(_) | Self::Load(_) | Self::AddShards { .. } => &[],
         }
     }
 }

@@ -425,9 +425,9 @@ impl Driver for ProcessDriver<'_, '_> {
 
 fn apply_action(loads: LoadGroup, action: &Action) -> Result<ActionOutcome, AgentError> {
     let time = read_clock();
-    match (action, action.to_load_request()) {
-        (_, Some(request)) => _ = loads.call_all(request)?,
-        (&Action::ReplaceMember(replaced), _) => start_successor(loads.deployment, replaced)?,
+    match *action {
+        Action::Load(request) => _ = loads.call_all(request)?,
+        Action::ReplaceMember(replaced) => start_successor(loads.deployment, replaced)?,
         _ => return loads.deployment.apply_action(action),
     }
     Ok(ActionOutcome { result: ActionResult::Applied, time, crashes: Vec::new() })

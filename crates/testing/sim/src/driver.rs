@@ -128,7 +128,7 @@ impl Driver for Simulation<'_> {
     }
 
     fn start_action(&mut self, id: ActionId, fault_id: u32, action: Action) {
-        let Some(request) = action.to_load_request() else {
+        let Action::Load(request) = action else {
             return self.cluster.apply_action(id, fault_id, action);
         };
         self.call_load(request).expect("a simulated load cannot fail");

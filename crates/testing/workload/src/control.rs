@@ -12,7 +12,8 @@ use crate::{LoadCounts, LoadResults};
 pub enum LoadRequest {
     GetStatus,
     Start,
-    /// `count` is the sum over all shares.
+    /// Stops `count` clients over all shares, chosen by `seed`, without resolving their operations,
+    /// and replaces them with clients that have new ids.
     KillClients {
         count: u32,
         seed: u64,

@@ -18,6 +18,7 @@ use flushline_disk::Strategy;
 use flushline_drive::{DriveFault, SectorDamage};
 use flushline_faults::CrashPoint;
 use flushline_protocol::{MAX_SHARD_COUNT, NetworkRule, ReplicaId, ShardId};
+use flushline_workload::LoadRequest;
 use serde::{Deserialize, Serialize};
 use strum::{IntoEnumIterator, VariantNames};
 
@@ -292,7 +293,8 @@ impl Fault {
             Self::ClockJump { jump_s } => {
                 let milliseconds = (1000.0 * jump_s.unwrap_or(10.0)) as u32;
                 let sign = if scope.seed.is_multiple_of(2) { 1 } else { -1 };
-                let skew = Action::SkewClientClocks { offset_ms: sign * i64::from(milliseconds) };
+                let offset_ms = sign * i64::from(milliseconds);
+                let skew = Action::Load(LoadRequest::SkewClocks { offset_ms });
                 [Self::JumpClock { milliseconds }.build_actions(scope), vec![skew]].concat()
             }
             Self::AddShards { added_shards: count } => {

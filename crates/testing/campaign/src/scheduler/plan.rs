@@ -11,6 +11,7 @@ use flushline_protocol::{
     AdminRequest, ClientId, EndpointSet, Lsn, NetworkRule, ReplicaId, ShardId, Timestamp,
 };
 use flushline_random::Random;
+use flushline_workload::LoadRequest;
 
 use super::monitor::ClusterMonitor;
 use super::target::{list_shards, select_expendable};
@@ -112,7 +113,8 @@ impl Planner<'_> {
     fn plan_load_burst(&mut self, at_end: bool) {
         if let Some(burst) = self.fault.load_burst.filter(|burst| burst.at_end == at_end) {
             let duration = Duration::from_secs_f64(burst.duration_s);
-            self.apply_action(Action::StartLoadBurst { ops_per_s: burst.ops_per_s, duration });
+            let request = LoadRequest::StartBurst { ops_per_s: burst.ops_per_s, duration };
+            self.apply_action(Action::Load(request));
         }
     }
 
@@ -380,7 +382,7 @@ impl Planner<'_> {
             _ => self.apply_action(Action::ArmCrashPoints { replica, crash_points, participant }),
         }
         if matches!(point, GrantExecuted | GrantSaved) {
-            self.apply_action(Action::RequestIds(replica.shard));
+            self.apply_action(Action::Load(LoadRequest::RequestIds(replica.shard)));
         }
         let last_replica = self.monitor.get_shard(replica.shard).rank_replicas().pop();
         if point == SnapshotChunkSent
@@ -460,7 +462,7 @@ impl Planner<'_> {
     fn kill_clients(&mut self, count: Option<u32>) {
         if let Some(count) = count {
             let seed = self.random.next_u64();
-            self.apply_action(Action::KillClients { count, seed });
+            self.apply_action(Action::Load(LoadRequest::KillClients { count, seed }));
         }
     }
 

@@ -27,8 +27,8 @@ pub struct PendingPowerLoss {
 }
 
 impl<T> Cluster<T> {
-    /// Starts `action`; [`Self::run_until`] returns its result as an observation. `KillClients` and
-    /// `SkewClientClocks` are skipped, because the caller owns the sessions and their clocks.
+    /// Starts `action`; [`Self::run_until`] returns its result as an observation. `Load` is
+    /// skipped, because the caller owns the sessions and their clocks.
     pub fn apply_action(&mut self, id: ActionId, fault_id: u32, action: Action) {
         match action {
             Action::PowerOff {

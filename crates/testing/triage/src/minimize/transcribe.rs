@@ -267,12 +267,7 @@ fn translate_action(action: &Action) -> Option<String> {
         | Action::Freeze(_)
         | Action::Thaw(_)
         | Action::Drive(..) => action.kind()?.to_string(),
-        Action::SetNetworkRules(_)
-        | Action::SkewClientClocks { .. }
-        | Action::RequestIds(_)
-        | Action::StartLoadBurst { .. }
-        | Action::CallAdmin { .. }
-        | Action::KillClients { .. } => return None,
+        Action::SetNetworkRules(_) | Action::Load(_) | Action::CallAdmin { .. } => return None,
     })
 }
 
