@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use flushline_protocol::{ClusterId, ReplicaIndex, ShardId};
 use flushline_store::{DiskIdentity, StoreConfig};
+use smart_default::SmartDefault;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct NodeConfig {
@@ -46,37 +47,30 @@ impl NodeConfig {
 }
 
 /// No timeout affects safety.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, SmartDefault)]
 pub struct Timeouts {
     /// The interval of heartbeats and of retransmissions. At most a quarter of `election`.
+    #[default(Duration::from_millis(40))]
     pub heartbeat: Duration,
     /// How long a follower hears nothing from its leader before it campaigns.
+    #[default(Duration::from_millis(250))]
     pub election: Duration,
     /// How far `election` shrinks while no member observes any delay. At least 2.5 heartbeats.
+    #[default(Duration::from_millis(100))]
     pub min_election: Duration,
     /// How far `election` grows while this process or its leader is being delayed.
+    #[default(Duration::from_millis(700))]
     pub max_election: Duration,
     /// The delay between the campaigns of replicas of consecutive rank.
+    #[default(Duration::from_millis(10))]
     pub election_stagger: Duration,
     /// How long a read round waits for the fastest followers before it asks the others too.
+    #[default(Duration::from_millis(3))]
     pub read_fallback: Duration,
     /// How long a leader's flush may stall before it hands over to followers whose disks work.
+    #[default(Duration::from_secs(2))]
     pub flush_stall: Duration,
     /// How long a voter may be silent before its leader excludes it.
+    #[default(Duration::from_millis(1500))]
     pub exclusion: Duration,
-}
-
-impl Default for Timeouts {
-    fn default() -> Self {
-        Self {
-            heartbeat: Duration::from_millis(40),
-            election: Duration::from_millis(250),
-            min_election: Duration::from_millis(100),
-            max_election: Duration::from_millis(700),
-            election_stagger: Duration::from_millis(10),
-            read_fallback: Duration::from_millis(3),
-            flush_stall: Duration::from_secs(2),
-            exclusion: Duration::from_millis(1500),
-        }
-    }
 }

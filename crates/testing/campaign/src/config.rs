@@ -11,6 +11,7 @@ use flushline_protocol::{Errno, MAX_SHARD_COUNT, OperationKind};
 use flushline_store::StoreConfig;
 use flushline_workload::{LoadConfig, PhaseConfig, RenamePattern};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smart_default::SmartDefault;
 
 use crate::{BackupConfig, CoverageGroup, FaultConfig, LoadRequirements};
 
@@ -67,26 +68,17 @@ impl LatencyConfig {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct DiskConfig {
+    #[default(512)]
     pub atomic_write_bytes: u32,
+    #[default(LatencyConfig { median: 1.0, p99: 8.0 })]
     pub flush_latency_ms: LatencyConfig,
     /// Disks are sparse. By default they have ample room for the namespace.
     pub capacity_bytes: Option<u64>,
     /// Removes the loaded namespace from the page cache before the servers start.
     pub cold_cache: bool,
-}
-
-impl Default for DiskConfig {
-    fn default() -> Self {
-        Self {
-            atomic_write_bytes: 512,
-            flush_latency_ms: LatencyConfig { median: 1.0, p99: 8.0 },
-            capacity_bytes: None,
-            cold_cache: false,
-        }
-    }
 }
 
 /// A preset and the sizes that differ from it; see [`StoreConfig`].
@@ -113,10 +105,11 @@ pub enum StorePreset {
 }
 
 /// The network of the simulator. Real processes use the real one.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct NetworkConfig {
     /// One way.
+    #[default(LatencyConfig { median: 0.1, p99: 1.0 })]
     pub latency_ms: LatencyConfig,
     /// Of the links of clients and between shards, for the whole run. It excuses no timeout.
     pub dead_links_percent: f64,
@@ -127,36 +120,28 @@ pub struct NetworkConfig {
     /// The delay of the first packet between two machines.
     pub link_setup_ms: Option<LatencyConfig>,
     /// Several, so that one can still trust a leader that another has seen replaced.
+    #[default(3)]
     pub client_processes: u32,
     /// Replaces the number of shards above which all traffic is relayed.
     pub max_direct_shards: Option<u16>,
 }
 
-impl Default for NetworkConfig {
-    fn default() -> Self {
-        Self {
-            latency_ms: LatencyConfig { median: 0.1, p99: 1.0 },
-            dead_links_percent: 0.0,
-            packets_per_s: None,
-            slow_machines_percent: 0.0,
-            link_setup_ms: None,
-            client_processes: 3,
-            max_direct_shards: None,
-        }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct ScheduleConfig {
     /// From injection until every replica has caught up. A fault on more shards runs alone.
+    #[default(2)]
     pub max_faulted_shards: u16,
     /// Of load on a shard between its faults.
+    #[default(1.0)]
     pub min_healthy_s: f64,
+    #[default(1.0)]
     pub power_off_s: f64,
     /// A shard that needs longer to recover from a fault violates `liveness`.
+    #[default(60.0)]
     pub recovery_timeout_s: f64,
     /// How often a fault is tried before it is given up as ineffective.
+    #[default(10)]
     pub max_attempts: u32,
     /// Runs only a seeded sample of this many faults.
     pub sampled_faults: Option<u32>,
@@ -166,21 +151,6 @@ pub struct ScheduleConfig {
     /// spread over an inventory's machines, but lengthens the fault and gains nothing on one
     /// machine; see `journal/leader-balance.md`.
     pub restore_leaders: bool,
-}
-
-impl Default for ScheduleConfig {
-    fn default() -> Self {
-        Self {
-            max_faulted_shards: 2,
-            min_healthy_s: 1.0,
-            power_off_s: 1.0,
-            recovery_timeout_s: 60.0,
-            max_attempts: 10,
-            sampled_faults: None,
-            external_faults: false,
-            restore_leaders: false,
-        }
-    }
 }
 
 /// What a run must reach to pass. Keys that start with `max_` are limits; the others are minimums.

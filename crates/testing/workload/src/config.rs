@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use flushline_dataset::{ConfigError, check_percent_sum, check_range};
 use serde::{Deserialize, Serialize};
+use smart_default::SmartDefault;
 
 use crate::HotSets;
 
@@ -18,24 +19,33 @@ const MAX_GROUP_COUNT: usize = 64;
 const MAX_WORKER_COUNT: u32 = 100_000;
 
 /// The default is a light load with the nightly mix.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, SmartDefault)]
 #[serde(default, deny_unknown_fields)]
 pub struct LoadConfig {
+    #[default(32)]
     pub clients: u32,
+    #[default(ConnectionMode::PerClient)]
     pub connections: ConnectionMode,
     /// The mean rate of Poisson arrivals, over all clients.
+    #[default(1000.0)]
     pub ops_per_s: f64,
     /// The skew over directories; 0 is uniform.
+    #[default(0.99)]
     pub zipf_exponent: f64,
     /// Of single-shard mutations; the rest ask for provisional replies.
+    #[default(20.0)]
     pub sync_percent: f64,
     /// Of rename, link, mkdir and rmdir.
+    #[default(50.0)]
     pub cross_shard_percent: f64,
     /// Of rename.
+    #[default(1.0)]
     pub directory_rename_percent: f64,
     /// Of lookup: the name does not exist.
+    #[default(5.0)]
     pub negative_lookup_percent: f64,
     /// Of operations on a name: the name is one of a few per directory that all clients use.
+    #[default(3.0)]
     pub conflict_percent: f64,
     /// Of arrivals: any operation by any caller, with arguments at and beyond their limits.
     pub random_call_percent: f64,
@@ -47,12 +57,16 @@ pub struct LoadConfig {
     pub striped_mkdir_percent: f64,
     pub watching_clients: u32,
     /// How many created files, directories and symlinks, each, a load process keeps addressing.
+    #[default(1 << 16)]
     pub max_tracked_entries: u32,
+    #[default(20.0)]
     pub operation_deadline_s: f64,
+    #[default(build_default_mix())]
     pub mix_percent: BTreeMap<MixOperation, f64>,
     /// Of rename; the rest are independent renames.
     pub rename_pattern_percent: BTreeMap<RenamePattern, f64>,
     /// The wait-for edges that a `chain` pattern can form; it has one rename more.
+    #[default(8)]
     pub chain_depth: u32,
     pub hot_directories: HotSets,
     pub fsync_burst: Option<FsyncBurst>,
@@ -238,47 +252,21 @@ define_overriding_sections! {
     jobs: BTreeMap<Job, u32>,
 }
 
-impl Default for LoadConfig {
-    fn default() -> Self {
-        use MixOperation::*;
-        Self {
-            clients: 32,
-            connections: ConnectionMode::PerClient,
-            ops_per_s: 1000.0,
-            zipf_exponent: 0.99,
-            sync_percent: 20.0,
-            cross_shard_percent: 50.0,
-            directory_rename_percent: 1.0,
-            negative_lookup_percent: 5.0,
-            conflict_percent: 3.0,
-            random_call_percent: 0.0,
-            path_percent: 0.0,
-            striped_directory_percent: 0.0,
-            striped_mkdir_percent: 0.0,
-            watching_clients: 0,
-            max_tracked_entries: 1 << 16,
-            operation_deadline_s: 20.0,
-            mix_percent: BTreeMap::from([
-                (Lookup, 30.0),
-                (Getattr, 36.0),
-                (Readdir, 3.0),
-                (Create, 11.0),
-                (Setattr, 7.0),
-                (Unlink, 6.0),
-                (Rename, 3.0),
-                (Mkdir, 1.0),
-                (Rmdir, 0.5),
-                (Link, 0.5),
-                (Fsync, 2.0),
-            ]),
-            rename_pattern_percent: BTreeMap::new(),
-            chain_depth: 8,
-            hot_directories: HotSets::default(),
-            fsync_burst: None,
-            jobs: BTreeMap::new(),
-            groups: Vec::new(),
-        }
-    }
+fn build_default_mix() -> BTreeMap<MixOperation, f64> {
+    use MixOperation::*;
+    BTreeMap::from([
+        (Lookup, 30.0),
+        (Getattr, 36.0),
+        (Readdir, 3.0),
+        (Create, 11.0),
+        (Setattr, 7.0),
+        (Unlink, 6.0),
+        (Rename, 3.0),
+        (Mkdir, 1.0),
+        (Rmdir, 0.5),
+        (Link, 0.5),
+        (Fsync, 2.0),
+    ])
 }
 
 impl LoadConfig {
