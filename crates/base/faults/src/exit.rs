@@ -1,5 +1,3 @@
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 
 /// Why a server process ended.
@@ -13,15 +11,10 @@ pub enum ExitCause {
     Killed,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
+#[display("{message}")]
 pub struct ProcessExit {
     pub cause: ExitCause,
     /// For people only. Verdicts depend on `cause`.
     pub message: String,
-}
-
-impl fmt::Display for ProcessExit {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.message.fmt(formatter)
-    }
 }

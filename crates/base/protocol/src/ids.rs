@@ -1,21 +1,13 @@
 //! Identifiers and log positions.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 
 macro_rules! define_id {
     ($(#[$attribute:meta])* $name:ident($(#[$field_attribute:meta])* $integer:ty)) => {
         $(#[$attribute])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize)]
+        #[derive(Serialize, Deserialize, derive_more::Display)]
         pub struct $name($(#[$field_attribute])* pub $integer);
-
-        impl fmt::Display for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                self.0.fmt(formatter)
-            }
-        }
     };
 }
 
@@ -87,16 +79,11 @@ macro_rules! define_pair {
     ) => {
         $(#[$attribute])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize)]
+        #[derive(Serialize, Deserialize, derive_more::Display)]
+        #[display($format, self.$first, self.$second)]
         pub struct $name {
             pub $first: $first_type,
             pub $second: $second_type,
-        }
-
-        impl fmt::Display for $name {
-            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-                write!(formatter, $format, self.$first, self.$second)
-            }
         }
     };
 }

@@ -5,16 +5,8 @@ use flushline_protocol::{LogPosition, Lsn};
 macro_rules! define_position {
     ($(#[$attribute:meta])* $name:ident($inner:ty)) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, derive_more::Deref)]
         pub struct $name(pub(crate) $inner);
-
-        impl std::ops::Deref for $name {
-            type Target = $inner;
-
-            fn deref(&self) -> &$inner {
-                &self.0
-            }
-        }
     };
 }
 

@@ -13,19 +13,12 @@ pub const UPGRADE_REQUIRED: &str =
     "this cluster was created by release 0.1.0; run `flushline cluster up` once to upgrade it";
 
 /// Dereferences to its map.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::Deref)]
 pub struct Topology {
     /// `None` in a file of release 0.1.0.
     pub cluster_id: Option<ClusterId>,
+    #[deref]
     pub map: ClusterMap,
-}
-
-impl std::ops::Deref for Topology {
-    type Target = ClusterMap;
-
-    fn deref(&self) -> &ClusterMap {
-        &self.map
-    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,6 +1,5 @@
 //! Reads campaign files, applies `--set` overrides, and locates errors.
 
-use std::fmt;
 use std::path::Path;
 use std::str::FromStr;
 
@@ -20,7 +19,8 @@ pub struct CampaignError {
 }
 
 /// A `--set KEY=VALUE` argument. A value that is not valid TOML is taken as a string.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, derive_more::Display)]
+#[display("{key}={value}")]
 pub struct Override {
     key: String,
     value: Value,
@@ -34,12 +34,6 @@ impl FromStr for Override {
             argument.split_once('=').ok_or("expected KEY=VALUE, such as load.ops_per_s=5000")?;
         let value = text.trim().parse().unwrap_or_else(|_| text.trim().into());
         Ok(Self { key: key.trim().replace('[', ".").replace(']', ""), value })
-    }
-}
-
-impl fmt::Display for Override {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}={}", self.key, self.value)
     }
 }
 

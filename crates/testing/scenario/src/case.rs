@@ -1,6 +1,5 @@
 //! Reads scenario files. Every row is parsed before any runs, so invalid input starts no process.
 
-use std::fmt;
 use std::path::{Path, PathBuf};
 
 use flushline_campaign::{Campaign, Fault, FaultCommand, Override};
@@ -21,6 +20,8 @@ pub struct ScenarioError {
 }
 
 /// A scenario file with one row of its matrix.
+#[derive(derive_more::Display)]
+#[display("{}{}", path.display(), self.format_row())]
 pub struct Case {
     pub path: PathBuf,
     /// From 1.
@@ -172,12 +173,6 @@ impl Case {
         let values: Vec<_> =
             self.row.iter().map(|(name, value)| format!("{name} = {value}")).collect();
         format!(" row {} [{}]", self.row_number, values.join("; "))
-    }
-}
-
-impl fmt::Display for Case {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}{}", self.path.display(), self.format_row())
     }
 }
 

@@ -1,7 +1,6 @@
 //! Results as words, such as `ok provisional mode=644`, and what a line expects of them.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use flushline_client_core::{Failure, Response, UnsavedOperation};
 use flushline_protocol::{Attributes, Errno, InodeId, Success};
@@ -10,6 +9,8 @@ use flushline_protocol::{Attributes, Errno, InodeId, Success};
 const RESULT_WORDS: &str = "ok saved provisional lost evicted timeout unavailable both neither \
     first second kind= shard= stripes= created= mode= uid= gid= links= size= names= count= value= gaps=";
 
+#[derive(derive_more::Display)]
+#[display("{}", _0.join(" "))]
 pub struct Outcome(pub Vec<String>);
 
 impl Outcome {
@@ -72,12 +73,6 @@ impl Outcome {
     }
 }
 
-impl fmt::Display for Outcome {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.0.join(" "))
-    }
-}
-
 fn format_bytes(bytes: &[u8]) -> String {
     String::from_utf8_lossy(bytes).into_owned()
 }
@@ -93,6 +88,8 @@ fn describe_failure(failure: Failure) -> String {
 }
 
 /// Alternatives separated by `or`. One is met if the outcome has all its words.
+#[derive(derive_more::Display)]
+#[display("{}", _0.join(" "))]
 pub struct Expectation(Vec<String>);
 
 impl Expectation {
@@ -121,11 +118,5 @@ impl Expectation {
 impl Default for Expectation {
     fn default() -> Self {
         Self(vec!["ok".to_owned()])
-    }
-}
-
-impl fmt::Display for Expectation {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.0.join(" "))
     }
 }

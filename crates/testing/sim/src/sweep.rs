@@ -161,16 +161,8 @@ impl SweepReport {
         self.spurious_election_count += report.spurious_election_count;
         self.crash_count += report.crashes.len() as u64;
 
-        let operations = &mut self.operations;
-        operations.scheduled += report.operations.scheduled;
-        operations.offered += report.operations.offered;
-        operations.completed += report.operations.completed;
-        operations.timed_out += report.operations.timed_out;
-        operations.refused += report.operations.refused;
-        operations.lost += report.operations.lost;
-        operations.checked += report.operations.checked;
-        operations.provisional_lost += report.operations.provisional_lost;
-        operations.per_s = divide_count(operations.completed, self.wall_s);
+        self.operations += report.operations;
+        self.operations.per_s = divide_count(self.operations.completed, self.wall_s);
 
         self.coverage.merge(report.coverage);
         let digests = [&self.combined_trace_digest, &report.trace_digest.unwrap_or_default()];

@@ -128,7 +128,9 @@ pub struct Report {
     pub measurements: Measurements,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, derive_more::AddAssign,
+)]
 pub struct Operations {
     pub scheduled: u64,
     pub offered: u64,
@@ -146,7 +148,8 @@ pub struct Operations {
 }
 
 /// Milliseconds; all 0 if `count` is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, derive_more::Display)]
+#[display("p50 {p50:.1} ms, p99 {p99:.1} ms, max {max:.1} ms")]
 pub struct Percentiles {
     pub count: u64,
     pub p50: f64,

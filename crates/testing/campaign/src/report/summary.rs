@@ -4,14 +4,8 @@ use std::fmt;
 use std::time::Duration;
 
 use super::starvation::find_most_starved_machine;
-use super::{Operations, Percentiles, Report, Verdict};
+use super::{Operations, Report, Verdict};
 use crate::FaultRecord;
-
-impl fmt::Display for Percentiles {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "p50 {:.1} ms, p99 {:.1} ms, max {:.1} ms", self.p50, self.p99, self.max)
-    }
-}
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

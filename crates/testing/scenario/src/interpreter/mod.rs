@@ -31,6 +31,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const EXPLAINED_LINE_COUNT: usize = 12;
 
 /// Why a line did not complete.
+#[derive(derive_more::From)]
 enum Stop {
     Mismatch {
         rule: Rule,
@@ -42,6 +43,7 @@ enum Stop {
         reason: String,
     },
     /// The harness or the machine failed.
+    #[from]
     Error(anyhow::Error),
 }
 
@@ -52,12 +54,6 @@ impl Stop {
             expected: expected.to_string(),
             actual: actual.to_string(),
         }
-    }
-}
-
-impl From<anyhow::Error> for Stop {
-    fn from(error: anyhow::Error) -> Self {
-        Self::Error(error)
     }
 }
 

@@ -21,7 +21,9 @@ use crate::message::{CallLoad, GetLoadStatistics, ListStarvation, ScanReplicas, 
 use crate::{LoadProcessConfig, LoadRequest, LoadStatus, TestConfig};
 
 /// A [`Deployment`], to which it dereferences, with the requests of the harness.
+#[derive(derive_more::Deref)]
 pub struct Testbed {
+    #[deref]
     deployment: Deployment,
     directory: RunDirectory,
     config: TestConfig,
@@ -41,14 +43,6 @@ impl Drop for RunSecrets {
         if let Err(error) = self.0.remove_secrets() {
             tracing::warn!(%error, "cannot remove the secrets from the run directory");
         }
-    }
-}
-
-impl std::ops::Deref for Testbed {
-    type Target = Deployment;
-
-    fn deref(&self) -> &Deployment {
-        &self.deployment
     }
 }
 
