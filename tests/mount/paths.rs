@@ -1,6 +1,7 @@
 //! Path walks whose reads the mount sends in advance.
 
 use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 
 use rustix::fs::{AtFlags, Mode, OFlags, open, statat};
@@ -97,4 +98,36 @@ fn listing_of_a_caching_mount_has_the_attributes_of_its_files() {
         assert!(entries.iter().all(|entry| entry.metadata().unwrap().mode() == 0o100_604));
     });
     assert!(request_count < 10, "{request_count} requests");
+}
+
+#[test]
+fn walks_that_race_with_a_rename_do_not_undo_it_in_the_kernel() {
+    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
+    let parent = mounts.path().join("a/1/2/3/4/5/6");
+    let paths = ["even", "odd"].map(|name| parent.join(name));
+    fs::create_dir_all(&paths[0]).unwrap();
+    let directory = File::open(&paths[0]).unwrap();
+    std::thread::scope(|scope| {
+        let renames = scope.spawn(|| {
+            for index in 0..100 {
+                let new_path = &paths[(index + 1) % 2];
+                fs::rename(&paths[index % 2], new_path).unwrap();
+                // Lets the walks finish that began before the rename.
+                parent.metadata().unwrap();
+                let dentry_path = fs::read_link(format!("/proc/self/fd/{}", directory.as_raw_fd()));
+                // The kernel appends " (deleted)" if the rename made the check of the old dentry fail.
+                let dentry_path = dentry_path.unwrap().display().to_string();
+                assert!(dentry_path.starts_with(new_path.to_str().unwrap()), "{dentry_path}");
+            }
+        });
+        std::thread::scope(|scope| {
+            for path in &paths {
+                scope.spawn(|| {
+                    while !renames.is_finished() {
+                        _ = path.metadata();
+                    }
+                });
+            }
+        });
+    });
 }
