@@ -99,8 +99,8 @@ impl Generator {
 
     /// Appends the operations of one arrival to the empty `submissions`: one, on average.
     pub fn generate_operations(&mut self, submissions: &mut Vec<Submission>) {
-        if self.targets.lacks_shared_directory() {
-            return submissions.push(self.targets.build_shared_directory_search());
+        if let Some(search) = self.targets.poll_shared_directory_search() {
+            return submissions.push(search);
         }
         let random_call_percent = self.targets.config.random_call_percent;
         if random_call_percent > 0.0 && self.targets.sample_percent(random_call_percent) {

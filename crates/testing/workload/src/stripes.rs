@@ -11,49 +11,57 @@ const SHARED_NAME: &str = "checkpoints";
 /// transaction over all its stripes.
 pub(crate) const SHARED_CHANGE_PERCENT: f64 = 0.005;
 
+/// A search whose client has died is repeated after this many arrivals.
+const SEARCH_INTERVAL: u32 = 4096;
+
 /// What a workload knows of the shared directory.
-#[derive(Clone, Copy, Default)]
-pub(crate) enum SharedDirectory {
-    #[default]
-    Unknown,
-    Exists,
-    Found(InodeId),
+#[derive(Default)]
+pub(crate) struct SharedDirectory {
+    id: Option<InodeId>,
+    exists: bool,
+    arrivals_until_search: u32,
 }
 
 impl SharedDirectory {
     pub fn apply_result(&mut self, result: Result<Success, Failure>) {
-        *self = match (*self, result) {
-            (_, Ok(Success::Attributes(attributes))) => Self::Found(attributes.id),
-            (_, Ok(Success::Found { child, .. })) => Self::Found(child.id),
-            (Self::Unknown, Err(Failure::Errno(Errno::EEXIST))) => Self::Exists,
-            (state, _) => state,
+        self.arrivals_until_search = 0;
+        match result {
+            Ok(Success::Attributes(attributes)) => self.id = Some(attributes.id),
+            Ok(Success::Found { child, .. }) => self.id = Some(child.id),
+            _ => self.exists |= result == Err(Failure::Errno(Errno::EEXIST)),
         }
     }
 }
 
 impl Targets {
     pub fn lacks_shared_directory(&self) -> bool {
-        self.config.striped_directory_percent > 0.0
-            && !matches!(self.shared_directory, SharedDirectory::Found(_))
+        self.config.striped_directory_percent > 0.0 && self.shared_directory.id.is_none()
     }
 
-    /// Returns the mkdir or the lookup that replaces an arrival while the shared directory is unknown.
-    pub fn build_shared_directory_search(&mut self) -> Submission {
+    /// Returns the mkdir or lookup of the shared directory, if one is to replace this arrival. Until it
+    /// returns, the other arrivals use the initial directories.
+    pub fn poll_shared_directory_search(&mut self) -> Option<Submission> {
+        if !self.lacks_shared_directory() {
+            return None;
+        }
+        let countdown = &mut self.shared_directory.arrivals_until_search;
+        *countdown = countdown.checked_sub(1).unwrap_or(SEARCH_INTERVAL);
+        if *countdown < SEARCH_INTERVAL {
+            return None;
+        }
         let (parent, name) = (InodeId::ROOT, Name::new(SHARED_NAME).expect("the name is valid"));
-        // At a high rate, a mkdir for each arrival would queue thousands of transactions on one name.
-        self.search_count += 1;
-        let operation = match self.shared_directory {
-            SharedDirectory::Unknown if self.search_count.is_power_of_two() => {
-                let id = select_stripes(self.get_max_stripe_count()).expect("the count is valid");
-                Operation::Mkdir { parent, name, id, mode: 0o777 }
-            }
-            _ => Operation::Lookup { parent, name },
+        let id = select_stripes(self.get_max_stripe_count()).expect("the count is valid");
+        let operation = match self.shared_directory.exists {
+            true => Operation::Lookup { parent, name },
+            false => Operation::Mkdir { parent, name, id, mode: 0o777 },
         };
-        Submission::new(OwnedInode::ROOT.owner, operation).with_effect(Effect::SharedDirectory)
+        Some(
+            Submission::new(OwnedInode::ROOT.owner, operation).with_effect(Effect::SharedDirectory),
+        )
     }
 
     pub fn sample_shared_directory(&mut self) -> Option<Directory> {
-        let SharedDirectory::Found(id) = self.shared_directory else { return None };
+        let id = self.shared_directory.id?;
         let is_sampled = self.sample_percent(self.config.striped_directory_percent);
         is_sampled.then(|| OwnedInode { id, ..OwnedInode::ROOT }.into())
     }

@@ -79,8 +79,6 @@ pub(crate) struct Targets {
     pub config: Arc<LoadConfig>,
     pub shard_count: u64,
     pub shared_directory: SharedDirectory,
-    /// The operations that have searched for `shared_directory`.
-    pub search_count: u64,
     dataset: Arc<Dataset>,
     zipf: Zipf,
     /// The tracked files, directories and symlinks, by the shard of their entry.
@@ -111,7 +109,6 @@ impl Targets {
             share,
             unique_name_count: 0,
             shared_directory: SharedDirectory::default(),
-            search_count: 0,
             added_leaves: Vec::new(),
         }
     }
