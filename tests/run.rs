@@ -12,7 +12,7 @@ use common::{
     BackgroundProcess, TestAgents, build_command, list_processes, run_command, send_signal,
     wait_until,
 };
-use flushline_campaign::{Campaign, PercentileLimits, Report, Requirements, Verdict};
+use flushline_campaign::{Campaign, PercentileLimits, Report, Requirements, Target, Verdict};
 use flushline_history::{RunDirectory, Source};
 use flushline_protocol::{OperationKind, ShardId};
 use flushline_workload::{FsyncBurst, MixOperation};
@@ -479,4 +479,18 @@ fn recorded_servers_are_reexecuted_exactly() {
     let output = replay("--replica s0r1 --until 30 --trace", 0);
     assert!(output.contains("input 30 at") && !output.contains("input 31 at"), "{output}");
     replay("--replica s9r9", 2);
+}
+
+#[test]
+fn reduced_striped_directory_campaign_passes() {
+    let mut campaign = read_reduced_campaign("striped-directory");
+    (campaign.cluster.shards, campaign.schedule.power_off_s) = (3, 0.2);
+    for fault in &mut campaign.faults {
+        (fault.at_s, fault.every_s, fault.count) = (None, None, None);
+    }
+    // So few operations rarely reach a crash point, or leave writes pending at a power loss.
+    campaign.faults.retain(|fault| !matches!(fault.target, Target::Quorum | Target::Transaction));
+    (campaign.require.failovers, campaign.require.crashes_losing_writes_percent) = (Some(8), None);
+    let report = TestRun::start(Some(&campaign.to_toml()), "").wait_for_report(0);
+    assert!(report.measurements.operations.by_kind[&OperationKind::Create] > 200);
 }

@@ -168,6 +168,9 @@ pub enum StripeStep {
     Read { lock: StripeLockId, queries: Vec<PageQuery> },
     /// Has no response.
     Unlock,
+    /// Like `Probe`, but first fences the directory: until the read, or for at most `timeout_ms`, this
+    /// shard begins no transaction on its entries.
+    Drain { timeout_ms: u32 },
 }
 
 /// Up to `limit` entries with names greater than `after`.

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - A mutation is not sent while a provisional mutation that returned before its invocation is
 //!   unsettled on another shard. On the same shard, `after` makes the server keep that order.
+//!   The same holds for a read of all stripes of a directory.
 //! - A mutation is lost with the provisional ones that returned before its invocation, and no others.
 //! - Only a server can declare a sent mutation lost; one that was never sent fails locally.
 //! - All operations have the same timeout, so the oldest expires first, and an fsync or a waiting

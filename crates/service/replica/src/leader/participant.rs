@@ -127,6 +127,7 @@ impl Participant<'_> {
         is_settled: bool,
     ) -> TaskResult {
         self.wait_for_peer_checks(proposal)?;
+        self.state.stripes.fences.wait_until_unfenced(proposal)?;
         let (shard, request) = (self.host.config.shard, proposal.request.id);
         let locks = list_local_locks(self.host, &proposal.locks);
         let lock_set = LockSet::new(&locks);

@@ -4,8 +4,8 @@ use flushline_namespace::key::Key;
 use flushline_namespace::value::MalformedRecord;
 use flushline_protocol::codec::DecodeError;
 use flushline_protocol::{
-    ClientId, ConnectionId, Decision, Lsn, Object, Proposal, ReplicaId, RequestId, ShardId,
-    Timestamp, TransactionId,
+    ClientId, ConnectionId, Decision, InodeId, Lsn, Object, Proposal, ReplicaId, RequestId,
+    ShardId, Timestamp, TransactionId,
 };
 use flushline_store::{CacheMiss, ReadToken};
 
@@ -82,6 +82,8 @@ pub enum Wait {
     PeerCheck,
     /// Any message of the given shard, or the next timer tick.
     Pong(ShardId),
+    /// A snapshot no longer fences the given striped directory.
+    FenceRelease(InodeId),
 }
 
 /// Why a task did not finish.

@@ -5,7 +5,7 @@ use flushline_protocol::*;
 use crate::fixture::{Cluster, build_request};
 use crate::{assert_succeeded, build_name};
 
-/// Returns a directory with three stripes: `c` belongs to stripe 0, `a` to 1 and `b` to 2.
+/// Returns a directory with three stripes: `c` and `e` belong to stripe 0, `a` and `d` to 1, and `b` to 2.
 fn start_cluster() -> (Cluster, InodeId) {
     let (mut cluster, id) = (Cluster::start(3), InodeId(4096).to_striped(3).unwrap());
     let mkdir = Operation::Mkdir { parent: InodeId::ROOT, name: build_name("s"), id, mode: 0o755 };
@@ -17,6 +17,13 @@ fn build_create(parent: InodeId, name: &str, number: u64) -> Request {
     let (name, kind) = (build_name(name), FileKind::File);
     let id = InodeId::new(parent.find_stripe(&name).shard(), number);
     build_request(1, number, Operation::Create { parent, name, id, kind, mode: 0o644, device: 0 })
+}
+
+fn build_rename(parent: InodeId, sequence: u64, names: [&str; 2]) -> Request {
+    let [name, new_name] = names.map(build_name);
+    let rename =
+        Operation::Rename { parent, name, new_parent: parent, new_name, no_replace: false };
+    build_request(3, sequence, rename)
 }
 
 fn build_readdir(directory: InodeId, limit: u32) -> Request {
@@ -108,12 +115,28 @@ fn a_read_outlasts_a_long_transaction_on_stripe_0() {
     let (mut cluster, parent) = start_cluster();
     assert_succeeded(&cluster.call(build_create(parent, "c", 10)));
     cluster.is_dropped = |message| matches!(message, TransactionMessage::Decision(_));
-    let [name, new_name] = ["c", "b"].map(build_name);
-    let rename =
-        Operation::Rename { parent, name, new_parent: parent, new_name, no_replace: false };
-    assert_eq!(cluster.call(build_request(3, 1, rename)), []);
+    assert_eq!(cluster.call(build_rename(parent, 1, ["c", "b"])), []);
     cluster.send_request(build_readdir(parent, 10));
     assert_eq!(cluster.run_for(Duration::from_secs(7)), []);
     cluster.is_dropped = |_| false;
     assert_eq!(list_names(&cluster.run_for(Duration::from_millis(1100))[1..]), ["b"]);
+}
+
+#[test]
+fn a_read_that_waits_for_a_rename_stops_new_renames_but_not_creates() {
+    let (mut cluster, parent) = start_cluster();
+    for (number, name) in [(10, "a"), (11, "c")] {
+        assert_succeeded(&cluster.call(build_create(parent, name, number)));
+    }
+    cluster.stall_flushes(2);
+    cluster.send_request(build_rename(parent, 1, ["a", "b"]));
+    cluster.run_for(Duration::from_millis(1));
+    assert_eq!(cluster.call(build_readdir(parent, 10)), []);
+    cluster.send_request(build_rename(parent, 2, ["c", "d"]));
+    assert_succeeded(&cluster.call(build_create(parent, "e", 12)));
+    cluster.resume_flushes(2);
+    let mut answers = cluster.run_for(Duration::from_millis(10));
+    assert_eq!(answers.len(), 3);
+    answers.retain(|answer| !matches!(answer, Ok(Outcome::Succeeded(Success::Renamed { .. }))));
+    assert_eq!(list_names(&answers), ["b", "c", "e"]);
 }

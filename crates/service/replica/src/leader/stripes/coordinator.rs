@@ -15,10 +15,11 @@ use crate::leader::router::{Exchange, Router};
 use crate::leader::scheduler::Scheduler;
 use crate::leader::tasks::{Task, TaskId};
 
-/// Bounds on the time to lock all stripes. The lower one is how long an outage of one stripe blocks
-/// the others.
+/// The initial timeout of locking: how long an outage of one stripe blocks the creates on the others.
 const MIN_LOCK_TIMEOUT: Duration = Duration::from_millis(50);
-const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for a drain, which blocks only transactions and has to outlast them.
+const MIN_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Probes and reads start again after this long, because stripe 0 gets no retransmission.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -41,8 +42,11 @@ pub struct Coordinator {
     snapshot: SnapshotId,
     phase: Phase,
     phase_start: Timestamp,
-    lock_timeout: Duration,
-    /// The stripes stay unlocked for as long as they were locked, so that mutations do not starve.
+    lock_timeout: AdaptiveTimeout,
+    drain_timeout: AdaptiveTimeout,
+    /// How long the current attempt has blocked mutations. The next one waits as long, so that they do
+    /// not starve.
+    blocked_duration: Duration,
     earliest_start: Timestamp,
 }
 
@@ -50,7 +54,9 @@ pub struct Coordinator {
 enum Phase {
     Idle,
     Probing(Vec<Option<()>>),
-    Locking { order: LockOrder, locks: Vec<Option<StripeLockId>> },
+    Draining(Vec<Option<()>>),
+    /// The response of a busy stripe has no lock.
+    Locking(LockOrder, Vec<Option<Option<StripeLockId>>>),
     Reading(Batch, Vec<Option<StripeContents>>),
 }
 
@@ -58,7 +64,27 @@ enum Phase {
 enum LockOrder {
     /// No stripe may wait, because a transaction may be waiting for a later one.
     Parallel,
+    ParallelAfterDrain,
     Ascending,
+}
+
+/// Doubles when it expires, and otherwise decays toward twice the time that was needed.
+struct AdaptiveTimeout {
+    min: Duration,
+    current: Duration,
+}
+
+impl AdaptiveTimeout {
+    fn new(min: Duration) -> Self {
+        Self { min, current: min }
+    }
+
+    /// Returns `duration` without the excess that a pause of this process may have added.
+    fn record_duration(&mut self, duration: Duration) -> Duration {
+        let duration = duration.min(self.current);
+        self.current = (2 * duration).max(self.current * 7 / 8).min(MAX_TIMEOUT).max(self.min);
+        duration
+    }
 }
 
 /// Stores the response of the stripe `index`, and returns all responses once they are complete.
@@ -68,15 +94,17 @@ fn collect_response<T>(responses: &mut Vec<Option<T>>, index: u16, response: T) 
 }
 
 impl Coordinator {
-    pub fn new(directory: InodeId) -> Self {
+    pub fn new(directory: InodeId, batching_delay: Duration) -> Self {
         Self {
             directory,
             waiting: Readers::new(),
-            oldest_reader: Default::default(),
+            oldest_reader: RequestId::default(),
             snapshot: SnapshotId::default(),
             phase: Phase::Idle,
             phase_start: Timestamp::default(),
-            lock_timeout: Duration::ZERO,
+            lock_timeout: AdaptiveTimeout::new(MIN_LOCK_TIMEOUT + batching_delay),
+            drain_timeout: AdaptiveTimeout::new(MIN_DRAIN_TIMEOUT + batching_delay),
+            blocked_duration: Duration::ZERO,
             earliest_start: Timestamp::default(),
         }
     }
@@ -88,7 +116,8 @@ impl Coordinator {
     pub fn next_deadline(&self) -> Option<Timestamp> {
         match self.phase {
             Phase::Idle => (!self.waiting.is_empty()).then_some(self.earliest_start),
-            Phase::Locking { .. } => Some(self.phase_start + self.lock_timeout),
+            Phase::Draining(_) => Some(self.phase_start + self.drain_timeout.current),
+            Phase::Locking(..) => Some(self.phase_start + self.lock_timeout.current),
             Phase::Probing(_) | Phase::Reading(..) => Some(self.phase_start + RESPONSE_TIMEOUT),
         }
     }
@@ -105,16 +134,21 @@ impl Coordinator {
         if self.waiting.len() > 2 * messenger.scheduler.parked_count() {
             self.waiting.retain(|task_id, _| messenger.scheduler.is_parked(*task_id));
         }
-        let is_due = self.next_deadline().is_some_and(|deadline| deadline <= now);
+        let Some(deadline) = self.next_deadline() else {
+            return now < self.earliest_start + RETENTION;
+        };
         match self.phase {
-            Phase::Idle if is_due => self.start_locking(messenger, LockOrder::Parallel),
-            Phase::Idle if self.waiting.is_empty() => return now < self.earliest_start + RETENTION,
-            Phase::Locking { .. } if is_due => {
-                self.end_locking(now);
-                self.start_probing(messenger);
+            _ if now < deadline => {}
+            Phase::Idle => {
+                self.blocked_duration = Duration::ZERO;
+                self.allocate_snapshot_id(messenger);
+                self.start_locking(messenger, LockOrder::Parallel);
             }
-            _ if is_due => self.start_probing(messenger),
-            _ => {}
+            Phase::Probing(_) if !self.waiting.is_empty() => {
+                self.phase_start = now;
+                self.send_step(messenger, 0, StripeStep::Probe);
+            }
+            _ => self.abandon_attempt(messenger),
         }
         true
     }
@@ -127,50 +161,66 @@ impl Coordinator {
         let (index, exchange) = (stripe.stripe_index(), Exchange::Stripe(stripe));
         match (&mut self.phase, result) {
             _ if snapshot != self.snapshot => {}
-            (Phase::Probing(probes), StripeResult::Probed) => {
+            (Phase::Probing(probes) | Phase::Draining(probes), StripeResult::Probed) => {
                 messenger.router.end_exchange(exchange);
-                if collect_response(probes, index, ()).is_some() {
-                    self.phase = Phase::Idle;
+                match (collect_response(probes, index, ()), &self.phase) {
+                    (None, _) => {}
+                    (_, Phase::Probing(_)) => self.enter_phase(Phase::Idle, messenger.host.now),
+                    _ => self.start_locking(messenger, LockOrder::ParallelAfterDrain),
                 }
             }
-            (Phase::Locking { .. }, StripeResult::Busy) => {
-                self.broadcast_step(messenger, |_| StripeStep::Unlock);
-                self.start_locking(messenger, LockOrder::Ascending);
-            }
-            (&mut Phase::Locking { order, ref mut locks }, StripeResult::Locked(lock))
-                if locks[usize::from(index)].is_none() =>
-            {
-                messenger.router.end_exchange(exchange);
-                if let Some(locks) = collect_response(locks, index, lock) {
-                    self.end_locking(messenger.host.now);
-                    self.start_reading(messenger, &locks);
-                } else if order == LockOrder::Ascending {
-                    self.send_step(messenger, index + 1, self.build_lock_step(order));
-                }
-            }
+            (_, StripeResult::Busy) => self.handle_lock(messenger, stripe, None),
+            (_, StripeResult::Locked(lock)) => self.handle_lock(messenger, stripe, Some(lock)),
             (Phase::Reading(batch, stripes), StripeResult::Read(contents))
                 if contents.pages.len() == batch.queries.len() =>
             {
                 messenger.router.end_exchange(exchange);
                 if let Some(stripes) = collect_response(stripes, index, contents) {
                     let answers = std::mem::take(batch).into_answers(&stripes, &mut self.waiting);
-                    self.phase = Phase::Idle;
+                    self.enter_phase(Phase::Idle, messenger.host.now);
                     return answers;
                 }
             }
             (Phase::Reading(_, stripes), StripeResult::LockLost)
                 if stripes[usize::from(index)].is_none() =>
             {
-                self.lock_timeout *= 2;
-                self.start_probing(messenger);
+                self.lock_timeout.record_duration(MAX_TIMEOUT);
+                self.abandon_attempt(messenger);
             }
             _ => {}
         }
         Vec::new()
     }
 
-    /// Abandons the current attempt. The probe of a later snapshot also unlocks.
-    fn start_probing(&mut self, messenger: &mut Messenger) {
+    fn handle_lock(
+        &mut self,
+        messenger: &mut Messenger,
+        stripe: InodeId,
+        lock: Option<StripeLockId>,
+    ) {
+        let Phase::Locking(order, ref mut responses) = self.phase else { return };
+        let index = stripe.stripe_index();
+        if responses[usize::from(index)].is_some() {
+            return;
+        }
+        messenger.router.end_exchange(Exchange::Stripe(stripe));
+        let Some(responses) = collect_response(responses, index, lock) else {
+            if order == LockOrder::Ascending && stripe != self.directory.last_stripe() {
+                self.send_step(messenger, index + 1, self.build_lock_step(order));
+            }
+            return;
+        };
+        if let Some(locks) = Option::<Vec<_>>::from_iter(responses) {
+            return self.start_reading(messenger, &locks);
+        }
+        self.start_draining(messenger);
+        // No fence stops the transactions that begin on a shard without a stripe.
+        if order == LockOrder::ParallelAfterDrain {
+            self.start_locking(messenger, LockOrder::Ascending);
+        }
+    }
+
+    fn abandon_attempt(&mut self, messenger: &mut Messenger) {
         if let Phase::Reading(batch, _) = &mut self.phase {
             self.waiting.append(&mut batch.readers);
         }
@@ -178,25 +228,25 @@ impl Coordinator {
             true => (Phase::Idle, StripeStep::Unlock),
             false => (Phase::Probing(self.build_empty_responses()), StripeStep::Probe),
         };
-        self.start_phase(messenger, phase);
+        self.allocate_snapshot_id(messenger);
+        self.enter_phase(phase, messenger.host.now);
         self.broadcast_step(messenger, |_| step.clone());
     }
 
-    fn start_locking(&mut self, messenger: &mut Messenger, order: LockOrder) {
-        let min_timeout = MIN_LOCK_TIMEOUT + messenger.host.config.batching_delay;
-        self.lock_timeout = self.lock_timeout.min(MAX_LOCK_TIMEOUT).max(min_timeout);
-        let locks = self.build_empty_responses();
-        self.start_phase(messenger, Phase::Locking { order, locks });
-        match order {
-            LockOrder::Parallel => self.broadcast_step(messenger, |_| self.build_lock_step(order)),
-            LockOrder::Ascending => self.send_step(messenger, 0, self.build_lock_step(order)),
-        }
+    fn start_draining(&mut self, messenger: &mut Messenger) {
+        self.allocate_snapshot_id(messenger);
+        self.enter_phase(Phase::Draining(self.build_empty_responses()), messenger.host.now);
+        let timeout = self.drain_timeout.current + 2 * self.lock_timeout.current;
+        let timeout_ms = timeout.as_millis() as u32;
+        self.broadcast_step(messenger, |_| StripeStep::Drain { timeout_ms });
     }
 
-    fn end_locking(&mut self, now: Timestamp) {
-        // A pause of this process must not count.
-        let duration = (now - self.phase_start).min(self.lock_timeout);
-        (self.earliest_start, self.lock_timeout) = (now + duration, 2 * duration);
+    fn start_locking(&mut self, messenger: &mut Messenger, order: LockOrder) {
+        self.enter_phase(Phase::Locking(order, self.build_empty_responses()), messenger.host.now);
+        match order {
+            LockOrder::Ascending => self.send_step(messenger, 0, self.build_lock_step(order)),
+            _ => self.broadcast_step(messenger, |_| self.build_lock_step(order)),
+        }
     }
 
     /// Every reader that has arrived by now may share the snapshot.
@@ -206,16 +256,25 @@ impl Coordinator {
             lock: locks[usize::from(index)],
             queries: batch.queries.clone(),
         });
-        self.phase = Phase::Reading(batch, self.build_empty_responses());
-        self.phase_start = messenger.host.now;
+        self.enter_phase(Phase::Reading(batch, self.build_empty_responses()), messenger.host.now);
     }
 
-    /// Takes a new snapshot id, so that no earlier response counts in `phase`.
-    fn start_phase(&mut self, messenger: &mut Messenger, phase: Phase) {
+    fn enter_phase(&mut self, phase: Phase, now: Timestamp) {
+        let duration = now - std::mem::replace(&mut self.phase_start, now);
+        let timeout = match std::mem::replace(&mut self.phase, phase) {
+            Phase::Draining(_) => &mut self.drain_timeout,
+            Phase::Locking(..) => &mut self.lock_timeout,
+            _ => return,
+        };
+        self.blocked_duration += timeout.record_duration(duration);
+        self.earliest_start = now + self.blocked_duration;
+    }
+
+    /// No earlier response counts from here on, and a stripe that sees the new id unlocks.
+    fn allocate_snapshot_id(&mut self, messenger: &mut Messenger) {
         let (term, number) = (messenger.host.node.term(), messenger.last_snapshot.number + 1);
         *messenger.last_snapshot = SnapshotId { term, number };
-        (self.snapshot, self.phase) = (*messenger.last_snapshot, phase);
-        self.phase_start = messenger.host.now;
+        self.snapshot = *messenger.last_snapshot;
         if let Some(reader) = self.waiting.values().next() {
             self.oldest_reader = reader.request;
         }
@@ -226,7 +285,7 @@ impl Coordinator {
     }
 
     fn build_lock_step(&self, order: LockOrder) -> StripeStep {
-        let timeout_ms = 2 * self.lock_timeout.as_millis() as u32;
+        let timeout_ms = 2 * self.lock_timeout.current.as_millis() as u32;
         StripeStep::Lock { may_wait: order == LockOrder::Ascending, timeout_ms }
     }
 

@@ -107,8 +107,18 @@ pub fn run_stripe_step(
     let (stripe_locks, locks) = (&mut state.stripes.locks, list_directory_locks(stripe));
     let (set, has_run) = (LockSet::new(&locks), std::mem::replace(&mut task.has_run, true));
     stripe_locks.release_if(scheduler, stripe, |other| other < snapshot);
+    let compute_deadline =
+        |timeout_ms: u32| task.arrival_time + Duration::from_millis(timeout_ms.into());
+    let (fences, directory) = (&mut state.stripes.fences, stripe.to_directory());
+    match *step {
+        StripeStep::Drain { timeout_ms } if !has_run => {
+            fences.add_fence(directory, snapshot, compute_deadline(timeout_ms))
+        }
+        StripeStep::Drain { .. } | StripeStep::Lock { .. } => {}
+        _ => fences.release_fence(scheduler, directory, snapshot),
+    }
     let result = match *step {
-        StripeStep::Probe => {
+        StripeStep::Probe | StripeStep::Drain { .. } => {
             scheduler.acquire_locks(host, task_id, reader, set, UntilResolved)?;
             StripeResult::Probed
         }
@@ -128,7 +138,7 @@ pub fn run_stripe_step(
                 StripeResult::Busy
             }
             _ => {
-                let deadline = task.arrival_time + Duration::from_millis(timeout_ms.into());
+                let deadline = compute_deadline(timeout_ms);
                 let lock = StripeLock { snapshot, owner: task_id, deadline, is_reading: false };
                 let id = lock.get_id(host);
                 stripe_locks.0.insert(stripe, lock);

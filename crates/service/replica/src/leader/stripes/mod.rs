@@ -5,6 +5,7 @@
 //! current at one instant. Every timeout here only ends an attempt. `docs/stripes.md` gives the steps.
 
 mod coordinator;
+mod fences;
 mod locks;
 mod readers;
 
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use flushline_protocol::{InodeId, Refusal, SnapshotId, StripeResponse, Timestamp};
 
 use self::coordinator::{Coordinator, Messenger};
+use self::fences::Fences;
 use self::locks::StripeLocks;
 pub use self::locks::{StripeTask, list_directory_locks, run_stripe_step};
 use self::readers::Reader;
@@ -28,6 +30,7 @@ pub struct Stripes {
     coordinators: BTreeMap<InodeId, Coordinator>,
     last_snapshot: SnapshotId,
     locks: StripeLocks,
+    pub fences: Fences,
     /// From stripe 0, which is on the coordinator's own shard.
     local_responses: VecDeque<StripeResponse>,
 }
@@ -45,22 +48,26 @@ impl Stripes {
             return task.refuse(host, Refusal::Interrupted);
         }
         let coordinator = self.coordinators.entry(directory);
-        coordinator.or_insert_with(|| Coordinator::new(directory)).add_reader(task_id, reader);
+        coordinator
+            .or_insert_with(|| Coordinator::new(directory, host.config.batching_delay))
+            .add_reader(task_id, reader);
         Err(Stop::Wait(Wait::Message))
     }
 
     pub fn next_deadline(&self, now: Timestamp) -> Option<Timestamp> {
         let deadlines = self.coordinators.values().filter_map(Coordinator::next_deadline);
         let response_time = self.local_responses.front().map(|_| now);
-        deadlines.chain(self.locks.next_deadline()).chain(response_time).min().map(|it| it.max(now))
+        let others = [self.locks.next_deadline(), self.fences.next_deadline(), response_time];
+        deadlines.chain(others.into_iter().flatten()).min().map(|it| it.max(now))
     }
 }
 
 impl Leader {
     pub(super) fn advance_stripes(&mut self, host: &mut Host) {
         let Self { state, scheduler, router, .. } = self;
-        let Stripes { coordinators, last_snapshot, locks, .. } = &mut state.stripes;
+        let Stripes { coordinators, last_snapshot, locks, fences, .. } = &mut state.stripes;
         locks.release_expired(scheduler, host.now);
+        fences.release_expired(scheduler, host.now);
         let messenger = &mut Messenger { host, scheduler, router, last_snapshot };
         coordinators.retain(|_, coordinator| coordinator.advance(messenger));
         self.run_spawned_tasks(host);
