@@ -40,6 +40,7 @@ pub enum Received {
     /// `configuration` is the position of the sender's last configuration entry.
     RestartResponse {
         from: ReplicaIndex,
+        nonce: Fingerprint,
         term: Term,
         position: LogPosition,
         configuration: LogPosition,
@@ -93,12 +94,14 @@ impl Received {
                 Some(Self::VoteRequest { from, term, last })
             }
             ConsensusMessage::RestartResponse(RestartResponse {
+                nonce,
                 term,
                 position,
                 ref configuration,
                 ..
             }) => Some(Self::RestartResponse {
                 from,
+                nonce: nonce.into(),
                 term,
                 position,
                 configuration: configuration.position,

@@ -80,6 +80,9 @@ pub enum Sent {
         snapshot: SnapshotId,
         position: LogPosition,
     },
+    RestartQuery {
+        nonce: Fingerprint,
+    },
 }
 
 /// What a consensus message shows of the restarts that its sender knows.
@@ -176,6 +179,7 @@ impl Sent {
             ConsensusMessage::RestartResponse(RestartResponse { term, position, .. }) => {
                 Self::RestartResponse { stamp: build_stamp(None), term, position }
             }
+            ConsensusMessage::RestartQuery { nonce } => Self::RestartQuery { nonce: nonce.into() },
             _ => Self::Consensus { to, claim: message.to_claim() },
         }
     }

@@ -106,7 +106,7 @@ pub(super) fn explain_message(replica: ReplicaId, time: Timestamp, sent: Sent) -
             (Some(to_peer(replica, to)), format!("a request for votes in term {term}"))
         }
         Sent::Refusal => (None, "a refusal".into()),
-        Sent::Advisory => (None, "a query or a hint".into()),
+        Sent::Advisory | Sent::RestartQuery { .. } => (None, "a query or a hint".into()),
     };
     Step { time, actor: Actor::Server(replica), peer, text }
 }

@@ -137,15 +137,20 @@ impl OutputAudit {
             Received::Vote { from, nonce, term } => {
                 self.process.elections.receive_vote(from, term, nonce)
             }
-            Received::RestartResponse { from, term, position, configuration } => {
-                self.process.restart.receive_answer(from, (term, position), configuration);
+            Received::RestartResponse { from, nonce, term, position, configuration } => {
+                self.process.restart.receive_answer(from, nonce, (term, position), configuration);
             }
             Received::EvictionRequest(_) | Received::ClockJump(_) => {}
         }
     }
 
     pub(super) fn receive_acknowledgement(&mut self, mut new: Acknowledgement) {
-        let Process { acknowledgements, acknowledged_terms, led_term, .. } = &mut self.process;
+        let Process { acknowledgements, acknowledged_terms, led_term, read_rounds, .. } =
+            &mut self.process;
+        // A peer cannot confirm a round that it was never sent.
+        if new.read_round > read_rounds.sent {
+            new.read_round = ReadRound(0);
+        }
         // The rounds of an earlier term may be those of an earlier process.
         if new.flushed.term != *led_term {
             new.read_round = ReadRound(0);
@@ -396,6 +401,10 @@ impl OutputAudit {
             | Sent::Advisory
             | Sent::VoteRequest { .. }
             | Sent::Retired { .. } => {
+                return None;
+            }
+            Sent::RestartQuery { nonce } => {
+                self.process.restart.send_query(nonce);
                 return None;
             }
             Sent::Consensus { to, claim } => {

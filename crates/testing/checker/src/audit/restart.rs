@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use flushline_protocol::{Configuration, LogPosition, Membership, ReplicaIndex, Term};
+use flushline_protocol::{Configuration, Fingerprint, LogPosition, Membership, ReplicaIndex, Term};
 
 use super::membership::get_quorum_size;
 
@@ -13,6 +13,10 @@ pub(super) struct RestartAudit {
     answers: BTreeMap<ReplicaIndex, (Term, LogPosition)>,
     /// The positions of the configurations in the answers.
     configurations: Vec<LogPosition>,
+    /// Those of its queries. An answer with another one was meant for an earlier process.
+    nonces: Vec<Fingerprint>,
+    /// How many of `answers` it did not need.
+    spare_answer_count: usize,
     pub is_restarting: bool,
     /// The process may have voted in any term up to here.
     pub reported_term: Term,
@@ -21,19 +25,28 @@ pub(super) struct RestartAudit {
 }
 
 impl RestartAudit {
+    pub fn send_query(&mut self, nonce: Fingerprint) {
+        self.nonces.push(nonce);
+        self.nonces.dedup();
+    }
+
     pub fn receive_answer(
         &mut self,
         from: ReplicaIndex,
+        nonce: Fingerprint,
         (term, position): (Term, LogPosition),
         configuration: LogPosition,
     ) {
-        if self.is_restarting || self.answers.contains_key(&from) {
+        if self.nonces.contains(&nonce) && (self.is_restarting || self.answers.contains_key(&from))
+        {
             let lowest = self.answers.entry(from).or_insert((term, position));
             *lowest = (lowest.0.min(term), lowest.1.min(position));
             self.configurations.push(configuration);
             self.configurations.dedup();
             // A peer that has lost an unsaved suffix since its first answer can no longer supply it.
-            let highest = self.answers.values().map(|answer| answer.1).max();
+            let mut positions = Vec::from_iter(self.answers.values().map(|answer| answer.1));
+            positions.sort_unstable();
+            let highest = positions.into_iter().nth_back(self.spare_answer_count);
             self.reported_position = self.reported_position.min(highest.unwrap_or_default());
         }
     }
@@ -49,13 +62,22 @@ impl RestartAudit {
         }
         let check_membership = |membership: &Membership| {
             let peers = membership.voters.iter().filter(|&&voter| voter != own);
-            let answers: Vec<_> = peers.map(|peer| self.answers.get(peer)).collect();
-            let tolerated_count = get_quorum_size(membership).saturating_sub(2);
-            for &&(term, position) in answers.iter().flatten().filter(|_| tolerated_count == 0) {
+            let needed_count =
+                peers.clone().count().saturating_sub(get_quorum_size(membership).saturating_sub(2));
+            let (mut terms, mut positions): (Vec<_>, Vec<_>) =
+                peers.filter_map(|peer| self.answers.get(peer).copied()).unzip();
+            terms.sort_unstable();
+            positions.sort_unstable();
+            // The process may have joined with only the lowest of the answers.
+            if let Some((&term, &position)) =
+                terms.iter().zip(&positions).take(needed_count).next_back()
+            {
                 self.reported_term = self.reported_term.max(term);
                 self.reported_position = self.reported_position.max(position);
             }
-            answers.iter().filter(|answer| answer.is_none()).count() <= tolerated_count
+            self.spare_answer_count =
+                self.spare_answer_count.max(terms.len().saturating_sub(needed_count));
+            terms.len() >= needed_count
         };
         configuration
             .iter_memberships()

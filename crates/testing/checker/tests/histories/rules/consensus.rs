@@ -24,6 +24,7 @@ super::define_scenarios! {
     WrongElection: lead_without_quorum,
     WrongElection: vote_before_all_answers,
     WrongElection: vote_in_reported_term,
+    WrongElection: count_answers_for_earlier_process,
     EarlyApply: apply_beyond_reported_frontier,
     EarlyApply: count_acknowledgement_from_before_restart,
     EarlyApply: count_quorum_for_earlier_term,
@@ -169,25 +170,32 @@ fn answer_read_in_earlier_round(history: &mut History, is_faulty: bool) {
     history.send_reply(id, to_position(1, 1), build_found(A));
 }
 
-/// Each of `peers` reports term 2.
-fn restart_replica(history: &mut History, peers: std::ops::Range<u8>) {
+/// Each of `peers` reports term 2, for the nonce 1.
+fn restart_replica(history: &mut History, peers: std::ops::Range<u8>, query_nonce: Fingerprint) {
     history.record_server(DISKLESS, ServerEvent::Started);
+    let nonce = Fingerprint(1);
+    history.send_message(DISKLESS, Sent::RestartQuery { nonce: query_nonce });
     for from in peers.map(ReplicaIndex) {
         let (term, position, configuration) = (Term(2), to_position(1, 1), to_position(0, 0));
         history.receive_input(
             DISKLESS,
-            Received::RestartResponse { from, term, position, configuration },
+            Received::RestartResponse { from, nonce, term, position, configuration },
         );
     }
 }
 
 fn vote_before_all_answers(history: &mut History, is_faulty: bool) {
-    restart_replica(history, u8::from(is_faulty)..2);
+    restart_replica(history, u8::from(is_faulty)..2, Fingerprint(1));
+    grant_vote(history, DISKLESS, LEADER.index, Term(3));
+}
+
+fn count_answers_for_earlier_process(history: &mut History, is_faulty: bool) {
+    restart_replica(history, 0..2, Fingerprint(1 + u32::from(is_faulty)));
     grant_vote(history, DISKLESS, LEADER.index, Term(3));
 }
 
 fn vote_in_reported_term(history: &mut History, is_faulty: bool) {
-    restart_replica(history, 0..2);
+    restart_replica(history, 0..2, Fingerprint(1));
     grant_vote(history, DISKLESS, LEADER.index, Term(3 - u64::from(is_faulty)));
 }
 
