@@ -19,6 +19,10 @@ use crate::spill::{SpillConfig, SpillContext};
 
 pub(crate) const END_OF_TIME: Timestamp = Timestamp(u64::MAX);
 
+/// For all scans together. They are written within a few windows, which would otherwise hold every
+/// changed record of every replica at once.
+const MAX_WINDOW_SCAN_RECORDS: usize = 1 << 14;
+
 /// Returns the source that names the partition of `source`.
 pub(crate) fn to_partition_key(source: Source) -> Source {
     match source {
@@ -74,6 +78,8 @@ pub(crate) struct Partition {
     pub key: Source,
     pub streams: Streams,
     pub decoder: Decoder,
+    /// Present for a scan: how many of its records a window takes.
+    scan_limit: Option<usize>,
 }
 
 /// Turns events into the inputs of the later stages.
@@ -142,12 +148,24 @@ impl Partition {
             version: HistoryVersion::First,
             outputs: Outputs::default(),
         };
-        Self { key, streams: Streams::default(), decoder }
+        let scan_count = usize::from(config.shard_count) * usize::from(config.replica_count);
+        let scan_limit =
+            matches!(key, Source::Scan(_)).then(|| MAX_WINDOW_SCAN_RECORDS.div_ceil(scan_count));
+        Self { key, streams: Streams::default(), decoder, scan_limit }
     }
 
     /// Decodes the available records before `end`, and returns a lower bound on the next time.
     pub fn read_before(&mut self, end: Timestamp) -> Result<Timestamp, StreamError> {
         let Self { streams, decoder, .. } = self;
+        if let Some(limit) = self.scan_limit {
+            let add_event = |time, event| decoder.add_event(time, event);
+            let next_time = streams.main.read_at_most(limit, end, add_event)?;
+            return Ok(if decoder.outputs.shard.len() < limit {
+                next_time
+            } else {
+                next_time.max(end)
+            });
+        }
         let audit_time = streams.audit.read_before(end, |time, event| match decoder.replica {
             Some(replica) => decoder.outputs.add_audit_event(time, replica, event),
             None => decoder.reject_event(time),

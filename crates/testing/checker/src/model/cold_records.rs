@@ -94,9 +94,11 @@ impl ColdRecords {
             })
         });
         let inodes = hot.inodes.into_iter().map(|(id, inode)| {
-            build_row(RecordKind::Inode.build_key(id, &[]), inode, || {
-                initial.get_inode(id).is_some()
-            })
+            build_row(
+                RecordKind::Inode.build_key(id, &[]),
+                inode.map(|inode| inode.to_inode()),
+                || initial.get_inode(id).is_some(),
+            )
         });
         let parents = hot.parents.into_iter().map(|(id, parent)| {
             let key = RecordKind::Parent.build_key(id, &[]);

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use flushline_history::InitialNamespace;
 use flushline_protocol::{
-    Child, DirectoryEntry, Inode, InodeId, Name, NamespaceRecord, RecordKey, RequestId, ShardId,
+    Attributes, Child, DirectoryEntry, Inode, InodeId, Name, NamespaceRecord, RecordKey, RequestId,
+    ShardId,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -16,10 +17,44 @@ use super::pages::{build_page, iterate_pages};
 use super::{Effect, Object, is_stripe};
 use crate::spill::{ColdTable, SpillContext};
 
+/// An [`Inode`] in half the space, since few have more than attributes.
+#[derive(Clone)]
+pub(super) enum CompactInode {
+    Plain(Attributes),
+    Extended(Box<Inode>),
+}
+
+impl From<Inode> for CompactInode {
+    fn from(inode: Inode) -> Self {
+        let Inode { attributes, open_count, symlink_target, xattrs } = &inode;
+        if *open_count == 0 && symlink_target.is_empty() && xattrs.is_empty() {
+            Self::Plain(*attributes)
+        } else {
+            Self::Extended(inode.into())
+        }
+    }
+}
+
+impl CompactInode {
+    pub fn to_inode(&self) -> Inode {
+        match self {
+            Self::Plain(attributes) => Inode::from(*attributes),
+            Self::Extended(inode) => Inode::clone(inode),
+        }
+    }
+
+    fn attributes_mut(&mut self) -> &mut Attributes {
+        match self {
+            Self::Plain(attributes) => attributes,
+            Self::Extended(inode) => &mut inode.attributes,
+        }
+    }
+}
+
 /// The records that changed since the last spill. `None` marks a deleted one.
 #[derive(Default)]
 pub(super) struct HotRecords {
-    pub inodes: FxHashMap<InodeId, Option<Inode>>,
+    pub inodes: FxHashMap<InodeId, Option<CompactInode>>,
     pub entries: FxHashMap<InodeId, BTreeMap<Name, Option<Child>>>,
     /// The same as `entries`. A search by name would miss the cache at every comparison.
     entries_by_hash: FxHashMap<Object, Option<Child>>,
@@ -55,7 +90,12 @@ impl ShardState {
     }
 
     pub fn get_inode(&self, id: InodeId) -> Option<Inode> {
-        let changed = self.hot.inodes.get(&id).cloned().or_else(|| self.cold.get_inode(id));
+        let changed = self
+            .hot
+            .inodes
+            .get(&id)
+            .map(|inode| inode.as_ref().map(CompactInode::to_inode))
+            .or_else(|| self.cold.get_inode(id));
         changed.unwrap_or_else(|| self.initial.get_inode(id))
     }
 
@@ -189,18 +229,21 @@ impl ShardState {
             Effect::SetInode { id, inode } => {
                 self.inode_count += u64::from(inode.is_some());
                 let previous = if inode.is_some() || get_spilled_inode(id).is_some() {
-                    hot.inodes.insert(id, inode)
+                    hot.inodes.insert(id, inode.map(CompactInode::from))
                 } else {
                     hot.inodes.remove(&id)
                 };
-                let previous = previous.unwrap_or_else(|| get_spilled_inode(id));
-                self.inode_count -= u64::from(previous.is_some());
+                let existed = previous
+                    .map_or_else(|| get_spilled_inode(id).is_some(), |inode| inode.is_some());
+                self.inode_count -= u64::from(existed);
             }
             Effect::UpdateContents { directory, time, size_change, link_change, keeps_mtime } => {
                 let slot = hot.inodes.entry(directory);
                 // The directory is absent only after a conflict, which the caller reports.
-                if let Some(inode) = slot.or_insert_with(|| get_spilled_inode(directory)) {
-                    let attributes = &mut inode.attributes;
+                if let Some(inode) =
+                    slot.or_insert_with(|| get_spilled_inode(directory).map(CompactInode::from))
+                {
+                    let attributes = inode.attributes_mut();
                     attributes.size = attributes.size.wrapping_add_signed(size_change);
                     attributes.link_count = attributes.link_count.wrapping_add_signed(link_change);
                     if is_stripe(directory) && !keeps_mtime {

@@ -46,9 +46,19 @@ impl StreamFollower {
     pub fn read_before<T: DeserializeOwned>(
         &mut self,
         end: Timestamp,
+        handle_event: impl FnMut(Timestamp, T),
+    ) -> Result<Timestamp, StreamError> {
+        self.read_at_most(usize::MAX, end, handle_event)
+    }
+
+    /// Like [`Self::read_before`], but stops after `limit` events.
+    pub fn read_at_most<T: DeserializeOwned>(
+        &mut self,
+        limit: usize,
+        end: Timestamp,
         mut handle_event: impl FnMut(Timestamp, T),
     ) -> Result<Timestamp, StreamError> {
-        loop {
+        for _ in 0..limit {
             let next_time = self.find_next_time()?;
             let Some(reader) = self.reader.as_mut().filter(|_| next_time < end) else {
                 return Ok(next_time);
@@ -62,5 +72,6 @@ impl StreamFollower {
                 handle_event(time, event);
             }
         }
+        self.find_next_time()
     }
 }
