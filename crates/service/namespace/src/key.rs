@@ -1,7 +1,5 @@
 //! Store keys. Integers are big-endian, so byte order equals [`RecordKey`] order.
 
-use std::ops::Deref;
-
 use flushline_protocol::{
     ClientId, Effect, InodeId, InternalRecordCounts, Name, Object, RecordKey, Sequence,
 };
@@ -30,7 +28,8 @@ pub enum Table {
 
 /// A key or a key prefix. All but those with very long names stay on the stack. At 128 bytes in
 /// all, a move still needs no call of `memcpy`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, derive_more::Deref)]
+#[deref(forward)]
 pub struct Key(SmallVec<[u8; INLINE_KEY_BYTES]>);
 
 const INLINE_KEY_BYTES: usize = 112;
@@ -122,15 +121,6 @@ impl Key {
 impl From<&[u8]> for Key {
     fn from(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))
-    }
-}
-
-impl Deref for Key {
-    type Target = [u8];
-
-    #[inline]
-    fn deref(&self) -> &[u8] {
-        &self.0
     }
 }
 

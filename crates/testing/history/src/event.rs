@@ -9,19 +9,37 @@ use flushline_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-/// Who recorded a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// Who recorded a stream. It displays as the stem of the stream's file names.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    derive_more::Display,
+)]
 pub enum Source {
+    #[display("harness")]
     Harness,
     /// The simulated disk of a replica. A replica on a real file has no such stream.
+    #[display("disk-{_0}")]
     Disk(ReplicaId),
     /// The successive processes of a replica.
+    #[display("server-{_0}")]
     Server(ReplicaId),
     /// The clients of one load process.
+    #[display("clients-{_0}")]
     Clients(u32),
+    #[display("scan-{_0}")]
     Scan(ReplicaId),
     /// What an agent's audit of a replica's server and disk streams passes to the controller. Its
     /// records are the checker's own, not [`Event`]s.
+    #[display("audit-{_0}")]
     Audit(ReplicaId),
 }
 

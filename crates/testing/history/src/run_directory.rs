@@ -1,7 +1,7 @@
 //! The layout of a run directory. A cluster that is started by hand uses the same one.
 
+use std::io;
 use std::path::{Path, PathBuf};
-use std::{fmt, io};
 
 use flushline_protocol::{ReplicaId, ShardId};
 
@@ -94,19 +94,5 @@ impl RunDirectory {
         paths.retain(|path| path.extension().is_some_and(|actual| actual == STREAM_EXTENSION));
         paths.sort();
         Ok(paths)
-    }
-}
-
-/// The stem of the source's file names.
-impl fmt::Display for Source {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Harness => write!(formatter, "harness"),
-            Self::Disk(replica) => write!(formatter, "disk-{replica}"),
-            Self::Server(replica) => write!(formatter, "server-{replica}"),
-            Self::Clients(index) => write!(formatter, "clients-{index}"),
-            Self::Scan(replica) => write!(formatter, "scan-{replica}"),
-            Self::Audit(replica) => write!(formatter, "audit-{replica}"),
-        }
     }
 }

@@ -5,7 +5,6 @@
 //! and the requests that it issues by itself.
 
 use std::collections::VecDeque;
-use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use flushline_client_core::{
@@ -19,7 +18,11 @@ use flushline_protocol::{
 use rustc_hash::FxHashMap;
 
 /// A [`ClientCore`] that emits [`Output::Record`] for every call and result.
+#[derive(derive_more::Deref, derive_more::DerefMut)]
 pub struct RecordedCore<T> {
+    /// Gives a driver the methods that need no record.
+    #[deref]
+    #[deref_mut]
     core: ClientCore<T>,
     outputs: VecDeque<Output<T>>,
     schedule_delay: Duration,
@@ -209,20 +212,5 @@ impl<T> CoreHost<T> for RecordedCore<T> {
 
     fn poll_output(&mut self) -> Option<Output<T>> {
         self.poll_output()
-    }
-}
-
-/// Gives a driver the methods that need no record.
-impl<T> Deref for RecordedCore<T> {
-    type Target = ClientCore<T>;
-
-    fn deref(&self) -> &ClientCore<T> {
-        &self.core
-    }
-}
-
-impl<T> DerefMut for RecordedCore<T> {
-    fn deref_mut(&mut self) -> &mut ClientCore<T> {
-        &mut self.core
     }
 }

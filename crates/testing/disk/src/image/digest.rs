@@ -1,8 +1,6 @@
 //! The image digest is derived from the sum of the chunks' XXH3-128 hashes, so replacing a chunk
 //! updates it in constant time. It detects accidents; it does not resist an adversary.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -13,6 +11,9 @@ pub static ZERO_CHUNK: [u8; CHUNK_BYTES] = [0; CHUNK_BYTES];
 /// Displayed and serialized as 32 hexadecimal digits.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
+#[derive(derive_more::Debug, derive_more::Display)]
+#[display("{_0:032x}")]
+#[debug("{self}")]
 pub struct ImageDigest(pub u128);
 
 impl ImageDigest {
@@ -24,18 +25,6 @@ impl ImageDigest {
 /// A chunk of zeros hashes to 0, so holes need no reading.
 pub fn hash_chunk(index: u64, data: &[u8]) -> u128 {
     if data == ZERO_CHUNK { 0 } else { xxh3_128_with_seed(data, index) }
-}
-
-impl fmt::Display for ImageDigest {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:032x}", self.0)
-    }
-}
-
-impl fmt::Debug for ImageDigest {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
-    }
 }
 
 impl From<ImageDigest> for String {
