@@ -18,6 +18,7 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ScrubNumber(u64);
 
+#[derive(smart_default::SmartDefault)]
 pub struct ScrubSchedule {
     started: ScrubNumber,
     finished: ScrubNumber,
@@ -25,24 +26,10 @@ pub struct ScrubSchedule {
     /// Whether the running scrub is unpaced.
     is_urgent: bool,
     is_awaiting_disk: bool,
+    #[default(Timestamp(0) + FIRST_SCRUB_DELAY)]
     step_deadline: Timestamp,
     pub finished_count: u64,
     pub scrubbed_bytes: u64,
-}
-
-impl Default for ScrubSchedule {
-    fn default() -> Self {
-        Self {
-            started: ScrubNumber(0),
-            finished: ScrubNumber(0),
-            requested: ScrubNumber(0),
-            is_urgent: false,
-            is_awaiting_disk: false,
-            step_deadline: Timestamp(0) + FIRST_SCRUB_DELAY,
-            finished_count: 0,
-            scrubbed_bytes: 0,
-        }
-    }
 }
 
 impl ScrubSchedule {
