@@ -50,10 +50,8 @@ pub trait Driver {
     /// Makes [`Self::get_status`] forget the statuses received so far, if the driver caches them.
     fn discard_statuses(&mut self) {}
 
-    /// Returns the current members of `shard`, which a driver that replaces none takes from `cluster`.
-    fn list_members(&self, cluster: ClusterConfig, shard: ShardId) -> Vec<ReplicaId> {
-        cluster.list_shard_replicas(shard).collect()
-    }
+    /// Returns the current members of `shard`.
+    fn list_members(&self, shard: ShardId) -> Vec<ReplicaId>;
 
     /// Asks `replicas` now, and returns the detailed statuses of those that answer in time.
     fn fetch_statuses(
@@ -116,8 +114,7 @@ pub fn find_busy_shard(
     driver: &mut impl Driver,
     cluster: ClusterConfig,
 ) -> anyhow::Result<Option<ShardId>> {
-    let members: Vec<_> =
-        cluster.list_shards().map(|it| driver.list_members(cluster, it)).collect();
+    let members: Vec<_> = cluster.list_shards().map(|it| driver.list_members(it)).collect();
     let find_shard = |get_status: &dyn Fn(ReplicaId) -> Option<ReplicaStatus>| {
         let mut shards = cluster.list_shards();
         shards.find(|&shard| {

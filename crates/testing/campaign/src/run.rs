@@ -150,7 +150,7 @@ impl<D: Driver> CampaignRun<'_, D> {
         for shard in cluster.list_shards() {
             let statuses = self
                 .driver
-                .list_members(cluster, shard)
+                .list_members(shard)
                 .into_iter()
                 .flat_map(|id| self.driver.get_status(id));
             let logs: Vec<_> = statuses.map(|status| status.log).collect();

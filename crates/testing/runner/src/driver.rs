@@ -11,8 +11,8 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use flushline_agent::AgentError;
 use flushline_campaign::{
-    Action, ActionId, ActionResult, BackupOutcome, BackupStep, ClusterConfig, ClusterEvent, Core,
-    Driver, IDLE_TIMEOUT, Observation, RunResults, STATUS_TIMEOUT, Scheduler, divide_count,
+    Action, ActionId, ActionResult, BackupOutcome, BackupStep, ClusterEvent, Core, Driver,
+    IDLE_TIMEOUT, Observation, RunResults, STATUS_TIMEOUT, Scheduler, divide_count,
 };
 use flushline_client_core::{Config, ConnectionGroup, Route};
 use flushline_history::HarnessEvent;
@@ -284,7 +284,7 @@ impl Driver for ProcessDriver<'_, '_> {
         self.statuses.clear();
     }
 
-    fn list_members(&self, _: ClusterConfig, shard: ShardId) -> Vec<ReplicaId> {
+    fn list_members(&self, shard: ShardId) -> Vec<ReplicaId> {
         let state = self.deployment.get_state();
         state.topology.list_members(shard).filter(|id| !self.removed_members.contains(id)).collect()
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_campaign::{
-    Action, ActionId, ActionResult, BackupOutcome, BackupStep, Campaign, ClusterConfig,
-    ClusterEvent, Core, Driver, Observation, RunResults,
+    Action, ActionId, ActionResult, BackupOutcome, BackupStep, Campaign, ClusterEvent, Core,
+    Driver, Observation, RunResults,
 };
 use flushline_client_core::Config;
 use flushline_dataset::Dataset;
@@ -145,7 +145,7 @@ impl Driver for Simulation<'_> {
         self.cluster.get_status(replica, false)
     }
 
-    fn list_members(&self, _: ClusterConfig, shard: ShardId) -> Vec<ReplicaId> {
+    fn list_members(&self, shard: ShardId) -> Vec<ReplicaId> {
         self.cluster.list_members(shard)
     }
 
