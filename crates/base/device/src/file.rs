@@ -100,6 +100,11 @@ impl FileDevice {
         Ok(Bytes::new())
     }
 
+    /// Drops the file's clean pages from the page cache, and starts writing the others.
+    pub fn evict_page_cache(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)?)
+    }
+
     /// For a caller that reads ahead by itself. The kernel would double the bytes of random reads.
     pub(crate) fn disable_read_ahead(&self) -> io::Result<()> {
         Ok(rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random)?)
@@ -135,7 +140,7 @@ impl FileDevice {
         {
             // Otherwise the next process would read the unwritten pages from the page cache, flush
             // successfully and take them for durable.
-            let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
+            let _ = self.evict_page_cache();
             // Never `NoSpace`, after which a caller may repeat the command.
             *result = Err(IoError::Failed(error.to_string()));
         }

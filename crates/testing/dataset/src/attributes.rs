@@ -1,5 +1,7 @@
 //! Owners, modes, sizes and times, derived from the seed of a directory.
 
+use std::hint::select_unpredictable;
+
 use flushline_protocol::{Attributes, FileKind, FileTime, InodeId};
 use flushline_random::derive_seed;
 
@@ -38,6 +40,7 @@ pub(crate) struct FileRun {
 }
 
 impl FileRun {
+    #[inline]
     pub fn get_attributes(&self, index: u64) -> Attributes {
         let id = InodeId(self.first_id.0 + index);
         let owner = Owner::from_hash(self.seed);
@@ -50,7 +53,7 @@ impl FileRun {
         let mtime = get_creation_time(self.seed) + index * interval + sample_below(0, interval);
         let delay_time = |label, percent| {
             let is_delayed = sample_below(label, 100) < percent;
-            mtime + if is_delayed { sample_below(label + 1, YEAR_NANOSECONDS) } else { 0 }
+            mtime + select_unpredictable(is_delayed, sample_below(label + 1, YEAR_NANOSECONDS), 0)
         };
         Attributes {
             id,

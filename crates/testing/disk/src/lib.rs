@@ -23,7 +23,7 @@ pub use flushline_device::{
     AsyncFileDevice, AtomicUnit, BlockDevice, FileDevice, InvalidAtomicUnit, IoCommand,
     IoCompletion, IoError, IoId, IoRequest, MAX_TRANSFER_BYTES,
 };
-pub use image::{BaseChecksum, Image, ImageDigest, SpillFile};
+pub use image::{BaseChecksum, Image, ImageDigest, SpillFile, WrittenChunks};
 pub use model::{DiskModel, MAX_PENDING_BYTES};
 pub use record::{
     CRASH_MAGIC, CrashChain, CrashWriter, get_crash_path, list_crash_chains, read_crash,

@@ -153,3 +153,21 @@ fn asynchronous_file_completes_every_command_and_holds_the_lock() {
     drop(device);
     assert!(FileDevice::open(&path).is_ok());
 }
+
+#[test]
+fn hashing_the_writes_of_a_base_gives_the_checksum_of_its_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("base");
+    let mut file = FileDevice::create(&path, 1 << 20).unwrap();
+    let mut written_chunks = flushline_disk::WrittenChunks::default();
+    // The second write changes part of a chunk that the first has covered.
+    for (offset, length, byte) in
+        [(4096, 200 << 10, 1), (70 << 10, 512, 2), (512 << 10, 64 << 10, 3)]
+    {
+        let data = vec![byte; length];
+        written_chunks.record_write(offset, &data);
+        file.execute_command(IoCommand::Write { offset, data: data.into(), fua: false }).unwrap();
+    }
+    let image = Image::open_written_base(&path, &written_chunks, || ()).unwrap();
+    assert_eq!(image.base_checksum(), Image::open_base(&path).unwrap().base_checksum());
+}

@@ -1,6 +1,6 @@
 //! The immutable part of an image.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -22,6 +22,26 @@ const CHUNKS_PER_TASK: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BaseChecksum(pub(super) u128);
 
+/// The hashes of the chunks that single writes have covered, so that a new base need not be read again.
+#[derive(Default)]
+pub struct WrittenChunks(BTreeMap<u64, u128>);
+
+impl WrittenChunks {
+    /// Must be called for every write to the file, in order.
+    pub fn record_write(&mut self, mut offset: u64, mut data: &[u8]) {
+        while !data.is_empty() {
+            let (index, start) = (offset / CHUNK_BYTES as u64, offset as usize % CHUNK_BYTES);
+            let (part, rest) = data.split_at(data.len().min(CHUNK_BYTES - start));
+            if part.len() == CHUNK_BYTES {
+                self.0.insert(index, hash_chunk(index, part));
+            } else {
+                self.0.remove(&index);
+            }
+            (offset, data) = (offset + part.len() as u64, rest);
+        }
+    }
+}
+
 #[derive(Clone)]
 pub enum Base {
     Zeros,
@@ -36,11 +56,10 @@ pub struct BaseFile {
 }
 
 impl Base {
-    /// Returns the base and its length. Without a `checksum`, it reads the whole file.
+    /// Returns the base and its length.
     pub fn open(
         path: &Path,
-        checksum: Option<BaseChecksum>,
-        record_progress: impl Fn() + Sync,
+        get_checksum: impl FnOnce(&BaseFile) -> io::Result<BaseChecksum>,
     ) -> io::Result<(Self, u64)> {
         let file = File::open(path)?;
         let length = file.metadata()?.len();
@@ -49,8 +68,7 @@ impl Base {
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         let mut base = BaseFile { file, path: path.canonicalize()?, length, hash_sum: 0 };
-        base.hash_sum =
-            checksum.map_or_else(|| base.hash_chunks(record_progress), |sum| Ok(sum.0))?;
+        base.hash_sum = get_checksum(&base)?.0;
         Ok((Self::File(Arc::new(base)), length))
     }
 
@@ -83,17 +101,25 @@ impl Base {
 }
 
 impl BaseFile {
-    fn hash_chunks(&self, record_progress: impl Fn() + Sync) -> io::Result<u128> {
+    /// Reads the chunks that are not in `written_chunks`.
+    pub fn hash_chunks(
+        &self,
+        written_chunks: &WrittenChunks,
+        record_progress: impl Fn() + Sync,
+    ) -> io::Result<BaseChecksum> {
         let indexes = Vec::from_iter(self.list_allocated_chunks()?);
         let sums = indexes.par_chunks(CHUNKS_PER_TASK).map(|indexes| {
             record_progress();
             let mut buffer = vec![0; CHUNK_BYTES];
             indexes.iter().try_fold(0u128, |sum, &index| {
+                if let Some(&hash) = written_chunks.0.get(&index) {
+                    return Ok(sum.wrapping_add(hash));
+                }
                 self.read_at(index * CHUNK_BYTES as u64, &mut buffer)?;
                 Ok(sum.wrapping_add(hash_chunk(index, &buffer)))
             })
         });
-        sums.try_reduce(|| 0, |left, right| Ok(left.wrapping_add(right)))
+        sums.try_reduce(|| 0, |left, right| Ok(left.wrapping_add(right))).map(BaseChecksum)
     }
 
     /// The part of the last chunk that lies past the end of the file reads as zeros.

@@ -18,8 +18,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use self::base::Base;
-pub use self::base::BaseChecksum;
+use self::base::{Base, BaseFile};
+pub use self::base::{BaseChecksum, WrittenChunks};
 use self::chunk::{CHUNK_BYTES, Chunk, SECTOR_BYTES};
 pub use self::digest::ImageDigest;
 pub use self::spill::SpillFile;
@@ -49,20 +49,21 @@ impl Image {
     /// Uses a raw file, which must never change afterwards, as the base. Reads its allocated
     /// extents once for the digest, so open it once and clone the result.
     pub fn open_base(path: &Path) -> io::Result<Self> {
-        Self::open_base_with_progress(path, || ())
+        Self::open_written_base(path, &WrittenChunks::default(), || ())
     }
 
-    /// Like [`Self::open_base`], and calls `record_progress` while it reads.
-    pub fn open_base_with_progress(
+    /// Like [`Self::open_base`], but skips `written_chunks`, and calls `record_progress` while it reads.
+    pub fn open_written_base(
         path: &Path,
+        written_chunks: &WrittenChunks,
         record_progress: impl Fn() + Sync,
     ) -> io::Result<Self> {
-        Self::open_file(path, None, record_progress)
+        Self::open_file(path, |base| base.hash_chunks(written_chunks, record_progress))
     }
 
     /// Reads nothing. `checksum` is the [`Self::base_checksum`] of an earlier opening of the file.
     pub fn open_base_with_checksum(path: &Path, checksum: BaseChecksum) -> io::Result<Self> {
-        Self::open_file(path, Some(checksum), || ())
+        Self::open_file(path, |_| Ok(checksum))
     }
 
     pub fn base_checksum(&self) -> BaseChecksum {
@@ -71,10 +72,9 @@ impl Image {
 
     fn open_file(
         path: &Path,
-        checksum: Option<BaseChecksum>,
-        record_progress: impl Fn() + Sync,
+        get_checksum: impl FnOnce(&BaseFile) -> io::Result<BaseChecksum>,
     ) -> io::Result<Self> {
-        let (base, capacity_bytes) = Base::open(path, checksum, record_progress)
+        let (base, capacity_bytes) = Base::open(path, get_checksum)
             .map_err(|error| flushline_device::add_path(path, error))?;
         Ok(Self { capacity_bytes, base, deltas: Arc::default() })
     }

@@ -1,11 +1,11 @@
 //! Loads the initial namespace, and starts and saves simulated drives.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use flushline_agent::{Machine, MachineContext, create_disk_file, reject_request, run_in_parallel};
+use flushline_agent::{Machine, MachineContext, reject_request, run_in_parallel};
 use flushline_dataset::Dataset;
 use flushline_disk::{BlockDevice, FileDevice, Image, IoCommand, IoError};
 use flushline_drive::{DriveConfig, DriveHost, HostConfig};
@@ -17,26 +17,6 @@ use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
 
 use super::TestExtension;
 use super::base_image::open_base_image;
-
-/// Counts each command of a bulk load as progress, and ends the load with its deployment.
-struct ProgressDevice<'a> {
-    file: &'a mut FileDevice,
-    context: &'a MachineContext,
-}
-
-impl BlockDevice for ProgressDevice<'_> {
-    fn capacity_bytes(&self) -> u64 {
-        self.file.capacity_bytes()
-    }
-
-    fn execute_command(&mut self, command: IoCommand) -> Result<Bytes, IoError> {
-        if self.context.is_ending.load(Ordering::Relaxed) {
-            return Err(IoError::Failed("the deployment has ended".into()));
-        }
-        self.context.record_progress();
-        self.file.execute_command(command)
-    }
-}
 
 /// The saved image of a stopped drive. A flush saves it again.
 pub(super) struct SavedDrive {
@@ -105,38 +85,14 @@ impl TestExtension {
             test.mutant,
         ]);
         let image = open_base_image(&self.directory, shard, recipe, |path| {
-            self.load_missing_file(context, dataset, shard, path)?;
-            Ok(Image::open_base_with_progress(path, || context.record_progress())?)
+            let written_chunks = self.load_missing_file(context, dataset, shard, path)?;
+            Ok(Image::open_written_base(path, &written_chunks, || context.record_progress())?)
         })?;
         if test.has_cold_cache {
-            let file = std::fs::File::open(self.directory.base_image_path(shard))?;
-            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+            FileDevice::open_read_only(&self.directory.base_image_path(shard))?
+                .evict_page_cache()?;
         }
         Ok(image)
-    }
-
-    fn load_missing_file(
-        &self,
-        context: &MachineContext,
-        dataset: &Dataset,
-        shard: ShardId,
-        path: &Path,
-    ) -> anyhow::Result<()> {
-        if path.exists() {
-            return Ok(());
-        }
-        let store = context.config.store;
-        create_disk_file(path, store.capacity_bytes, |file| {
-            let device = &mut ProgressDevice { file, context };
-            flushline_dataset::load_shard(
-                dataset,
-                shard,
-                device,
-                store,
-                context.config.require_cluster_id()?,
-            )?;
-            Ok(())
-        })
     }
 
     pub(super) fn get_drive(

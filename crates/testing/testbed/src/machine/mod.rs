@@ -2,6 +2,7 @@
 
 mod actions;
 mod base_image;
+mod bulk_load;
 mod drives;
 mod files;
 mod scan;
