@@ -1,0 +1,52 @@
+# Path walks on the mount
+
+## Problem
+
+Without caching, the kernel sends a getattr and a lookup for each component, one after the other. They took three round trips,
+so `stat` at depth 12 took 8.0 ms on one machine. The goals were one request per component, a `stat` 2.5 times as fast, and
+10 times the creates from 64 threads, with no stale result. Figures are medians of three runs on an idle VM with 32 cores and
+Linux 6.18, with 4 shards of 3 replicas. Options without figures were rejected on paper.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Drop `default_permissions`, and let each lookup check the search permission | Nothing would check the opening of a FIFO, and a component still takes a round trip. |
+| Answer from a cache, and validate the chain at the last lookup | Some walks have no last lookup: `open("a/b/.", O_PATH)`, or a path that leaves the mount. Those would be stale. |
+| Predict a walk from the thread's previous one | It is fast in a benchmark loop, and useless for a new process or a new path. |
+| Predict it from the call's path argument in `/proc` (chosen) | Any path of known directories takes one round trip and one read per component. `stat` at depth 12 takes 2.2 ms. It needs root. |
+
+The argument is not trusted: the caller can change it, and after a symlink the mount only guesses its position in it. Whether
+two requests belong to one call is decided from the kernel stack and the registers.
+
+## What failed
+
+- The first version waited for the next step inside a lookup. For a new dentry the kernel holds locks meanwhile, so one `stat`
+  of an in-doubt directory blocked all paths through it. An existing test found that. Only a revalidation now waits there.
+- A prefetched lookup can be older than a rename on the same mount, and then moves the kernel's dentry back. The mount repeats
+  a lookup whose name it has changed since the prefetch. Without that check, the test for it failed within a second.
+- That test also showed a dentry that the kernel drops when a revalidation races with the rename: in 4 of 200 renames on
+  the release, and 6 of 200 now. It is documented, not fixed.
+- The permission check before a create was recognized by the frame `may_o_create`. That worked on Linux 7.3. On 6.18 a create
+  took six reads instead of three, presumably because the function is inlined, and 6,300 creates/s were no gain at all. The
+  mount now uses the system call's number.
+- The kernel asks for the attributes of a file right after its create. The mount answers from the create's reply.
+
+## Creates
+
+A create now takes one round of reads and one flush, because its open is sent in the background. The mount already kept a file
+locally if it was deleted before that open, so no result depends on waiting for it. One thread went from 263 to 460 creates/s,
+and 64 threads from 6,100 to 9,700. That includes 16 FUSE threads and replies from other threads than the client's, which were
+not measured by themselves.
+
+The goal of 10 times is missed, and was out of reach on this machine: 64 sync creates in flight by inode id, with no kernel and
+no path, gave 28,500/s, or 4.7 times the release's mount. The rest of the gap is the mount's. Its CPU time per create rose from
+0.22 ms to 1 ms, five sixths of it in the kernel. In profiles on a loaded machine, context switches and wakeups took about a third,
+and reading stacks a tenth. FUSE over io_uring, which serves a request on the caller's core, is the next thing to try. An
+operation that creates and opens would save one of the three log entries per file.
+
+## Listings
+
+With a timeout of zero, the kernel looks up every listed name again, so attributes in a listing would be wasted. Only a mount
+with `--cache-timeout` returns them. It looks up the names of each reply in parallel instead of using the buffered page, which
+could bring back a name that has since been unlinked.
