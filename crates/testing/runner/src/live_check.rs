@@ -18,7 +18,7 @@ const CORES_PER_CHECKER_THREAD: usize = 4;
 /// The rate that one thread in each of the checker's two pools follows. Idle threads cost CPU time.
 const OPS_PER_THREAD_PAIR: f64 = 60_000.0;
 /// At a higher rate, servers and clients need all cores of a machine, so the checker waits for them.
-const MAX_CHECKED_OPS_PER_CORE: f64 = 8_000.0;
+const MAX_CHECKED_OPS_PER_CORE: f64 = 12_000.0;
 /// In a longer run, a violation would be found too late.
 const MAX_START_DELAY: Duration = Duration::from_secs(120);
 
