@@ -196,3 +196,38 @@ impl Connection {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Each second, the reader takes one chunk and the writer adds one to `queued_count` others.
+    /// Returns the longest estimated delay of a chunk.
+    fn find_max_delay(queued_count: usize) -> Duration {
+        const CHUNK: [u8; 100] = [0; _];
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut writer = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        writer.set_nodelay(true).unwrap();
+        writer.write_all(&CHUNK.repeat(queued_count)).unwrap();
+        let stream = TcpStream::from_std(listener.accept().unwrap().0);
+        let mut connection = Connection::new(stream, None, Origin::Outgoing);
+        let read_chunk = |second| {
+            let now = Timestamp(0) + Duration::from_secs(second);
+            writer.write_all(&CHUNK).unwrap();
+            assert!(connection.read_input(&mut Vec::with_capacity(CHUNK.len())).unwrap());
+            connection.record_read(now, CHUNK.len(), false);
+            now - connection.unparsed_since
+        };
+        (0..100).map(read_chunk).max().unwrap()
+    }
+
+    #[test]
+    fn the_delay_of_a_socket_that_is_never_drained_follows_its_queue() {
+        for queued_count in [2, 20] {
+            let delay_s = find_max_delay(queued_count).as_secs() as usize;
+            assert!((queued_count..=2 * queued_count).contains(&delay_s), "{delay_s} s");
+        }
+    }
+}
