@@ -24,9 +24,14 @@ pub struct SnapshotCopy {
 }
 
 impl SnapshotCopy {
-    pub fn new(map: &ClusterMap, leaders: &[ReplicaId], cuts: &[LogPosition]) -> Self {
+    pub fn new(
+        links: &Links,
+        map: &ClusterMap,
+        leaders: &[ReplicaId],
+        cuts: &[LogPosition],
+    ) -> Self {
         let build_source = |(&leader, &cut)| {
-            ShardSource::new(map, leader, cut, CutTransactions::build_key_range())
+            ShardSource::new(links, map, leader, cut, CutTransactions::build_key_range())
         };
         Self {
             sources: leaders.iter().zip(cuts).map(build_source).collect(),

@@ -7,8 +7,7 @@ use flushline_protocol::{AdminRequest, BackupRequest, ReplicaId, Timestamp};
 
 use super::Output;
 
-/// Except for a status, the timeout doubles each time that it expires, so that a slow disk or link
-/// still works.
+/// That of a cut or a read doubles each time that it expires, so that a slow disk or link works.
 const MIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(16);
 /// The delay before a replica that refused or failed gets its next request.
@@ -27,12 +26,13 @@ struct Link {
     /// Requests that only end something before its timeout. Each is sent once.
     cleanups: VecDeque<BackupRequest>,
     retry_time: Timestamp,
+    has_answered: bool,
     timeout: Duration,
 }
 
 struct PendingRequest {
     deadline: Timestamp,
-    timeout: Duration,
+    needs_disk: bool,
     is_awaited: bool,
 }
 
@@ -40,6 +40,11 @@ impl Links {
     pub fn is_ready(&self, replica: ReplicaId) -> bool {
         let link = self.links.get(&replica);
         link.is_none_or(|link| link.pending.is_none() && self.now >= link.retry_time)
+    }
+
+    /// Whether the last finished request to `replica` got a reply.
+    pub fn has_answered(&self, replica: ReplicaId) -> bool {
+        self.links.get(&replica).is_some_and(|link| link.has_answered)
     }
 
     pub fn has_pending_requests(&self) -> bool {
@@ -63,16 +68,20 @@ impl Links {
     fn start_request(&mut self, to: ReplicaId, request: AdminRequest, is_awaited: bool) {
         let link = self.links.entry(to).or_default();
         link.timeout = link.timeout.clamp(MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT);
-        let is_status = matches!(request, AdminRequest::GetStatus { .. });
-        let timeout = if is_status { MIN_REQUEST_TIMEOUT } else { link.timeout };
-        let pending = PendingRequest { deadline: self.now + timeout, timeout, is_awaited };
+        let needs_disk = matches!(
+            request,
+            AdminRequest::Backup(BackupRequest::Cut { .. } | BackupRequest::Read { .. })
+        );
+        let timeout = if needs_disk { link.timeout } else { MIN_REQUEST_TIMEOUT };
+        let pending = PendingRequest { deadline: self.now + timeout, needs_disk, is_awaited };
         assert!(link.pending.replace(pending).is_none(), "{to} already has a pending request");
         self.outputs.push_back(Output::Request { to, request });
     }
 
     /// Returns whether the current phase awaits the result of the request to `replica`.
-    pub fn finish_request(&mut self, replica: ReplicaId) -> bool {
+    pub fn finish_request(&mut self, replica: ReplicaId, is_answered: bool) -> bool {
         let link = self.links.entry(replica).or_default();
+        link.has_answered = is_answered;
         let is_awaited = link.pending.take().is_some_and(|pending| pending.is_awaited);
         if let Some(request) = link.cleanups.pop_front() {
             self.queue_cleanup(replica, request);
@@ -99,7 +108,7 @@ impl Links {
             if let Some(pending) = &link.pending
                 && self.now >= pending.deadline
             {
-                link.timeout = 2 * pending.timeout;
+                link.timeout *= if pending.needs_disk { 2 } else { 1 };
                 self.outputs.push_back(Output::Disconnect(replica));
                 expired.push(replica);
             }

@@ -8,6 +8,8 @@ mod cut;
 mod leaders;
 mod links;
 mod source;
+#[cfg(test)]
+mod tests;
 mod transactions;
 
 use std::time::Duration;
@@ -35,7 +37,7 @@ const MAP_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// The driver must act on outputs in order.
-#[derive(Debug)]
+#[derive(Debug, PartialEq, Eq)]
 pub enum Output {
     /// To be sent on the admin connection to `to`, which the driver opens if there is none.
     Request {
@@ -143,7 +145,8 @@ impl Coordinator {
     /// `reply` is `None` if the connection to `from` has closed or could not be opened.
     pub fn handle_reply(&mut self, now: Timestamp, from: ReplicaId, reply: Option<AdminReply>) {
         self.links.now = now;
-        if self.links.finish_request(from)
+        if !matches!(self.phase, Phase::Finished)
+            && self.links.finish_request(from, reply.is_some())
             && let Err(error) = self.dispatch_reply(from, reply)
         {
             self.restart_attempt(error);
@@ -216,7 +219,7 @@ impl Coordinator {
                 if let Some(cuts) = attempt.handle_reply(links, from, reply)? {
                     let (leaders, duration) =
                         (attempt.list_leaders(), links.now - attempt.start_time);
-                    self.phase = Phase::Copying(SnapshotCopy::new(map, &leaders, &cuts));
+                    self.phase = Phase::Copying(SnapshotCopy::new(links, map, &leaders, &cuts));
                     links.outputs.push_back(Output::Cut { positions: cuts, duration });
                 }
             }

@@ -35,13 +35,21 @@ struct SourceReplica {
 
 impl ShardSource {
     /// Prefers followers, so that the leader's CPU and cache stay with its clients.
-    pub fn new(map: &ClusterMap, leader: ReplicaId, cut: LogPosition, keys: KeyRange) -> Self {
+    pub fn new(
+        links: &Links,
+        map: &ClusterMap,
+        leader: ReplicaId,
+        cut: LogPosition,
+        keys: KeyRange,
+    ) -> Self {
         let followers = map.list_members(leader.shard).filter(|&member| member != leader);
+        let mut members = Vec::from_iter(followers.chain([leader]));
+        members.sort_by_key(|&member| !links.has_answered(member));
         let build_replica = |id| SourceReplica { id, retain_time: Timestamp::default() };
         Self {
             cut,
             unread_keys: Some(keys),
-            replicas: followers.chain([leader]).map(build_replica).collect(),
+            replicas: members.into_iter().map(build_replica).collect(),
             is_read_pending: false,
             has_lost_snapshot: false,
             failure_count: 0,
@@ -52,9 +60,15 @@ impl ShardSource {
         if let (Some(keys), Some(replica)) = (&self.unread_keys, self.replicas.front_mut())
             && links.is_ready(replica.id)
         {
-            let request = BackupRequest::Read { cut: self.cut, keys: keys.clone(), max_bytes };
+            // A replica that may be dead first gets a request with a short timeout.
+            self.is_read_pending = links.has_answered(replica.id);
+            let request = if self.is_read_pending {
+                BackupRequest::Read { cut: self.cut, keys: keys.clone(), max_bytes }
+            } else {
+                BackupRequest::Retain(self.cut)
+            };
             links.send_request(replica.id, AdminRequest::Backup(request));
-            (self.is_read_pending, replica.retain_time) = (true, links.now + RETAIN_INTERVAL);
+            replica.retain_time = links.now + RETAIN_INTERVAL;
         }
     }
 
