@@ -183,6 +183,7 @@ impl ShardChecker {
     ) {
         let second = (time, replica, process_number);
         let first = *self.leaders.entry(term).or_insert(second);
+        self.executor.sessions.leaders.insert(term, replica);
         if (first.1, first.2) != (replica, process_number) {
             self.findings.report_violation(Rule::TwoLeaders, time, replica.shard, || {
                 let evidence = [first, second].map(|(time, leader, _)| {

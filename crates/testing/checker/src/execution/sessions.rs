@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flushline_faults::ActionKind;
 use flushline_protocol::{
-    ClientId, ReplicaId, SESSION_RELEASE_TIMEOUT, SESSION_TIMEOUT, Timestamp,
+    ClientId, ReplicaId, SESSION_RELEASE_TIMEOUT, SESSION_TIMEOUT, Term, Timestamp,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -34,6 +34,7 @@ pub(crate) struct SessionAudit {
     /// The actions that stop or advance the timers of a replica.
     actions: Vec<(Timestamp, ReplicaId, ActionKind)>,
     pub clock_jumps: Vec<(Timestamp, ReplicaId, Duration)>,
+    pub leaders: FxHashMap<Term, ReplicaId>,
     pub requested_evictions: FxHashSet<ClientId>,
     pub evicted_clients: FxHashMap<ClientId, Timestamp>,
     /// Whether the shard has deleted the reply records of any idle client.
@@ -126,21 +127,23 @@ impl SessionAudit {
         self.owners.iter().filter(is_abandoned).map(|(&client, _)| client).min()
     }
 
-    /// Returns how long the replica of `entry` ran since `start`, by its own clock.
+    /// Returns how long the leader that appended `entry` ran since `start`, by its own clock.
     fn measure_running_time(&self, entry: &Entry, start: Timestamp) -> Duration {
+        // After a failover, another replica is the first to apply the entry.
+        let leader = self.leaders.get(&entry.position.term).copied().unwrap_or(entry.replica);
         let (mut running_time, mut pause) = (entry.time - start, None);
         for &(time, replica, action) in self.actions.iter().filter(|action| action.0 <= entry.time)
         {
             match action {
-                ActionKind::Pause if replica == entry.replica => pause = Some(time.max(start)),
-                ActionKind::Resume if replica == entry.replica => {
+                ActionKind::Pause if replica == leader => pause = Some(time.max(start)),
+                ActionKind::Resume if replica == leader => {
                     running_time = running_time.saturating_sub(time - pause.take().unwrap_or(time));
                 }
                 _ => {}
             }
         }
         let jumps = self.clock_jumps.iter().filter(|&&(time, replica, _)| {
-            replica == entry.replica && time + TIMEOUT_TOLERANCE >= start && time <= entry.time
+            replica == leader && time + TIMEOUT_TOLERANCE >= start && time <= entry.time
         });
         jumps.map(|jump| jump.2).fold(running_time, Duration::saturating_add)
     }
