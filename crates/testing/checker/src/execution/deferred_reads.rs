@@ -40,8 +40,8 @@ struct DeferredCall {
 /// A call is named by the id of its first reader.
 #[derive(Default)]
 pub(super) struct DeferredReads {
-    ids: FxHashMap<(Credentials, Operation), RequestId>,
-    calls: FxHashMap<RequestId, DeferredCall>,
+    ids: FxHashMap<Box<(Credentials, Operation)>, RequestId>,
+    calls: FxHashMap<RequestId, Box<DeferredCall>>,
     /// The calls that observe each object. `None` stands for the whole shard, which statfs observes.
     observers: FxHashMap<Option<Object>, FxHashSet<RequestId>>,
 }
@@ -65,11 +65,13 @@ impl DeferredCall {
 impl DeferredReads {
     /// The model must not be beyond `bound`.
     pub fn add_reader(&mut self, request: &Request, bound: Lsn, model: &ShardModel) {
-        let id = *self.ids.entry(to_key(request)).or_insert(request.id);
-        let call = self.calls.entry(id).or_insert_with(|| DeferredCall {
-            request: request.clone(),
-            readers: BTreeSet::new(),
-            versions: VecDeque::with_capacity(1),
+        let id = *self.ids.entry(to_key(request).into()).or_insert(request.id);
+        let call = self.calls.entry(id).or_insert_with(|| {
+            Box::new(DeferredCall {
+                request: request.clone(),
+                readers: BTreeSet::new(),
+                versions: VecDeque::with_capacity(1),
+            })
         });
         call.readers.insert((bound, request.id));
         if id == request.id {
@@ -121,7 +123,6 @@ impl DeferredReads {
         let Execution { entry, prepare, request, .. } = execution;
         for id in ids {
             let writer = Writer { id: request.id, prepare: *prepare, provisional };
-            self.remove_observer(id);
             self.add_version(id, entry.position.lsn, writer, model);
         }
     }
@@ -132,7 +133,17 @@ impl DeferredReads {
         // No reply is right for a read that needs another shard.
         let expected = evaluate_request(&[model], &call.request, false, &mut footprint)
             .unwrap_or(Completion::Lost);
-        call.versions.push_back(Version { lsn, writer, expected, footprint });
+        let previous = call.versions.back().map(|version| &version.footprint.reads);
+        let (is_first, has_same_objects) = (previous.is_none(), previous == Some(&footprint.reads));
+        let version = Version { lsn, writer, expected, footprint };
+        if has_same_objects {
+            return call.versions.push_back(version);
+        }
+        if !is_first {
+            self.remove_observer(id);
+        }
+        let call = self.calls.get_mut(&id).expect("the call is deferred");
+        call.versions.push_back(version);
         for object in call.list_observed() {
             self.observers.entry(object).or_default().insert(id);
         }
