@@ -39,7 +39,54 @@ average of 55 to 60.
 
 A first comparison showed 30% more CPU time. The cause was the build: only the old binary had link-time optimization.
 
+## The peak in the final checks
+
+On 1,000 machines the checker needed 10 GB and 80 s after a load of 20 million operations. All replicas write their scans within
+a few windows of history time, and up to ten windows are in the pipeline. So every changed record was decoded and queued three
+times before the first was compared.
+
+The inputs are 15 s of the nightly's load with 60 leader power losses. *Healthy* is simulated, with 2 million files and 1.20
+million operations. *Overloaded* is a real run on a starved machine, with 10 million files, 1.26 million operations and a median
+latency of 0.5 s. The builds are release builds without link-time optimization, on one thread of a shared 32-core AMD EPYC at a
+load average of 100 to 170. Each figure is from one run. Equal builds differed by up to 12% in CPU time, so only memory is precise.
+
+| Change | Healthy | Overloaded | Result |
+|---|---|---|---|
+| Before | 472 MiB, 14.5 s | 632 MiB, 27.6 s | |
+| At most 16,384 scan records per window, and inodes without their empty fields | 202 MiB, 15.5 s | 614 MiB, 22.2 s | Kept. The two were measured only together |
+| Also deferral after 500 ms instead of 100 | 197 MiB, 14.9 s | 601 MiB, 20.3 s | Dropped: within the noise |
+| Also windows of 8 ms instead of 32 | 189 MiB, 14.9 s | 606 MiB, 28.1 s | Dropped |
+| Also boxed deferred calls that keep their observers | Not run | 585 MiB, 22.4 s | Kept |
+| That, and separate access tables for reads and writes | Not run | 587 MiB, 25.0 s | Dropped |
+
+With four threads on the healthy input, three simultaneous pairs of runs gave 536 to 547 MiB and 14.7 to 16.7 s of CPU before,
+and 287 to 302 MiB and 14.3 to 15.2 s after. The run on 1,000 machines was not repeated for this entry.
+
+## CPU time
+
+The profile of the healthy input is flat. No function has more than 7%, and the largest are the allocator, `memmove` and the
+lookup of an inode, which suggests cache misses. The machine has no hardware counters to confirm that.
+
+| Stage | Healthy | Overloaded |
+|---|---|---|
+| Decoding and send-time audits | 36% | 20% |
+| Client lanes and router | 14% | 12% |
+| Inboxes of the shards | 11% | 28% |
+| Re-execution | 36% | 37% |
+
+Deferred reads take about 30% of the overloaded input, within the last two rows.
+
+## History size
+
+The real run has 149 MiB of history, about 120 bytes per operation: 79 MiB for clients, 42 for servers, 19 for scans and 11 for
+disks. Compressing one whole client stream instead of its 64 KiB blocks saves 6% at zstd level 1, 20% at level 3 and 30% at level
+9. For two server streams, level 3 saves 5 to 8%. The load processes would pay for that in CPU time, so the format is unchanged.
+Digests in place of attributes would save more, but `explain` could no longer show which field is wrong. The base images of that
+run took 589 MiB.
+
 ## Not solved
 
-The model still grows with the namespace until its first spill after 3 minutes. A shard's access table grows while one of its
-prepares is unresolved. At about 9 µs per operation, 1,000,000 operations/s need 9 busy cores on the controller.
+- CPU time per operation has not fallen: 1,000,000 operations/s need about 9 busy cores on the controller. Running the client
+  lanes on the agents would remove at most their 14%, because the shards still need every call and result.
+- The model grows with the namespace until its first spill after 3 minutes.
+- A shard's access table grows while one of its prepares is unresolved, and deferred reads grow with the backlog.

@@ -32,6 +32,8 @@ super::define_scenarios! {
     WrongMembership: promote_silent_learner,
     EarlyErasure: erase_disk_before_verifications,
     UnconfirmedRead: answer_read_in_earlier_round,
+    UnconfirmedRead: read_stripe_in_unsent_round,
+    WrongElection: acknowledge_earlier_term,
 }
 
 /// Has no disk stream, so its own flushes are trusted.
@@ -273,4 +275,21 @@ fn erase_disk_before_verifications(history: &mut History, is_faulty: bool) {
         history.receive_input(DISKLESS, Received::Verification { from });
     }
     history.record_server(DISKLESS, ServerEvent::FormattingForSpace);
+}
+
+fn read_stripe_in_unsent_round(history: &mut History, is_faulty: bool) {
+    let (stripe, snapshot, position) = (A, Default::default(), to_position(1, 1));
+    let (from, nonce, term) = (FOLLOWER.index, Fingerprint(1), position.term);
+    history.receive_input(LEADER, Received::StripeRead { stripe, snapshot });
+    history.send_message(LEADER, build_append(term, ReadRound(1), Lsn(0)));
+    let (lsn, read_round) = (position.lsn, ReadRound(1 + u64::from(is_faulty)));
+    history.receive_input(LEADER, Received::Acknowledgement { from, nonce, term, lsn, read_round });
+    history.send_message(LEADER, Sent::StripeContents { stripe, snapshot, position });
+}
+
+fn acknowledge_earlier_term(history: &mut History, is_faulty: bool) {
+    for term in [2, 2 - u64::from(is_faulty)].map(Term) {
+        let claim = ConsensusClaim::Acknowledgement { term, lsn: Lsn(1) };
+        history.send_message(DISKLESS, Sent::Consensus { to: LEADER.index, claim });
+    }
 }

@@ -9,6 +9,7 @@ mod notices;
 mod output;
 mod paths;
 mod results;
+mod sessions;
 mod stripes;
 mod transactions;
 
@@ -68,6 +69,7 @@ fn every_rule_has_a_scenario() {
         output::RULES,
         paths::RULES,
         results::RULES,
+        sessions::RULES,
         stripes::RULES,
         transactions::RULES,
         scheduler_rules,
