@@ -22,8 +22,6 @@ const LINK_VERSION: u8 = 1;
 const LENGTH_BYTES: usize = 4;
 const MAX_MESSAGE_BYTES: usize = MAX_TRANSFER_BYTES as usize + 1024;
 const RECEIVE_BYTES: usize = 1 << 18;
-/// The kernel doubles this, after capping it at `net.core.wmem_max`.
-const SOCKET_BUFFER_BYTES: usize = 1 << 20;
 /// The capacity that an empty buffer keeps: enough for the write of a table.
 const MAX_IDLE_BUFFER_BYTES: usize = 4 << 20;
 
@@ -36,9 +34,6 @@ pub struct Channel {
 
 impl Channel {
     pub fn new(stream: UnixStream) -> Self {
-        // With the default buffer, each 1 MiB read of a recovery wakes both ends five times. A failure
-        // only keeps that buffer.
-        let _ = rustix::net::sockopt::set_socket_send_buffer_size(&stream, SOCKET_BUFFER_BYTES);
         Self { stream: Arc::new(stream), input: Vec::new(), output: Vec::new(), sent_bytes: 0 }
     }
 
