@@ -193,4 +193,75 @@ The full run costs a fifth more than at 4fa8b89, although the shortened one cost
 Batching cannot reach 70 µs: even 30 ms leave 100. In a profile of a quarter-size nightly on a busy machine, `sendto` took
 19%, page faults 9%, opening connections 6% and receiving 7%, and no function of ours 1%. Standby connections would move the
 handshakes without removing any, because every restarted server needs new ones. Datagrams would save an estimated quarter,
-but need keys that outlast a server process. Neither was built.
+but need keys that outlast a server process. Both were built later ([datagrams.md](datagrams.md)).
+
+## Shorter delays
+
+With datagrams, the healthy median was still 4.4 ms. A request waited for two polls of its client process and one of its server.
+A client's poll costs one wakeup, and a server's batch about ten, so 91bd575 polls clients every 0.4 ms instead of 1.5, and servers
+every 2 ms instead of 3. While cores are idle, acknowledgements and flush completions also end a leader's sleep, since transactions
+set the p99. The three changes were measured only together: on the busy machine where we tried them apart, the intervals had
+grown in every variant.
+
+The shortened nightly with seed 1, alternating on one idle VM. These are all the runs, and all passed.
+
+| Cores | Delays | To verdict, s | CPU per operation, µs | In servers | Healthy p50, ms | Healthy p99, ms | Longest stall, ms |
+|---|---|---|---|---|---|---|---|
+| 32 | Before | 22.5, 21.4, 21.3 | 166, 145, 146 | 98, 87, 88 | 4.5, 4.4, 4.4 | 17.0, 14.8, 14.7 | 268, 145, 136 |
+| 32 | **Shorter** | 21.5, 21.6, 21.7 | 176, 183, 178 | 109, 113, 109 | 2.3, 2.4, 2.3 | 11.1, 11.5, 11.3 | 142, 126, 125 |
+| 8 | Before | 26.5, 26.4, 26.1 | 103, 104, 102 | 55, 56, 54 | 12, 11, 14 | 97, 80, 94 | 205, 187, 204 |
+| 8 | **Shorter** | 26.1, 26.7, 26.8 | 103, 104, 105 | 56, 54, 55 | 10, 14, 14 | 96, 134, 118 | 246, 304, 208 |
+
+The shorter delays meet the latency targets, and cost 32 µs on an idle machine. That is about 40 µs for each added wakeup, by our
+estimate of their number. They cost nothing where cores are scarce, and neither variant comes near 70 µs, so we kept them.
+
+On 8 cores, 3.1 to 3.5 s of each run went to a check that started after the load, although the load left an estimated two cores idle.
+The checker now runs during the load up to 12,000 operations/s per core. The table predates that change.
+
+## The apparent regression
+
+The full nightly had cost 132 µs at 4fa8b89 and 162 µs later, on different VMs. We ran 4fa8b89 and a build from before the datagrams at the
+same time on a busy machine, with four shards at the nightly's load per shard, for 64 to 79 s. Seeds 1 to 3 gave 176, 152 and
+148 µs for 4fa8b89, and 175, 147 and 147 µs for the later build. Three of the six runs were `inconclusive`, at load averages of 83 and
+130. So the later code does no more work. Its scrubs and replica comparisons, our first suspects, have 0.5% of a profile.
+
+Two explanations remain, and we did not separate them. One commit gave 145 and 166 µs on one VM in the table above. The later build
+also woke more often, with client polls of 1.5 ms instead of 2 and the early wakeup, which costs CPU time only while cores are idle.
+
+## What remains of the CPU time
+
+`perf record -g` of a shortened nightly with datagrams, without LTO. The machine was overloaded and the run `inconclusive`, so
+this understates wakeups and overstates the clients' retries.
+
+| Work | Share |
+|---|---|
+| Servers in user space; no function of ours has 1% by itself | 27% |
+| Load processes in user space | 17% |
+| Sends, of which 5 points are the servers' TCP | 14% |
+| The checker | 14% |
+| The bulk load and the scan, which weigh a quarter as much in a full run | 8% |
+| Page faults of servers, mostly the clearing of huge pages after a restart | 6% |
+| Receiving and waiting | 5% |
+| Drives and status polling | 5% |
+| Opening and closing connections | below 1% |
+
+Without connections, the roofline at the top of this page is 62 µs, and it assumes that batches make wakeups free. On 8 cores we
+are at 1.7 times that. A median of 2.5 ms allows batches of only ten requests, so it excludes 70 µs on these VMs.
+
+These attempts gained nothing. Each ran beside its control on the busy machine:
+
+| Attempt | Result |
+|---|---|
+| The allocator keeps freed memory | Page faults fell from 7.7% to 6.5%, but the CPU time was 177 µs against 160. One `inconclusive` run each. |
+| No huge pages | Page faults were 5.0%, and the CPU time 170 µs. The same. |
+| A socket buffer for the disk link that holds a whole read (3909229, since reverted) | The median time from power-on until caught up was 136, 93 and 136 ms, against 132, 113 and 132. |
+
+Not built: letting entries that only provisional replies depend on wait for the next urgent append would save an estimated 8 µs.
+
+## What remains of the wall time
+
+The stated durations of the faults need 67 s on six slots. The first healthy second, the packing, the cluster fault, the setup and
+the scan add about 6.5 s. Every 16 ms that a fault holds its slot longer adds a second, so 75 s allows 25 ms for each fault. The
+simulator, which charges no CPU time, already needs 20 to 30 ms from power-on until a replica is seen to have caught up. Processes took
+about 110 ms on the busy machine, and waiting for crash points comes on top. A restart reads the whole retained log of
+16 MiB or more, although only the part after the checkpoint is applied. Reading the rest on demand is the next step.
