@@ -108,8 +108,9 @@ pub enum ServerMessage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatagramOffer {
     pub session: DatagramSessionId,
-    /// The server's UDP port.
-    pub port: u16,
+    /// A client that has connected to another port reaches the server through a proxy.
+    pub tcp_port: u16,
+    pub udp_port: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -101,7 +101,7 @@ impl Datagrams {
         endpoint: &mut Endpoint,
         connection: ConnectionId,
         replica: ReplicaId,
-        DatagramOffer { session: id, port }: DatagramOffer,
+        DatagramOffer { session: id, udp_port: port, .. }: DatagramOffer,
     ) {
         if let Entry::Vacant(entry) = self.servers.entry(replica)
             && let Some(mut session) = endpoint.create_datagram_session(connection, id)

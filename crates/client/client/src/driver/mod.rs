@@ -220,7 +220,12 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                     record_input(&mut self.endpoint, route, &message);
                     if let ServerMessage::Datagrams(offer) = message {
                         self.standby.cancel_attempts(route);
-                        self.datagrams.open_session(&mut self.endpoint, connection, replica, offer);
+                        // Datagrams must not bypass a proxy or a tunnel.
+                        let address = self.cluster.topology.get_address(replica);
+                        if address.is_some_and(|address| address.port() == offer.tcp_port) {
+                            let endpoint = &mut self.endpoint;
+                            self.datagrams.open_session(endpoint, connection, replica, offer);
+                        }
                     } else {
                         self.core.core_mut().handle_message(now, route, message);
                     }

@@ -168,6 +168,15 @@ fn requests_take_tcp_while_udp_is_blocked() {
 }
 
 #[test]
+fn a_client_behind_a_proxy_sends_no_datagram() {
+    let mut fixture = Fixture::new(1);
+    // This listener names another TCP port than the one to which the client connects.
+    fixture.listener = DatagramListener::open(&fixture.server, ([127, 0, 0, 1], 0).into()).unwrap();
+    assert!((0..10).all(|_| !is_channel(fixture.call(GETATTR, 1))));
+    assert_eq!(fixture.lost_datagram_count, 1);
+}
+
+#[test]
 fn an_idle_client_reopens_a_broken_connection() {
     let mut fixture = Fixture::with_channel();
     fixture.server.close(fixture.server.list_connections()[0]);

@@ -63,7 +63,8 @@ struct AcceptedSession {
 
 pub struct DatagramListener {
     socket: Arc<UdpSocket>,
-    port: u16,
+    tcp_port: u16,
+    udp_port: u16,
     sessions: FxHashMap<ConnectionId, AcceptedSession>,
     parents: FxHashMap<DatagramSessionId, ConnectionId>,
     read_buffer: Vec<u8>,
@@ -75,14 +76,15 @@ pub struct DatagramListener {
 }
 
 impl DatagramListener {
-    /// Uses another port if that of `address` is taken. The socket has key 0 in
-    /// [`Endpoint::list_ready_sockets`].
+    /// `address` is that of the TCP listener. Uses another port if that one is taken. The socket has
+    /// key 0 in [`Endpoint::list_ready_sockets`].
     pub fn open(endpoint: &Endpoint, address: SocketAddr) -> io::Result<Self> {
         let socket = socket::open_datagram_socket(address, BUFFER_BYTES)
             .or_else(|_| socket::open_datagram_socket((address.ip(), 0).into(), BUFFER_BYTES))?;
         endpoint.register_socket(socket.as_fd(), 0)?;
         Ok(Self {
-            port: socket.local_addr()?.port(),
+            tcp_port: address.port(),
+            udp_port: socket.local_addr()?.port(),
             socket: Arc::new(socket),
             sessions: FxHashMap::default(),
             parents: FxHashMap::default(),
@@ -103,7 +105,7 @@ impl DatagramListener {
         let session = endpoint.create_datagram_session(parent, id)?;
         self.sessions.insert(parent, AcceptedSession { session, ports: FxHashSet::default() });
         self.parents.insert(id, parent);
-        Some(DatagramOffer { session: id, port: self.port })
+        Some(DatagramOffer { session: id, tcp_port: self.tcp_port, udp_port: self.udp_port })
     }
 
     /// Call it when a TCP connection has closed. Returns the channels that close with it.

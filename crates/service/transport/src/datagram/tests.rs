@@ -34,7 +34,7 @@ impl Fixture {
             }
         };
         let offer = listener.open_session(&mut server, parent).unwrap();
-        address.set_port(offer.port);
+        address.set_port(offer.udp_port);
         let session = client.create_datagram_session(connection, offer.session).unwrap();
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.set_nonblocking(true).unwrap();
