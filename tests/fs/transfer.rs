@@ -151,6 +151,21 @@ fn killed_import_resumes_after_a_power_loss() {
 }
 
 #[test]
+fn corrected_listing_resumes_although_its_lines_have_moved() {
+    let (cluster, listing) = (TestCluster::start("--shards 2 --replicas 1"), build_listing(50));
+    let invalid = listing.replace(&format_record("d0000/f01", "file", "4444", ""), "")
+        + r#"{"path":"link","kind":"hardlink","target":"missing"}"#;
+    cluster.assert_fails(
+        &format!("import {} /a", store_listing(&cluster, &invalid)),
+        2,
+        "its target",
+    );
+    let summary = cluster.run(&format!("import {} /a", store_listing(&cluster, &listing)));
+    assert!(summary.contains("in an earlier attempt"), "{summary}");
+    assert!(cluster.run("export /a") == listing);
+}
+
+#[test]
 fn user_imports_own_read_only_directories_but_no_foreign_files() {
     let (cluster, listing) = (TestCluster::start("--shards 2 --replicas 1"), build_listing(3));
     let source = store_listing(&cluster, &listing);
