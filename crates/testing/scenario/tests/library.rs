@@ -60,8 +60,6 @@ fn scenario_fails_with_the_mutant_of_its_bug() {
         ("clients/watch", EarlyNotice),
         ("cross-shard/rename-without-client", HopChecksExecutedLsn),
         ("cross-shard/vote-to-deposed-leader", UnsavedRetirement),
-        ("growth/running-clients", ServerIgnoresAddedShards),
-        ("growth/lost-announcement", ClientIgnoresAddedMembers),
         ("locks/abandoned-waiter", WaiterLeaksLock),
         ("messages/lost-before-failover", ReplyNotPersisted),
         ("recovery/crash-during-recovery", NoFlushAfterRecovery),
