@@ -182,9 +182,9 @@ impl<V: View> Context<'_, V> {
             Err(Stop::Failed(Errno::ENOENT)) => return Ok(()),
             result => result?,
         };
+        require(child.kind != FileKind::Directory || whole.is_empty_directory(), Errno::ENOTEMPTY)?;
         let attributes = &mut whole.inode.attributes;
         if child.kind == FileKind::Directory {
-            require(attributes.size == 0, Errno::ENOTEMPTY)?;
             attributes.link_count = 0;
             self.write_parent(child.id, None);
         } else {

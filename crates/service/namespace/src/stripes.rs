@@ -18,6 +18,13 @@ pub struct WholeInode {
     stripes: Vec<Attributes>,
 }
 
+impl WholeInode {
+    pub fn is_empty_directory(&self) -> bool {
+        let first_stripe = self.stripes.first().filter(|_| Mutant::RmdirIgnoresStripes.is_active());
+        first_stripe.unwrap_or(&self.inode.attributes).size == 0
+    }
+}
+
 impl From<Inode> for WholeInode {
     fn from(inode: Inode) -> Self {
         Self { inode, stripes: Vec::new() }
@@ -34,9 +41,6 @@ impl<V: View> Context<'_, V> {
             stripes.extend(self.read_stored_inode(stripe, mode)?.map(|stripe| stripe.attributes));
         }
         inode.attributes = merge_attributes(&stripes);
-        if Mutant::RmdirIgnoresStripes.is_active() && mode == LockMode::Exclusive {
-            inode.attributes.size = stripes[0].size;
-        }
         Ok(WholeInode { inode, stripes })
     }
 
