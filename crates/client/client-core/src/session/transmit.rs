@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flushline_protocol::{
     Call, ClientMessage, Credentials, Durability, FileTime, Operation, Refusal, ReplicaId,
-    ReplyMode, Request, RequestId, Sequence, ShardId, Timestamp,
+    ReplyMode, Request, RequestId, Sequence, ShardId, Term, Timestamp,
 };
 
 use super::{PendingOperation, Resolution, Session, Stage};
@@ -40,6 +40,16 @@ impl Backoff {
 impl<T> PendingOperation<T> {
     fn is_sent_as_cancellation(&self) -> bool {
         self.is_cancelled || self.timeout_ordinal.is_some()
+    }
+
+    /// A request for a provisional reply is valid in one term, so each failover of its origin aborts
+    /// its transaction. The move of a directory visits so many shards that this can recur.
+    fn is_long_transaction_likely(&self, term: Term) -> bool {
+        let Operation::Rename { new_parent, new_name, .. } = &self.call.operation else {
+            return false;
+        };
+        new_parent.find_stripe(new_name).shard() != self.shard
+            || self.is_sent() && self.stage != Stage::Sent(term)
     }
 
     /// Chooses the predecessor of the next attempt, and pins it.
@@ -81,6 +91,9 @@ impl<T> Session<T> {
                 return;
             }
             operation.update_predecessor(sequence, window);
+        }
+        if operation.is_long_transaction_likely(term) {
+            operation.durability = Durability::Sync;
         }
         let is_same_term = operation.stage == Stage::Sent(term);
         operation.attempt_count = if is_same_term { operation.attempt_count + 1 } else { 1 };

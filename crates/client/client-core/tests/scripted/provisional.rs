@@ -234,3 +234,26 @@ fn concurrent_mutation_survives_a_loss_once_the_dependents_are_cancelled() {
         (concurrent, None, ReplyMode::Sync)
     );
 }
+
+#[test]
+fn rename_names_a_term_only_while_it_may_stay_on_one_shard() {
+    let mut fixture = Fixture::new();
+    for shard in [0, 1] {
+        let (parent, new_parent) = (build_directory(0), build_directory(shard));
+        let (name, new_name) = (build_name(), build_name());
+        fixture.submit_async(Operation::Rename {
+            parent,
+            name,
+            new_parent,
+            new_name,
+            no_replace: false,
+        });
+    }
+    let take_modes = |fixture: &mut Fixture| fixture.take_requests().map(|request| request.mode);
+    assert_eq!(
+        take_modes(&mut fixture),
+        [ReplyMode::Provisional { term: Term(1) }, ReplyMode::Sync]
+    );
+    fixture.fail_over(0);
+    assert_eq!(take_modes(&mut fixture), [ReplyMode::Sync, ReplyMode::Sync]);
+}
