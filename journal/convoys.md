@@ -61,10 +61,7 @@ the tail was wrong: without pings, keeping positions put every transaction of th
 The ranges overlap, so the firm evidence for changes 2 and 3 is that `scenarios/locks/waiter-for-failed-shard` and
 `old-reader` time out without them.
 
-## What remains
+## Later
 
-- A failover of the origin aborts a transaction whose request asked for a provisional reply, since that request names a
-  term. The slowest rename was aborted twice, probably for that reason.
-- On 8 saturated cores the slowest operation of the full nightly takes 12 to 17 s. Those histories were not examined.
-- Cold caches were not measured. A call takes its cache misses one after another, and beyond 256 pending reads all
-  further calls wait for the newest one.
+On 8 saturated cores the slowest operation of the full nightly then took 12 to 17 s. The timer of change 1 failed on leaders with
+a cold cache, and failovers kept aborting renames. [cold-failover.md](cold-failover.md) has both causes and their fixes.

@@ -64,5 +64,18 @@ Release 0.1.0 had passed this campaign with a warm page cache on other machines.
 load took 147 s, and its clients recorded 893 timeouts and about 46,000 refused operations. We stopped it before its scan. So these
 machines are too slow for both versions.
 
-What remains is to take socket writes and TLS off the leader's thread, to keep connections to followers open, and to warm a
-follower's cache.
+[A later profile](cold-failover.md) found the causes, and the run now passes.
+
+## The disks were not the limit
+
+`dd` with `O_DIRECT` reads 1.1 to 2.6 GB/s on these machines, and writes 0.8 to 2.6 GB/s. The 240 MB/s above were the speed at
+which one thread grows the page cache, and the load left a third of the cores idle. The roofline of both phases is therefore
+the CPU: about 100 s of it for 375 million records, or 25 s on four cores.
+
+| Change | Before | After |
+|---|---|---|
+| The load hashes what it writes, and for a cold cache evicts its pages every 32 MiB | 42 to 52 s on six machines; 82 s on 48 | 27 s on 48 others |
+| The scan generates 512 expected records at a time, instead of 262,144 | 41 s | 42 s |
+
+The second change only saves memory. In the scan's profile, copying from the page cache takes 17%, generating and encoding the
+expected records about 30%, and no other function more than 7%. The slowest of 48 machines needs 60 s.
