@@ -16,6 +16,11 @@ The third needed no new operation, result, effect or record. `origin_shard` stay
 resolution, backup and replay needed almost no change. A first sketch took 12 bits from the top of the number. That left 39
 bits, and one restart of a shard can skip 2^39 numbers. Using an aligned granted id takes them from the bottom instead.
 
+Ordinary directories pay one bit test per name. A build with the layout decoding and the snapshot timers compiled out made
+185,000 creates/s (182,000 to 211,000) and 600,000 lookups/s (497,000 to 614,000), against 189,000 (181,000 to 197,000) and
+537,000 (502,000 to 604,000) with them: three alternating runs on 32 cores, whose ranges are too wide to show a difference.
+With 16 stripes the same machine made 770,000 creates/s. What limits that rate was not profiled.
+
 ## Atomic reads
 
 Creates on different stripes are independent, so a read must not contain a create and miss an earlier one elsewhere.
