@@ -12,6 +12,7 @@ use flushline_protocol::{
 
 use crate::Config;
 use crate::backlog::Backlog;
+use crate::congestion::CongestionDetector;
 use crate::retry_budget::RetryBudget;
 
 /// Probing starts once a shard with pending operations has sent no saved result for this long.
@@ -67,6 +68,9 @@ pub(crate) struct LeaderTracker {
     is_confirmed: bool,
     pending_count: usize,
     last_overload: Option<Timestamp>,
+    congestion_detector: CongestionDetector,
+    /// When the shard was last congested, and the limit on pending operations at that time.
+    last_congestion: Option<(Timestamp, usize)>,
     /// Unlike `last_overload`, this counts the refusals that follow a failover.
     pub(crate) retry_budget: RetryBudget,
     last_leader_change: Option<Timestamp>,
@@ -216,9 +220,21 @@ impl LeaderTracker {
         if is_serving && excess_count >= MAX_SHARD_OPERATIONS {
             return false;
         }
-        let Some(time) = self.last_overload else { return true };
-        let interval_count = (now - time).as_nanos() / OVERLOAD_INTERVAL.as_nanos();
-        excess_count >> interval_count.min(31) < MAX_OVERLOADED_OPERATIONS
+        let last_overload = self.last_overload.map(|time| (time, MAX_OVERLOADED_OPERATIONS));
+        last_overload.into_iter().chain(self.last_congestion).all(|(time, limit)| {
+            let interval_count = (now - time).as_nanos() / OVERLOAD_INTERVAL.as_nanos();
+            excess_count >> interval_count.min(31) < limit
+        })
+    }
+
+    /// The operations that waited for an outage are slow without any overload.
+    pub(crate) fn record_latency(&mut self, now: Timestamp, latency: Duration) {
+        let latency = if now < self.outage_backlog.expiry { Duration::ZERO } else { latency };
+        let queue_time = latency.saturating_sub(self.batching_delay);
+        if let Some(limit) = self.congestion_detector.handle_result(now, queue_time) {
+            self.last_congestion = Some((now, limit));
+            self.retry_budget.handle_refusal(now);
+        }
     }
 
     /// A provisional reply does not count: a leader without a quorum still sends those.

@@ -6,6 +6,7 @@
 mod api;
 mod backlog;
 mod client_core;
+mod congestion;
 mod id_pool;
 mod leader;
 mod mutation_window;

@@ -302,6 +302,7 @@ impl<T> Session<T> {
             let now = shared.now;
             let leader = shared.leader_mut(operation.shard);
             leader.record_saved_lsn(position.lsn, operation.submission_time);
+            leader.record_latency(now, now - operation.scheduled_time);
             leader.backlog.record_latency(now, operation.scheduled_time);
         }
         self.resolve_operation(shared, id.sequence, resolution);

@@ -10,6 +10,7 @@ mod generator;
 mod group;
 mod hot_sets;
 mod jobs;
+mod lateness;
 mod paths;
 mod patterns;
 mod pool;

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::generator::{Effect, Generator, Submission, build_fsync};
 use crate::group::{ClientGroup, Submitter, build_groups};
+use crate::lateness::LatenessMonitor;
 use crate::paths::PathAction;
 use crate::resolutions::Resolutions;
 use crate::schedule::Step;
@@ -115,6 +116,9 @@ pub struct Workload {
     /// When they subscribe.
     subscription_time: Timestamp,
     evicted_clients: Vec<ClientId>,
+    lateness_monitor: LatenessMonitor,
+    /// Arrivals that were due before this time are dropped and counted.
+    min_arrival_time: Timestamp,
     counts: LoadCounts,
     /// One for each name of a phase or group that has started.
     results: Vec<(String, LoadResults)>,
@@ -148,6 +152,8 @@ impl Workload {
             unsubscribed_watchers: Vec::new(),
             subscription_time: Timestamp(0),
             evicted_clients: Vec::new(),
+            lateness_monitor: LatenessMonitor::default(),
+            min_arrival_time: Timestamp(0),
             counts: LoadCounts::default(),
             results: Vec::new(),
         }
@@ -298,8 +304,15 @@ impl Workload {
             }
         }
         let mut submissions = Vec::new();
-        for _ in 0..MAX_STEPS_PER_ADVANCE {
-            let Some(step) = self.find_next_step().filter(|&(due, _)| due <= now) else { break };
+        let lateness = self.find_next_step().map_or(Duration::ZERO, |(due, _)| now - due);
+        if self.lateness_monitor.record_lateness(now, lateness) {
+            self.min_arrival_time = now;
+        }
+        let mut step_count = 0;
+        while step_count < MAX_STEPS_PER_ADVANCE
+            && let Some(step @ (due, _)) = self.find_next_step().filter(|&(due, _)| due <= now)
+        {
+            step_count += usize::from(due >= self.min_arrival_time);
             self.run_step(now, step, &mut submissions, core);
         }
     }
@@ -399,6 +412,7 @@ impl Workload {
         let (mut first_offset, mut sync_percent) = (0, 0.0);
         match step {
             Step::StartPhase(name) => return self.start_phase(due, group_index, name),
+            Step::Arrival if due < self.min_arrival_time => self.counts.scheduled += 1,
             Step::Arrival => {
                 first_offset = generator.targets.random.sample_index(clients.len());
                 sync_percent = config.sync_percent;

@@ -367,3 +367,25 @@ fn large_session_expires_operations_on_time_without_a_retry_scan_per_deadline() 
     }
     assert_eq!(scan_count, 3, "expected retransmissions only at 400, 600 and 800 ms");
 }
+
+#[test]
+fn only_consecutive_slow_results_limit_new_operations() {
+    for (has_fast_results, expected_count) in [(false, 51), (true, 200)] {
+        let mut fixture = Fixture::new();
+        (0..51).for_each(|_| _ = fixture.submit_sync(build_read(0)));
+        let requests = fixture.take_requests::<51>();
+        fixture.advance_ms(400);
+        for request in &requests {
+            fixture.advance_ms(10);
+            fixture.send_success(request);
+            if has_fast_results {
+                fixture.submit_sync(build_read(0));
+                let fast_request = fixture.take_all_requests().pop().unwrap();
+                fixture.send_success(&fast_request);
+            }
+        }
+        fixture.take_observed();
+        (0..200).for_each(|_| _ = fixture.submit_sync(build_read(0)));
+        assert_eq!(200 - fixture.take_observed().len(), expected_count);
+    }
+}
