@@ -71,13 +71,19 @@ impl Memtable {
     }
 
     /// Returns a sorted copy of the records in `keys`.
-    pub fn copy_range(&mut self, keys: &KeyRange) -> Self {
-        self.sort_keys();
-        let (mut copy, mut next_record) = (Self::new(self.position), self.seek(&keys.start));
-        while let Some(mut cursor) = next_record.filter(|cursor| keys.end.is_above(cursor.key)) {
-            let id = copy.insert_key(cursor.key, KeyHash::new(cursor.key));
-            copy.records.set_value(id, cursor.value);
-            next_record = cursor.advance().then_some(cursor);
+    pub fn copy_range(&self, keys: &KeyRange) -> Self {
+        let (records, mut copy) = (&self.records, Self::new(self.position));
+        let is_below_end = |(_, id): &&SortKey| keys.end.is_above(records.get_key(*id));
+        let start_prefix = KeyPrefix::new(&keys.start);
+        let (leaf_index, index) = self.index.find_position(records, &keys.start, start_prefix);
+        let sorted = self.index.leaves[leaf_index..].iter().flatten().skip(index);
+        // Most ranges are small, so filtering the new keys is much cheaper than sorting them.
+        let unsorted =
+            self.unsorted_keys.iter().filter(|(_, id)| keys.contains(records.get_key(*id)));
+        for &(_, id) in sorted.take_while(is_below_end).chain(unsorted) {
+            let key = records.get_key(id);
+            let copied_id = copy.insert_key(key, KeyHash::new(key));
+            copy.records.set_value(copied_id, records.get_value(id));
         }
         copy.sort_keys();
         copy
