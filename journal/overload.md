@@ -87,3 +87,29 @@ when service returned, plus a margin for the reconnections, and leaves them out 
 shrinks, so a load that the shard cannot sustain still exceeds it, and it ends after half of the operation timeout. The
 same campaign then had no refusal and no timeout, and the backlog drained in under 3 s (one run each, dev build, busy
 32-core machine).
+
+## The whole machine
+
+`campaigns/machine-overload.toml` should keep 90% of the peak without timeouts or elections, and recover in 5 s. **It is missed.**
+At `93ad7b1`, it had no verdict after about 80 s in three runs on an idle 32-core VM. The roofline is about 800,000 operations/s
+at 40 µs each, less what the load processes spend on the 2 million arrivals per second.
+
+The other runs are scaled down, one each, on a machine at a load average of 70 to 140, so they compare only roughly.
+
+| Design | Shards, cores, offered | Most pending | Result |
+|---|---|---|---|
+| Shedding after refusals | 8, 6, 300,000/s | 81,000 | 100% of the peak, no timeout or election; slowest 11 s; no recovery |
+| The same | 24, 12, 400,000/s | 588,000 | The 24 s of load took 61 s |
+| Also shedding by latency, and dropping late arrivals | 24, 12, 400,000/s | 237,000 | 90% of the peak, no timeout, 34 elections; slowest 13 s; no recovery |
+
+The fixed limit of 512 applies to each shard in each of 27 processes, and needs a refusal, which a server does not send for the first
+three requests of a client. The load processes also fell behind their schedule and then kept offering the overload. Now a client whose
+results are all slow limits itself to half a second of them, and a load process that keeps losing ground drops its due arrivals.
+The two were measured only together.
+
+What remains: one fast result resets the detection, and an election suspends it for half of the operation timeout. Replicas wait for
+a core for longer than the maximum election timeout, which a higher scheduling priority than that of the load might prevent.
+
+`fsync-freeze` on 8 cores of that machine, at `93ad7b1`, was starved for 71 s: 89,570 timeouts, 4 elections and an fsync recovery
+of 20 s. It says nothing about 8 free cores, on which the campaign was not run. Unwinding itself costs 1 to 2 µs per waiter, or
+8 ms for 4,000.

@@ -82,3 +82,22 @@ Leaders have a flat profile, dominated by CPU cache misses. This one is of four 
 
 The busiest leader must become 30 to 50% cheaper, which no single item offers. Serving reads on its two mostly idle followers
 would. That was not built: it changes the output gate, the locks that a read sees, and the checker's audit.
+
+## With threads for I/O, searches and merges
+
+The target is now 1,000,000/s, and **it is missed too.** Idle VM, 6 s at that rate, alternating. [core-thread.md](core-thread.md)
+describes the designs. No run had a violation, a timeout or an election.
+
+| | I/O threads (`c4de57e`) | Also searches, merges and cheaper queues (`93ad7b1`) |
+|---|---|---|
+| Served per second | 537,000, 861,000, 810,000 | 861,000, 814,000, 883,000 |
+| Latency p99, s | 6.3, 2.9, 4.6 | 2.6, 3.2, 2.4 |
+| Server CPU per served operation, µs | 32, 22, 23 | 22, 23, 22 |
+
+The ranges overlap, so what doubled one shard's lookups gains little here. The guess that only the busiest leader limits the rate
+was probably wrong. At the target, the servers' 22 µs (which include the final scan) and the load's 8 µs leave 2 of the 32 µs for
+disks and checker. A leader starts no threads while it waits for cores; the runs did not record whether any did.
+
+A profile of all servers, four shards at 100,000/s on a shared machine, has page faults of growing heaps at 12%, system calls at
+14%, applying entries at 9%, `readdir` at 8% and cache misses in the allocator at 5%. Comparisons of replicas sorted the whole memtable
+four times a second, which was 3.5%; they now filter it, which was not timed. What remains is total CPU time, not one thread's.
