@@ -127,3 +127,11 @@ Seed 10016 with 4 MiB disks then showed a shard that stayed up but never progres
 1,875 KB while the measured use of the reserve lagged behind the memtables that waited for space, and 75 forced
 checkpoints took the last free range. With those memtables counted, the seed passes with no forced checkpoint; five other
 seeds kept their verdicts. Reply slots for requests older than 5 s and replays are still exempt, so this is no bound.
+
+## One memtable per compaction was too few
+
+Simulator seed 468 at `9ccca8a` stalled a shard for 20 s without a fault. Backups that pin tables and the new merge thread were
+suspected, and a trace of the store ruled out both. The tree took 59 to 70% of the reserve, so no checkpoint fitted, and each
+compaction of all runs, which took 2 to 12 s, was followed by a forced checkpoint of one memtable. About 25 memtables waited and the log
+was full. A memtable of 32 KB gave a table of 10 KB, mostly reply records. The forced checkpoint now takes as many memtables as have a
+merged size within the bound of one. The seed then passes, with a slowest operation of 5.9 s.

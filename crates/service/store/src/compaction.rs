@@ -5,12 +5,15 @@
 //! them, yields to checkpoints and smaller compactions, and resumes after a restart.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::convert::Infallible;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use flushline_faults::{CrashPoint, Mutant};
 
-use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
+use crate::block::BlockBuilder;
+use crate::memtable::Memtable;
+use crate::merge::{Cursor, Merge, SEQUENTIAL_READ_AHEAD_COUNT, merge_cursors};
 use crate::merge_step::{MergeProgress, MergeStep, StepInput, StepOutput};
 use crate::table::{Run, Table, TableBuilder};
 use crate::tree::Tree;
@@ -138,7 +141,12 @@ impl Compactor {
                 && count_intact_runs(tree, volume) == tree.runs.len()
         {
             // With nothing left to compact, only the removals in a memtable can free any space.
-            (JobKind::Checkpoint { memtable_count: fitting_count.max(1) }, 0..0)
+            let memtable_count = if fitting_count > 0 {
+                fitting_count
+            } else {
+                count_forced_memtables(tree, volume)
+            };
+            (JobKind::Checkpoint { memtable_count }, 0..0)
         } else {
             return;
         };
@@ -331,6 +339,39 @@ fn count_fitting_memtables(tree: &Tree, volume: &Volume) -> usize {
     fitting.count()
 }
 
+/// Counts the oldest memtables that a checkpoint takes although none fits. A compaction of all runs
+/// follows each such checkpoint, so with one memtable at a time the log would fill. On a full disk
+/// they mostly overwrite the same reply records, so together they are hardly larger than one.
+fn count_forced_memtables(tree: &Tree, volume: &Volume) -> usize {
+    let allocator = &volume.allocator;
+    let max_bytes = (allocator.reserved_bytes() / 8).min(allocator.find_largest_free_bytes() / 2);
+    let memtables = &tree.immutable_memtables;
+    let mut count = memtables.len().min(MAX_MEMTABLES_PER_CHECKPOINT);
+    while count > 1 && !fits_when_merged(memtables.range(memtables.len() - count..), max_bytes) {
+        count /= 2;
+    }
+    count
+}
+
+/// Whether the table of `memtables`, which are ordered newest first, has about `max_bytes` or fewer.
+fn fits_when_merged<'a>(
+    memtables: impl Iterator<Item = &'a Arc<Memtable>> + Clone,
+    max_bytes: u64,
+) -> bool {
+    if memtables.clone().map(|memtable| memtable.max_record_bytes()).sum::<u64>() <= max_bytes {
+        return true;
+    }
+    let cursors = memtables.filter_map(|memtable| memtable.seek(&[])).map(Cursor::Memtable);
+    let mut block = BlockBuilder::default();
+    let advance_run = |_: &mut _, run: &mut Infallible| Err(*run);
+    let Ok(flow) = merge_cursors(cursors.collect(), &mut Vec::new(), advance_run, |key, value| {
+        block.add_record(key, value);
+        let fits = block.size_bytes() as u64 <= max_bytes;
+        if fits { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    flow.is_continue()
+}
+
 fn exceeds_space_limit(config: &StoreConfig, sizes: &[u64]) -> bool {
     let Some((oldest, newer)) = sizes.split_last() else { return false };
     let min_bytes = MIN_RECLAIMED_CHECKPOINTS * config.checkpoint_bytes;
@@ -364,4 +405,17 @@ fn find_searched_runs(config: &StoreConfig, tree: &Tree) -> Option<Range<usize>>
     });
     let (last_index, total_bytes) = totals.enumerate().last()?;
     (probed_bytes * last_index as u64 > total_bytes).then_some(0..last_index + 1)
+}
+
+#[test]
+fn memtables_that_overwrite_each_other_fit_in_the_space_of_one() {
+    let build_memtable = |first_key: u64| {
+        let (mut memtable, mut batch) = (Memtable::default(), crate::WriteBatchBuilder::default());
+        (first_key..first_key + 100).for_each(|key| batch.put(&key.to_be_bytes(), &[0; 50]));
+        memtable.apply_batch(Default::default(), &batch.finish());
+        Arc::new(memtable)
+    };
+    let max_bytes = build_memtable(0).max_record_bytes();
+    assert!(fits_when_merged([0, 0, 0].map(build_memtable).iter(), max_bytes));
+    assert!(!fits_when_merged([0, 100].map(build_memtable).iter(), max_bytes));
 }
