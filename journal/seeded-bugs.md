@@ -135,3 +135,32 @@ within 400. The campaign and the later seeds detected no further bug.
 | 38 | `client-core/session/resolve.rs` | A loss does not cancel the mutations submitted directly after its reply | A mutation survives the loss of one that it depends on | 38 | Seed 2: `dependency` (client-order) |
 | 39 | `client-core/session.rs` | A client accepts a provisional reply of a term that it knows to be over | Replays take effect after later mutations | No | **None** |
 | 40 | `client-core/session/fsync.rs` | Only one fsync names a mutation that timed out | The next fsync succeeds although the outcome is unknown | No | Seed 3: `durability` (wrong-fsync) |
+
+## The survivors of batches 1 and 2
+
+Random faults rarely produced the coincidences that the ten survivors need. We added faults and profiles that aim at
+states of the protocol, and assertions in the service. The simulator now detects all ten. The profiles were written with
+these bugs in view, so this is no measurement of detection.
+
+| Batch, bug | What exposes it | Violations in the profile's seeds |
+|---|---|---|
+| 1, 28 | Retries after the release of a session | 12 of 12 |
+| 1, 34 and 2, 37 | A count of subscriptions after relayed clients have left, in a run without faults | 12 of 12 each |
+| 2, 9 | Crashes during recovery, over a long stale tail | 3 of 24 |
+| 2, 13 | Faults that overlap membership changes | 8 of 24 |
+| 2, 15 | An assertion that no counted response precedes a known restart | Not counted |
+| 2, 16 | An old disk with a long divergent log | 24 of 24 |
+| 2, 19 | An assertion that the roles of members are disjoint | 24 of 24 |
+| 2, 36 | Dead links that outlast the deadline, and excuse no timeout | 12 of 12 |
+| 2, 39 | Replies that arrive in a later term | 2 of 12 |
+
+Three first attempts failed. Random crashes missed bug 9 of batch 2 until the stale tail was long. With one replica, late
+replies were lost with the connection. And 116 ordinary seeds missed the leaked subscriptions, because their last fault
+could explain a leak.
+
+The new profiles found one real bug: a client kept a stale LSN after an eviction, so the shard refused each of its later
+sessions.
+
+We also wrote 43 deliberately hard bugs with the harness in view. The simulator detected 3 of them in 565 seeds, and 13
+after five more profiles. By reading, most of the other 30 are masked by a second check in the service or need damage
+beyond the fault model, but we did not prove that for each.
