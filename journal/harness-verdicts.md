@@ -34,6 +34,7 @@ of 0.1 to 1.5 s, so it would have excused every timeout. The sum is now per mach
 In 66 runs, a random choice among controller, agent, load process and servers was stopped, stopped 90% or more of the
 time, or put at idle priority beside a busy loop, for 2 to 70 s. The operation deadline and the recovery timeout were 4 s.
 53 runs passed, 12 were inconclusive, 1 was an error (a load process stopped for 70 s), and none was a violation.
+Of 50 later runs with stops of 2 to 30 s or idle priority, 38 passed and 12 were inconclusive.
 
 ## A slow recovery
 
@@ -47,13 +48,21 @@ The first version of `full-coverage.toml` detected 37 of 43 mutants at the first
 `foreign-disk-accepted`, because the foreign log had a lower term; `repair-from-lagging-peer`, because no peer lagged
 during a repair; and `unsaved-retirement`. After adding leadership transfers on the source shard and background flush
 stalls, one run of each of the three was a violation. Nothing was added for the third, so its detection is a matter of
-chance. `no-detour`, `uncommitted-exclusion-counts` and `released-copy-executes` remain undetected by this campaign; the
-simulator or a scenario covers each.
+chance. `no-detour`, `uncommitted-exclusion-counts` and `released-copy-executes` were also undetected.
 
 A second pass over 46 mutants detected 41. Besides those three it missed `timeout-counts-pause` and
-`change-time-only-grows`; a clock jump of 400 s instead of 100 s then detected the latter.
+`change-time-only-grows`; a clock jump of 400 s instead of 100 s then detected the latter. Overlapping faults,
+released sessions, a dead link that excuses no timeout, and a pause after a clock jump then detected the other four.
+
+With paths, striped directories, backups and an added shard, one run each detected 17 of the 21 mutants of later features.
+It missed `server-ignores-added-shards`, `hidden-stripe-gap`, `staggered-backup-cut` and `backup-trusts-pause`.
+
+On a machine with four to seven runnable threads per core, seed 2 has 238 to 746 timeouts where 100 are allowed, with or
+without those features. In the run that we examined, most were renames. Seed 1 has 12 to 42. Moving the new operations to
+their own group or to the last phase did not help, and the limit is unchanged.
 
 Runs without a mutant found two faults of the harness. The job that reaches `ELOOP` ended early in 4 of 7 runs, probably
-by repeating a move that had timed out but taken effect. And one run was a false `wrong-recovery`: the log had wrapped
+by repeating a move that had timed out but taken effect. Later, its move over five shards timed out at every attempt
+during continuous faults, so the chain now spans two. And one run was a false `wrong-recovery`: the log had wrapped
 inside its unflushed tail, so recovery rewrote the first unflushed frame separately, and the checker took that frame for a
 new one.
