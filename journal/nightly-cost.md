@@ -216,7 +216,13 @@ The shorter delays meet the latency targets, and cost 32 µs on an idle machine.
 estimate of their number. They cost nothing where cores are scarce, and neither variant comes near 70 µs, so we kept them.
 
 On 8 cores, 3.1 to 3.5 s of each run went to a check that started after the load, although the load left an estimated two cores idle.
-The checker now runs during the load up to 12,000 operations/s per core. The table predates that change.
+The checker now runs during the load up to 12,000 operations/s per core. That change alone (d6ebf92), alternating on 8 cores of
+another idle VM; all runs passed. It also saves CPU time, partly because the servers' batches grow.
+
+| The check runs | To verdict, s | CPU per operation, µs | Healthy p50, ms | Healthy p99, ms | Longest stall, ms |
+|---|---|---|---|---|---|
+| After the load | 27.6, 26.1, 26.2 | 110, 104, 105 | 15, 9, 12 | 260, 67, 75 | 421, 151, 268 |
+| **During the load** | 24.0, 23.5, 23.5 | 97, 96, 95 | 17, 16, 15 | 118, 193, 114 | 328, 231, 274 |
 
 ## The apparent regression
 
@@ -246,7 +252,7 @@ this understates wakeups and overstates the clients' retries.
 | Opening and closing connections | below 1% |
 
 Without connections, the roofline at the top of this page is 62 µs, and it assumes that batches make wakeups free. On 8 cores we
-are at 1.7 times that. A median of 2.5 ms allows batches of only ten requests, so it excludes 70 µs on these VMs.
+are at 1.5 times that. A median of 2.5 ms allows batches of only ten requests, so it excludes 70 µs on these VMs.
 
 These attempts gained nothing. Each ran beside its control on the busy machine:
 
@@ -263,5 +269,5 @@ Not built: letting entries that only provisional replies depend on wait for the 
 The stated durations of the faults need 67 s on six slots. The first healthy second, the packing, the cluster fault, the setup and
 the scan add about 6.5 s. Every 16 ms that a fault holds its slot longer adds a second, so 75 s allows 25 ms for each fault. The
 simulator, which charges no CPU time, already needs 20 to 30 ms from power-on until a replica is seen to have caught up. Processes took
-about 110 ms on the busy machine, and waiting for crash points comes on top. A restart reads the whole retained log of
+105 to 127 ms on 8 cores, and waiting for crash points comes on top. A restart reads the whole retained log of
 16 MiB or more, although only the part after the checkpoint is applied. Reading the rest on demand is the next step.
