@@ -71,3 +71,6 @@ nanoseconds makes every change visible. The times then run ahead by 1 ms per mil
 
 At first every arrival became a lookup of the shared directory until its id was known. On an overloaded machine, 235,000 of
 the first 239,000 operations were pending after 3 s, all addressed to the root's shard. One search at a time replaced that.
+
+At 80,000 operations/s and 400 failovers, the simulator has 5,303 timeouts with seed 1. Their cause is not established. One
+candidate is that consecutive outages double the timeout of a drain up to 10 s, and that the pause after it is as long.
