@@ -166,6 +166,22 @@ fn corrected_listing_resumes_although_its_lines_have_moved() {
 }
 
 #[test]
+fn unfinished_import_is_closed_to_other_users() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let listing = format_record(".", "directory", "750", "")
+        + &format_record("secret", "file", "644", "")
+        + r#"{"path":"link","kind":"hardlink","target":"missing"}"#;
+    let source = store_listing(&cluster, &listing);
+    cluster.run("fs mkdir /existing");
+    for path in ["/existing", "/new"] {
+        cluster.assert_fails(&format!("import {source} {path}"), 2, "its target");
+        let listing = cluster.run(&format!("export {path}"));
+        let expected_start = r#"{"path":".","kind":"directory","mode":"700""#;
+        assert!(listing.starts_with(expected_start) && listing.contains("secret"), "{listing}");
+    }
+}
+
+#[test]
 fn user_imports_own_read_only_directories_but_no_foreign_files() {
     let (cluster, listing) = (TestCluster::start("--shards 2 --replicas 1"), build_listing(3));
     let source = store_listing(&cluster, &listing);

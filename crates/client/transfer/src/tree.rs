@@ -6,21 +6,25 @@ use std::ffi::OsStr;
 use std::fs::{self, Metadata};
 use std::io;
 use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use flushline_protocol::{Attributes, FileKind, FileTime, Inode};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use rustix::fs::{FileType, lgetxattr, llistxattr};
+use rustix::fs::{FileType, Mode, OFlags, lgetxattr, llistxattr};
 
-use crate::entry::{BLANK_ATTRIBUTES, join_path};
+use crate::entry::{BLANK_ATTRIBUTES, join_path, split_path};
 use crate::{Entry, EntryContent, TransferError};
 
 /// This many names are examined in parallel, which hides the latency of a network file system.
 const NAMES_PER_ROUND: usize = 4096;
+/// Each takes a file descriptor.
+const DIRECTORIES_PER_ROUND: usize = 256;
 /// For one value, and for the list of names.
 const MAX_LINUX_XATTR_BYTES: usize = 1 << 16;
 const SUPPORTED_XATTR_PREFIXES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
@@ -58,37 +62,77 @@ impl<K: std::hash::Hash + Eq> LinkTracker<K> {
     }
 }
 
+/// Keeps a directory open, so that its entries are examined in it even if its path changes meanwhile.
+struct OpenDirectory(OwnedFd);
+
+impl OpenDirectory {
+    /// Fails if a symlink has replaced a component of `canonical_path`. Following it would copy the names
+    /// of another directory, with the owner and mode of this one.
+    fn open(canonical_path: &Path) -> io::Result<Self> {
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let directory = Self(rustix::fs::open(canonical_path, flags, Mode::empty())?);
+        if directory.get_proc_path().read_link()? != canonical_path {
+            return Err(io::Error::other("it was moved during the import; repeat the command"));
+        }
+        Ok(directory)
+    }
+
+    fn get_proc_path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.0.as_raw_fd()).into()
+    }
+}
+
 impl TreeReader<'_> {
     /// Passes each entry to `emit`, until that returns false.
     pub fn read_entries(&self, mut emit: impl FnMut(Entry) -> bool) -> Result<(), TransferError> {
-        let locate = |path: &[u8]| self.root.join(OsStr::from_bytes(path));
         let reject = |path: &[u8], error: io::Error| {
-            TransferError::from_source(format!("{:?}", locate(path)), error)
+            TransferError::from_source(
+                format!("{:?}", self.root.join(OsStr::from_bytes(path))),
+                error,
+            )
         };
-        let (mut paths, mut directories) = (vec![Vec::new()], Vec::new());
-        let (mut links, mut listing) = (LinkTracker::new(), None);
-        while !paths.is_empty() {
-            let inodes: Vec<_> =
-                paths.par_iter().map(|path| self.read_inode(&locate(path))).collect();
-            for (path, result) in paths.drain(..).zip(inodes) {
+        let root = self.root.canonicalize().map_err(|error| reject(&[], error))?;
+        let open_directory = |path: &[u8]| {
+            let directory = OpenDirectory::open(&root.join(OsStr::from_bytes(path)));
+            directory.map(Arc::new).map_err(|error| reject(path, error))
+        };
+        // Each path with the directory that holds it. The root holds itself, under an empty name.
+        let mut round = vec![(Vec::new(), open_directory(&[])?)];
+        let (mut links, mut directories, mut listing) = (LinkTracker::new(), Vec::new(), None);
+        while !round.is_empty() {
+            let read_inode = |(path, directory): &(Vec<u8>, Arc<OpenDirectory>)| {
+                self.read_inode(
+                    &directory.get_proc_path().join(OsStr::from_bytes(split_path(path).1)),
+                )
+            };
+            let inodes: Vec<_> = round.par_iter().map(read_inode).collect();
+            for ((path, _), result) in round.drain(..).zip(inodes) {
                 let (metadata, inode) = result.map_err(|error| reject(&path, error))?;
                 directories.extend(metadata.is_dir().then(|| path.clone()));
                 if !emit(links.build_entry((metadata.dev(), metadata.ino()), path, inode)) {
                     return Ok(());
                 }
             }
-            while paths.len() < NAMES_PER_ROUND {
-                let (parent, names) = match &mut listing {
+            let mut opened_count = 0;
+            while round.is_empty()
+                || round.len() < NAMES_PER_ROUND && opened_count < DIRECTORIES_PER_ROUND
+            {
+                let (parent, directory, names) = match &mut listing {
                     Some(listing) => listing,
                     None => {
                         let Some(path) = directories.pop() else { break };
-                        let names =
-                            locate(&path).read_dir().map_err(|error| reject(&path, error))?;
-                        listing.insert((path, names))
+                        let directory = open_directory(&path)?;
+                        opened_count += 1;
+                        let names = directory.get_proc_path().read_dir();
+                        let names = names.map_err(|error| reject(&path, error))?;
+                        listing.insert((path, directory, names))
                     }
                 };
                 match names.next().transpose().map_err(|error| reject(parent, error))? {
-                    Some(entry) => paths.push(join_path(parent, entry.file_name().as_bytes())),
+                    Some(entry) => {
+                        let path = join_path(parent, entry.file_name().as_bytes());
+                        round.push((path, Arc::clone(directory)));
+                    }
                     None => listing = None,
                 }
             }
@@ -159,4 +203,30 @@ impl TreeReader<'_> {
 fn convert_time(seconds: i64, nanoseconds: i64) -> io::Result<FileTime> {
     let time = i64::try_from(i128::from(seconds) * 1_000_000_000 + i128::from(nanoseconds));
     time.map(FileTime).map_err(|_| io::Error::other("a time is outside the years 1678 to 2262"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn symlink_that_replaces_a_listed_directory_is_not_followed() {
+        let directory = tempfile::tempdir().unwrap();
+        let [root, listed, private] =
+            ["root", "root/listed", "private"].map(|path| directory.path().join(path));
+        fs::create_dir_all(&listed).unwrap();
+        fs::create_dir_all(private.join("secret")).unwrap();
+        let mut paths = Vec::new();
+        let reader = TreeReader { root: &root, skips_unsupported_xattrs: true };
+        let result = reader.read_entries(|entry| {
+            if entry.path == b"listed" {
+                fs::remove_dir(&listed).unwrap();
+                std::os::unix::fs::symlink(&private, &listed).unwrap();
+            }
+            paths.push(String::from_utf8(entry.path).unwrap());
+            true
+        });
+        assert_eq!(paths, ["", "listed"]);
+        assert!(result.unwrap_err().to_string().contains("moved during the import"));
+    }
 }

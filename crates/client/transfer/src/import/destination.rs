@@ -62,6 +62,11 @@ impl<'a> Destination<'a> {
             }
             None => return refuse("is not empty, and holds no unfinished import".to_owned()),
         };
+        // The final group and mode of the directory may be all that protects the entries below it.
+        if first_entry.path.is_empty() {
+            let changes = AttributeChanges { mode: Some(OWNER_PERMISSIONS), ..Default::default() };
+            client.setattr(id, changes).await.map_err(fail)?;
+        }
         let marker = Marker { source, version, saved_count: resumed_count.unwrap_or(0) };
         let destination = Self { client, path, marker, id, resumed_count };
         destination.store_checkpoint(0).await.map(|()| destination)
@@ -115,12 +120,12 @@ async fn create_root(client: &Client, path: &Path, first_entry: &Entry) -> Resul
         result => return Ok(result?.id),
     }
     let (mode, stripe_count) = match &first_entry.content {
-        EntryContent::Inode { inode, stripe_count } if first_entry.path.is_empty() => {
-            (inode.attributes.mode, *stripe_count)
+        EntryContent::Inode { stripe_count, .. } if first_entry.path.is_empty() => {
+            (OWNER_PERMISSIONS, *stripe_count)
         }
         _ => (0o755, 1),
     };
     let (parent, name) = client.resolve_parent(path).await?;
     let layout = Layout { stripe_count, first_shard: None };
-    Ok(client.mkdir_with_layout(parent, name, mode | OWNER_PERMISSIONS, layout).await?.value.id)
+    Ok(client.mkdir_with_layout(parent, name, mode, layout).await?.value.id)
 }
