@@ -3,6 +3,9 @@
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Command;
+use std::sync::RwLock;
 
 use rustix::fs::{AtFlags, Mode, OFlags, open, statat};
 use rustix::io::Errno;
@@ -107,27 +110,56 @@ fn walks_that_race_with_a_rename_do_not_undo_it_in_the_kernel() {
     let paths = ["even", "odd"].map(|name| parent.join(name));
     fs::create_dir_all(&paths[0]).unwrap();
     let directory = File::open(&paths[0]).unwrap();
+    let read_dentry_path =
+        || fs::read_link(format!("/proc/self/fd/{}", directory.as_raw_fd())).unwrap();
+    let walk_lock = RwLock::new(());
     std::thread::scope(|scope| {
         let renames = scope.spawn(|| {
             for index in 0..100 {
                 let new_path = &paths[(index + 1) % 2];
                 fs::rename(&paths[index % 2], new_path).unwrap();
-                // Lets the walks finish that began before the rename.
-                parent.metadata().unwrap();
-                let dentry_path = fs::read_link(format!("/proc/self/fd/{}", directory.as_raw_fd()));
-                // The kernel appends " (deleted)" if the rename made the check of the old dentry fail.
-                let dentry_path = dentry_path.unwrap().display().to_string();
-                assert!(dentry_path.starts_with(new_path.to_str().unwrap()), "{dentry_path}");
+                // Waits for the walks that raced with the rename, and lets no other repair the dentry.
+                let _guard = walk_lock.write();
+                // The kernel unhashes the dentry if the rename made its revalidation fail.
+                if read_dentry_path() == Path::new(&format!("{} (deleted)", new_path.display())) {
+                    new_path.metadata().unwrap();
+                }
+                assert_eq!(&read_dentry_path(), new_path);
             }
         });
         std::thread::scope(|scope| {
             for path in &paths {
                 scope.spawn(|| {
                     while !renames.is_finished() {
+                        let _guard = walk_lock.read();
                         _ = path.metadata();
                     }
                 });
             }
         });
     });
+}
+
+#[test]
+fn mount_ignores_the_proc_of_another_pid_namespace() {
+    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &["unshare"]) else { return };
+    // The outer namespace has its own `/proc`, which shows only the processes of this test.
+    let run_nested = |script| {
+        let mut command = Command::new("unshare");
+        command.args("--pid --fork --mount-proc unshare --pid --fork sh -ec".split(' '));
+        command.args([script, env!("CARGO_BIN_EXE_flushline")]).current_dir(mounts.path());
+        command.env("FLUSHLINE_CLUSTER", mounts.cluster.path()).output().unwrap()
+    };
+    if !run_nested(":").status.success() {
+        return report_skipped_test("needs to create PID namespaces");
+    }
+    mounts.cluster.run("fs mkdir -p /d/d");
+    let output = run_nested(
+        r#"mkdir c; "$0" mount c &
+        until test -d c/d/d; do kill -0 $!; sleep 0.05; done
+        touch c/d/d/f; kill $!; wait"#,
+    );
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && log.contains("callers are not inspected"), "{output:?}");
+    mounts.cluster.run("fs stat /d/d/f");
 }

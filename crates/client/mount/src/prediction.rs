@@ -7,6 +7,7 @@ use std::path::Path;
 
 use flushline_client::Name;
 
+use crate::requests::is_receiving_thread;
 use crate::state::MountState;
 use crate::system_call::{SystemCall, read_path_argument};
 use crate::threads::ThreadId;
@@ -22,16 +23,20 @@ pub(crate) enum WalkPosition<'a> {
 }
 
 impl MountState {
-    /// Must run on a thread that reads FUSE requests, while `thread` is walking a path.
+    /// `thread` must be walking a path.
     pub fn predict_names(
         &self,
         thread: ThreadId,
         position: WalkPosition,
     ) -> Option<(SystemCall, Vec<Name>)> {
+        // A request that has waited continues on the client's I/O thread, which must never block.
+        if !is_receiving_thread() {
+            return None;
+        }
         let call = SystemCall::read(thread)?;
         let address = match call.list_path_addresses()[..] {
             [first, second] => self.select_address(thread, position, [first, second]),
-            ref addresses => addresses[0],
+            ref addresses => *addresses.first()?,
         };
         let path = {
             let _permit = self.get_memory_readers().try_acquire().ok()?;

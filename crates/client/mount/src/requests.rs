@@ -3,6 +3,7 @@
 //! Other signals interrupt nothing, as on a local filesystem. A mutation cannot be recalled, so
 //! `EINTR` would tell a surviving caller that a call failed which may yet take effect.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use flushline_client::{Errno, Error, spawn_detached};
@@ -21,6 +22,15 @@ const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A reply wakes its caller, which takes longer than the rest of a request. With more pending requests
 /// than this, the client's I/O thread leaves that to the runtime's threads.
 const MAX_PENDING_FOR_INLINE_REPLY: usize = 8;
+
+thread_local! {
+    static IS_RECEIVING_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the current thread is one of those that read requests from the kernel.
+pub(crate) fn is_receiving_thread() -> bool {
+    IS_RECEIVING_THREAD.get()
+}
 
 #[derive(Clone)]
 pub(crate) struct PendingRequest {
@@ -75,8 +85,8 @@ impl MountState {
         let (state, id) = (self.clone(), request.request_id());
         let (operation, task) = abortable(operation);
         self.lock_tables().requests.insert(id, PendingRequest { thread: request.into(), task });
+        IS_RECEIVING_THREAD.set(true);
         spawn_detached(async move {
-            let receiving_thread = std::thread::current().id();
             let result = operation.await;
             let pending_count = {
                 let requests = &mut state.lock_tables().requests;
@@ -94,9 +104,7 @@ impl MountState {
                     (Err(Aborted), _) => reply.send_error(fuser::Errno::EINTR),
                 }
             };
-            if pending_count <= MAX_PENDING_FOR_INLINE_REPLY
-                || std::thread::current().id() == receiving_thread
-            {
+            if pending_count <= MAX_PENDING_FOR_INLINE_REPLY || is_receiving_thread() {
                 send_reply();
             } else {
                 state.get_runtime().spawn(async { send_reply() });

@@ -1,7 +1,5 @@
 //! The system call in which a caller waits for the mount, as `/proc` shows it to root.
 
-use std::fs::File;
-use std::io::Read;
 use std::os::unix::fs::FileExt;
 
 use crate::threads::ThreadId;
@@ -10,8 +8,7 @@ const MAX_READ_ATTEMPTS: usize = 16;
 const MAX_STACK_BYTES: usize = 4096;
 /// A path is read in aligned chunks of this size, so that little of what follows it is read too.
 const CHUNK_BYTES: usize = 128;
-/// A first argument below this is a descriptor, not an address.
-const MIN_ADDRESS: u64 = 1 << 20;
+const STACK_POINTER_INDEX: usize = 6;
 
 /// The functions that a thread is in. Their names are no stable interface, so each test is false for
 /// an unknown stack, and the mount is correct without them.
@@ -55,13 +52,18 @@ pub(crate) struct SystemCall {
 
 impl SystemCall {
     pub fn read(thread: ThreadId) -> Option<Self> {
-        let text = read_blocked_thread(thread, "syscall", |text| !text.starts_with("running"))?;
+        Self::parse(&read_blocked_thread(thread, "syscall", |text| !text.starts_with("running"))?)
+    }
+
+    /// Returns `None` for a 32-bit process, whose calls have other numbers, and for a kernel worker.
+    fn parse(text: &str) -> Option<Self> {
         let (number, registers) = text.trim_end().split_once(" 0x")?;
         let registers = registers.split(" 0x").map_while(|text| u64::from_str_radix(text, 16).ok());
-        Some(Self {
+        let call = Self {
             number: number.parse().ok()?,
             registers: Vec::from_iter(registers).try_into().ok()?,
-        })
+        };
+        (call.registers[STACK_POINTER_INDEX] > u32::MAX.into()).then_some(call)
     }
 
     /// Whether the call adds or removes a name. It then searches a directory before it checks any
@@ -86,20 +88,59 @@ impl SystemCall {
         }
     }
 
-    /// Returns the addresses of the paths that the call probably resolves, in that order.
+    /// Returns the addresses of the paths that the call resolves, in that order. It returns none for an
+    /// unknown call, whose arguments may point to data that must not be sent to a server as names.
     pub fn list_path_addresses(&self) -> Vec<u64> {
         let Self { number, registers: arguments } = *self;
         let indexes: &[usize] = match number {
             libc::SYS_renameat2 | libc::SYS_linkat => &[1, 3],
             libc::SYS_symlinkat => &[2],
+            libc::SYS_openat
+            | libc::SYS_openat2
+            | libc::SYS_statx
+            | libc::SYS_newfstatat
+            | libc::SYS_mkdirat
+            | libc::SYS_mknodat
+            | libc::SYS_unlinkat
+            | libc::SYS_readlinkat
+            | libc::SYS_faccessat
+            | libc::SYS_faccessat2
+            | libc::SYS_fchmodat
+            | libc::SYS_fchownat
+            | libc::SYS_utimensat => &[1],
+            libc::SYS_chdir
+            | libc::SYS_statfs
+            | libc::SYS_truncate
+            | libc::SYS_execve
+            | libc::SYS_getxattr
+            | libc::SYS_lgetxattr
+            | libc::SYS_setxattr
+            | libc::SYS_lsetxattr
+            | libc::SYS_listxattr
+            | libc::SYS_llistxattr
+            | libc::SYS_removexattr
+            | libc::SYS_lremovexattr => &[0],
             #[cfg(target_arch = "x86_64")]
             libc::SYS_renameat => &[1, 3],
             #[cfg(target_arch = "x86_64")]
             libc::SYS_rename | libc::SYS_link => &[0, 1],
             #[cfg(target_arch = "x86_64")]
             libc::SYS_symlink => &[1],
-            _ if arguments[0] < MIN_ADDRESS || arguments[0] as i32 == libc::AT_FDCWD => &[1],
-            _ => &[0],
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_open
+            | libc::SYS_creat
+            | libc::SYS_stat
+            | libc::SYS_lstat
+            | libc::SYS_mkdir
+            | libc::SYS_mknod
+            | libc::SYS_unlink
+            | libc::SYS_rmdir
+            | libc::SYS_readlink
+            | libc::SYS_access
+            | libc::SYS_chmod
+            | libc::SYS_chown
+            | libc::SYS_lchown => &[0],
+            _ => &[],
         };
         indexes.iter().map(|&index| arguments[index]).collect()
     }
@@ -107,7 +148,7 @@ impl SystemCall {
 
 /// Reads the string at `address`. It can block while the memory map of `thread` is locked.
 pub(crate) fn read_path_argument(thread: ThreadId, address: u64) -> Option<Vec<u8>> {
-    let memory = File::open(format!("/proc/{}/mem", thread.0)).ok()?;
+    let memory = thread.open_proc_file("mem")?;
     let (mut path, mut chunk) = (Vec::new(), [0; CHUNK_BYTES]);
     while path.len() < libc::PATH_MAX as usize {
         let address = address.checked_add(path.len() as u64)?;
@@ -128,9 +169,9 @@ fn read_blocked_thread(
     file_name: &str,
     is_blocked: impl Fn(&str) -> bool,
 ) -> Option<String> {
-    let (path, mut buffer) = (format!("/proc/{}/{file_name}", thread.0), [0; MAX_STACK_BYTES]);
+    let (file, mut buffer) = (thread.open_proc_file(file_name)?, [0; MAX_STACK_BYTES]);
     for _ in 0..MAX_READ_ATTEMPTS {
-        let length = File::open(&path).ok()?.read(&mut buffer).ok()?;
+        let length = file.read_at(&mut buffer, 0).ok()?;
         let text = str::from_utf8(&buffer[..length]).ok()?;
         if is_blocked(text) {
             return Some(text.to_owned());
@@ -138,4 +179,23 @@ fn read_blocked_thread(
         std::thread::yield_now();
     }
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_path_arguments_of_known_calls_are_read() {
+        let list_addresses = |number, stack_pointer: u64| {
+            let text =
+                format!("{number} 0x3 0x7f00 0x9 0x7f80 0x0 0x0 {stack_pointer:#x} 0x4000\n");
+            SystemCall::parse(&text).map(|call| call.list_path_addresses()).unwrap_or_default()
+        };
+        assert_eq!(list_addresses(libc::SYS_openat, 1 << 46), [0x7f00]);
+        assert_eq!(list_addresses(libc::SYS_renameat2, 1 << 46), [0x7f00, 0x7f80]);
+        // A core dump walks a path while the registers are still those of the interrupted call.
+        assert_eq!(list_addresses(libc::SYS_write, 1 << 46), [0u64; 0]);
+        assert_eq!(list_addresses(libc::SYS_openat, 1 << 31), [0u64; 0]);
+    }
 }

@@ -1,10 +1,15 @@
 //! The threads that call into the mount.
 
+use std::fs::{self, File};
+use std::io::Read;
+use std::sync::LazyLock;
+
 use flushline_client_core::RecentMap;
 use fuser::Request;
 
 /// A [`ThreadMap`] keeps an entry until at least this many other threads have got one.
 const MIN_RETAINED_THREADS: usize = 16_384;
+const TYPICAL_STATUS_BYTES: usize = 2048;
 /// The signals whose default action does not end a process.
 const NONFATAL_SIGNALS: [i32; 8] = [
     libc::SIGCHLD,
@@ -17,6 +22,19 @@ const NONFATAL_SIGNALS: [i32; 8] = [
     libc::SIGWINCH,
 ];
 
+/// FUSE numbers threads in the PID namespace of the mount. If `/proc` is that of an ancestor namespace,
+/// the same numbers name unrelated processes there.
+static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
+    let status = fs::read_to_string("/proc/self/status");
+    let is_usable = status.is_ok_and(|text| !ThreadStatus(text).is_in_nested_namespace());
+    if !is_usable {
+        tracing::warn!(
+            "/proc is not that of the mount's PID namespace, so callers are not inspected"
+        );
+    }
+    is_usable
+});
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ThreadId(pub u32);
 
@@ -26,8 +44,13 @@ impl ThreadId {
 
     /// The status of an unknown thread has no fields.
     pub fn read_status(self) -> ThreadStatus {
-        let text = std::fs::read(format!("/proc/{}/status", self.0)).unwrap_or_default();
+        let mut text = Vec::with_capacity(TYPICAL_STATUS_BYTES);
+        _ = self.open_proc_file("status").map(|mut file| file.read_to_end(&mut text));
         ThreadStatus(String::from_utf8_lossy(&text).into_owned())
+    }
+
+    pub fn open_proc_file(self, file_name: &str) -> Option<File> {
+        IS_PROC_USABLE.then(|| File::open(format!("/proc/{}/{file_name}", self.0)))?.ok()
     }
 }
 
@@ -56,6 +79,11 @@ impl ThreadStatus {
     /// True while the thread waits for a kernel lock, but not while it waits for a FUSE reply.
     pub fn is_uninterruptible(&self) -> bool {
         self.get_field("State:").starts_with('D')
+    }
+
+    /// Whether the thread is in a descendant of the PID namespace of `/proc`.
+    fn is_in_nested_namespace(&self) -> bool {
+        self.get_field("NSpid:").split_whitespace().count() > 1
     }
 
     fn get_field(&self, key: &str) -> &str {
