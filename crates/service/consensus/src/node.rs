@@ -378,7 +378,11 @@ impl Node {
             role,
             term: self.term(),
             leader: self.leader(),
-            appended: self.context.raft.last_position().lsn,
+            // The leader's state already reflects its queued proposals, so it is not idle with any.
+            appended: match self.state.as_leader() {
+                Some(_) => self.executed_position().lsn,
+                None => self.context.raft.last_position().lsn,
+            },
             flushed: *self.context.raft.flushed_lsn(),
             frontier: *self.frontier(),
             awaited_replicas,

@@ -228,3 +228,11 @@ fn frequently_descheduled_replicas_rarely_elect() {
     println!("{election_count} elections, {long_leader_pause_count} leader pauses above 250 ms");
     assert!(election_count * 20 < long_leader_pause_count);
 }
+
+#[test]
+fn leader_with_a_queued_proposal_does_not_appear_idle() {
+    let mut cluster = Cluster::start_serving(0, 3);
+    let leader = cluster.get_node(0);
+    let (position, _) = leader.propose(b"", &Default::default());
+    assert_eq!(leader.get_status().appended, position.lsn);
+}
