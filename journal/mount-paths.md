@@ -26,7 +26,10 @@ two requests belong to one call is decided from the kernel stack and the registe
 - A prefetched lookup can be older than a rename on the same mount, and then moves the kernel's dentry back. The mount repeats
   a lookup whose name it has changed since the prefetch. Without that check, the test for it failed within a second.
 - That test also showed a dentry that the kernel drops when a revalidation races with the rename: in 4 of 200 renames on
-  the release, and 6 of 200 now. It is documented, not fixed.
+  the release, and 6 of 200 now. It is documented, not fixed. The kernel keeps the dentry only if the
+  mount confirms the old name, which would be a stale result once another client has seen the rename.
+- The first version guessed the path argument of any unknown call. A core dump walks a path with the registers of the call that
+  it interrupted, so the buffer of a `write` could have reached a server as a name. Only listed calls are read now.
 - The permission check before a create was recognized by the frame `may_o_create`. That worked on Linux 7.3. On 6.18 a create
   took six reads instead of three, presumably because the function is inlined, and 6,300 creates/s were no gain at all. The
   mount now uses the system call's number.
@@ -44,6 +47,12 @@ no path, gave 28,500/s, or 4.7 times the release's mount. The rest of the gap is
 0.22 ms to 1 ms, five sixths of it in the kernel. In profiles on a loaded machine, context switches and wakeups took about a third,
 and reading stacks a tenth. FUSE over io_uring, which serves a request on the caller's core, is the next thing to try. An
 operation that creates and opens would save one of the three log entries per file.
+
+In a later profile of a development build at a load average above 100, `/proc` took about 30% of the mount's CPU time, nearly
+half of that in `open` and `close`. Scheduling and wakeups took 26%, and no function of the mount reached 1%. The mount now
+keeps those files open, reads the path with one `process_vm_readv`, and boxes each request's future. These were measured only
+together: in three alternating runs of 19,200 creates, CPU time per create went from 355, 370 and 389 µs to 348, 309 and 320 µs.
+Four or eight FUSE threads instead of 16 slept less often, but the noise of that machine hid any effect on the rate.
 
 ## Listings
 

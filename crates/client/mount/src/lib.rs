@@ -17,6 +17,7 @@ mod relocation;
 mod requests;
 mod state;
 mod system_call;
+mod thread_files;
 mod threads;
 mod traversal;
 

@@ -83,7 +83,8 @@ impl MountState {
         send_value: impl FnOnce(R, T) + Send + 'static,
     ) {
         let (state, id) = (self.clone(), request.request_id());
-        let (operation, task) = abortable(operation);
+        // Each wrapper would otherwise copy several kilobytes, and the task would hold them twice.
+        let (operation, task) = abortable(Box::pin(operation));
         self.lock_tables().requests.insert(id, PendingRequest { thread: request.into(), task });
         IS_RECEIVING_THREAD.set(true);
         spawn_detached(async move {

@@ -1,14 +1,19 @@
 //! The system call in which a caller waits for the mount, as `/proc` shows it to root.
 
-use std::os::unix::fs::FileExt;
+use std::io::IoSliceMut;
 
+use nix::sys::uio::{RemoteIoVec, process_vm_readv};
+use nix::unistd::Pid;
+
+use crate::thread_files::ThreadFiles;
 use crate::threads::ThreadId;
 
-const MAX_READ_ATTEMPTS: usize = 16;
-const MAX_STACK_BYTES: usize = 4096;
 /// A path is read in aligned chunks of this size, so that little of what follows it is read too.
 const CHUNK_BYTES: usize = 128;
 const STACK_POINTER_INDEX: usize = 6;
+
+static STACK_FILES: ThreadFiles = ThreadFiles::new("stack");
+static SYSTEM_CALL_FILES: ThreadFiles = ThreadFiles::new("syscall");
 
 /// The functions that a thread is in. Their names are no stable interface, so each test is false for
 /// an unknown stack, and the mount is correct without them.
@@ -18,7 +23,8 @@ pub(crate) struct KernelStack(String);
 impl KernelStack {
     pub fn read(thread: ThreadId) -> Self {
         Self(
-            read_blocked_thread(thread, "stack", |text| text.contains(" fuse_"))
+            STACK_FILES
+                .read_blocked_thread(thread, |text| text.contains(" fuse_"))
                 .unwrap_or_default(),
         )
     }
@@ -52,7 +58,9 @@ pub(crate) struct SystemCall {
 
 impl SystemCall {
     pub fn read(thread: ThreadId) -> Option<Self> {
-        Self::parse(&read_blocked_thread(thread, "syscall", |text| !text.starts_with("running"))?)
+        Self::parse(
+            &SYSTEM_CALL_FILES.read_blocked_thread(thread, |text| !text.starts_with("running"))?,
+        )
     }
 
     /// Returns `None` for a 32-bit process, whose calls have other numbers, and for a kernel worker.
@@ -148,35 +156,19 @@ impl SystemCall {
 
 /// Reads the string at `address`. It can block while the memory map of `thread` is locked.
 pub(crate) fn read_path_argument(thread: ThreadId, address: u64) -> Option<Vec<u8>> {
-    let memory = thread.open_proc_file("mem")?;
+    let process = Pid::from_raw(thread.0.try_into().ok()?);
     let (mut path, mut chunk) = (Vec::new(), [0; CHUNK_BYTES]);
     while path.len() < libc::PATH_MAX as usize {
         let address = address.checked_add(path.len() as u64)?;
         let bytes = &mut chunk[address as usize % CHUNK_BYTES..];
-        memory.read_exact_at(bytes, address).ok()?;
+        let remote = RemoteIoVec { base: address as usize, len: bytes.len() };
+        // A chunk is within one page, so it is read whole or not at all.
+        process_vm_readv(process, &mut [IoSliceMut::new(bytes)], &[remote]).ok()?;
         let length = bytes.iter().position(|&byte| byte == 0);
         path.extend_from_slice(&bytes[..length.unwrap_or(bytes.len())]);
         if length.is_some() {
             return Some(path);
         }
-    }
-    None
-}
-
-/// A thread that has just sent its request may still be running, so this repeats until `is_blocked`.
-fn read_blocked_thread(
-    thread: ThreadId,
-    file_name: &str,
-    is_blocked: impl Fn(&str) -> bool,
-) -> Option<String> {
-    let (file, mut buffer) = (thread.open_proc_file(file_name)?, [0; MAX_STACK_BYTES]);
-    for _ in 0..MAX_READ_ATTEMPTS {
-        let length = file.read_at(&mut buffer, 0).ok()?;
-        let text = str::from_utf8(&buffer[..length]).ok()?;
-        if is_blocked(text) {
-            return Some(text.to_owned());
-        }
-        std::thread::yield_now();
     }
     None
 }
