@@ -72,6 +72,14 @@ Idle, alternating. "Before" (`c4de57e`) already has the I/O threads, and "after"
 A wrong guess was that I/O threads alone would gain the sixth of the profile that sockets and decoding had. The "before" column
 is no better than the release with 500 outstanding. Every request now arrives in another core's cache.
 
+Against the release, on 24 cores of an idle VM while `fsync-freeze` ran on the other eight. In the second pair of runs, the VM waited 79
+to 90 s for its host's CPUs, and the release did not finish its creates in 27 s.
+
+| | `4fa8b89` | `0a37ad1` |
+|---|---|---|
+| Creates/s | 119,000, under 56,000, 125,000 | 199,000, 91,000, 218,000 |
+| Lookups/s | 344,000, not reached, 334,000 | 588,000, 642,000, 763,000 |
+
 ## What remains
 
 The leader's thread is still the limit, and no function has more than 5% of it apart from `memmove`, at 8 to 13%.

@@ -111,5 +111,15 @@ What remains: one fast result resets the detection, and an election suspends it 
 a core for longer than the maximum election timeout, which a higher scheduling priority than that of the load might prevent.
 
 `fsync-freeze` on 8 cores of that machine, at `93ad7b1`, was starved for 71 s: 89,570 timeouts, 4 elections and an fsync recovery
-of 20 s. It says nothing about 8 free cores, on which the campaign was not run. Unwinding itself costs 1 to 2 µs per waiter, or
-8 ms for 4,000.
+of 20 s. Unwinding itself costs 1 to 2 µs per waiter, or 8 ms for 4,000.
+
+On 8 cores of an idle VM, the campaign was shortened to one fault of each kind and a final phase of 3 s. In the second pair of runs, the VM waited 79 to
+90 s for its host's CPUs.
+
+| With 3,900 to 4,000 waiters | `4fa8b89` | `0a37ad1` |
+|---|---|---|
+| Slowest fsync recovery, ms | 396, 466, 343 | 236, 294, 170 |
+| Spurious elections | 0, 0, 0 | 0, 1, 0 |
+| Verdict | `pass`, `inconclusive` (p99 ratio), `pass` | `inconclusive` twice, `pass` |
+
+The two later `inconclusive` runs missed `max_server_thread_growth = 0` by 5, which is the number of I/O and search threads.
