@@ -494,3 +494,23 @@ fn reduced_striped_directory_campaign_passes() {
     let report = TestRun::start(Some(&campaign.to_toml()), "").wait_for_report(0);
     assert!(report.measurements.operations.by_kind[&OperationKind::Create] > 200);
 }
+
+#[test]
+fn packed_run_is_checked_replayed_and_explored() {
+    let text = r#"cluster = { shards = 2, replicas = 3 }
+        namespace = { files = 1000 }
+        load = { clients = 4, ops_per_s = 200 }
+        faults = [{ kind = "power-loss", target = "cluster", count = 2 }]"#;
+    let mut run = TestRun::start(Some(text), "--pack all");
+    assert_eq!(run.wait_for_report(0).crashes.len(), 12);
+    let directory = RunDirectory::new(run.output_path());
+    let base_path = directory.base_image_path(ShardId(1));
+    assert!(!base_path.exists() && base_path.with_extension("archive").exists());
+    for path in directory.list_stream_paths().unwrap() {
+        let version = std::fs::read(&path).unwrap()[8];
+        assert_eq!(version, 2, "{} is not packed", path.display());
+    }
+    run_command(&mut run.build_command("check"), 0);
+    run_command(&mut run.build_command("replay"), 0);
+    run_command(run.build_command("explore").args(["--states", "4"]), 0);
+}

@@ -5,9 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use flushline_agent::Inventory;
 use flushline_history::RunDirectory;
-use flushline_runner::{EMBEDDED_CAMPAIGN, Resources, RunLimits, RunOptions, run_campaign};
+use flushline_runner::{
+    EMBEDDED_CAMPAIGN, Packing, Resources, RunLimits, RunOptions, run_campaign,
+};
+use strum::VariantNames;
 
 use super::campaign_arguments::{CampaignArguments, create_output_directory, write_reports};
 use crate::exit::{Exit, reject_input};
@@ -45,6 +49,12 @@ pub struct Arguments {
     /// Record every input of each server, so that `replay --replica` can re-execute it
     #[arg(long)]
     record_inputs: bool,
+
+    /// What to compress after a run without a failure: nothing, the crashes of a large run, or the
+    /// crashes and the history
+    #[arg(long, value_name = "MODE", default_value = "auto")]
+    #[arg(value_parser = PossibleValuesParser::new(Packing::VARIANTS).try_map(|name| name.parse::<Packing>()))]
+    pack: Packing,
 
     /// End the run if one step makes no progress for this long
     #[arg(long, value_name = "N", default_value_t = 300)]
@@ -101,6 +111,7 @@ impl Arguments {
             mutant: self.campaign.mutant,
             continues_after_violation: self.continue_after_violation,
             records_inputs: self.record_inputs,
+            packing: self.pack,
             limits,
             is_interrupted: install_signal_handler()?,
         };

@@ -3,7 +3,7 @@
 //! An 8-byte magic, a version, a Zstandard stream, and the CRC-32C of all preceding bytes. The
 //! stream holds a length-prefixed postcard header and then extents (offset, length, bytes), ended
 //! by an empty extent. Integers are little-endian; the version and the checksum have 32 bits, the
-//! others 64.
+//! others 64. In version 2, an offset in an archive replaces the extents.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
@@ -13,9 +13,11 @@ use crc32c::{Crc32cReader, Crc32cWriter};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::archive::ArchiveReader;
 use crate::{BlockDevice, Image, ImageDigest, IoCommand};
 
-const FORMAT_VERSION: u32 = 1;
+const INLINE_VERSION: u32 = 1;
+const ARCHIVED_VERSION: u32 = 2;
 const PREAMBLE_BYTES: u64 = 12;
 const CHECKSUM_BYTES: u64 = 4;
 const COMPRESSION_LEVEL: i32 = 1;
@@ -37,7 +39,7 @@ pub enum RecordErrorKind {
     Io(#[from] io::Error),
     #[error("the file does not start with the magic {}", .0.escape_ascii())]
     WrongMagic(Magic),
-    #[error("the format version is {0}; this build reads version {FORMAT_VERSION}")]
+    #[error("the format version is {0}; this build reads versions 1 and 2")]
     UnsupportedVersion(u32),
     #[error("the file is damaged: its checksum does not match")]
     ChecksumMismatch,
@@ -63,18 +65,43 @@ pub fn write_container(
     image: &Image,
     origin: &Image,
 ) -> io::Result<()> {
+    write_file(file, magic, INLINE_VERSION, header, |stream| {
+        image.visit_changes(origin, |offset, data| write_extent(stream, offset, data))?;
+        write_extent(stream, 0, &[])
+    })
+}
+
+/// Writes `header` and the `offset` of its extents in an archive.
+pub fn write_archived_container(
+    file: &mut File,
+    magic: Magic,
+    header: &impl Serialize,
+    offset: u64,
+) -> io::Result<()> {
+    write_file(file, magic, ARCHIVED_VERSION, header, |stream| {
+        stream.write_all(&offset.to_le_bytes())
+    })
+}
+
+fn write_file(
+    file: &mut File,
+    magic: Magic,
+    version: u32,
+    header: &impl Serialize,
+    write_body: impl FnOnce(&mut zstd::Encoder<Crc32cWriter<&mut File>>) -> io::Result<()>,
+) -> io::Result<()> {
     let mut output = Crc32cWriter::new(file);
-    output.write_all(&[&magic[..], &FORMAT_VERSION.to_le_bytes()].concat())?;
+    output.write_all(&[&magic[..], &version.to_le_bytes()].concat())?;
     let mut stream = zstd::Encoder::new(output, COMPRESSION_LEVEL)?;
     write_field(&mut stream, &postcard::to_stdvec(header).map_err(io::Error::other)?)?;
-    let mut write_extent = |offset: u64, data: &[u8]| {
-        stream.write_all(&offset.to_le_bytes())?;
-        write_field(&mut stream, data)
-    };
-    image.visit_changes(origin, &mut write_extent)?;
-    write_extent(0, &[])?;
+    write_body(&mut stream)?;
     let mut output = stream.finish()?;
     output.write_all(&output.crc32c().to_le_bytes())
+}
+
+pub fn write_extent(stream: &mut impl Write, offset: u64, data: &[u8]) -> io::Result<()> {
+    stream.write_all(&offset.to_le_bytes())?;
+    write_field(stream, data)
 }
 
 fn write_field(stream: &mut impl Write, data: &[u8]) -> io::Result<()> {
@@ -83,7 +110,10 @@ fn write_field(stream: &mut impl Write, data: &[u8]) -> io::Result<()> {
 }
 
 /// The extents that follow a header.
-pub struct Extents(zstd::Decoder<'static, BufReader<File>>);
+pub enum Extents {
+    Inline(zstd::Decoder<'static, BufReader<File>>),
+    Archived { offset: u64 },
+}
 
 /// Verifies the checksum of the whole file before it decodes anything.
 pub fn open_container<H: DeserializeOwned>(
@@ -99,7 +129,7 @@ pub fn open_container<H: DeserializeOwned>(
         return Err(RecordErrorKind::WrongMagic(magic));
     }
     let version = u32::from_le_bytes(read_array(&mut file)?);
-    if version != FORMAT_VERSION {
+    if ![INLINE_VERSION, ARCHIVED_VERSION].contains(&version) {
         return Err(RecordErrorKind::UnsupportedVersion(version));
     }
     file.rewind()?;
@@ -112,21 +142,40 @@ pub fn open_container<H: DeserializeOwned>(
     let mut stream = zstd::Decoder::with_buffer(file)?.single_frame();
     let header = postcard::from_bytes(&read_field(&mut stream)?)
         .map_err(|error| RecordErrorKind::Malformed(format!("header: {error}")))?;
-    Ok((header, Extents(stream)))
+    if version == ARCHIVED_VERSION {
+        let offset = u64::from_le_bytes(read_array(&mut stream)?);
+        return Ok((header, Extents::Archived { offset }));
+    }
+    Ok((header, Extents::Inline(stream)))
 }
 
 impl Extents {
-    pub fn apply_to(mut self, mut image: Image) -> Result<Image, RecordErrorKind> {
-        loop {
-            let offset = u64::from_le_bytes(read_array(&mut self.0)?);
-            let data = read_field(&mut self.0)?;
-            if data.is_empty() {
-                return Ok(image);
-            }
-            image
-                .execute_command(IoCommand::Write { offset, data: data.into(), fua: false })
-                .map_err(|error| RecordErrorKind::Malformed(format!("extent: {error}")))?;
+    pub fn apply_to(
+        self,
+        image: Image,
+        archive: Option<&mut ArchiveReader>,
+    ) -> Result<Image, RecordErrorKind> {
+        match (self, archive) {
+            (Self::Inline(mut stream), _) => apply_extents(&mut stream, image),
+            (Self::Archived { offset }, Some(archive)) => Ok(archive.apply_extents(offset, image)?),
+            (Self::Archived { .. }, None) => Err(RecordErrorKind::Malformed(
+                "it has version 2, but its origin has no archive".into(),
+            )),
         }
+    }
+}
+
+/// Reads one list of extents from `stream`, and writes them over `image`.
+pub fn apply_extents(stream: &mut impl Read, mut image: Image) -> Result<Image, RecordErrorKind> {
+    loop {
+        let offset = u64::from_le_bytes(read_array(stream)?);
+        let data = read_field(stream)?;
+        if data.is_empty() {
+            return Ok(image);
+        }
+        image
+            .execute_command(IoCommand::Write { offset, data: data.into(), fua: false })
+            .map_err(|error| RecordErrorKind::Malformed(format!("extent: {error}")))?;
     }
 }
 

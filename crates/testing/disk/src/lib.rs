@@ -7,10 +7,12 @@
 //!
 //! `examples/commit_record.rs` finds a missing flush in a small commit protocol.
 
+mod archive;
 mod container;
 mod crash;
 mod image;
 mod model;
+mod packing;
 mod record;
 mod strategy;
 mod trace;
@@ -25,6 +27,7 @@ pub use flushline_device::{
 };
 pub use image::{BaseChecksum, Image, ImageDigest, SpillFile, WrittenChunks};
 pub use model::{DiskModel, MAX_PENDING_BYTES};
+pub use packing::{CrashGroup, list_crash_groups};
 pub use record::{
     CRASH_MAGIC, CrashChain, CrashWriter, get_crash_path, list_crash_chains, read_crash,
 };

@@ -10,7 +10,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::container::{Magic, open_container, with_path, write_container};
+use crate::archive::{ArchiveReader, get_archive_path};
+use crate::container::{Extents, Magic, open_container, with_path, write_container};
 use crate::{
     AtomicUnit, Crash, CrashSummary, Image, ImageDigest, PendingWrite, RecordError,
     RecordErrorKind, SAMPLER_VERSION, State, Window,
@@ -24,7 +25,7 @@ const CRASH_EXTENSION: &str = "crash";
 const MAX_CAPACITY_BYTES: u64 = 1 << 62;
 
 #[derive(Serialize, Deserialize)]
-struct BaseReference {
+pub(crate) struct BaseReference {
     capacity_bytes: u64,
     /// Relative to the directory of the referring file, so that both can move together.
     path: Option<PathBuf>,
@@ -32,15 +33,15 @@ struct BaseReference {
 }
 
 #[derive(Serialize, Deserialize)]
-enum Origin {
+pub(crate) enum Origin {
     Base(BaseReference),
     Crash { id: u64, digest: ImageDigest },
 }
 
 #[derive(Serialize, Deserialize)]
-struct CrashHeader {
-    origin: Origin,
-    summary: CrashSummary,
+pub(crate) struct CrashHeader {
+    pub origin: Origin,
+    pub summary: CrashSummary,
     sampler_version: u32,
     atomic_unit: AtomicUnit,
     writes: Vec<PendingWrite>,
@@ -103,15 +104,16 @@ impl CrashWriter {
 }
 
 /// The paths of successive records of one disk, oldest first.
-pub struct CrashChain(Vec<PathBuf>);
+pub struct CrashChain(pub(crate) Vec<PathBuf>);
 
 impl CrashChain {
     /// Rebuilds and verifies each crash, reading each record once. A record that fails makes all
     /// its successors fail.
     pub fn replay(&self) -> impl Iterator<Item = Result<Crash, RecordError>> {
-        let mut previous_image = None;
+        let (mut previous_image, mut archive) = (None, None);
         self.0.iter().map(move |path| {
-            let crash = with_path(path, || rebuild_crash(path, previous_image.take()))?;
+            let crash =
+                with_path(path, || rebuild_crash(path, previous_image.take(), &mut archive))?;
             previous_image = Some(crash.image.clone());
             Ok(crash)
         })
@@ -163,10 +165,20 @@ fn read_previous_path(path: &Path) -> Result<Option<PathBuf>, RecordError> {
     })
 }
 
-fn rebuild_crash(path: &Path, previous_image: Option<Image>) -> Result<Crash, RecordErrorKind> {
+/// The first record of a packed chain opens `archive`, and the others continue in it.
+fn rebuild_crash(
+    path: &Path,
+    previous_image: Option<Image>,
+    archive: &mut Option<ArchiveReader>,
+) -> Result<Crash, RecordErrorKind> {
     let (header, extents) = open_container::<CrashHeader>(path, CRASH_MAGIC)?;
     let CrashHeader { origin, summary, sampler_version, atomic_unit, writes, state } = header;
-    let durable_image = extents.apply_to(match origin {
+    let origin_image = match origin {
+        Origin::Base(base) if matches!(extents, Extents::Archived { .. }) => {
+            let (reader, image) = base.open_archive(get_directory(path))?;
+            *archive = Some(reader);
+            image
+        }
         Origin::Base(base) => base.open_image(get_directory(path))?,
         Origin::Crash { id, digest } => {
             let message = format!("it depends on crash {id}, which is missing or does not replay");
@@ -174,7 +186,8 @@ fn rebuild_crash(path: &Path, previous_image: Option<Image>) -> Result<Crash, Re
             verify_digest(&format!("the previous crash, {id},"), &image, digest)?;
             image
         }
-    })?;
+    };
+    let durable_image = extents.apply_to(origin_image, archive.as_mut())?;
     let sector_count = durable_image.capacity_bytes() / atomic_unit.bytes();
     if let Some(write) =
         writes.iter().find(|write| !is_valid_write(write, atomic_unit, sector_count))
@@ -227,19 +240,38 @@ impl BaseReference {
         })
     }
 
-    fn open_image(self, directory: &Path) -> Result<Image, RecordErrorKind> {
-        let Self { capacity_bytes, path, digest } = self;
-        if capacity_bytes > MAX_CAPACITY_BYTES || capacity_bytes % AtomicUnit::Bytes512.bytes() != 0
+    pub fn resolve_path(&self, directory: &Path) -> Option<PathBuf> {
+        self.path.as_ref().map(|path| directory.join(path))
+    }
+
+    fn validate_capacity(&self) -> Result<u64, RecordErrorKind> {
+        let capacity_bytes = self.capacity_bytes;
+        if capacity_bytes > MAX_CAPACITY_BYTES
+            || !capacity_bytes.is_multiple_of(AtomicUnit::Bytes512.bytes())
         {
             return Err(RecordErrorKind::Malformed(format!(
                 "capacity {capacity_bytes} is invalid"
             )));
         }
-        let Some(path) = path.map(|path| directory.join(path)) else {
+        Ok(capacity_bytes)
+    }
+
+    fn open_archive(&self, directory: &Path) -> Result<(ArchiveReader, Image), RecordErrorKind> {
+        let path = self.resolve_path(directory).map(|path| get_archive_path(&path));
+        let path =
+            path.ok_or(RecordErrorKind::Malformed("it has version 2, but no base".into()))?;
+        let (reader, image) = ArchiveReader::open(&path, self.validate_capacity()?)?;
+        verify_digest(&format!("the base image in {}", path.display()), &image, self.digest)?;
+        Ok((reader, image))
+    }
+
+    pub fn open_image(&self, directory: &Path) -> Result<Image, RecordErrorKind> {
+        let capacity_bytes = self.validate_capacity()?;
+        let Some(path) = self.resolve_path(directory) else {
             return Ok(Image::new(capacity_bytes));
         };
         let image = Image::open_base(&path)?;
-        verify_digest(&format!("the base image {}", path.display()), &image, digest)?;
+        verify_digest(&format!("the base image {}", path.display()), &image, self.digest)?;
         Ok(image)
     }
 }
@@ -260,7 +292,7 @@ impl Image {
     pub fn load(path: &Path) -> Result<Self, RecordError> {
         with_path(path, || {
             let (base, extents) = open_container::<BaseReference>(path, IMAGE_MAGIC)?;
-            extents.apply_to(base.open_image(get_directory(path))?)
+            extents.apply_to(base.open_image(get_directory(path))?, None)
         })
     }
 }

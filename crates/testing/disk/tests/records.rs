@@ -5,7 +5,7 @@ use std::path::Path;
 
 use flushline_disk::{
     AtomicUnit, BlockDevice, Crash, CrashWriter, DiskModel, Image, IoCommand, RecordErrorKind,
-    Strategy, get_crash_path, list_crash_chains, read_crash,
+    Strategy, get_crash_path, list_crash_chains, list_crash_groups, read_crash,
 };
 use flushline_random::Random;
 use strum::IntoEnumIterator;
@@ -121,6 +121,76 @@ fn missing_record_or_changed_base_fails_only_the_records_that_depend_on_it() {
     assert_eq!(replay_directory(&directory), (vec![11, 12], 9));
 }
 
+/// Adds crashes 13 to 16, of a second disk with the base and the writes of the first.
+fn record_two_disks(directory: &Path) -> Vec<Crash> {
+    let mut crashes = record_crashes(directory);
+    let base = Image::open_base(&directory.join("base")).unwrap();
+    let mut model = DiskModel::new(base, AtomicUnit::Bytes512);
+    let mut writer = CrashWriter::new(directory.join("crashes"));
+    for id in 13..=16 {
+        write_sectors(&mut model, id * 30, id - 12);
+        crashes.push(model.power_off(id, id, None).unwrap());
+        writer.write_crash(crashes.last().unwrap()).unwrap();
+    }
+    crashes
+}
+
+fn pack_only_group(directory: &Path) {
+    let mut groups = list_crash_groups(directory).unwrap();
+    assert_eq!(groups.len(), 1);
+    groups.remove(0).pack_records(1).unwrap();
+}
+
+#[test]
+fn records_replay_byte_for_byte_after_each_step_of_packing() {
+    let root = TempDir::new().unwrap();
+    let crashes = record_two_disks(root.path());
+    let (base_path, directory) = (root.path().join("base"), root.path().join("crashes"));
+    let paths = (1..=16).map(|id| get_crash_path(&directory, id)).chain([base_path.clone()]);
+    let mut originals = Vec::from_iter(paths.map(|path| (fs::read(&path).unwrap(), path)));
+    pack_only_group(&directory);
+    assert!(!base_path.exists() && list_crash_groups(&directory).unwrap().is_empty());
+    // Undoing the steps one by one gives each state that an interruption can leave.
+    while let Some((content, path)) = originals.pop() {
+        let chains = list_crash_chains(&directory).unwrap();
+        let replayed = Vec::from_iter(chains.iter().flat_map(|chain| chain.replay()));
+        assert_eq!(replayed.len(), crashes.len());
+        for actual in replayed.into_iter().map(Result::unwrap) {
+            let expected = &crashes[actual.summary.id as usize - 1];
+            assert_eq!(actual.window.writes(), expected.window.writes());
+            assert!(read_image(&actual.image) == read_image(&expected.image));
+        }
+        fs::write(path, content).unwrap();
+    }
+}
+
+#[test]
+fn damaged_archive_fails_only_the_records_that_depend_on_it() {
+    let root = TempDir::new().unwrap();
+    record_two_disks(root.path());
+    let (archive_path, directory) = (root.path().join("base.archive"), root.path().join("crashes"));
+    pack_only_group(&directory);
+    let original = fs::read(&archive_path).unwrap();
+    for index in [0, 8, 12, 500_000] {
+        let mut damaged = original.clone();
+        damaged[index] ^= 1;
+        for content in [&damaged, &original[..index]] {
+            fs::write(&archive_path, content).unwrap();
+            assert_eq!(replay_directory(&directory), (vec![11, 12], 14));
+            let error = read_crash(&directory.join("13.crash")).unwrap_err();
+            assert!(error.to_string().contains("base.archive"), "{error}");
+        }
+    }
+}
+
+#[test]
+fn directory_with_a_damaged_record_is_not_packed() {
+    let root = TempDir::new().unwrap();
+    record_two_disks(root.path());
+    fs::write(root.path().join("crashes/13.crash"), []).unwrap();
+    assert!(list_crash_groups(&root.path().join("crashes")).is_err());
+}
+
 /// A failure here means that recorded seeds no longer give their states: raise `SAMPLER_VERSION` or
 /// the format version instead of editing the expected values alone.
 #[test]
@@ -141,4 +211,19 @@ fn golden_record_pins_the_format_and_every_strategy() {
         digests += &format!("{digest:032x} {strategy}\n");
     }
     assert_eq!(digests, fs::read_to_string(directory.join("strategies.txt")).unwrap());
+}
+
+/// A failure here means that stored runs no longer replay. Do not replace the files.
+#[test]
+fn golden_archive_pins_the_packed_format() {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden/packed");
+    let mut base = Image::new(CAPACITY_BYTES);
+    base.write_at(0, &[7; 1 << 16]);
+    let mut model = DiskModel::new(base, AtomicUnit::Bytes512);
+    for id in 1..=2 {
+        write_sectors(&mut model, 120, id);
+        let expected = model.power_off(id, id, Some(Strategy::Uniform)).unwrap();
+        let actual = read_crash(&get_crash_path(&directory, id)).unwrap();
+        assert!(read_image(&actual.image) == read_image(&expected.image));
+    }
 }

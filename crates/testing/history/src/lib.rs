@@ -20,5 +20,5 @@ pub use log_mark::LogMark;
 pub use run_directory::RunDirectory;
 pub use stream::{
     HistoryReader, StreamCursor, StreamError, StreamErrorKind, StreamFollower, StreamReader,
-    StreamWriter,
+    StreamWriter, pack_stream,
 };

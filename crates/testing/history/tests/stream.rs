@@ -1,10 +1,13 @@
 use std::{fs, iter, thread};
 
 use flushline_history::{
-    Event, HarnessEvent, HistoryReader, Record, RunDirectory, Source, StreamError, StreamErrorKind,
-    StreamFollower, StreamReader, StreamWriter,
+    ClientEvent, Completion, DiskEvent, Event, HarnessEvent, HistoryReader, Record, RunDirectory,
+    SectorState, Source, StreamError, StreamErrorKind, StreamFollower, StreamReader, StreamWriter,
+    pack_stream,
 };
-use flushline_protocol::Timestamp;
+use flushline_protocol::{
+    ClientId, LogPosition, Lsn, RequestId, Sequence, Success, Term, Timestamp,
+};
 use tempfile::TempDir;
 
 const SOURCE: Source = Source::Clients(0);
@@ -101,16 +104,85 @@ fn streams_are_merged_by_time() {
     assert!(records.map(|(_, record)| record.time.0 / 1000).eq(1..=5));
 }
 
+/// Has lists, options, strings, repeated values, and differences that wrap around.
+fn create_varied_record(index: u32) -> Record {
+    let value = u64::from(index / 7).wrapping_mul(u64::MAX / 3 + 12_345);
+    let id = RequestId { client: ClientId(value % 50), sequence: Sequence(value) };
+    let position = LogPosition { term: Term(1), lsn: Lsn(!value) };
+    let create_state = |checksum: u32| SectorState {
+        sector: value >> checksum,
+        write_id: value,
+        checksum,
+        initial_checksum: checksum.checked_sub(2),
+    };
+    let event = match index % 3 {
+        0 => Event::Client(ClientEvent::Completed {
+            id,
+            completion: Completion::from_success(position, &Success::Done),
+        }),
+        1 => Event::Disk(DiskEvent::PowerLost {
+            crash_id: value,
+            sectors: (0..index % 5).map(create_state).collect(),
+        }),
+        _ => return create_record(index),
+    };
+    Record { event, ..create_record(index) }
+}
+
+#[test]
+fn packed_stream_is_smaller_and_has_the_same_records() {
+    let (_guard, directory) = create_directory();
+    let path = directory.stream_path(SOURCE);
+    let expected = Vec::from_iter((0..90_000).map(create_varied_record));
+    let mut writer = StreamWriter::open(&directory, SOURCE).unwrap();
+    // If this replaced the unfinished file, the following records would be lost.
+    pack_stream(&path).unwrap();
+    expected.iter().for_each(|record| writer.append(record.time, &record.event).unwrap());
+    writer.finish().unwrap();
+    let original_bytes = path.metadata().unwrap().len();
+    let mut earlier_reader = StreamReader::open(&path).unwrap();
+    pack_stream(&path).unwrap();
+    assert!(path.metadata().unwrap().len() < original_bytes);
+    let error = StreamWriter::open(&directory, SOURCE).err().unwrap();
+    assert!(matches!(error.kind, StreamErrorKind::Packed));
+    assert!(read_stream(&directory).unwrap() == expected);
+    assert!(StreamReader::open(&path).unwrap().is_finished());
+    assert!(iter::from_fn(|| earlier_reader.read_record().unwrap()).eq(expected));
+}
+
+/// A failure here means that stored runs no longer open. Do not replace the file.
+#[test]
+fn golden_stream_pins_the_packed_format() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/packed.stream");
+    let mut reader = StreamReader::open(path.as_ref()).unwrap();
+    assert!(iter::from_fn(|| reader.read_record().unwrap()).eq((0..300).map(create_varied_record)));
+}
+
 #[test]
 fn damage_to_a_finished_stream_is_detected() {
+    assert_damage_is_detected(false);
+}
+
+#[test]
+fn damage_to_a_packed_stream_is_detected() {
+    assert_damage_is_detected(true);
+}
+
+fn assert_damage_is_detected(is_packed: bool) {
     let (_guard, directory) = create_directory();
     let mut writer = StreamWriter::open(&directory, SOURCE).unwrap();
     append_records(&mut writer, 0..50);
     writer.finish().unwrap();
     let path = directory.stream_path(SOURCE);
+    if is_packed {
+        pack_stream(&path).unwrap();
+    }
     let original = fs::read(&path).unwrap();
     let get_error = |bytes: &[u8]| {
         fs::write(&path, bytes).unwrap();
+        // Packing must neither hide the damage nor change the file.
+        let _ = pack_stream(&path);
+        assert!(fs::read(&path).unwrap() == bytes);
         read_stream(&directory).err().map(|error| error.kind)
     };
     for offset in (0..40).chain(FIRST_BLOCK_OFFSET..original.len()) {

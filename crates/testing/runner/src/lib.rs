@@ -10,6 +10,7 @@ mod driver;
 mod live_check;
 mod load_group;
 mod observer;
+mod packing;
 mod preflight;
 mod progress;
 mod recorder;
@@ -20,6 +21,7 @@ mod scripted_clients;
 mod watchdog;
 
 pub use driver::ProcessDriver;
+pub use packing::Packing;
 pub use preflight::Resources;
 pub use run::{RunOptions, run_campaign, run_script};
 pub use watchdog::RunLimits;

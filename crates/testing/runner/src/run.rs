@@ -19,6 +19,7 @@ use rayon::prelude::*;
 use crate::driver::ProcessDriver;
 use crate::live_check::LiveCheck;
 use crate::load_group::{LoadGroup, count_load_processes};
+use crate::packing::{Packing, pack_directory};
 use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::watchdog::{RunLimits, Task};
@@ -43,6 +44,7 @@ pub struct RunOptions {
     /// Allows `replay --replica`. It is off because of its cost in CPU time and disk space; turn it
     /// on to debug a failure that only real processes show. See `journal/server-core.md`.
     pub records_inputs: bool,
+    pub packing: Packing,
     pub limits: RunLimits,
     /// Setting it ends the run early, with the verdict `error`.
     pub is_interrupted: Arc<AtomicBool>,
@@ -82,6 +84,7 @@ pub fn run_script(
         mutant,
         continues_after_violation: true,
         records_inputs: false,
+        packing: Packing::None,
         limits: RunLimits { hang_timeout: Duration::MAX, max_output_bytes: u64::MAX },
         is_interrupted: Arc::default(),
     };
@@ -150,6 +153,8 @@ fn collect_supervised_results(campaign: &Campaign, options: &RunOptions) -> RunR
     if let Err(failure) = outcome {
         results.errors.insert(0, failure.to_string());
     }
+    // Outside the watchdog, because the temporary files of packing must not fail a finished run.
+    pack_directory(options, &progress, &results);
     results
 }
 

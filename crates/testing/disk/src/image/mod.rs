@@ -153,13 +153,21 @@ impl Image {
         }
         flushline_device::replace_file(path, |file: &mut File| {
             file.set_len(self.capacity_bytes)?;
-            let mut indexes = self.base.list_allocated_chunks()?;
-            indexes.extend(self.deltas.chunks.keys());
-            indexes.into_iter().try_for_each(|index| {
-                file.write_all_at(&self.read_chunk(index)?, index * CHUNK_BYTES as u64)
-            })
+            self.visit_allocated_chunks(|offset, data| file.write_all_at(data, offset))
         })
         .map_err(|error| flushline_device::add_path(path, error))
+    }
+
+    /// Calls `visit` with the offset and the bytes of each chunk that may hold more than zeros.
+    pub(crate) fn visit_allocated_chunks(
+        &self,
+        mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut indexes = self.base.list_allocated_chunks()?;
+        indexes.extend(self.deltas.chunks.keys());
+        indexes
+            .into_iter()
+            .try_for_each(|index| visit(index * CHUNK_BYTES as u64, &self.read_chunk(index)?))
     }
 
     pub(crate) fn without_deltas(&self) -> Self {

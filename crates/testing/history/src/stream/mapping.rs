@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering, fence};
 use flushline_protocol::{Timestamp, codec};
 use memmap2::{MmapOptions, MmapRaw};
 
-use super::{FORMAT_VERSION, StreamErrorKind};
+use super::{Layout, StreamErrorKind};
 use crate::Source;
 
 const MAGIC: &[u8; 8] = b"FLHISTRY";
@@ -38,11 +38,20 @@ impl Extent {
 
 /// Returns the content of a stream file without records.
 pub fn encode_empty_stream(source: Source) -> Vec<u8> {
-    let mut bytes = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &codec::encode(&source)].concat();
+    encode_header(source, Layout::Rows, FIRST_BLOCK_OFFSET, Timestamp(0))
+}
+
+/// Returns the bytes before the first block of a packed stream.
+pub fn encode_packed_header(source: Source, file_bytes: u64) -> Vec<u8> {
+    encode_header(source, Layout::Columns, file_bytes, Timestamp(u64::MAX))
+}
+
+fn encode_header(source: Source, layout: Layout, sealed_end: u64, watermark: Timestamp) -> Vec<u8> {
+    let mut bytes = [&MAGIC[..], &(layout as u32).to_le_bytes(), &codec::encode(&source)].concat();
     bytes.resize(SOURCE_RANGE.end, 0);
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
-    bytes
-        .extend(Extent { sealed_end: FIRST_BLOCK_OFFSET, staged_bytes: 0 }.to_word().to_le_bytes());
+    bytes.extend(Extent { sealed_end, staged_bytes: 0 }.to_word().to_le_bytes());
+    bytes.extend(watermark.0.to_le_bytes());
     bytes.resize(FIRST_BLOCK_OFFSET as usize, 0);
     bytes
 }
@@ -50,6 +59,7 @@ pub fn encode_empty_stream(source: Source) -> Vec<u8> {
 pub struct Mapping {
     memory: MmapRaw,
     pub source: Source,
+    pub(super) layout: Layout,
 }
 
 impl Mapping {
@@ -60,17 +70,20 @@ impl Mapping {
         let mut header = [0; CHECKSUM_RANGE.end];
         file.read_exact_at(&mut header, 0)?;
         let version = u32::from_le_bytes(header[VERSION_RANGE].as_chunks().0[0]);
-        if header.starts_with(MAGIC) && version != FORMAT_VERSION {
-            return Err(StreamErrorKind::UnsupportedVersion(version));
+        if !header.starts_with(MAGIC) {
+            return Err(StreamErrorKind::InvalidHeader);
         }
+        let layout = [Layout::Rows, Layout::Columns].into_iter().find(|&it| it as u32 == version);
+        let layout = layout.ok_or(StreamErrorKind::UnsupportedVersion(version))?;
         let source = postcard::from_bytes(&header[SOURCE_RANGE]).ok();
-        let source = source.filter(|&source| encode_empty_stream(source).starts_with(&header));
+        let source = source
+            .filter(|&source| encode_header(source, layout, 0, Timestamp(0)).starts_with(&header));
         let source = source.ok_or(StreamErrorKind::InvalidHeader)?;
         let mut options = MmapOptions::new();
         options.len(FIRST_BLOCK_OFFSET as usize);
         let memory =
             if is_writable { options.map_raw(file)? } else { options.map_raw_read_only(file)? };
-        let mapping = Self { memory, source };
+        let mapping = Self { memory, source, layout };
         mapping.check_extent(file)?;
         Ok(mapping)
     }

@@ -4,9 +4,11 @@
 //! there, so it survives a kill of its writer and costs no system call. When the staging area is
 //! full, its records are sealed into a block. `docs/formats.md` specifies the bytes.
 
+mod columns;
 mod follower;
 mod mapping;
 mod merge;
+mod packing;
 mod reader;
 mod writer;
 
@@ -15,14 +17,29 @@ use std::path::{Path, PathBuf};
 
 pub use follower::StreamFollower;
 pub use merge::HistoryReader;
+pub use packing::pack_stream;
 pub use reader::{StreamCursor, StreamReader};
 pub use writer::StreamWriter;
 
-const FORMAT_VERSION: u32 = 1;
 /// Compressed length, uncompressed length and CRC-32C of the compressed bytes.
 const BLOCK_HEADER_BYTES: usize = 12;
 /// Bounds what a damaged length field can make a reader allocate.
 const MAX_BLOCK_BYTES: usize = 256 << 20;
+
+/// What the blocks of a stream hold. The discriminant is the format version.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Layout {
+    Rows = 1,
+    /// Written only by [`pack_stream`].
+    Columns = 2,
+}
+
+/// Adds the header to the compressed form of `block_bytes` of records.
+fn encode_block(compressed: &[u8], block_bytes: usize) -> Vec<u8> {
+    assert!(block_bytes <= MAX_BLOCK_BYTES, "a record exceeds MAX_BLOCK_BYTES");
+    let header = [compressed.len() as u32, block_bytes as u32, crc32c::crc32c(compressed)];
+    [header.map(u32::to_le_bytes).as_flattened(), compressed].concat()
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {kind}", path.display())]
@@ -37,8 +54,10 @@ pub enum StreamErrorKind {
     Io(#[from] io::Error),
     #[error("not a history stream, or its header is damaged")]
     InvalidHeader,
-    #[error("history format version {0} is not supported; expected {FORMAT_VERSION}")]
+    #[error("history format version {0} is not supported; expected 1 or 2")]
     UnsupportedVersion(u32),
+    #[error("the stream is packed, so no record can be appended")]
+    Packed,
     #[error("the file is truncated")]
     Truncated,
     #[error("the block at offset {offset} is damaged")]

@@ -9,8 +9,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zstd::bulk::Decompressor;
 
+use super::columns::decode_columns;
 use super::mapping::{FIRST_BLOCK_OFFSET, Mapping};
-use super::{BLOCK_HEADER_BYTES, MAX_BLOCK_BYTES, StreamError, StreamErrorKind};
+use super::{BLOCK_HEADER_BYTES, Layout, MAX_BLOCK_BYTES, StreamError, StreamErrorKind};
 use crate::{Record, Source};
 
 thread_local! {
@@ -78,6 +79,10 @@ impl StreamReader {
 
     pub fn source(&self) -> Source {
         self.mapping.source
+    }
+
+    pub(super) fn layout(&self) -> Layout {
+        self.mapping.layout
     }
 
     pub fn path(&self) -> &Path {
@@ -180,13 +185,7 @@ impl StreamReader {
         let body_offset = offset + BLOCK_HEADER_BYTES as u64;
         self.block = Some(self.read_bytes(body_offset, compressed_bytes as usize)?)
             .filter(|compressed| crc32c::crc32c(compressed) == checksum)
-            .and_then(|compressed| {
-                DECOMPRESSOR
-                    .with_borrow_mut(|decompressor| {
-                        decompressor.decompress(&compressed, block_bytes as usize)
-                    })
-                    .ok()
-            })
+            .and_then(|compressed| decode_block(&compressed, self.layout(), block_bytes as usize))
             .filter(|block| block.len() == block_bytes as usize)
             .ok_or(StreamErrorKind::DamagedBlock { offset })?;
         self.next_block_offset = Some(body_offset + u64::from(compressed_bytes));
@@ -201,6 +200,21 @@ impl StreamReader {
                 Err(StreamErrorKind::Truncated)
             }
             Err(error) => Err(error.into()),
+        }
+    }
+}
+
+fn decode_block(compressed: &[u8], layout: Layout, block_bytes: usize) -> Option<Vec<u8>> {
+    let decompress = |capacity| {
+        DECOMPRESSOR
+            .with_borrow_mut(|decompressor| decompressor.decompress(compressed, capacity))
+            .ok()
+    };
+    match layout {
+        Layout::Rows => decompress(block_bytes),
+        Layout::Columns => {
+            let column_bytes = zstd::zstd_safe::get_frame_content_size(compressed).ok()??;
+            decode_columns(&decompress(MAX_BLOCK_BYTES.min(column_bytes as usize))?, block_bytes)
         }
     }
 }

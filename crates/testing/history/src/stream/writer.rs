@@ -6,7 +6,7 @@ use flushline_protocol::{Timestamp, codec};
 use zstd::bulk::Compressor;
 
 use super::mapping::{Extent, Mapping, STAGING_BYTES, encode_empty_stream};
-use super::{MAX_BLOCK_BYTES, StreamError, StreamErrorKind};
+use super::{Layout, StreamError, StreamErrorKind, encode_block};
 use crate::{Event, RunDirectory, Source};
 
 const COMPRESSION_LEVEL: i32 = 1;
@@ -51,6 +51,9 @@ impl StreamWriter {
         let mapping = Mapping::open(&file, true)?;
         if mapping.source != source {
             return Err(StreamErrorKind::InvalidHeader);
+        }
+        if mapping.layout != Layout::Rows {
+            return Err(StreamErrorKind::Packed);
         }
         let extent = mapping.load_extent()?;
         let mut block = vec![0; extent.staged_bytes];
@@ -116,11 +119,7 @@ impl StreamWriter {
         if self.block.is_empty() {
             return Ok(());
         }
-        assert!(self.block.len() <= MAX_BLOCK_BYTES, "a record exceeds MAX_BLOCK_BYTES");
-        let compressed = self.compressor.compress(&self.block)?;
-        let header =
-            [compressed.len() as u32, self.block.len() as u32, crc32c::crc32c(&compressed)];
-        let bytes = [header.map(u32::to_le_bytes).as_flattened(), &compressed].concat();
+        let bytes = encode_block(&self.compressor.compress(&self.block)?, self.block.len());
         self.file.write_all_at(&bytes, self.sealed_end)?;
         self.sealed_end += bytes.len() as u64;
         self.block.clear();

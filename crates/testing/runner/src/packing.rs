@@ -1,0 +1,78 @@
+//! Compresses the directory of a finished run.
+
+use std::os::unix::fs::MetadataExt;
+
+use flushline_campaign::RunResults;
+use flushline_disk::list_crash_groups;
+use flushline_history::{RunDirectory, pack_stream};
+use rayon::prelude::*;
+
+use crate::progress::Progress;
+use crate::run::{RunOptions, join_thread};
+
+/// With [`Packing::Auto`], a smaller run keeps its base images, which later runs can reuse.
+const MIN_RECORDED_BYTES: u64 = 256 << 20;
+
+/// What a run without a violation or an error compresses at its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString, strum::VariantNames)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Packing {
+    None,
+    /// The base images and crash records of a large run.
+    Auto,
+    /// Those of any run at a higher level, and the history. The nightly becomes another 30% smaller.
+    /// It is not the default because it needs about three times the CPU time; use it where disk
+    /// space is scarcer than cores. See `journal/run-directory.md`.
+    All,
+}
+
+/// Every file is readable whether it is packed or not, so a failure does not change the verdict.
+pub(crate) fn pack_directory(options: &RunOptions, progress: &Progress, results: &RunResults) {
+    // The evidence of a failure stays as it was recorded, which is also what a bundle holds.
+    let is_clean = results.errors.is_empty()
+        && results.check.violations.is_empty()
+        && results.schedule.violations.is_empty();
+    let is_selected = match options.packing {
+        Packing::None => false,
+        Packing::Auto => count_recorded_bytes(&options.directory) >= MIN_RECORDED_BYTES,
+        Packing::All => true,
+    };
+    if !(is_clean && is_selected) {
+        return;
+    }
+    progress.print_line("packing the run directory");
+    std::thread::scope(|scope| {
+        for thread in [pack_history, pack_crashes].map(|pack| scope.spawn(move || pack(options))) {
+            if let Err(error) = join_thread(thread) {
+                progress.print_line(format_args!("some files stay unpacked: {error:#}"));
+            }
+        }
+    });
+}
+
+fn count_recorded_bytes(directory: &RunDirectory) -> u64 {
+    let paths = [directory.history_directory(), directory.crash_directory()];
+    let entries = paths.iter().flat_map(|path| path.read_dir()).flatten().flatten();
+    entries.flat_map(|entry| entry.metadata()).map(|metadata| metadata.blocks() * 512).sum()
+}
+
+fn pack_crashes(options: &RunOptions) -> anyhow::Result<()> {
+    let directory = options.directory.crash_directory();
+    let groups = if directory.exists() { list_crash_groups(&directory)? } else { Vec::new() };
+    let compression_level = if options.packing == Packing::All { 3 } else { 1 };
+    groups.into_par_iter().with_max_len(1).try_for_each(|group| {
+        options.check_interruption()?;
+        Ok(group.pack_records(compression_level)?)
+    })
+}
+
+fn pack_history(options: &RunOptions) -> anyhow::Result<()> {
+    if options.packing != Packing::All {
+        return Ok(());
+    }
+    // A bridge starts the streams in order, and those of the clients are first and largest.
+    options.directory.list_stream_paths()?.iter().par_bridge().try_for_each(|path| {
+        options.check_interruption()?;
+        Ok(pack_stream(path)?)
+    })
+}
