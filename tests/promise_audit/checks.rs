@@ -8,13 +8,14 @@ use serde_json::Value;
 
 use crate::model::Model;
 use crate::record::{
-    Call, EntryKey, History, Outage, OutageKind, Record, Reply, Request, Workload, parse_name,
+    Call, EntryKey, History, Outage, OutageKind, Record, Reply, Request, Workload, find_stripe,
+    parse_name,
 };
 use anyhow::{Context, Result, bail, ensure};
 
 pub type Check = fn(&Record) -> Result<()>;
 
-pub const CHECKS: [(&str, Check); 11] = [
+pub const CHECKS: [(&str, Check); 16] = [
     ("linearizability, atomicity", check_linearizability),
     ("durability, exactly_once", check_durability),
     ("dependency", check_dependencies),
@@ -26,7 +27,23 @@ pub const CHECKS: [(&str, Check); 11] = [
     ("liveness of operations", check_definite_results),
     ("liveness during tolerated faults", check_probes),
     ("liveness of locks", |record| check_idle_status(&record.idle_status)),
+    ("paths", crate::walks::check_resolutions),
+    ("order of fs batch --concurrency", check_pipelines),
+    ("consistent cuts", crate::backups::check_cuts),
+    ("restored clusters", crate::backups::check_restored_clusters),
+    ("import and export", crate::imports::check_exports),
 ];
+
+/// In these workloads the order of the mutations is known, so no search is needed.
+pub const ORDERED_WORKLOADS: &[Workload] =
+    &[Workload::SyncWriter, Workload::AsyncWriter, Workload::RenameRace];
+
+/// `changes[n]` leads from `states[n]` to `states[n + 1]`.
+pub struct StateSequence<'a> {
+    pub states: Vec<Model>,
+    pub changes: Vec<&'a Call>,
+    reads: Vec<&'a Call>,
+}
 
 pub fn select_histories<'a>(
     record: &'a Record,
@@ -35,39 +52,61 @@ pub fn select_histories<'a>(
     record.histories.iter().filter(|history| workloads.contains(&history.workload))
 }
 
-/// In these workloads the order of the mutations is known, so no search is needed.
-pub fn check_linearizability(record: &Record) -> Result<()> {
-    let workloads = [Workload::SyncWriter, Workload::AsyncWriter, Workload::RenameRace];
-    for history in select_histories(record, &workloads) {
-        let is_race = history.workload == Workload::RenameRace;
-        let calls = history.calls.iter().filter(|call| call.request != Request::Fsync);
-        let (reads, mut mutations): (Vec<_>, Vec<_>) = calls.partition(|call| {
-            matches!(call.request, Request::Lookup(_) | Request::List(_) | Request::Getattr(_))
-                || is_race && call.result.is_err()
-        });
-        mutations.sort_by_key(|call| match call.request {
-            Request::Rename { target, .. } if is_race => target.1,
-            _ => 0,
-        });
-        let (mut states, mut changes) = (vec![Model::new(history.directories)], Vec::new());
-        for call in mutations {
-            let mut state = states[changes.len()].clone();
-            let new_id = call.get_saved_inode().unwrap_or(InodeId::ROOT);
-            let expected = state.execute_mutation(call.request, new_id);
-            ensure!(call.has_result(&expected), "expected {expected:?} from {call:?}");
-            if state != states[changes.len()] {
-                states.push(state);
-                changes.push(call);
-            }
+fn is_read(request: Request) -> bool {
+    matches!(request, Request::Lookup(_) | Request::List(_) | Request::Getattr(_))
+}
+
+fn apply_call(state: &mut Model, call: &Call) -> Result<()> {
+    let expected = if is_read(call.request) {
+        state.execute_read(call.request)
+    } else {
+        state.execute_mutation(call.request, call.get_saved_inode().unwrap_or(InodeId::ROOT))
+    };
+    ensure!(call.has_result(&expected), "expected {expected:?} from {call:?}");
+    Ok(())
+}
+
+/// `history` has one of the [`ORDERED_WORKLOADS`].
+pub fn derive_states(history: &History) -> Result<StateSequence<'_>> {
+    let is_race = history.workload == Workload::RenameRace;
+    let calls = history.calls.iter().filter(|call| call.request != Request::Fsync);
+    let (reads, mut mutations): (Vec<_>, Vec<_>) =
+        calls.partition(|call| is_read(call.request) || is_race && call.result.is_err());
+    mutations.sort_by_key(|call| match call.request {
+        Request::Rename { target, .. } if is_race => target.1,
+        _ => 0,
+    });
+    let (mut states, mut changes) = (vec![Model::new(history.directories)], Vec::new());
+    for call in mutations {
+        let mut state = states[changes.len()].clone();
+        apply_call(&mut state, call)?;
+        if state != states[changes.len()] {
+            states.push(state);
+            changes.push(call);
         }
-        check_reads(&states, &changes, &reads)?;
+    }
+    Ok(StateSequence { states, changes, reads })
+}
+
+pub fn check_linearizability(record: &Record) -> Result<()> {
+    select_histories(record, ORDERED_WORKLOADS)
+        .try_for_each(|history| check_reads(&derive_states(history)?))
+}
+
+/// Requests that may overlap commute, so every result equals that of a sequential execution.
+pub fn check_pipelines(record: &Record) -> Result<()> {
+    for history in select_histories(record, &[Workload::SyncPipeline, Workload::AsyncPipeline]) {
+        let mut state = Model::new(history.directories);
+        for call in history.calls.iter().filter(|call| call.request != Request::Fsync) {
+            apply_call(&mut state, call)?;
+        }
     }
     Ok(())
 }
 
-/// `changes[n]` leads from `states[n]` to `states[n + 1]`. Each read takes the earliest state that
-/// gives its result and follows every completed call, which constrains later reads the least.
-fn check_reads(states: &[Model], changes: &[&Call], reads: &[&Call]) -> Result<()> {
+/// Each read takes the earliest state that gives its result and follows every completed call, which
+/// constrains later reads the least.
+fn check_reads(StateSequence { states, changes, reads }: &StateSequence) -> Result<()> {
     let mut completions: BinaryHeap<_> =
         changes.iter().zip(1..).map(|(call, index)| Reverse((call.confirmation, index))).collect();
     let mut min_index = 0;
@@ -99,7 +138,7 @@ fn check_reads(states: &[Model], changes: &[&Call], reads: &[&Call]) -> Result<(
 }
 
 /// Returns the saved call that added each name of a workload that removes none.
-fn index_insertions(history: &History) -> Result<BTreeMap<EntryKey, &Call>> {
+pub fn index_insertions(history: &History) -> Result<BTreeMap<EntryKey, &Call>> {
     let mut insertions = BTreeMap::new();
     for call in history.calls.iter().filter(|call| call.get_saved_inode().is_some()) {
         if let Request::Create(key) | Request::Link(key, _) = call.request
@@ -147,25 +186,28 @@ pub fn check_dependencies(record: &Record) -> Result<()> {
     Ok(())
 }
 
-/// Notices report saved changes, once and in order. Between two gaps, none is skipped.
+/// Notices report saved changes, once and in order. Between two gaps, none is skipped. In a
+/// striped directory, that order holds only within each stripe.
 pub fn check_watches(record: &Record) -> Result<()> {
     for history in select_histories(record, &[Workload::CreateRace]) {
         let mut unreported = index_insertions(history)?;
         for (directory, events) in &history.watches {
             for segment in events.chunk_by(|_, next| next.1 != WatchEvent::Gap) {
-                let (subscription_time, mut latest_start) = (segment[0].0, None);
+                let (subscription_time, mut latest_starts) = (segment[0].0, BTreeMap::new());
                 for (_, event) in &segment[1..] {
                     let WatchEvent::Changed(notice) = event else { bail!("unexpected {event:?}") };
+                    let key = (*directory, parse_name(&notice.name));
                     let call = unreported
-                        .remove(&(*directory, parse_name(&notice.name)))
+                        .remove(&key)
                         .filter(|call| call.get_saved_inode() == notice.child.map(|child| child.id))
                         .with_context(|| format!("{notice:?} is repeated or has no saved cause"))?;
-                    ensure!(Some(call.confirmation) >= latest_start, "{notice:?} is out of order");
-                    latest_start = latest_start.max(Some(call.start));
+                    let latest_start = latest_starts.entry(find_stripe(key)).or_insert(call.start);
+                    ensure!(call.confirmation >= *latest_start, "{notice:?} is out of order");
+                    *latest_start = call.start.max(*latest_start);
                 }
-                for (_, call) in unreported.range((*directory, 0)..=(*directory, u64::MAX)) {
-                    let is_skipped =
-                        call.start > subscription_time && Some(call.confirmation) < latest_start;
+                for (key, call) in unreported.range((*directory, 0)..=(*directory, u64::MAX)) {
+                    let is_skipped = call.start > subscription_time
+                        && Some(&call.confirmation) < latest_starts.get(&find_stripe(*key));
                     ensure!(!is_skipped, "neither a notice nor a gap reports {call:?}");
                 }
             }
@@ -176,30 +218,31 @@ pub fn check_watches(record: &Record) -> Result<()> {
 
 /// Whether `call` started during `outage` and cannot succeed without its shard.
 pub fn is_affected(call: &Call, outage: &Outage) -> bool {
-    let shards: [ShardId; 2] = match call.request {
-        Request::Create((id, _))
-        | Request::Unlink((id, _))
-        | Request::Rmdir((id, _))
-        | Request::Lookup((id, _))
-        | Request::SetSize(id, _)
-        | Request::LookupParent(id)
-        | Request::Getattr(id)
-        | Request::List(id) => [id.shard(); 2],
+    if !(outage.start..outage.end).contains(&call.start) {
+        return false;
+    }
+    let get_shard = |key| find_stripe(key).shard();
+    let shards: Vec<ShardId> = match call.request {
+        Request::Create(key)
+        | Request::Unlink(key)
+        | Request::Rmdir(key)
+        | Request::Lookup(key) => vec![get_shard(key)],
+        Request::SetSize(id, _) | Request::LookupParent(id) => vec![id.shard()],
+        Request::Getattr(id) | Request::List(id) => id.iter_stripes().map(InodeId::shard).collect(),
         // A mount ignores the requested shard.
         Request::Mkdir(key, shard) => {
-            [key.0.shard(), call.get_saved_inode().map_or(shard, InodeId::shard)]
+            vec![get_shard(key), call.get_saved_inode().map_or(shard, InodeId::shard)]
         }
-        Request::Link(key, id) => [key.0.shard(), id.shard()],
-        Request::Rename { source, target, .. } => [source.0.shard(), target.0.shard()],
+        Request::Link(key, id) => vec![get_shard(key), id.shard()],
+        Request::Rename { source, target, .. } => vec![get_shard(source), get_shard(target)],
         Request::Fsync => return false,
     };
     // Either of two shards may return an errno alone.
-    let needs_shard = if call.result.is_ok() {
+    if call.result.is_ok() {
         shards.contains(&outage.shard)
     } else {
-        shards == [outage.shard; 2]
-    };
-    needs_shard && (outage.start..outage.end).contains(&call.start)
+        shards.iter().all(|shard| *shard == outage.shard)
+    }
 }
 
 /// Checks the calls that both started and ended during an outage, and the fsyncs that confirm them.
@@ -279,7 +322,10 @@ pub fn check_definite_results(record: &Record) -> Result<()> {
                 Err(_) => false,
             };
             ensure!(is_valid, "{:?}: unexpected failure of {call:?}", history.workload);
-            let is_async = matches!(history.workload, Workload::AsyncWriter | Workload::CreateRace);
+            let is_async = matches!(
+                history.workload,
+                Workload::AsyncWriter | Workload::AsyncPipeline | Workload::CreateRace
+            );
             ensure!(is_async || !call.is_provisional, "a sync session received {call:?}");
         }
     }

@@ -2,17 +2,20 @@
 
 use flushline_client::{Errno, Error, Failure, InodeId, WatchEvent};
 
+use crate::backups::{check_cuts, check_restored_clusters};
 use crate::checks::{self, Check};
 use crate::common::TIMEOUT;
 use crate::fsync::check_fsync_outcomes;
+use crate::imports::check_exports;
 use crate::interfaces::Mount;
 use crate::record::{
     Call, History, Interface, Outage, OutageKind, Record, Reply, Request, Workload,
 };
+use crate::walks::{Resolution, SYMLINK_NAME, Tree, check_resolutions};
 
 type Damage = fn(&mut Record);
 
-const CONTROLS: [(&str, Check, Damage); 24] = [
+const CONTROLS: [(&str, Check, Damage); 38] = [
     ("stale read", checks::check_linearizability, |record| {
         let calls = &mut get_history(record, Workload::RenameRace).calls;
         let is_nonempty = |call: &&Call| matches!(&call.result, Ok(Reply::Entries(entries)) if !entries.is_empty());
@@ -107,6 +110,72 @@ const CONTROLS: [(&str, Check, Damage); 24] = [
             record.idle_status["shards"][1]["replicas"][2]["lock_count"] = 1.into();
         },
     ),
+    ("page without a name that moves between stripes", checks::check_linearizability, |record| {
+        let calls = &mut get_striped_history(record, Workload::RenameRace).calls;
+        calls.iter_mut().rev().take(3).for_each(|call| call.result = Ok(Reply::Entries([].into())));
+    }),
+    ("stat that counts a name on two stripes", checks::check_linearizability, |record| {
+        let calls = &mut get_striped_history(record, Workload::RenameRace).calls;
+        let call = calls
+            .iter_mut()
+            .find(|call| matches!(call.request, Request::Getattr(id) if id.is_striped()));
+        call.unwrap().result = Ok(Reply::Counts { link_count: 2, size: 2 });
+    }),
+    ("notices of stripes skipped without a gap", checks::check_watches, |record| {
+        for (_, events) in &mut get_striped_history(record, Workload::CreateRace).watches {
+            events.drain(1..events.len() - 1);
+        }
+    }),
+    ("path through a renamed ancestor", check_resolutions, |record| {
+        insert_unnoticed_change(record, |tree| {
+            let directory = tree.entries.remove(&(tree.root, tree.symlink_target)).unwrap();
+            tree.entries.insert((tree.root, u64::MAX), directory);
+        });
+    }),
+    ("path through an ancestor after its chmod", check_resolutions, |record| {
+        insert_unnoticed_change(record, |tree| _ = tree.private_directories.insert(tree.root));
+    }),
+    ("path through a replaced symlink", check_resolutions, |record| {
+        insert_unnoticed_change(record, |tree| tree.symlink_target += 1);
+    }),
+    ("pipelined requests in reverse order", checks::check_pipelines, |record| {
+        get_history(record, Workload::SyncPipeline).calls.chunks_mut(2).for_each(<[_]>::reverse);
+    }),
+    ("backup that precedes its command", check_cuts, |record| {
+        let end = record.histories[0].calls.last().unwrap().end;
+        record.restores[0].interval = end..=end;
+    }),
+    ("backup of two clients at different instants", check_cuts, |record| {
+        // Each history alone has a state from within the interval.
+        let History { directories, calls, final_entries, .. } =
+            get_history(record, Workload::CreateRace).clone();
+        let restore = &mut record.restores[0];
+        restore.interval = *restore.interval.start()..=calls.last().unwrap().end;
+        for directory in directories {
+            let entries = final_entries.range((directory, 0)..=(directory, u64::MAX));
+            restore
+                .listings
+                .insert(directory, entries.map(|(key, inode)| (key.1, *inode)).collect());
+        }
+    }),
+    ("backup with half of a rename", check_cuts, |record| {
+        let (key, inode) =
+            get_history(record, Workload::RenameRace).final_entries.pop_first().unwrap();
+        record.restores[0].listings.get_mut(&key.0).unwrap().insert(key.1, inode);
+    }),
+    ("restored cluster that repeats an id", check_restored_clusters, |record| {
+        let id = find_create(record, Workload::SyncWriter).get_saved_inode().unwrap();
+        record.restores[0].new_ids.push(id);
+    }),
+    ("failed fsck of a restored cluster", check_restored_clusters, |record| {
+        record.restores[0].fsck_result = Err("orphan".into());
+    }),
+    ("resumed import that skips an entry", check_exports, |record| {
+        _ = record.imports.exports[1].pop()
+    }),
+    ("resumed import that changes an mtime", check_exports, |record| {
+        record.imports.exports[0][1]["mtime"] = "0.000000000".into();
+    }),
 ];
 
 pub fn assert_damage_is_detected(record: &Record) {
@@ -122,6 +191,25 @@ pub fn assert_damage_is_detected(record: &Record) {
 
 fn get_history(record: &mut Record, workload: Workload) -> &mut History {
     record.histories.iter_mut().find(|history| history.workload == workload).unwrap()
+}
+
+fn get_striped_history(record: &mut Record, workload: Workload) -> &mut History {
+    record.histories.retain(|history| history.directories[0].is_striped());
+    get_history(record, workload)
+}
+
+/// Simulates a stale cache: a change completes before a resolution, which keeps its result.
+fn insert_unnoticed_change(record: &mut Record, change_tree: fn(&mut Tree)) {
+    let paths = &mut record.paths;
+    let mut change = paths.changes[0].clone();
+    let directory = (0..3).fold(change.tree.root, |parent, _| change.tree.entries[&(parent, 0)]);
+    let (names, result) = (vec![SYMLINK_NAME, 0, 0], Ok(directory));
+    paths.changes.truncate(1);
+    paths.resolutions =
+        vec![Resolution { is_privileged: false, names, result, ..paths.resolutions[0] }];
+    check_resolutions(record).expect("the result must be valid without the change");
+    change_tree(&mut change.tree);
+    record.paths.changes.push(change);
 }
 
 fn find_create(record: &mut Record, workload: Workload) -> &mut Call {

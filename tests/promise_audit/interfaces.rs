@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use flushline_client::{Durability, Errno, Error, Failure, InodeId, Mutation};
 use rustix::fs::{CWD, RenameFlags};
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::common::{BackgroundProcess, TestCluster, send_signal, wait_until};
@@ -64,29 +64,48 @@ impl PathClient {
         request: Request,
     ) -> Option<Result<Mutation<Reply>, Error>> {
         match self {
-            Self::Batch(process, durability) => call_batch(process, *durability, names, request),
+            Self::Batch(process, durability) => {
+                let reply = process.call(format_batch_request(*durability, names, request)?);
+                Some(parse_batch_reply(request, &reply))
+            }
             Self::Mount(mountpoint) => Some(match call_mount(mountpoint, names, request) {
                 Ok(value) => Ok(Mutation { value: value?, is_saved: true }),
-                Err(error) => Err(find_error(|(_, number)| error.raw_os_error() == Some(number))
-                    .unwrap_or_else(|| panic!("{request:?} on a mount failed with {error}"))),
+                Err(error) => Err(parse_io_error(&error)),
             }),
         }
     }
 }
 
+pub fn parse_io_error(error: &io::Error) -> Error {
+    find_error(|(_, number)| error.raw_os_error() == Some(number))
+        .unwrap_or_else(|| panic!("a call on a mount failed with {error}"))
+}
+
+pub fn parse_batch_error(reply: &Value) -> Result<(), Error> {
+    if reply["ok"] == true {
+        return Ok(());
+    }
+    Err(find_error(|(name, _)| reply["error"] == name)
+        .unwrap_or_else(|| panic!("fs batch replied {reply}")))
+}
+
+pub fn parse_batch_id(reply: &Value) -> InodeId {
+    InodeId(reply["id"].as_str().unwrap().parse().unwrap())
+}
+
 /// Returns the error whose errno name and number satisfy `predicate`.
 fn find_error(predicate: impl Fn((String, i32)) -> bool) -> Option<Error> {
-    let errnos = [Errno::ENOENT, Errno::EEXIST, Errno::EISDIR, Errno::ENOTDIR].map(Error::Errno);
+    let errnos = [Errno::ENOENT, Errno::EEXIST, Errno::EISDIR, Errno::ENOTDIR, Errno::EACCES]
+        .map(Error::Errno);
     let failures = [Failure::Lost, Failure::TimedOut, Failure::Unavailable].map(Error::Failed);
     errnos.into_iter().chain(failures).find(|error| predicate(error.to_posix()))
 }
 
-fn call_batch(
-    process: &mut BackgroundProcess,
+pub fn format_batch_request(
     durability: Durability,
     names: &DirectoryNames,
     request: Request,
-) -> Option<Result<Mutation<Reply>, Error>> {
+) -> Option<Value> {
     let format_path = |(parent, name): EntryKey| format!("/{}/{name}", names[&parent]);
     let mut line = match request {
         Request::Create(key) => json!({"op": "create", "path": format_path(key)}),
@@ -107,14 +126,14 @@ fn call_batch(
     if durability == Durability::Async {
         line["durability"] = "async".into();
     }
-    let reply = process.call(line);
-    if reply["ok"] != true {
-        let error = find_error(|(name, _)| reply["error"] == name);
-        return Some(Err(error.unwrap_or_else(|| panic!("{request:?} received {reply}"))));
-    }
+    Some(line)
+}
+
+pub fn parse_batch_reply(request: Request, reply: &Value) -> Result<Mutation<Reply>, Error> {
+    parse_batch_error(reply)?;
     let value = match request {
         Request::Create(_) | Request::Mkdir(..) | Request::Lookup(_) => {
-            Reply::Inode(InodeId(reply["id"].as_str().unwrap().parse().unwrap()))
+            Reply::Inode(parse_batch_id(reply))
         }
         Request::Getattr(_) => Reply::Counts {
             link_count: reply["link_count"].as_u64().unwrap() as u32,
@@ -122,7 +141,7 @@ fn call_batch(
         },
         _ => Reply::Done,
     };
-    Some(Ok(Mutation { value, is_saved: reply["saved"] != false }))
+    Ok(Mutation { value, is_saved: reply["saved"] != false })
 }
 
 fn call_mount(

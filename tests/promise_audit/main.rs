@@ -4,31 +4,37 @@
 //! code with the harness or its checker. `FLUSHLINE_AUDIT_SECONDS` sets the minimum duration, and
 //! `FLUSHLINE_AUDIT_SEED` the random choices. Every fault occurs at least once.
 
+mod backups;
 mod checks;
 #[path = "../common/mod.rs"]
 mod common;
 mod damage;
 mod faults;
 mod fsync;
+mod imports;
 mod interfaces;
 mod maintenance;
 mod model;
+mod paths;
 mod record;
+mod walks;
 mod workloads;
 
-use std::path::Path;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use common::{TIMEOUT, TestAgents, TestCluster};
-use flushline_client::{Client, Cluster, Config, Failure, InodeId, ShardId, WatchEvent};
+use flushline_client::{Client, Cluster, Config, Failure, InodeId, Layout, ShardId, WatchEvent};
 use flushline_random::Random;
 use interfaces::Mount;
 use record::{
     FaultLog, History, Interface, OutageKind, Record, Recorder, Reply, Request, SHARD_COUNT,
-    Workload, format_name, get_command_result,
+    Workload, find_stripe, format_name, get_command_result,
 };
+use tokio::runtime::Runtime;
 use tokio::task::JoinSet;
 
 const WORKLOADS: &[(Workload, Interface)] = &[
@@ -49,7 +55,45 @@ const WORKLOADS: &[(Workload, Interface)] = &[
     (Workload::SyncWriter, Interface::Mount),
     (Workload::CreateRace, Interface::Mount),
     (Workload::RenameRace, Interface::Mount),
+    (Workload::SyncPipeline, Interface::Batch),
+    (Workload::AsyncPipeline, Interface::Batch),
 ];
+
+/// Their directories have a stripe on each initial shard.
+const STRIPED_WORKLOADS: &[(Workload, Interface)] = &[
+    (Workload::AsyncWriter, Interface::Library),
+    (Workload::CreateRace, Interface::Library),
+    (Workload::RenameRace, Interface::Library),
+    (Workload::AsyncPipeline, Interface::Batch),
+    (Workload::RenameRace, Interface::Mount),
+];
+
+/// What the workloads and the faults of one run share.
+struct Environment<'a> {
+    cluster: &'a TestCluster,
+    runtime: &'a Runtime,
+    clients: &'a [Client],
+    mountpoints: Vec<PathBuf>,
+    shard_count: Arc<AtomicUsize>,
+    is_running: Arc<AtomicBool>,
+}
+
+impl Environment<'_> {
+    fn is_running(&self) -> bool {
+        self.is_running.load(Ordering::Relaxed)
+    }
+
+    /// Returns early when the load ends.
+    fn sleep_between(&self, min_ms: u64, max_ms: u64, random: &mut Random) {
+        let deadline =
+            Instant::now() + Duration::from_millis(random.sample_between(min_ms, max_ms));
+        while self.is_running()
+            && let Some(delay) = deadline.checked_duration_since(Instant::now())
+        {
+            std::thread::sleep(delay.min(Duration::from_millis(100)));
+        }
+    }
+}
 
 fn read_variable(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |text| {
@@ -68,28 +112,29 @@ fn connect_client(cluster_directory: &Path, operation_timeout: Duration) -> Clie
         .unwrap()
 }
 
-async fn start_workloads(
-    cluster: &TestCluster,
-    clients: &[Client],
-    mounts: &[Mount],
-    is_running: &Arc<AtomicBool>,
-    random: &mut Random,
-) -> JoinSet<History> {
+async fn start_workloads(environment: &Environment<'_>, random: &mut Random) -> JoinSet<History> {
+    let Environment { cluster, clients, mountpoints, shard_count, is_running, .. } = environment;
     let mut tasks = JoinSet::new();
-    for (index, &(workload, interface)) in WORKLOADS.iter().enumerate() {
-        if interface == Interface::Mount && mounts.is_empty() {
+    for (index, &(workload, interface)) in WORKLOADS.iter().chain(STRIPED_WORKLOADS).enumerate() {
+        if interface == Interface::Mount && mountpoints.is_empty() {
             continue;
         }
         let first_name = (index * SHARD_COUNT) as u64;
+        let stripe_count = if index < WORKLOADS.len() { 1 } else { SHARD_COUNT as u16 };
         let mut directories = [InodeId::ROOT; SHARD_COUNT];
         for (shard, directory) in directories.iter_mut().enumerate() {
             let name = format_name(first_name + shard as u64);
-            let reply = clients[0].mkdir(InodeId::ROOT, name, 0o755, Some(ShardId(shard as u16)));
+            let first_shard = (stripe_count == 1).then_some(ShardId(shard as u16));
+            let layout = Layout { stripe_count, first_shard };
+            let reply = clients[0].mkdir_with_layout(InodeId::ROOT, name, 0o755, layout);
             *directory = reply.await.unwrap().value.id;
         }
+        let is_pipeline = matches!(workload, Workload::SyncPipeline | Workload::AsyncPipeline);
         let context = workloads::Context {
             interface,
-            mountpoints: mounts.iter().map(|mount| mount.path().to_owned()).collect(),
+            concurrency: if is_pipeline { 16 } else { 1 },
+            shard_count: Arc::clone(shard_count),
+            mountpoints: mountpoints.clone(),
             session_count: AtomicUsize::new(0),
             directory_names: directories.into_iter().zip(first_name..).collect(),
             cluster_directory: cluster.path().to_owned(),
@@ -165,7 +210,7 @@ async fn list_final_entries(client: Client, history: &mut History) {
 /// `inject_faults` runs during the load, for at least the duration that it is given.
 fn record_run(
     cluster: &TestCluster,
-    inject_faults: impl FnOnce(Duration, &mut Random) -> Vec<FaultLog>,
+    inject_faults: impl FnOnce(&Environment, Duration, &mut Random) -> Vec<FaultLog>,
 ) -> Record {
     let duration = Duration::from_secs(read_variable("FLUSHLINE_AUDIT_SECONDS", 15));
     let mut random = Random::new(read_variable("FLUSHLINE_AUDIT_SEED", 1));
@@ -184,17 +229,33 @@ fn record_run(
     // They stay connected until the end, so that no disconnect releases a leaked waiter.
     let clients =
         [(); 3].map(|()| connect_client(cluster.path(), Config::DEFAULT_OPERATION_TIMEOUT));
-    let is_running = Arc::new(AtomicBool::new(true));
-    let tasks =
-        runtime.block_on(start_workloads(cluster, &clients, &mounts, &is_running, &mut random));
-    let logs = inject_faults(duration, &mut random);
-    is_running.store(false, Ordering::Relaxed);
+    let environment = &Environment {
+        cluster,
+        runtime: &runtime,
+        clients: &clients,
+        mountpoints: mounts.iter().map(|mount| mount.path().to_owned()).collect(),
+        shard_count: Arc::new(SHARD_COUNT.into()),
+        is_running: Arc::new(true.into()),
+    };
+    let tasks = runtime.block_on(start_workloads(environment, &mut random));
+    let (logs, paths, backups, listing) = std::thread::scope(|scope| {
+        let seeds = [(); 3].map(|()| random.next_u64());
+        let paths = scope.spawn(move || paths::run_workload(environment, Random::new(seeds[0])));
+        let backups =
+            scope.spawn(move || backups::take_backups(environment, Random::new(seeds[1])));
+        let listing = scope.spawn(move || imports::run_imports(environment, Random::new(seeds[2])));
+        // The threads must also end after a panic.
+        let logs =
+            catch_unwind(AssertUnwindSafe(|| inject_faults(environment, duration, &mut random)));
+        environment.is_running.store(false, Ordering::Relaxed);
+        (logs.unwrap(), paths.join().unwrap(), backups.join().unwrap(), listing.join().unwrap())
+    });
     let mut histories = runtime.block_on(tasks.join_all());
     // Restores the order of `WORKLOADS`, in which the directories were created.
     histories.sort_by_key(|history| history.directories);
     let idle_status = wait_for_idle_status(cluster);
     for action in ["power-off --strategy lose-all", "power-on"] {
-        for shard in 0..SHARD_COUNT {
+        for shard in 0..environment.shard_count.load(Ordering::Relaxed) {
             cluster.run(&format!("fault {action} --shard {shard} --replica all"));
         }
     }
@@ -207,7 +268,10 @@ fn record_run(
     let fsck_result = get_command_result(cluster, "fsck");
     let outages = logs.iter().flat_map(|log| log.outages.clone()).collect();
     let probe_results = logs.into_iter().flat_map(|log| log.probe_results).collect();
-    Record { histories, outages, probe_results, idle_status, fsck_result }
+    let imports = imports::export_destinations(cluster, listing);
+    let restore_backup = |backup| runtime.block_on(backups::restore_backup(backup, &histories));
+    let restores = backups.into_iter().map(restore_backup).collect();
+    Record { histories, paths, restores, imports, outages, probe_results, idle_status, fsck_result }
 }
 
 /// Prints what the run exercised, and fails if a check had nothing to examine.
@@ -237,6 +301,17 @@ fn assert_coverage(record: &Record) {
                 matches!(call.request, Request::Rename { .. }) && call.result.is_ok()
             }),
         ),
+        ("changes of ancestors", record.paths.changes.len() - 1),
+        ("path resolutions", record.paths.resolutions.len()),
+        ("restored backups", record.restores.len()),
+        (
+            "renames between stripes",
+            count_calls(&|call| {
+                matches!(call.request, Request::Rename { source, target, .. }
+                if source.0 == target.0 && find_stripe(source) != find_stripe(target))
+                    && call.result.is_ok()
+            }),
+        ),
         ("provisional replies", count_calls(&|call| call.is_provisional)),
         ("notices", events.filter(|event| event.1 != WatchEvent::Gap).count()),
         ("calls to a frozen shard", count_affected_calls(OutageKind::Frozen)),
@@ -251,14 +326,25 @@ fn assert_coverage(record: &Record) {
     let races = checks::select_histories(record, &[Workload::CreateRace]);
     let lost_calls = races.flat_map(|history| &history.calls).filter(|call| call.is_lost);
     println!("lost provisional mutations: {}", lost_calls.count());
+    for resolutions in record.paths.resolutions.chunk_by(|a, b| a.interface == b.interface) {
+        let error_count =
+            resolutions.iter().filter(|resolution| resolution.result.is_err()).count();
+        let (interface, count) = (resolutions[0].interface, resolutions.len());
+        println!("path resolutions, {interface}: {count}, with {error_count} errors");
+    }
     println!("calls on mounts: {}", count_calls(&|call| call.interface == Interface::Mount));
 }
 
-fn assert_promises_hold(record: &Record) {
+fn assert_promises_hold(cluster: &TestCluster, record: &Record) {
     let violations: Vec<_> = checks::CHECKS
         .iter()
         .filter_map(|(promise, check)| Some(format!("{promise}: {}", check(record).err()?)))
         .collect();
+    if !violations.is_empty() {
+        // The directory of a failed test is kept.
+        let text = format!("{record:?}").replace("}, ", "},\n");
+        std::fs::write(cluster.path().join("record.txt"), text).unwrap();
+    }
     assert!(violations.is_empty(), "violations:\n{}", violations.join("\n"));
     assert_coverage(record);
     damage::assert_damage_is_detected(record);
@@ -267,21 +353,36 @@ fn assert_promises_hold(record: &Record) {
 #[test]
 fn promises_hold_under_faults() {
     let cluster = TestCluster::start(&format_cluster_options());
-    assert_promises_hold(&record_run(&cluster, |duration, random| {
-        run_scripts(&cluster, faults::SCRIPTS, duration, random)
-    }));
+    let record = record_run(&cluster, |environment, duration, random| {
+        std::thread::scope(|scope| {
+            let seed = random.next_u64();
+            let growth =
+                scope.spawn(move || maintenance::add_shard(environment, Random::new(seed)));
+            let mut logs = run_scripts(&cluster, faults::SCRIPTS, duration, random);
+            logs.extend(growth.join().unwrap());
+            logs
+        })
+    });
+    assert_promises_hold(&cluster, &record);
+    let inodes = record.list_calls().filter_map(record::Call::get_saved_inode);
+    let call_count = inodes.filter(|inode| usize::from(inode.shard().0) >= SHARD_COUNT).count();
+    println!("calls that returned an inode of an added shard: {call_count}");
+    assert!(call_count > 0, "no client used an added shard");
 }
 
 #[test]
 fn promises_hold_during_repairs_and_replacements() {
     let mut agents = TestAgents::start(4);
     let cluster = agents.start_cluster(&format_cluster_options());
-    assert_promises_hold(&record_run(&cluster, |duration, random| {
-        let (start, mut logs) = (Instant::now(), Vec::new());
-        while logs.is_empty() || start.elapsed() < duration {
-            maintenance::run_maintenance(&cluster, &mut agents, random);
-            logs.extend(run_scripts(&cluster, faults::OUTAGE_SCRIPTS, Duration::ZERO, random));
-        }
-        logs
-    }));
+    assert_promises_hold(
+        &cluster,
+        &record_run(&cluster, |_, duration, random| {
+            let (start, mut logs) = (Instant::now(), Vec::new());
+            while logs.is_empty() || start.elapsed() < duration {
+                maintenance::run_maintenance(&cluster, &mut agents, random);
+                logs.extend(run_scripts(&cluster, faults::OUTAGE_SCRIPTS, Duration::ZERO, random));
+            }
+            logs
+        }),
+    );
 }

@@ -1,14 +1,16 @@
 //! Faults that involve the whole cluster, and so run one at a time: damage with its repair, and the
-//! replacement of members.
+//! replacement of members. Also the addition of a shard, which runs during other faults.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 
 use flushline_random::Random;
 use serde_json::Value;
 
-use crate::common::{TestAgents, TestCluster, wait_until};
-use crate::faults::{list_replicas, wait_until_caught_up};
-use crate::record::SHARD_COUNT;
+use crate::Environment;
+use crate::common::{BackgroundProcess, TestAgents, TestCluster, wait_until};
+use crate::faults::{OUTAGE_SCRIPTS, list_replicas, run_script, wait_until_caught_up};
+use crate::record::{FaultLog, SHARD_COUNT};
 
 /// Returns once each fault has caused at least one repair or replacement.
 pub fn run_maintenance(cluster: &TestCluster, agents: &mut TestAgents, random: &mut Random) {
@@ -25,6 +27,27 @@ pub fn run_maintenance(cluster: &TestCluster, agents: &mut TestAgents, random: &
     agents.kill_agent(agents.addresses.iter().position(|address| *address == machine).unwrap());
     cluster.run(&format!("cluster add-machine {}", agents.start_agent()));
     replace_members(cluster, &format!("cluster remove-machine {machine}"));
+}
+
+fn count_shards(cluster: &TestCluster) -> usize {
+    cluster.get_status()["shards"].as_array().unwrap().len()
+}
+
+/// Kills `cluster add-shards`, repeats it, and then injects each kind of outage on the first new shard.
+pub fn add_shard(environment: &Environment, mut random: Random) -> Vec<FaultLog> {
+    let cluster = environment.cluster;
+    environment.sleep_between(2000, 6000, &mut random);
+    let process = BackgroundProcess::spawn(&mut cluster.build_command("cluster add-shards 1"));
+    environment.sleep_between(0, 300, &mut random);
+    drop(process);
+    // It adds a second shard if the first command had opened its own.
+    cluster.run("cluster add-shards 1");
+    environment.shard_count.store(count_shards(cluster), Ordering::Relaxed);
+    let run_outage = |script: &&str| {
+        environment.sleep_between(1000, 3000, &mut random);
+        run_script(cluster, SHARD_COUNT, script, &mut random)
+    };
+    OUTAGE_SCRIPTS.iter().map(run_outage).collect()
 }
 
 /// Returns a shard and the index of a member, which is the leader in half of the samples.

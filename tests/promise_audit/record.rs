@@ -2,16 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use flushline_client::{
     AttributeChanges, Attributes, Client, Errno, Error, InodeId, Mutation, Name, ShardId,
     WatchEvent,
 };
 
+use crate::backups::Restore;
 use crate::common::TestCluster;
-use crate::interfaces::{DirectoryNames, PathClient};
+use crate::imports::Imports;
+use crate::interfaces::{DirectoryNames, PathClient, format_batch_request, parse_batch_reply};
+use crate::walks::PathHistory;
 
+/// Before `cluster add-shards`.
 pub const SHARD_COUNT: usize = 3;
 
 /// The directories of one workload, indexed by shard.
@@ -86,6 +90,8 @@ pub enum Workload {
     RenameRace,
     DirectoryMoves,
     Timeouts,
+    SyncPipeline,
+    AsyncPipeline,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -95,7 +101,7 @@ pub enum Interface {
     Mount,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct History {
     pub workload: Workload,
     pub directories: Directories,
@@ -129,9 +135,12 @@ pub struct FaultLog {
     pub probe_results: Vec<Result<(), String>>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Record {
     pub histories: Vec<History>,
+    pub paths: PathHistory,
+    pub restores: Vec<Restore>,
+    pub imports: Imports,
     pub outages: Vec<Outage>,
     /// The results of mutations during faults that must leave their shard available.
     pub probe_results: Vec<Result<(), String>>,
@@ -170,6 +179,39 @@ impl Recorder {
             (Some(result), _) => (Interface::Mount, result),
             (None, _) => (Interface::Library, send_request(&self.client, request).await),
         };
+        self.record_call(interface, request, start, result)
+    }
+
+    /// Sends all `requests` to `fs batch` before it reads the first reply.
+    pub fn execute_pipelined_requests(&mut self, requests: &[Request]) {
+        let Some((PathClient::Batch(mut process, durability), names)) = self.path_client.take()
+        else {
+            panic!("only fs batch can pipeline {requests:?}");
+        };
+        let start = Instant::now();
+        for &request in requests {
+            process.send_json(format_batch_request(durability, &names, request).unwrap());
+        }
+        for (&request, index) in requests.iter().zip(0..) {
+            let result = parse_batch_reply(request, &process.receive_json());
+            // The offset keeps the order of `requests` in a history.
+            self.record_call(
+                Interface::Batch,
+                request,
+                start + Duration::from_nanos(index),
+                result,
+            );
+        }
+        self.path_client = Some((PathClient::Batch(process, durability), names));
+    }
+
+    fn record_call(
+        &mut self,
+        interface: Interface,
+        request: Request,
+        start: Instant,
+        result: Result<Mutation<Reply>, Error>,
+    ) -> Call {
         let end = Instant::now();
         let is_provisional = result.as_ref().is_ok_and(|reply| !reply.is_saved);
         let result = result.map(|reply| reply.value);
@@ -202,6 +244,11 @@ impl Recorder {
 pub fn get_command_result(cluster: &TestCluster, arguments: &str) -> Result<(), String> {
     let output = cluster.build_command(arguments).output().unwrap();
     if output.status.success() { Ok(()) } else { Err(format!("{arguments}: {output:?}")) }
+}
+
+/// Returns the directory of `key`, or its stripe that stores the name.
+pub fn find_stripe(key: EntryKey) -> InodeId {
+    key.0.find_stripe(&format_name(key.1))
 }
 
 pub fn format_name(number: u64) -> Name {

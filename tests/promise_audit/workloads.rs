@@ -28,9 +28,13 @@ const SHORT_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub struct Context {
     pub interface: Interface,
+    /// That of `fs batch`.
+    pub concurrency: usize,
     /// Sessions use them in turn.
     pub mountpoints: Vec<PathBuf>,
     pub session_count: AtomicUsize,
+    /// It grows when `cluster add-shards` has returned.
+    pub shard_count: Arc<AtomicUsize>,
     pub directory_names: DirectoryNames,
     pub cluster_directory: PathBuf,
     /// Each has its own connections and id ranges.
@@ -59,12 +63,13 @@ impl Context {
     }
 
     fn sample_shard(&self) -> ShardId {
-        ShardId(self.sample_below(SHARD_COUNT as u64) as u16)
+        ShardId(self.sample_below(self.shard_count.load(Ordering::Relaxed) as u64) as u16)
     }
 
-    /// Consecutive names are on different shards.
+    /// Consecutive names are on different shards, or mostly on different stripes of one directory.
     fn get_key(&self, name: u64) -> EntryKey {
-        (self.directories[name as usize % SHARD_COUNT], name)
+        let run_length = if self.directories[0].is_striped() { 8 } else { 1 };
+        (self.directories[name as usize / run_length % SHARD_COUNT], name)
     }
 
     fn open_session(&self, durability: Durability) -> Recorder {
@@ -79,7 +84,10 @@ impl Context {
         match self.interface {
             Interface::Library => None,
             Interface::Batch => {
-                let mut command = build_command("fs batch --cluster");
+                let mut command = build_command(&format!(
+                    "fs batch --concurrency {} --cluster",
+                    self.concurrency
+                ));
                 let process = BackgroundProcess::spawn(command.arg(&self.cluster_directory));
                 Some(PathClient::Batch(process, durability))
             }
@@ -110,11 +118,16 @@ pub async fn run_workload(workload: Workload, context: Arc<Context>) -> History 
             tasks.spawn(run_writer(context.clone(), durability));
             (0..3).for_each(|_| _ = tasks.spawn(run_reader(context.clone())));
         }
+        Workload::SyncPipeline => run_pipeline(&context, Durability::Sync).await,
+        Workload::AsyncPipeline => run_pipeline(&context, Durability::Async).await,
         Workload::CreateRace => watches = run_create_races(&context).await,
         Workload::Timeouts => run_timeouts(&context).await,
         Workload::RenameRace => {
             session.execute_request(Request::Create(context.get_key(0))).await;
             (0..4).for_each(|_| _ = tasks.spawn(move_token(context.clone())));
+            if context.directories[0].is_striped() {
+                tasks.spawn(run_reader(context.clone()));
+            }
         }
         Workload::DirectoryMoves => {
             let mut inodes = Vec::new();
@@ -160,6 +173,28 @@ async fn run_writer(context: Arc<Context>, durability: Durability) {
         context.sleep_below(2).await;
     }
     session.execute_request(Request::Fsync).await;
+}
+
+async fn run_pipeline(context: &Context, durability: Durability) {
+    let mut session = context.open_session(durability);
+    let sample_request = |_| {
+        let (key, target) = (context.sample_key(), context.sample_key());
+        context.sample_element(&[
+            Request::Create(key),
+            Request::Mkdir(key, context.sample_shard()),
+            Request::Unlink(key),
+            Request::Rmdir(key),
+            Request::Rename { source: key, target, no_replace: false },
+            Request::Lookup(key),
+            Request::Getattr(key.0),
+        ])
+    };
+    while context.is_running() {
+        let requests: Vec<_> =
+            (0..2 * context.concurrency).map(sample_request).chain([Request::Fsync]).collect();
+        tokio::task::block_in_place(|| session.execute_pipelined_requests(&requests));
+        context.sleep_below(20).await;
+    }
 }
 
 async fn run_reader(context: Arc<Context>) {
