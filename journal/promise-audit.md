@@ -4,7 +4,7 @@ The harness's checker shares record types and assumptions with the servers, so o
 `tests/promise_audit` was written from the documents and the public client, without reading either. It uses no log
 position. Three shards of three replicas fail independently under 38 fault scripts. A second test, on four agents with
 TLS, damages disks until they are repaired and replaces members. The load goes through the library, `fs batch` and two
-mounts. After it, every replica loses power and its cache, and new clients list the result.
+mounts. Backups and imports run meanwhile. After it, every replica loses power and its cache, and new clients list the result.
 
 ```text
 FLUSHLINE_AUDIT_SECONDS=180 FLUSHLINE_AUDIT_SEED=2 cargo test --all-features --test promise_audit -- --nocapture
@@ -33,16 +33,24 @@ A seed fixes the order and parameters of the first faults, not the scheduling.
 | A foreign disk takes no part | Its peers serve, and it forms no quorum with a lagging replica. |
 | Repair | Each of `bit-flip`, `read-error` and `corrupt-block` repeats until the replica counts a repair. All other checks hold meanwhile. |
 | Replacement causes no client error | An automatic rebuild, a drain and the removal of a killed machine each replace members under all other checks. |
+| Cached paths are never stale | One writer renames and chmods ancestors, through the library and both mounts, and replaces a symlink to them. Each stat or create by path must equal a walk whose steps read, in order, states that were current during the call. Readers use the library, `fs batch` and both mounts, there also as an unprivileged user. |
+| Striped directories | Five workloads also run in directories with three stripes, so each page and stat must equal one model state while names move between stripes. Notices are checked per stripe. |
+| `fs batch --concurrency` | Every result of 32 pipelined requests on nine names equals that of a sequential execution, with sync and async durability. |
+| `add-shards` causes no client error | The command is killed and repeated during the fault scripts. Running clients then place directories on the new shard, which gets each kind of outage. |
+| A backup is a consistent cut | Every backup is restored. There must be one instant during the command at which all writers and races can have had their restored entries. |
+| A restored cluster grants new ids | A new inode on each shard has an id above all that clients saw in the original, and `fsck` passes. |
+| An import resumes | A listing of 5,313 records is imported from standard input and from a file, killed up to three times, and exported after the final power loss. The exports equal the listing. |
 
 Not audited: `reachability` and the barrier of a single replica, which a client cannot observe; the three scale
-failures; open files, xattrs, permissions and times; eviction, session release and pauses beyond the timeouts; a fault
+failures; open files; xattrs and times other than imported ones; permissions other than search; `..` in paths; attributes
+in backups; the import of a local tree; eviction, session release and pauses beyond the timeouts; a fault
 during a replacement; damage on several replicas at once; `ENOSPC`; restored shards, upgrades and secret rotation; 1 or 5
 replicas; relays of large clusters; real files; the documented timings. The stores stay small, so compaction is hardly
 exercised.
 
 ## Can the checks fail?
 
-Every run damages its own record in 24 ways, and the responsible check must reject each. That proves little about the
+Every run damages its own record in 38 ways, and the responsible check must reject each. That proves little about the
 workload, so 12 mutants also ran against the first 20 scripts, for the default duration on seed 1, through a temporary edit of the `server` command.
 
 | Mutant | First failed check |
@@ -58,6 +66,10 @@ The first workload missed `waiter-leaks-lock`, and so did clients dropped at ran
 timeout queues behind each stalled rename and disconnects. For `success-while-frozen` we added a freeze after a flush stall,
 and the check of fsync. It still goes unnoticed: its reply carries the true frontier, so probably the client confirms
 nothing by it. We read the code of these two mutants to find out why they were missed.
+
+The check of paths also fails on real staleness: with `--cache-timeout 0.05` on the mounts, it was the only check that did.
+Its first workload was weak. The writer never paused, so few resolutions had a single valid result, and 80% ended in an
+error. After half of its changes, the writer now waits for up to 31 resolutions.
 
 ## Results
 
