@@ -10,8 +10,8 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Stdio;
 use std::time::{Duration, UNIX_EPOCH};
 
-use flushline_client::{Client, Credentials};
-use flushline_transfer::{Source, import_tree};
+use flushline_client::{Client, Credentials, FinalSymlink, XattrMode};
+use flushline_transfer::{ImportProgress, Source, TransferError, import_tree};
 use serde_json::{Value, json};
 
 use super::common::{TestCluster, wait_until};
@@ -47,6 +47,18 @@ fn store_listing(cluster: &TestCluster, listing: &str) -> String {
     let path = cluster.path().join("listing.jsonl");
     fs::write(&path, listing).unwrap();
     path.display().to_string()
+}
+
+fn import_as_user(
+    cluster: &TestCluster,
+    uid: u32,
+    source: &str,
+    path: &str,
+) -> Result<ImportProgress, TransferError> {
+    let caller = Credentials { uid, gid: 8, groups: Vec::new() };
+    let client = Client::connect(cluster.path()).unwrap().with_caller(caller);
+    let import = import_tree(&client, Source::open(source.as_ref())?, path.as_ref(), drop);
+    tokio::runtime::Runtime::new().unwrap().block_on(import)
 }
 
 #[test]
@@ -185,17 +197,29 @@ fn unfinished_import_is_closed_to_other_users() {
 fn user_imports_own_read_only_directories_but_no_foreign_files() {
     let (cluster, listing) = (TestCluster::start("--shards 2 --replicas 1"), build_listing(3));
     let source = store_listing(&cluster, &listing);
-    let import_as = |uid, path: &str| {
-        let client = Client::connect(cluster.path()).unwrap().with_caller(Credentials {
-            uid,
-            gid: 8,
-            groups: Vec::new(),
-        });
-        let import =
-            import_tree(&client, Source::open(source.as_ref()).unwrap(), path.as_ref(), drop);
-        tokio::runtime::Runtime::new().unwrap().block_on(import)
-    };
+    let import_as = |uid, path| import_as_user(&cluster, uid, &source, path);
     assert_eq!(import_as(7, "/a").unwrap().saved_count, 307);
     assert_eq!(cluster.run("export /a"), listing);
     assert!(import_as(6, "/b").unwrap_err().to_string().contains("only root"));
+}
+
+#[test]
+fn resumed_import_skips_exactly_the_files_below_its_checkpoint() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let [root, directory] = [".", "d"].map(|path| format_record(path, "directory", "755", ""));
+    let [skipped, sent] = ["d/a", "d/b"].map(|path| format_record(path, "file", "644", ""));
+    let source = store_listing(&cluster, &format!("{root}{directory}{skipped}{sent}"));
+    // This attempt leaves only the marker, so an entry that the next one skips stays absent.
+    import_as_user(&cluster, 6, &source, "/a").unwrap_err();
+    let client = Client::connect(cluster.path()).unwrap().with_caller(Credentials::default());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let id = client.resolve_path("/a", FinalSymlink::Follow).await.unwrap().id;
+        let name = "user.flushline.import";
+        let mut marker: Value =
+            serde_json::from_slice(&client.getxattr(id, name).await.unwrap()).unwrap();
+        marker["saved_count"] = json!(3);
+        client.setxattr(id, name, marker.to_string(), XattrMode::Replace).await.unwrap();
+    });
+    assert_eq!(import_as_user(&cluster, 0, &source, "/a").unwrap().existing_count, 1);
+    assert_eq!(cluster.run("export /a"), format!("{root}{directory}{sent}"));
 }
