@@ -47,3 +47,12 @@ The listing is JSON Lines, like `fs batch`. CSV invites spreadsheets, which roun
   is the next thing to try.
 - A size query with `llistxattr` returned 0 through the system call wrapper, so a tree's extended attributes were silently dropped. The
   tree test found it; the reader now passes a buffer of the largest size.
+
+## A tree that changes while it is read
+
+The first reader listed each directory by path, possibly hours after it had examined it. If a symlink had replaced the
+directory by then, the import copied the names of its target under the first directory's owner and mode. Comparing inode
+numbers would refuse automount points, and `openat2` does not cover the extended attributes of the entries. The reader therefore
+keeps each directory open, checks its path once, and examines its entries through `/proc/self/fd`. For 50,906 cached local
+entries, three alternating runs of a development build on a loaded machine took 0.91, 0.91 and 1.05 s, against 0.60, 0.66 and
+0.88 s before. Listings are not affected.
