@@ -15,31 +15,36 @@ pub(super) const MAX_FRAMES: usize = 128;
 /// Sparse traffic is not a closed loop, so only the system calls count.
 const MAX_SPARSE_FRAMES: usize = 512;
 const MAX_BACKLOG_FRAMES: usize = 1024;
-/// A server executes its requests in larger groups than this anyway.
-const FRAMES_PER_CLOCK_READ: usize = 8;
+/// A server with a backlog executes its requests in larger groups than this anyway.
+const BACKLOG_FRAMES_PER_CLOCK_READ: usize = 8;
 
 /// What one source of client input may still deliver in this iteration. The default is nothing.
 #[derive(Clone, Copy, Default)]
 pub struct ClientBudget {
     frame_count: usize,
+    has_backlog: bool,
     /// Set by the first check.
     deadline: Option<Timestamp>,
 }
 
 impl ClientBudget {
     pub fn new(is_sparse: bool) -> Self {
-        Self { frame_count: if is_sparse { MAX_SPARSE_FRAMES } else { MAX_FRAMES }, deadline: None }
+        let frame_count = if is_sparse { MAX_SPARSE_FRAMES } else { MAX_FRAMES };
+        Self { frame_count, ..Self::default() }
     }
 
     /// A long queue fills the pipeline with larger batches too, which need fewer system calls.
     pub fn extend_for_backlog(&mut self, queued_count: usize) {
+        self.has_backlog = queued_count > self.frame_count;
         self.frame_count = self.frame_count.max((queued_count / 2).min(MAX_BACKLOG_FRAMES));
     }
 
     pub fn is_exhausted(&mut self) -> bool {
         if self.frame_count == 0 {
             return true;
-        } else if self.deadline.is_some() && !self.frame_count.is_multiple_of(FRAMES_PER_CLOCK_READ)
+        } else if self.has_backlog
+            && self.deadline.is_some()
+            && !self.frame_count.is_multiple_of(BACKLOG_FRAMES_PER_CLOCK_READ)
         {
             return false;
         }
