@@ -58,6 +58,7 @@ fn requirement_is_met_at_its_bound_and_missed_beyond_it() {
     for (key, met, missed) in [
         ("failovers", "10", "11"),
         ("offered_load_percent", "99", "99.1"),
+        ("max_refused_operations", "10", "9"),
         ("crashes_losing_writes_percent", "0", "1"),
         ("parked_waiters", "60", "61"),
         ("parked_waiters = 50\nparked_waiter_freezes", "2", "3"),
@@ -114,8 +115,9 @@ fn overload_is_measured_against_the_best_phase_and_the_first_latency() {
     let text =
         "phases = [{ duration_s = 1, ops_per_s = 400 }, { duration_s = 1, ops_per_s = 1200 }]";
     let campaign = Campaign::parse_text("test.toml", text, &[]).unwrap();
-    let measure_overload = |later_p99s_ms: &[u64]| {
+    let measure_overload = |dropped_count: u64, later_p99s_ms: &[u64]| {
         let mut results = build_results();
+        results.load.scheduled = results.load.offered + dropped_count;
         let intervals = [[(100, 10); 4], [(60, 900); 4]]
             .concat()
             .into_iter()
@@ -135,8 +137,10 @@ fn overload_is_measured_against_the_best_phase_and_the_first_latency() {
         let overload = Report::new(&campaign, results).overload.unwrap();
         (overload.factor, overload.throughput_percent, overload.recovery_s)
     };
-    assert_eq!(measure_overload(&[20, 21, 20, 20, 20, 20]), (3.0, 60.0, Some(0.5)));
-    assert_eq!(measure_overload(&[20, 20, 20, 21, 20, 20]), (3.0, 60.0, None));
+    assert_eq!(measure_overload(0, &[20, 21, 20, 20, 20, 20]), (3.0, 60.0, Some(0.5)));
+    assert_eq!(measure_overload(0, &[20, 20, 20, 21, 20, 20]), (3.0, 60.0, None));
+    // Load processes that could offer only the peak have caused no overload.
+    assert_eq!(measure_overload(800, &[]), (1.0, 60.0, None));
 }
 
 #[test]

@@ -412,7 +412,11 @@ impl Workload {
         let (mut first_offset, mut sync_percent) = (0, 0.0);
         match step {
             Step::StartPhase(name) => return self.start_phase(due, group_index, name),
-            Step::Arrival if due < self.min_arrival_time => self.counts.scheduled += 1,
+            Step::Arrival if due < self.min_arrival_time => {
+                self.counts.scheduled += 1;
+                let context = Context { effect: Effect::None, is_watch: false, due, results_index };
+                self.count_result(now, &context, Some(Failure::QueueFull));
+            }
             Step::Arrival => {
                 first_offset = generator.targets.random.sample_index(clients.len());
                 sync_percent = config.sync_percent;

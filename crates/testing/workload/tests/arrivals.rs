@@ -113,6 +113,19 @@ fn overload_drops_and_counts_arrivals() {
 }
 
 #[test]
+fn a_driver_that_keeps_falling_behind_counts_its_dropped_arrivals_in_their_phase() {
+    let phases = [PhaseConfig { name: "busy".into(), ..build_phase(4.0, 10_000.0) }];
+    let Fixture { mut workload, mut core } =
+        Fixture::new(&LoadConfig::default(), &phases, LoadShare::WHOLE);
+    let [first_time, end] = [2, 3].map(|seconds| Timestamp(0) + Duration::from_secs(seconds));
+    workload.advance(first_time, &mut core);
+    let (LoadStatus { counts, results, .. }, _) =
+        workload.handle_request(end, FileTime(0), LoadRequest::Finish, &mut core);
+    assert!(counts.scheduled.abs_diff(30_000) < 600 && counts.offered < 10_000, "{counts:?}");
+    assert_eq!(results["busy"].counts.refused, counts.scheduled - counts.offered);
+}
+
+#[test]
 fn validation_names_the_phase() {
     let mix_percent = Some([(MixOperation::Create, 90.0)].into());
     let phases = [build_phase(1.0, 1.0), PhaseConfig { mix_percent, ..build_phase(1.0, 1.0) }];

@@ -273,6 +273,7 @@ impl Report {
             overload: Overload::measure_phases(
                 campaign,
                 results.load_start,
+                results.load.scheduled - results.load.offered,
                 &measurements.timeline,
             ),
             coverage,

@@ -19,7 +19,7 @@ const RECOVERED_INTERVAL_COUNT: usize = 4;
 pub struct Overload {
     /// The highest rate of results in any phase.
     pub peak_per_s: f64,
-    /// The highest arrival rate, as a multiple of `peak_per_s`.
+    /// The highest arrival rate, without the dropped arrivals, as a multiple of `peak_per_s`.
     pub factor: f64,
     /// The rate of results during those arrivals, relative to `peak_per_s`.
     pub throughput_percent: f64,
@@ -28,9 +28,11 @@ pub struct Overload {
 }
 
 impl Overload {
+    /// The `dropped_count` arrivals that were not offered all count against the highest rate.
     pub(super) fn measure_phases(
         campaign: &Campaign,
         load_start: Timestamp,
+        dropped_count: u64,
         timeline: &[(Timestamp, Latency)],
     ) -> Option<Self> {
         let find_index =
@@ -48,6 +50,7 @@ impl Overload {
             campaign.phases.iter().map(|phase| phase.ops_per_s.unwrap_or(campaign.load.ops_per_s));
         let highest = arrival_rates.enumerate().min_by(|left, right| right.1.total_cmp(&left.1));
         let (index, arrival_rate) = highest.filter(|(index, _)| *index > 0)?;
+        let dropped_per_s = divide_count(dropped_count, campaign.phases[index].duration_s);
         let peak_per_s =
             result_rates.iter().copied().reduce(f64::max).filter(|peak| *peak > 0.0)?;
 
@@ -60,7 +63,7 @@ impl Overload {
             .find(|window| window.iter().all(|(_, latency)| latency.p99 <= max_p99));
         Some(Self {
             peak_per_s,
-            factor: arrival_rate / peak_per_s,
+            factor: (arrival_rate - dropped_per_s).max(0.0) / peak_per_s,
             throughput_percent: 100.0 * result_rates[index] / peak_per_s,
             recovery_s: recovered.map(|window| (window[0].0 - phase_ends[index]).as_secs_f64()),
         })

@@ -152,7 +152,7 @@ impl Requirements {
             (
                 "max_refused_operations",
                 self.max_refused_operations,
-                measurements.operations.refused,
+                measurements.operations.refused + report.operations.count_dropped(),
             ),
             ("max_lost_mutations", self.max_lost_mutations, measurements.operations.lost),
             ("max_server_threads", self.max_server_threads, coverage.server_threads),

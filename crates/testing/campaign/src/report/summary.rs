@@ -23,9 +23,14 @@ impl fmt::Display for Report {
 }
 
 impl Operations {
+    /// Counts the arrivals that the load processes did not offer.
+    pub(super) fn count_dropped(&self) -> u64 {
+        self.scheduled - self.offered
+    }
+
     pub fn describe_failures(&self) -> String {
         let Self { timed_out, refused, lost, provisional_lost, .. } = self;
-        let dropped_count = self.scheduled - self.offered;
+        let dropped_count = self.count_dropped();
         format!(
             "{timed_out} timed out, {refused} refused, {dropped_count} not offered, {lost} mutations \
              lost ({provisional_lost} after a provisional reply)"
