@@ -6,6 +6,8 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
+use nix::sys::socket::getsockopt;
+use nix::sys::socket::sockopt::TcpMaxSeg;
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use rustix::net::{self, AddressFamily, SocketFlags, SocketType, sockopt};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -122,10 +124,9 @@ pub(crate) fn send_datagram(socket: &UdpSocket, datagram: &[u8], address: Socket
     }
 }
 
-/// Returns the size of the largest IP packet that the kernel expects to reach the other side.
-pub(crate) fn get_path_mtu(stream: &TcpStream) -> io::Result<usize> {
-    let is_ipv4 = stream.local_addr()?.is_ipv4();
-    Ok(if is_ipv4 { sockopt::ip_mtu(stream) } else { sockopt::ipv6_mtu(stream) }? as usize)
+/// Unlike the path's MTU as the kernel knows it, the result reflects a tunnel that clamps the MSS.
+pub(crate) fn get_max_segment_bytes(stream: &TcpStream) -> io::Result<usize> {
+    Ok(getsockopt(stream, TcpMaxSeg)? as usize)
 }
 
 #[cfg(test)]

@@ -15,7 +15,6 @@ pub const MAX_DATAGRAM_BYTES: usize = 16 << 10;
 /// The session id, the packet number and the kind.
 const HEADER_BYTES: usize = 17;
 const TAG_BYTES: usize = 16;
-const IPV6_AND_UDP_HEADER_BYTES: usize = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::FromRepr)]
 #[repr(u8)]
@@ -63,7 +62,8 @@ pub struct DatagramSession {
 impl DatagramSession {
     pub(crate) fn new(id: DatagramSessionId, connection: &Connection) -> Result<Self, CloseReason> {
         let stream = &connection.stream;
-        let path_bytes = socket::get_path_mtu(stream)?.saturating_sub(IPV6_AND_UDP_HEADER_BYTES);
+        // A path that lost only large datagrams would still pass pings, and TCP would never take over.
+        let path_bytes = socket::get_max_segment_bytes(stream)?;
         Ok(Self {
             id,
             keys: connection.tls.as_ref().map(|tls| tls.export_packet_keys(id)).transpose()?,

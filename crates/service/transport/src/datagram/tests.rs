@@ -1,9 +1,12 @@
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
-use flushline_protocol::{ConnectionId, codec};
+use flushline_protocol::{ConnectionId, DatagramSessionId, codec};
+use nix::sys::socket::setsockopt;
+use nix::sys::socket::sockopt::TcpMaxSeg;
 
 use super::*;
+use crate::connection::{Connection, Origin};
 use crate::{Endpoint, Event, Identity, Secrets, TlsIdentity};
 
 /// A listener with one session. The test carries the client's datagrams, so it can alter them.
@@ -147,4 +150,15 @@ fn a_ping_is_answered_and_a_close_ends_the_channel() {
     assert!(fixture.listener.is_open(channel));
     assert_eq!(fixture.deliver_datagram(&close), [(channel, None)]);
     assert!(!fixture.listener.is_open(channel));
+}
+
+#[test]
+fn a_datagram_is_no_larger_than_a_clamped_tcp_segment() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    setsockopt(&listener, TcpMaxSeg, &1000).unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let connection = Connection::new(mio::net::TcpStream::from_std(stream), None, Origin::Outgoing);
+    let session = DatagramSession::new(DatagramSessionId([0; _]), &connection).unwrap();
+    let fits = |length| Payload::default().append_message(&session, &"x".repeat(length));
+    assert_eq!([900, 1000].map(fits), [true, false]);
 }
