@@ -43,6 +43,10 @@ allocator reads its reference count, which would then depend on the other thread
 ones execute. That needs no completion, because the core runs any search that has not begun. Fork and join was rejected on paper:
 the core would wait about 0.3 µs per lookup for wakeups and its own share.
 
+Two recorded runs tested the replay, with a temporary patch that started and stopped the threads every 2 s. Each had 2 shards,
+12,000 operations/s, a cache of 2 MiB, 6 power losses and 8 freezes. Both passed (seeds 1 and 2), and all 12 replicas replayed
+identically. One replica of each run was traced, and had 530 and 433 searches, and 41 and 45 merge steps.
+
 **Reads on followers** were not built. They give at most a factor of 3, and need the leader's locks on the followers, routing
 in the client and a new audit in the checker. The searches gave 2.2 without changing the protocol.
 

@@ -45,6 +45,8 @@ other commits lie between the two builds. [nightly-cost.md](nightly-cost.md#shor
   a leader is known, so they opened the connections that datagrams should avoid. They now use the shared connection.
 - Sending every retransmission over TCP looked like a simple answer to blocked UDP. But during an outage every client retransmits,
   and all would have connected to the dead leader. It was rejected on paper.
+- The size limit was first the kernel's path MTU. A tunnel that clamps the MSS and drops ICMP would pass pings and small replies, and lose
+  a large reply at every attempt. The limit is now the connection's segment size. We did not test that on a real tunnel.
 
 ## What remains
 

@@ -107,6 +107,9 @@ three requests of a client. The load processes also fell behind their schedule a
 results are all slow limits itself to half a second of them, and a load process that keeps losing ground drops its due arrivals.
 The two were measured only together.
 
+`overload_factor` still used the configured rate, so a run could have passed although its load processes had dropped the whole
+excess. It now subtracts the dropped arrivals. The factor of the last run above was computed without that, and may be too high.
+
 What remains: one fast result resets the detection, and an election suspends it for half of the operation timeout. Replicas wait for
 a core for longer than the maximum election timeout, which a higher scheduling priority than that of the load might prevent.
 
