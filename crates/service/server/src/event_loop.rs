@@ -31,7 +31,8 @@ pub struct Server {
     core: ServerCore,
     merge_thread: MergeThread,
     /// Present while the I/O threads run.
-    search_threads: Option<SearchThreads>,
+    search_threads: SearchThreads,
+    is_offloading_searches: bool,
     network: Network,
     disk: Box<dyn AsyncDevice>,
     disk_requests: Vec<IoRequest>,
@@ -84,7 +85,8 @@ impl Server {
         let mut server = Self {
             core: ServerCore::new(replica_config, map.into(), RelayConfig::default(), now),
             merge_thread: MergeThread::start(network.endpoint.waker())?,
-            search_threads: None,
+            search_threads: SearchThreads::start(),
+            is_offloading_searches: false,
             network,
             disk,
             disk_requests: Vec::new(),
@@ -134,9 +136,10 @@ impl Server {
             self.disk.drain_completions(&mut self.disk_completions)?;
         }
         self.deliver_disk_completions()?;
-        if self.network.has_io_threads() != self.search_threads.is_some() {
-            self.search_threads = self.network.has_io_threads().then(SearchThreads::start);
-            let batch_size = self.search_threads.as_ref().and_then(SearchThreads::batch_size);
+        if self.network.has_io_threads() != self.is_offloading_searches {
+            self.is_offloading_searches = self.network.has_io_threads();
+            let batch_size =
+                self.search_threads.batch_size().filter(|_| self.is_offloading_searches);
             self.deliver_input(ServerInput::OffloadSearches { batch_size })?;
         }
         if self.merge_thread.poll_completion() {
@@ -211,11 +214,7 @@ impl Server {
                 }
                 Output::Admin { connection, reply } => self.send_admin_reply(connection, reply),
                 Output::Disk(request) => self.disk_requests.push(request),
-                Output::Search(search) => {
-                    if let Some(threads) = &self.search_threads {
-                        threads.offer_search(search);
-                    }
-                }
+                Output::Search(search) => self.search_threads.offer_search(search),
                 Output::Merge(step) => self.merge_thread.submit_step(step),
                 Output::Event(event) => {
                     if let ServerEvent::Frozen { crash_point } = event {

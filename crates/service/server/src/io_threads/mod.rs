@@ -1,6 +1,6 @@
 //! Takes the clients' sockets off the core thread while that is the bottleneck.
 //!
-//! The threads exist only while [`OffloadPolicy`] wants them. A connection moves to one after its
+//! The threads are parked unless [`OffloadPolicy`] wants them. A connection moves to one after its
 //! next request, and all move back when the threads stop. Its messages keep their order in both
 //! directions. The core thread still records every input and output, and a thread sends only what
 //! the core thread has given it, so the history and a replay do not depend on the threads.
@@ -15,7 +15,6 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use flushline_protocol::{ConnectionId, ServerMessage, Timestamp};
@@ -26,7 +25,7 @@ use rustc_hash::FxHashMap;
 
 use self::policy::OffloadPolicy;
 pub(crate) use self::worker::ClientInput;
-use self::worker::{Command, InputBatch, Worker};
+use self::worker::{Command, InputBatch, Worker, WorkerThread};
 
 const MAX_THREAD_COUNT: usize = 3;
 /// The core thread blocks while one thread has this many commands to run.
@@ -35,7 +34,7 @@ const MAX_QUEUED_COMMANDS: usize = 1024;
 struct IoThread {
     commands: SyncSender<Command>,
     waker: Waker,
-    handle: JoinHandle<io::Result<Endpoint>>,
+    thread: WorkerThread,
     unsent_messages: Vec<(ConnectionId, ServerMessage)>,
 }
 
@@ -48,8 +47,8 @@ impl IoThread {
 
 pub(crate) struct IoThreads {
     policy: OffloadPolicy,
-    /// How many threads run when any do.
-    thread_count: usize,
+    /// They exist from the start, so that no load changes the server's thread count.
+    parked_threads: Vec<WorkerThread>,
     threads: Vec<IoThread>,
     /// The connections on the threads, until their [`ClientInput::Closed`] is delivered.
     thread_indexes: FxHashMap<ConnectionId, usize>,
@@ -67,9 +66,13 @@ pub(crate) struct IoThreads {
 impl IoThreads {
     pub fn new(core_count: usize) -> Self {
         let (batch_sender, batches) = mpsc::channel();
+        let threads = (0..(core_count / 2).min(MAX_THREAD_COUNT)).map_while(|_| {
+            let result = WorkerThread::spawn();
+            result.inspect_err(|error| tracing::warn!(%error, "cannot start an I/O thread")).ok()
+        });
         Self {
             policy: OffloadPolicy::default(),
-            thread_count: (core_count / 2).min(MAX_THREAD_COUNT),
+            parked_threads: threads.collect(),
             threads: Vec::new(),
             thread_indexes: FxHashMap::default(),
             next_thread_index: 0,
@@ -123,7 +126,7 @@ impl IoThreads {
         }
         if let Err(error) = self.start_threads(endpoint) {
             tracing::warn!(%error, "cannot start another I/O thread");
-            self.thread_count = self.threads.len();
+            self.parked_threads.clear();
         }
         Ok(())
     }
@@ -210,7 +213,7 @@ impl IoThreads {
     }
 
     fn start_threads(&mut self, core_endpoint: &Endpoint) -> io::Result<()> {
-        while self.threads.len() < self.thread_count {
+        while let Some(thread) = self.parked_threads.pop() {
             let (commands, receiver) = mpsc::sync_channel(MAX_QUEUED_COMMANDS);
             let worker = Worker {
                 endpoint: Endpoint::new()?,
@@ -220,10 +223,10 @@ impl IoThreads {
                 core_waker: core_endpoint.waker(),
             };
             let waker = worker.endpoint.waker();
-            let handle = std::thread::Builder::new().name("io".into()).spawn(|| worker.run())?;
-            self.threads.push(IoThread { commands, waker, handle, unsent_messages: Vec::new() });
-            if self.threads.len() == self.thread_count {
-                tracing::info!(thread_count = self.thread_count, "I/O threads started");
+            thread.start_worker(worker);
+            self.threads.push(IoThread { commands, waker, thread, unsent_messages: Vec::new() });
+            if self.parked_threads.is_empty() {
+                tracing::info!(thread_count = self.threads.len(), "I/O threads started");
             }
         }
         Ok(())
@@ -234,10 +237,11 @@ impl IoThreads {
             return Ok(());
         }
         self.flush(core_endpoint);
-        for IoThread { commands, waker, handle, .. } in self.threads.drain(..) {
+        for IoThread { commands, waker, thread, .. } in self.threads.drain(..) {
             drop(commands);
             waker.wake();
-            let mut endpoint = handle.join().expect("an I/O thread has panicked")?;
+            let mut endpoint = thread.join_worker()?;
+            self.parked_threads.push(thread);
             for id in endpoint.list_connections() {
                 let connection = endpoint.detach_connection(id).expect("it is open");
                 core_endpoint.attach_connection(id, connection);

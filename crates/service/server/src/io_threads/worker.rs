@@ -4,7 +4,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::mpsc::{Receiver, Sender, SyncSender, TryRecvError};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, TryRecvError, channel};
 use std::time::Duration;
 
 use flushline_protocol::{
@@ -120,5 +120,28 @@ impl Worker {
         {
             self.core_waker.wake();
         }
+    }
+}
+
+/// Runs one [`Worker`] at a time, and ends when it is dropped.
+pub(super) struct WorkerThread {
+    workers: Sender<Worker>,
+    results: Receiver<io::Result<Endpoint>>,
+}
+
+impl WorkerThread {
+    pub fn spawn() -> io::Result<Self> {
+        let ((workers, receiver), (sender, results)) = (channel::<Worker>(), channel());
+        let run_workers = move || receiver.iter().for_each(|worker| _ = sender.send(worker.run()));
+        std::thread::Builder::new().name("io".into()).spawn(run_workers)?;
+        Ok(Self { workers, results })
+    }
+
+    pub fn start_worker(&self, worker: Worker) {
+        self.workers.send(worker).expect("an I/O thread has panicked");
+    }
+
+    pub fn join_worker(&self) -> io::Result<Endpoint> {
+        self.results.recv().expect("an I/O thread has panicked")
     }
 }
