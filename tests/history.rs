@@ -65,7 +65,8 @@ fn ids_seeds_and_digests_are_strings_and_numbers_are_still_read() {
     for value in export_history(directory, "history").iter().chain([&report]) {
         collect_inexact_keys("", value, &mut inexact_keys);
     }
-    inexact_keys.retain(|key| !key.ends_with("time"));
+    // File times and sizes stay numbers. `To` holds the time that a `setattr` sets.
+    inexact_keys.retain(|key| !key.ends_with("time") && key != "To" && key != "size");
     assert_eq!(inexact_keys, BTreeSet::new());
 
     let expected: Report = serde_json::from_value(report.clone()).unwrap();
