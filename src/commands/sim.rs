@@ -38,7 +38,7 @@ pub struct Arguments {
     #[arg(long, value_name = "N")]
     jobs: Option<NonZeroUsize>,
 
-    /// Write a run directory; with --seeds, that of the first failed seed, with the summed report
+    /// Write a run directory; with --seeds, that of a failed seed, with the summed report
     #[arg(long, value_name = "DIR")]
     output: Option<PathBuf>,
 }

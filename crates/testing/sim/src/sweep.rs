@@ -28,7 +28,7 @@ pub struct SweepReport {
     /// The report of the seed whose run directory was written.
     #[serde(skip)]
     pub recorded_report: Option<Report>,
-    /// The most severe verdict of any seed.
+    /// `violation` if any seed has that verdict, and otherwise the most severe one.
     pub verdict: Verdict,
     #[serde(with = "flushline_protocol::decimal")]
     pub first_seed: u64,
@@ -70,7 +70,7 @@ fn serialize_seeds<S: Serializer>(seeds: &BTreeSet<u64>, serializer: S) -> Resul
 }
 
 /// Runs `seeds` on the current rayon pool, and calls `report_progress` after each one. The output
-/// directory receives the first failed seed, or else the first seed.
+/// directory receives the first seed with a violation, else the first failed one, else the first.
 pub fn run_seeds(
     campaign: &Campaign,
     seeds: Range<u64>,
@@ -93,10 +93,10 @@ pub fn run_seeds(
     })?;
     let (mut sweep, _) = state.into_inner().expect("no thread panics with the lock");
     if let Some(directory) = &options.output_directory {
-        let seed = sweep.failed_seeds.keys().next().copied().unwrap_or(sweep.first_seed);
+        let seed = sweep.select_recorded_seed();
         let recorded = run_seed(campaign, seed, options)?;
         let recording_error = recorded.errors.first().cloned();
-        sweep.verdict = sweep.verdict.max(recorded.verdict);
+        sweep.add_verdict(recorded.verdict);
         sweep.recorded_report = Some(recorded.clone());
         let write_error =
             sweep.write_file(recorded, directory).err().map(|error| error.to_string());
@@ -109,8 +109,19 @@ pub fn run_seeds(
 }
 
 impl SweepReport {
+    /// Seeds share no state, so the error of one casts no doubt on the violation of another.
+    fn add_verdict(&mut self, verdict: Verdict) {
+        let has_violation = [self.verdict, verdict].contains(&Verdict::Violation);
+        self.verdict = if has_violation { Verdict::Violation } else { self.verdict.max(verdict) };
+    }
+
+    fn select_recorded_seed(&self) -> u64 {
+        let violating_seed = self.violations.iter().map(|violation| violation.seed).min();
+        violating_seed.or(self.failed_seeds.keys().next().copied()).unwrap_or(self.first_seed)
+    }
+
     fn add_findings(&mut self, report: &Report) {
-        self.verdict = self.verdict.max(report.verdict);
+        self.add_verdict(report.verdict);
         if let Some((label, text)) = report.list_problems().next() {
             self.failed_seed_count += 1;
             self.failed_seeds.insert(report.seed, format!("{label}: {text}"));
@@ -124,7 +135,7 @@ impl SweepReport {
                 self.spurious_election_seeds.pop_last();
             }
         }
-        for violation in &report.violations {
+        for violation in report.violations.iter().filter(|_| report.verdict == Verdict::Violation) {
             let Report { seed, ref command, .. } = *report;
             let build_entry = |seed_count| SweepViolation {
                 violation: violation.clone(),
@@ -198,5 +209,25 @@ impl fmt::Display for SweepReport {
             write_row("violation", format!("{promise} ({rule}) in {seed_count} seeds: {command}"))?;
         }
         write_row("verdict", format!("{} after {:.1} s", self.verdict, self.wall_s))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn error_of_one_seed_outranks_every_verdict_but_a_violation() {
+        use Verdict::*;
+        for (verdicts, expected) in [
+            ([Error, Violation, Pass], Violation),
+            ([Violation, Error, Inconclusive], Violation),
+            ([Inconclusive, Error, Pass], Error),
+            ([Pass, Inconclusive, Pass], Inconclusive),
+        ] {
+            let mut sweep = SweepReport::default();
+            verdicts.into_iter().for_each(|verdict| sweep.add_verdict(verdict));
+            assert_eq!(sweep.verdict, expected, "{verdicts:?}");
+        }
     }
 }
