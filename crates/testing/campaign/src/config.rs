@@ -113,6 +113,8 @@ pub struct NetworkConfig {
     pub latency_ms: LatencyConfig,
     /// Of the links of clients and between shards, for the whole run. It excuses no timeout.
     pub dead_links_percent: f64,
+    /// The consensus messages that a copy of the same type from an earlier term precedes.
+    pub stale_copies_percent: f64,
     /// What a machine can send and receive together.
     pub packets_per_s: Option<NonZeroU32>,
     /// These machines handle half as many packets.
@@ -373,6 +375,7 @@ impl Campaign {
             self.network.slow_machines_percent,
             0.0..=100.0,
         )?;
+        check_range("network.stale_copies_percent", self.network.stale_copies_percent, PERCENT)?;
         check_range("network.client_processes", self.network.client_processes, 1..=1000)?;
         self.network.link_setup_ms.map_or(Ok(()), |it| it.validate("network.link_setup_ms"))?;
         self.network.latency_ms.validate("network.latency_ms")?;

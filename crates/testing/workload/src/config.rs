@@ -55,6 +55,8 @@ pub struct LoadConfig {
     pub striped_directory_percent: f64,
     /// Of mkdir: the new directory is striped.
     pub striped_mkdir_percent: f64,
+    /// The new names in striped directories that sort by their stripe.
+    pub stripe_skew_percent: f64,
     pub watching_clients: u32,
     /// How many created files, directories and symlinks, each, a load process keeps addressing.
     #[default(1 << 16)]
@@ -243,6 +245,7 @@ define_overriding_sections! {
     random_call_percent: f64,
     striped_directory_percent: f64,
     striped_mkdir_percent: f64,
+    stripe_skew_percent: f64,
     path_percent: f64,
     mix_percent: BTreeMap<MixOperation, f64>,
     rename_pattern_percent: BTreeMap<RenamePattern, f64>,
@@ -335,6 +338,7 @@ impl LoadConfig {
         check_percent("path_percent", self.path_percent)?;
         check_percent("striped_directory_percent", self.striped_directory_percent)?;
         check_percent("striped_mkdir_percent", self.striped_mkdir_percent)?;
+        check_percent("stripe_skew_percent", self.stripe_skew_percent)?;
         for (operation, &percent) in &self.mix_percent {
             check_percent(&format!("mix_percent.{operation}"), percent)?;
         }

@@ -7,8 +7,8 @@ use flushline_client_core::{
     Failure, PathCache, PathResolver, Progress, Resolution, Response, StepId,
 };
 use flushline_protocol::{
-    Call, ClientEvent, ClientId, Durability, FileTime, PathCall, PathCompletion, ResolutionId,
-    Sequence, Timestamp,
+    Call, ClientEvent, ClientId, Durability, FileTime, Operation, PathCall, PathCompletion,
+    ResolutionId, Sequence, Timestamp,
 };
 
 use crate::generator::Effect;
@@ -19,7 +19,7 @@ const MAX_PREDICTED_STEPS: usize = 1 << 13;
 
 /// `T` is a context that comes back with the result of a resolution.
 pub(crate) struct Resolutions<T> {
-    cache: PathCache,
+    pub cache: PathCache,
     pending: BTreeMap<ResolutionId, PendingResolution<T>>,
     /// Those that have a new result, and its time. May name resolutions that have ended.
     ready: Vec<(Timestamp, ResolutionId)>,
@@ -45,6 +45,11 @@ impl<T> Resolutions<T> {
 
     pub fn pending_count(&self) -> usize {
         self.pending.len()
+    }
+
+    /// A load that resolves no path keeps no cache.
+    pub fn is_cache_affected_by(&self, operation: &Operation) -> bool {
+        self.started_count > 0 && PathCache::is_affected_by(operation)
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {

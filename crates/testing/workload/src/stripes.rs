@@ -74,6 +74,19 @@ impl Targets {
             .then(|| select_stripes(self.random.sample_between(2, max_count.into()) as u16))?
     }
 
+    /// Returns a name that ends in `suffix` and sorts among those of its own stripe of `directory`, if
+    /// `stripe_skew_percent` selects one.
+    pub fn sample_skewed_name(&mut self, directory: InodeId, suffix: &str) -> Option<Name> {
+        let percent = self.config.stripe_skew_percent;
+        if percent == 0.0 || !directory.is_striped() || !self.sample_percent(percent) {
+            return None;
+        }
+        let index = self.random.sample_below(directory.stripe_count().into()) as u16;
+        (0..u32::MAX)
+            .map(|salt| Name::new(format!("{index}-{salt}{suffix}")).expect("the name is valid"))
+            .find(|name| directory.find_stripe(name) == directory.get_stripe(index))
+    }
+
     fn get_max_stripe_count(&self) -> u16 {
         (self.shard_count as u16).min(MAX_STRIPE_COUNT)
     }

@@ -177,6 +177,9 @@ impl Targets {
     pub fn create_unique_key(&mut self, directory: Directory) -> EntryKey {
         let suffix = format!("~{:x}", self.share.to_unique_number(self.unique_name_count));
         self.unique_name_count += 1;
+        if let Some(name) = self.sample_skewed_name(directory.inode.id, &suffix) {
+            return EntryKey { parent: directory.inode, name };
+        }
         let model = self.sample_initial_file(directory, 1);
         let stem = model.as_ref().map_or(&[][..], |entry| entry.key.name.as_bytes());
         let name = [&stem[..stem.len().saturating_sub(suffix.len())], suffix.as_bytes()].concat();

@@ -81,6 +81,8 @@ impl std::iter::Sum for LoadCounts {
 pub struct Context {
     effect: Effect,
     is_watch: bool,
+    /// The operation, if the path cache learns from its result.
+    path_mutation: Option<Box<Operation>>,
     due: Timestamp,
     results_index: Option<usize>,
 }
@@ -327,7 +329,10 @@ impl Workload {
             } => {
                 self.resolutions.handle_result(now, id, step, result);
             }
-            Output::Returned { id, context, result } => {
+            Output::Returned { id, mut context, result } => {
+                if let (Some(operation), Ok(response)) = (context.path_mutation.take(), &result) {
+                    self.resolutions.cache.apply_mutation(*operation, response);
+                }
                 let result = result.map(|response| response.success);
                 self.counts.returned += 1;
                 self.count_result(now, &context, result.as_ref().err().copied());
@@ -414,7 +419,13 @@ impl Workload {
             Step::StartPhase(name) => return self.start_phase(due, group_index, name),
             Step::Arrival if due < self.min_arrival_time => {
                 self.counts.scheduled += 1;
-                let context = Context { effect: Effect::None, is_watch: false, due, results_index };
+                let context = Context {
+                    effect: Effect::None,
+                    is_watch: false,
+                    due,
+                    results_index,
+                    path_mutation: None,
+                };
                 self.count_result(now, &context, Some(Failure::QueueFull));
             }
             Step::Arrival => {
@@ -485,7 +496,9 @@ impl Workload {
     ) {
         let client = client.unwrap_or(self.clients[client_index]);
         let is_watch = matches!((&operation, &effect), (Operation::Watch { .. }, Effect::None));
-        let context = Context { effect, is_watch, due, results_index };
+        let path_mutation =
+            self.resolutions.is_cache_affected_by(&operation).then(|| Box::new(operation.clone()));
+        let context = Context { effect, is_watch, path_mutation, due, results_index };
         self.counts.scheduled += 1;
         if core.pending_count() >= MAX_PENDING_OPERATIONS {
             if let Effect::Job(worker) = context.effect {

@@ -174,6 +174,7 @@ impl<T> Cluster<T> {
                 Some(Output::Client { connection, message }) => {
                     self.send_packet(Packet::ToClient { connection, message });
                 }
+                Some(Output::Peer { to, .. }) if !self.has_machine(to) => {}
                 Some(Output::Peer { to, message }) => {
                     self.send_packet(Packet::Peer { from: replica, to, message });
                 }

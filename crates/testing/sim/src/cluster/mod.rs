@@ -11,6 +11,7 @@ mod growth;
 mod machine;
 mod members;
 mod network;
+mod stale_copies;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -149,6 +150,7 @@ impl<T> Cluster<T> {
         let result = function(now, &mut self.client_cores[core_index].0);
         while let Some(output) = self.client_cores[core_index].0.poll_output() {
             match output {
+                ClientOutput::Send { route, .. } if !self.has_machine(route.replica) => {}
                 ClientOutput::Send { route, message } => {
                     let process_number = self.get_machine(route.replica).process_number;
                     let connection = self.network.connect_route(core_index, route, process_number);
@@ -222,6 +224,12 @@ impl<T> Cluster<T> {
     /// Returns the check, the crashes, the fired crash points, the trace digest and any errors.
     pub fn finish(self) -> RunResults {
         self.recorder.finish()
+    }
+
+    /// A message to any other replica is lost, as it is in a process that lacks the address.
+    fn has_machine(&self, replica: ReplicaId) -> bool {
+        let members = self.machines.get(usize::from(replica.shard.0));
+        members.is_some_and(|members| usize::from(replica.index.0) < members.len())
     }
 
     fn get_machine(&self, replica: ReplicaId) -> &Machine {

@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::fabric::Fabric;
+use super::stale_copies::StaleCopies;
 use super::{Event, to_latency};
 use crate::queue::{EventQueue, Timer};
 
@@ -104,6 +105,7 @@ pub struct Network {
     /// then outlive its client until its idle timeout.
     pub has_disturbed_envelope: bool,
     latency: Latency,
+    stale_copies: StaleCopies,
     pub(super) fabric: Fabric,
     pub relay_config: RelayConfig,
     /// Present if the cluster is large enough for its machines to be paced.
@@ -135,6 +137,7 @@ impl Network {
             last_arrival: Timestamp(0),
             has_disturbed_envelope: false,
             latency: to_latency(campaign.network.latency_ms),
+            stale_copies: StaleCopies::new(campaign.network.stale_copies_percent),
             fabric: Fabric::new(campaign, random.next_u64()),
             random: Random::new(random.next_u64()),
             link_arrivals: FxHashMap::default(),
@@ -200,6 +203,13 @@ impl Network {
     }
 
     pub(super) fn send_packet(&mut self, queue: &mut EventQueue<Event>, packet: Packet) {
+        if let Some(copy) = self.stale_copies.sample_copy(&packet, &mut self.random) {
+            self.transmit_packet(queue, copy);
+        }
+        self.transmit_packet(queue, packet);
+    }
+
+    fn transmit_packet(&mut self, queue: &mut EventQueue<Event>, packet: Packet) {
         let (link, message) = packet.split();
         let (from, to) = self.get_link_ends(link);
         let delivery = message.map_or(Delivery::Immediate, |it| self.filter_message(from, to, it));
