@@ -53,6 +53,9 @@ pub struct LoadConfig {
     pub path_percent: f64,
     /// Of choices of a directory: the one directory that all clients share, striped over all shards.
     pub striped_directory_percent: f64,
+    /// Of setattr and setxattr in a striped directory: a transaction changes the directory itself.
+    #[default(0.005)]
+    pub striped_change_percent: f64,
     /// Of mkdir: the new directory is striped.
     pub striped_mkdir_percent: f64,
     /// The new names in striped directories that sort by their stripe.
@@ -244,6 +247,7 @@ define_overriding_sections! {
     conflict_percent: f64,
     random_call_percent: f64,
     striped_directory_percent: f64,
+    striped_change_percent: f64,
     striped_mkdir_percent: f64,
     stripe_skew_percent: f64,
     path_percent: f64,
@@ -337,6 +341,7 @@ impl LoadConfig {
         check_percent("random_call_percent", self.random_call_percent)?;
         check_percent("path_percent", self.path_percent)?;
         check_percent("striped_directory_percent", self.striped_directory_percent)?;
+        check_percent("striped_change_percent", self.striped_change_percent)?;
         check_percent("striped_mkdir_percent", self.striped_mkdir_percent)?;
         check_percent("stripe_skew_percent", self.stripe_skew_percent)?;
         for (operation, &percent) in &self.mix_percent {

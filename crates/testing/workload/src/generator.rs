@@ -17,7 +17,6 @@ use crate::paths::PathOperation;
 use crate::pool::Pool;
 use crate::random_calls::RandomCalls;
 use crate::sampling::sample_weighted;
-use crate::stripes::SHARED_CHANGE_PERCENT;
 use crate::targets::{Directory, Entry, EntryKey, OwnedInode, Targets};
 use crate::workers::WorkerId;
 use crate::{MixOperation, PatternCounts};
@@ -301,7 +300,8 @@ impl Generator {
     ) -> Option<Submission> {
         let is_change = matches!(kind, MixOperation::Setattr | MixOperation::Setxattr);
         let file = if is_change && directory.inode.id.is_striped() {
-            let is_directory = self.targets.sample_percent(SHARED_CHANGE_PERCENT);
+            let is_directory =
+                self.targets.sample_percent(self.targets.config.striped_change_percent);
             if is_directory { None } else { Some(self.targets.sample_file(directory)?) }
         } else {
             let is_file = self.targets.random.sample_bool(0.95);

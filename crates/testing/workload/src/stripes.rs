@@ -7,9 +7,6 @@ use crate::generator::{Effect, Submission};
 use crate::targets::{Directory, OwnedInode, Targets};
 
 const SHARED_NAME: &str = "checkpoints";
-/// The share of attribute changes in the shared directory that address the directory itself. Each is a
-/// transaction over all its stripes.
-pub(crate) const SHARED_CHANGE_PERCENT: f64 = 0.005;
 
 /// A search whose client has died is repeated after this many arrivals.
 const SEARCH_INTERVAL: u32 = 4096;
