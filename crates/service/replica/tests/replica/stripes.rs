@@ -47,6 +47,10 @@ fn get_step_of_last_stripe(message: &TransactionMessage) -> Option<&StripeStep> 
     (request.stripe.stripe_index() == 2).then_some(&request.step)
 }
 
+fn is_request_to_stripe<const INDEX: u16>(message: &TransactionMessage) -> bool {
+    matches!(message, TransactionMessage::StripeRequest(it) if it.stripe.stripe_index() == INDEX)
+}
+
 #[test]
 fn a_lock_that_expired_and_was_taken_again_gives_no_snapshot() {
     let (mut cluster, directory) = start_cluster();
@@ -139,4 +143,46 @@ fn a_read_that_waits_for_a_rename_stops_new_renames_but_not_creates() {
     assert_eq!(answers.len(), 3);
     answers.retain(|answer| !matches!(answer, Ok(Outcome::Succeeded(Success::Renamed { .. }))));
     assert_eq!(list_names(&answers), ["b", "c", "e"]);
+}
+
+#[test]
+fn one_snapshot_answers_all_listings_that_an_outage_has_delayed() {
+    let (mut cluster, directory) = start_cluster();
+    let names = Vec::from_iter((100..400).map(|number: u32| number.to_string()));
+    for (number, name) in (10..).zip(&names) {
+        assert_succeeded(&cluster.call(build_create(directory, name, number)));
+    }
+    cluster.is_dropped = is_request_to_stripe::<2>;
+    for (sequence, name) in (1..).zip(&names) {
+        let readdir = Operation::Readdir { directory, after: Some(build_name(name)), limit: 4 };
+        cluster.send_request(build_request(2, sequence, readdir));
+    }
+    assert_eq!(cluster.run_for(Duration::from_secs(1)), []);
+    cluster.is_dropped = |_| false;
+    let answers = cluster.run_for(Duration::from_secs(2));
+    assert_eq!(answers.len(), names.len());
+    for (index, answer) in answers.chunks(1).enumerate() {
+        assert_eq!(list_names(answer), names[index + 1..names.len().min(index + 5)]);
+    }
+    let reads = cluster.transaction_messages.iter().filter(|envelope| {
+        matches!(&envelope.message, PeerMessage::Transaction(message)
+            if matches!(get_step_of_last_stripe(message), Some(StripeStep::Read { .. })))
+    });
+    assert_eq!(reads.count(), 1);
+}
+
+#[test]
+fn outages_of_alternating_stripes_do_not_lengthen_the_lock_timeout() {
+    let (mut cluster, directory) = start_cluster();
+    cluster.is_dropped = is_request_to_stripe::<2>;
+    assert_eq!(cluster.call(build_readdir(directory, 10)), []);
+    for is_dropped in [is_request_to_stripe::<2>, is_request_to_stripe::<1>].repeat(3) {
+        cluster.is_dropped = is_dropped;
+        let mut locked_ms = 0;
+        for _ in 0..120 {
+            assert_eq!(cluster.run_for(Duration::from_millis(10)), []);
+            locked_ms += 10 * u32::from(cluster.get_status(0).lock_count > 0);
+        }
+        assert!((40..=60).contains(&locked_ms), "stripe 0 was locked for {locked_ms} ms");
+    }
 }

@@ -21,6 +21,9 @@ const MIN_LOCK_TIMEOUT: Duration = Duration::from_millis(50);
 const MIN_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The drains before stripes are locked in shard order. A failover during the first one loses a fence.
+const MAX_DRAIN_COUNT: u8 = 2;
+
 /// Probes and reads start again after this long, because stripe 0 gets no retransmission.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -48,6 +51,8 @@ pub struct Coordinator {
     /// not starve.
     blocked_duration: Duration,
     earliest_start: Timestamp,
+    /// The drains of the current attempt.
+    drain_count: u8,
 }
 
 /// Each vector has the response of every stripe that has answered.
@@ -64,27 +69,43 @@ enum Phase {
 enum LockOrder {
     /// No stripe may wait, because a transaction may be waiting for a later one.
     Parallel,
-    ParallelAfterDrain,
     Ascending,
 }
 
-/// Doubles when it expires, and otherwise decays toward twice the time that was needed.
+/// A set of stripes, with one bit for each index.
+type StripeMask = u64;
+
+/// Adapts to slow stripes but not to outages, since a longer timeout blocks the other stripes longer.
 struct AdaptiveTimeout {
     min: Duration,
     current: Duration,
+    /// The stripes that the last expiry waited for, if no snapshot has succeeded since.
+    late_stripes: StripeMask,
 }
 
 impl AdaptiveTimeout {
     fn new(min: Duration) -> Self {
-        Self { min, current: min }
+        Self { min, current: min, late_stripes: 0 }
     }
 
-    /// Returns `duration` without the excess that a pause of this process may have added.
+    /// Doubles the timeout if a stripe is late again, although it has answered a probe meanwhile.
+    fn record_expiry(&mut self, late_stripes: StripeMask) {
+        if std::mem::replace(&mut self.late_stripes, late_stripes) & late_stripes != 0 {
+            self.current = (2 * self.current).min(MAX_TIMEOUT).max(self.min);
+        }
+    }
+
+    /// Decays the timeout toward twice `duration`. Returns `duration` without the excess that a pause
+    /// of this process may have added.
     fn record_duration(&mut self, duration: Duration) -> Duration {
         let duration = duration.min(self.current);
-        self.current = (2 * duration).max(self.current * 7 / 8).min(MAX_TIMEOUT).max(self.min);
+        self.current = (2 * duration).clamp(self.current * 7 / 8, self.current).max(self.min);
         duration
     }
+}
+
+fn find_unanswered<T>(responses: &[Option<T>]) -> StripeMask {
+    responses.iter().rfold(0, |mask, response| mask << 1 | StripeMask::from(response.is_none()))
 }
 
 /// Stores the response of the stripe `index`, and returns all responses once they are complete.
@@ -106,6 +127,7 @@ impl Coordinator {
             drain_timeout: AdaptiveTimeout::new(MIN_DRAIN_TIMEOUT + batching_delay),
             blocked_duration: Duration::ZERO,
             earliest_start: Timestamp::default(),
+            drain_count: 0,
         }
     }
 
@@ -140,7 +162,7 @@ impl Coordinator {
         match self.phase {
             _ if now < deadline => {}
             Phase::Idle => {
-                self.blocked_duration = Duration::ZERO;
+                (self.blocked_duration, self.drain_count) = (Duration::ZERO, 0);
                 self.allocate_snapshot_id(messenger);
                 self.start_locking(messenger, LockOrder::Parallel);
             }
@@ -148,7 +170,15 @@ impl Coordinator {
                 self.phase_start = now;
                 self.send_step(messenger, 0, StripeStep::Probe);
             }
-            _ => self.abandon_attempt(messenger),
+            Phase::Draining(ref responses) => {
+                self.drain_timeout.record_expiry(find_unanswered(responses));
+                self.abandon_attempt(messenger);
+            }
+            Phase::Locking(_, ref responses) => {
+                self.lock_timeout.record_expiry(find_unanswered(responses));
+                self.abandon_attempt(messenger);
+            }
+            Phase::Probing(_) | Phase::Reading(..) => self.abandon_attempt(messenger),
         }
         true
     }
@@ -166,7 +196,7 @@ impl Coordinator {
                 match (collect_response(probes, index, ()), &self.phase) {
                     (None, _) => {}
                     (_, Phase::Probing(_)) => self.enter_phase(Phase::Idle, messenger.host.now),
-                    _ => self.start_locking(messenger, LockOrder::ParallelAfterDrain),
+                    _ => self.start_locking(messenger, LockOrder::Parallel),
                 }
             }
             (_, StripeResult::Busy) => self.handle_lock(messenger, stripe, None),
@@ -177,6 +207,7 @@ impl Coordinator {
                 messenger.router.end_exchange(exchange);
                 if let Some(stripes) = collect_response(stripes, index, contents) {
                     let answers = std::mem::take(batch).into_answers(&stripes, &mut self.waiting);
+                    (self.lock_timeout.late_stripes, self.drain_timeout.late_stripes) = (0, 0);
                     self.enter_phase(Phase::Idle, messenger.host.now);
                     return answers;
                 }
@@ -184,7 +215,7 @@ impl Coordinator {
             (Phase::Reading(_, stripes), StripeResult::LockLost)
                 if stripes[usize::from(index)].is_none() =>
             {
-                self.lock_timeout.record_duration(MAX_TIMEOUT);
+                self.lock_timeout.record_expiry(find_unanswered(stripes));
                 self.abandon_attempt(messenger);
             }
             _ => {}
@@ -214,8 +245,9 @@ impl Coordinator {
             return self.start_reading(messenger, &locks);
         }
         self.start_draining(messenger);
+        self.drain_count += 1;
         // No fence stops the transactions that begin on a shard without a stripe.
-        if order == LockOrder::ParallelAfterDrain {
+        if self.drain_count > MAX_DRAIN_COUNT {
             self.start_locking(messenger, LockOrder::Ascending);
         }
     }
@@ -229,7 +261,10 @@ impl Coordinator {
             false => (Phase::Probing(self.build_empty_responses()), StripeStep::Probe),
         };
         self.allocate_snapshot_id(messenger);
-        self.enter_phase(phase, messenger.host.now);
+        let now = messenger.host.now;
+        self.enter_phase(phase, now);
+        // All stripes may be available only briefly after an outage, and a long pause would miss that.
+        self.earliest_start = self.earliest_start.min(now + self.lock_timeout.current);
         self.broadcast_step(messenger, |_| step.clone());
     }
 
@@ -251,7 +286,7 @@ impl Coordinator {
 
     /// Every reader that has arrived by now may share the snapshot.
     fn start_reading(&mut self, messenger: &mut Messenger, locks: &[StripeLockId]) {
-        let batch = Batch::take_from(&mut self.waiting);
+        let batch = Batch::take_from(&mut self.waiting, messenger.host.now);
         self.broadcast_step(messenger, |index| StripeStep::Read {
             lock: locks[usize::from(index)],
             queries: batch.queries.clone(),

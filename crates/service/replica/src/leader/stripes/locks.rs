@@ -9,11 +9,12 @@ use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
 use flushline_namespace::value::decode_inode;
 use flushline_protocol::{
-    InodeId, Lock, LockMode, MAX_PAGE_ENTRIES, Object, PageQuery, ReplicaId, ServerEvent,
-    SnapshotId, StripeContents, StripeLockId, StripeRequest, StripeResponse, StripeResult,
-    StripeStep, Timestamp, TransactionMessage,
+    DirectoryEntry, InodeId, Lock, LockMode, MAX_PAGE_ENTRIES, Object, PageQuery, ReplicaId,
+    ServerEvent, SnapshotId, StripeContents, StripeLockId, StripeRequest, StripeResponse,
+    StripeResult, StripeStep, Timestamp, TransactionMessage,
 };
 
+use super::readers::MAX_STRIPE_ENTRIES;
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
 use crate::leader::locks::LockDuration::UntilResolved;
@@ -23,7 +24,7 @@ use crate::leader::scheduler::Scheduler;
 use crate::leader::state::ExecutedState;
 use crate::leader::tasks::{TaskId, TaskResult, Wait};
 
-/// How long a lock lasts while its read waits for a block of the disk.
+/// How long a lock lasts while its read waits for the disk and completes no page.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct StripeTask {
@@ -32,11 +33,13 @@ pub struct StripeTask {
     pub request: StripeRequest,
     pub arrival_time: Timestamp,
     has_run: bool,
+    /// What a read has scanned in its earlier runs, all under one lock.
+    pages: Vec<Vec<DirectoryEntry>>,
 }
 
 impl StripeTask {
     pub fn new(from: Option<ReplicaId>, request: StripeRequest, now: Timestamp) -> Self {
-        Self { from, request, arrival_time: now, has_run: false }
+        Self { from, request, arrival_time: now, has_run: false, pages: Vec::new() }
     }
 }
 
@@ -155,7 +158,13 @@ pub fn run_stripe_step(
                 if !std::mem::replace(&mut lock.is_reading, true) {
                     lock.deadline = host.now + READ_TIMEOUT;
                 }
-                let contents = read_contents(host, &mut state.overlay, stripe, queries)?;
+                let page_count = task.pages.len();
+                let contents =
+                    read_contents(host, &mut state.overlay, stripe, queries, &mut task.pages);
+                if task.pages.len() > page_count {
+                    lock.deadline = host.now + READ_TIMEOUT;
+                }
+                let contents = contents?;
                 stripe_locks.release_if(scheduler, stripe, |_| true);
                 StripeResult::Read(contents)
             }
@@ -175,16 +184,23 @@ fn read_contents(
     overlay: &mut Overlay,
     stripe: InodeId,
     queries: &[PageQuery],
+    pages: &mut Vec<Vec<DirectoryEntry>>,
 ) -> TaskResult<StripeContents> {
     let position = overlay.find_read_position(host.node.frontier(), &list_directory_locks(stripe));
     let store = host.node.store_mut();
     let value = overlay.get(store, &Key::for_inode(stripe))?;
     let inode = value.map(|value| decode_inode(stripe, value)).transpose()?;
-    let pages = queries.iter().map(|PageQuery { after, limit }| {
-        let limit = (*limit).clamp(1, MAX_PAGE_ENTRIES + 1) as usize;
-        overlay.list_entries(store, stripe, after.as_ref(), limit)
-    });
-    let pages = pages.collect::<TaskResult<_>>()?;
+    let mut entry_count = 0;
+    for PageQuery { after, limit } in &queries[pages.len()..] {
+        // A large batch must not delay heartbeats and other directories.
+        if entry_count >= MAX_STRIPE_ENTRIES {
+            return Err(store.request_next_round().into());
+        }
+        let limit = (*limit).clamp(1, MAX_PAGE_ENTRIES + 1);
+        pages.push(overlay.list_entries(store, stripe, after.as_ref(), limit as usize)?);
+        entry_count += limit;
+    }
+    let pages = std::mem::take(pages);
     Ok(StripeContents { position, attributes: inode.map(|inode| inode.attributes), pages })
 }
 

@@ -5,15 +5,19 @@ use std::collections::BTreeMap;
 use flushline_namespace::{check_listable, merge_attributes, merge_pages};
 use flushline_protocol::{
     Credentials, Errno, InodeId, LogPosition, Operation, Outcome, PageQuery, Request, RequestId,
-    StripeContents, StripedRead, Success,
+    StripeContents, StripedRead, Success, Timestamp,
 };
 
 use crate::leader::tasks::TaskId;
 
 /// A batch is full once it asks each stripe for this many entries, which it scans while locked.
-const MAX_STRIPE_ENTRIES: u32 = 1024;
+pub const MAX_STRIPE_ENTRIES: u32 = 1024;
 /// A batch is also full once its results have this many entries or attributes.
 const MAX_RESULT_ITEMS: u32 = 16_384;
+/// Both limits grow by their own value for each such period that the oldest reader has waited. Outages
+/// may leave time for only one snapshot, which then has to answer all readers that they have delayed.
+const LIMIT_GROWTH_PERIOD_MS: u64 = 250;
+const MAX_LIMIT_FACTOR: u64 = 32;
 
 /// Oldest first.
 pub type Readers = BTreeMap<TaskId, Reader>;
@@ -59,10 +63,12 @@ pub struct Batch {
 
 impl Batch {
     /// Takes the oldest of `waiting` until the batch is full.
-    pub fn take_from(waiting: &mut Readers) -> Self {
+    pub fn take_from(waiting: &mut Readers, now: Timestamp) -> Self {
+        let age_ms = waiting.keys().next().map_or(0, |oldest| oldest.compute_age_ms(now));
+        let factor = (1 + age_ms / LIMIT_GROWTH_PERIOD_MS).min(MAX_LIMIT_FACTOR) as u32;
         let (mut batch, mut stripe_entries, mut result_items) = (Self::default(), 0, 0);
-        while stripe_entries < MAX_STRIPE_ENTRIES
-            && result_items < MAX_RESULT_ITEMS
+        while stripe_entries < factor * MAX_STRIPE_ENTRIES
+            && result_items < factor * MAX_RESULT_ITEMS
             && let Some((task_id, reader)) = waiting.pop_first()
         {
             result_items += reader.listing.as_ref().map_or(1, |listing| listing.limit);
