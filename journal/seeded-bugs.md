@@ -164,3 +164,70 @@ sessions.
 We also wrote 43 deliberately hard bugs with the harness in view. The simulator detected 3 of them in 565 seeds, and 13
 after five more profiles. By reading, most of the other 30 are masked by a second check in the service or need damage
 beyond the fault model, but we did not prove that for each.
+
+## Batch 3, at 0f6980e
+
+**39 of 40 bugs were detected (97.5%), which meets the target.** 32 were detected within 16 seeds, 34 within 60 and 37
+within 200, which were the stages of this batch. **The other two needed most of the allowance**: bug 17 took 1,430
+CPU-seconds and bug 11 took 1,666, and each had one violating seed. With half the allowance, the result would be 92.5%.
+
+- The author had not seen the earlier batches, but was again a model, and 22 bugs repeat or nearly repeat one of them.
+  All 22 were detected, and **17 of the other 18**. Bugs 9, 12 and 36 repeat survivors that were known when the harness
+  was extended. Judging by their names, four mutants resemble bugs 26, 31, 37 and 38.
+- No detection depends on a server's own assertion: the first violation of each bug comes from another rule. Bug 1 also
+  fails an assertion in two later seeds.
+- The build was `cargo build --workspace --all-features`, which is slower than a release build. On the same overloaded
+  machine, the allowance was about 2,100 seeds. Bug 40 got 99% of it: 1,893 CPU-seconds for the seeds 0..2100.
+- The control passed the seeds 0..200, 1437 and 1792, and the campaign. Beyond 200 it ran only the seeds in which a bug had a
+  violation. **It failed in seed 468**, of the profile "exhausted reserve", with `liveness` (unexplained-timeout and
+  recovery-timeout). That seed counts for no bug. This measurement did not determine the cause.
+- The campaign ran once each for 11, 17 and 40, concurrently with the seeds from 200 on, and passed.
+- For bug 33, the sweep of the seeds 0..16 had five violations, but its verdict was `error`, because the simulator panicked
+  in seed 8. Seed 1 alone gives `violation`, and we count that. Without it the result is 38 of 40 (95%).
+- No run demonstrated the predicted effect of bug 40. It needs two shards with equal terms and nearly equal LSNs, and a
+  concurrent change of the renamed entry. Only one bug is in the relay layer, and none is in import or in the addition of shards.
+
+"Repeats" gives the batch and the bug.
+
+| Bug | Crate and file | Change | Predicted effect | Repeats | First violation |
+|---|---|---|---|---|---|
+| 1 | `store/store/commit.rs` | A flush counts as covering a manifest whose writes are still in flight | The flush overtakes a table write, the superblock names it, and a power loss leaves a corrupt tree; fatal on a sole replica or a majority | 2.8 | Seed 0: `durability` (wrong-recovery) |
+| 2 | `store/compaction.rs` | A merge drops tombstones although one older run remains | Remove a name of the oldest run, checkpoint, and the name exists again | 1.1, 2.1 | Seed 0: `linearizability` (wrong-result) |
+| 3 | `store/merge.rs` | A scan ignores the start key of a partly compacted run | A full compaction has released the table with a tombstone but not the one with its record; readdir or a snapshot has the removed record | No | Seed 65: `linearizability` (wrong-result) |
+| 4 | `store/store/snapshot.rs` | A snapshot orders the immutable memtables oldest first | A key changes in two memtables that await a checkpoint; a rebuilt replica or a backup has the older value | No | Seed 4: `durability` (wrong-restore) |
+| 5 | `store/empty_ranges.rs` | A put leaves its key in a range that scans skip as empty | A scan over tombstones is interrupted, a name in that range is created, and readdir omits it | 1.5, 2.3 | Seed 14: `linearizability` (wrong-result) |
+| 6 | `store/store/opening.rs` | Recovery does not load the configuration of the manifest | Change the members, checkpoint, restart; the replica counts quorums of the first members | 2.14 | Seed 2: `liveness` (recovery-timeout) |
+| 7 | `store/store/ranges.rs` | A replica serves a range for a repair although part of it is damaged locally | Two replicas have damaged blocks with overlapping keys; one repairs from the other and loses the records | 2.6 | Seed 13: `durability` (wrong-scan) |
+| 8 | `consensus/read_rounds.rs` | A read joins the round that is already in flight | The response to a round is delayed, a successor saves a write, and a later read on the old leader is confirmed by that response | 1.10, 2.11 | Seed 0: `linearizability` (unconfirmed-read) |
+| 9 | `consensus/follower.rs` | A follower acknowledges its flushed LSN beyond the matched prefix | A follower with a divergent suffix counts for entries that it lacks; the leader fails | 1.9, 2.12 | Seed 1: `durability` (unflushed-claim) |
+| 10 | `consensus/leader/mod.rs` | A new leader serves once it has applied what it knows to be committed | The old leader acknowledged an entry whose commit the successor has not learned; the successor executes without it | 1.15, 2.18 | Seed 0: `dependency` (early-result) |
+| 11 | `consensus/member.rs` | A leader counts responses of its earlier terms | An acknowledgement is delayed until its receiver has been truncated and elected again; it commits another entry at that LSN | No | Seed 1792: `linearizability` (unconfirmed-read) |
+| 12 | `consensus/restart.rs` | The floor of the restart rule compares LSNs without terms | A replica with an old disk votes for a longer log of an earlier term; or a longer uncommitted log makes the floor unreachable | 2.16 | Seed 23: `durability` (divergent-logs) |
+| 13 | `consensus/adapter/mod.rs` | A restart ignores the configuration entries above the checkpoint | Restart after a membership change and before a checkpoint; the replica counts by the earlier members | 1.12 | Seed 3: `liveness` (recovery-timeout) |
+| 14 | `consensus/election.rs` | A candidate counts a late pre-vote as a vote | A replica grants a pre-vote to one candidate and its vote to another; the term has two leaders | No | Seed 0: `durability` (wrong-election) |
+| 15 | `namespace/rename.rs` | A rename does not check the sticky bit for the replaced target | A caller replaces the file of another user in a sticky directory without EPERM | 1.20, 2.21 | Seed 1: `linearizability` (wrong-result) |
+| 16 | `namespace/entries.rs` | link accepts an inode with no links | Open, unlink, link succeeds instead of ENOENT | 1.23, 2.24 | Seed 0: `linearizability` (wrong-result) |
+| 17 | `namespace/stripes.rs` | A striped page counts as complete up to the highest last name of the truncated stripes | One stripe holds more of a page than was requested of it and another is truncated too; readdir skips names | No | Seed 1437: `linearizability` (wrong-result) |
+| 18 | `namespace/stripes.rs` | The removal of a striped directory keeps stripe 1 | Rmdir leaves an orphan stripe, in which a create still succeeds | No | Seed 2: `durability` (wrong-restore) |
+| 19 | `namespace/entries.rs` | link takes a shared lock on the inode | Two concurrent cross-shard links of one inode add one link in all | No | Seed 1: `atomicity` (in-doubt-conflict) |
+| 20 | `replica/leader/overlay.rs` | A provisional change hides earlier unsaved changes of the object by other clients | A and then B change names in a directory; a setattr or rmdir of it by B is provisional while the change of A is unsaved | 1.25 | Seed 6: `dependency` (early-provisional-reply) |
+| 21 | `replica/leader/overlay.rs` | A scan ignores unsaved deletions | Readdir after an unsaved unlink waits for it and still lists the name | No | Seed 0: `linearizability` (wrong-result) |
+| 22 | `replica/leader/sessions.rs` | A reply record stores its own sequence as the acknowledged bound | Two mutations are in flight at a failover; the retry of the earlier is refused as acknowledged forever | No | Seed 0: `liveness` (unexplained-timeout) |
+| 23 | `replica/leader/sessions.rs` | An eviction deletes the reply records but stores no marker | Evict, fail over; the successor serves the client and executes its retry again | 1.29 | Seed 1: `exactly_once` (unexpected-execution) |
+| 24 | `replica/leader/transactions.rs` | A new leader does not reserve the slots of the stored decisions | A new decision overwrites one that is still needed; after a second failover the transaction is decided again | 2.30 | Seed 2: `exactly_once` (repeated-execution) |
+| 25 | `replica/leader/transactions.rs` | The oldest prepare is taken to be that of the lowest transaction id | A middle participant reports a bound above a prepare whose decision was lost; the decision retires and the prepare aborts | 2.29 | Seed 2: `atomicity` (wrong-retirement) |
+| 26 | `replica/leader/peers.rs` | A shard reports its resolved bound before the resolutions are saved | The resolution is lost in a failover after the decision has retired | No | Seed 1: `dependency` (early-transaction-message) |
+| 27 | `replica/leader/locks.rs` | The range lock of a page excludes its last name | A page ends with a name that a decided transaction has moved away, after its new name was seen | 2.26 | Seed 3: `atomicity` (in-doubt-conflict) |
+| 28 | `replica/leader/reads.rs` | A read takes no locks when nothing is unsaved | A read on a participant with a saved prepare sees the state before a transaction whose other half was seen | No | Seed 2: `atomicity` (in-doubt-conflict) |
+| 29 | `replica/leader/path_versions.rs` | A new parent pointer gets no path version | Move a directory; traverse_parent with an earlier since reports is_unchanged | No | Seed 6: `linearizability` (wrong-result) |
+| 30 | `replica/leader/origin.rs` | A transaction begins before the provisional predecessor of its request is saved | The begin leaves, the origin fails over and loses the predecessor, and the transaction commits without it | No | Seed 74: `dependency` (client-order) |
+| 31 | `replica/leader/stripes/locks.rs` | A stripe answers a read although its lock is gone | A lock expires or its leader fails, a rename between stripes runs between two reads, and the page has both names or neither | No | Seed 29: `linearizability` (inconsistent-snapshot) |
+| 32 | `replica/leader/participant.rs` | An origin in the middle of a transaction does not report that the request is settled | A repeated begin of a finished or cancelled request on three shards executes | 2.31 | Seed 2: `exactly_once` (repeated-execution) |
+| 33 | `relay/server.rs` | A relayed peer message is delivered as one from its last relay | With a failed link between two leaders, answers go to the relay and a resolved bound counts for the wrong shard | No | Seed 1: `liveness` (unexplained-timeout) |
+| 34 | `backup/restore.rs` | A restore does not count the inodes that transactions in doubt create or delete | A cut falls between the decision and the resolution of a mkdir or removal; statfs of the restored shard is wrong | No | Seed 2: `durability` (wrong-restore) |
+| 35 | `backup/coordinator/transactions.rs` | A backup attributes each prepare to the first participant | A cut finds a decided transaction unresolved on a middle participant; the restore lacks that part | No | Seed 2: `durability` (wrong-restore) |
+| 36 | `client-core/session.rs` | A client accepts a provisional reply of an earlier term than it knows | The reply arrives after the failover and before the retry; later mutations have executed without it, and the replay order is wrong | 2.39 | Seed 119: `dependency` (client-order) |
+| 37 | `client-core/subscription.rs` | An interruption of a subscription reports no gap | An entry changes between a failover and the new watch; the watcher gets neither notice nor gap | 1.39 | Seed 0: `linearizability` (hidden-gap) |
+| 38 | `client-core/session/resolve.rs` | The loss of a provisional mutation does not cancel its immediate dependents | A sent mutation that was submitted directly after the lost reply executes | 1.38, 2.38 | Seed 0: `dependency` (client-order) |
+| 39 | `client-core/session.rs` | A wait for provisional mutations omits the last one | Fsync succeeds while the last provisional mutation is unsaved | 1.37 | Seed 0: `durability` (wrong-fsync) |
+| 40 | `client-core/path/cache.rs` | The path cache stores the position of a rename for the new entry, which may be on another shard | The foreign LSN is ahead when a step is sent and behind when it executes, so a change in between counts as unchanged and steps take effect out of order | No | **None** |
