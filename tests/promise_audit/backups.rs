@@ -44,9 +44,14 @@ fn take_backup(cluster: &TestCluster) -> Option<Backup> {
     output.status.success().then_some(Backup { directory, interval })
 }
 
-pub fn take_backups(environment: &Environment, mut random: Random) -> Vec<Backup> {
+/// `max_count` bounds the time for restores after a slow run.
+pub fn take_backups(
+    environment: &Environment,
+    max_count: usize,
+    mut random: Random,
+) -> Vec<Backup> {
     let mut backups = Vec::new();
-    while environment.is_running() {
+    while environment.is_running() && backups.len() < max_count {
         backups.extend(take_backup(environment.cluster));
         environment.sleep_between(3000, 9000, &mut random);
     }

@@ -241,8 +241,13 @@ fn record_run(
     let (logs, paths, backups, listing) = std::thread::scope(|scope| {
         let seeds = [(); 3].map(|()| random.next_u64());
         let paths = scope.spawn(move || paths::run_workload(environment, Random::new(seeds[0])));
-        let backups =
-            scope.spawn(move || backups::take_backups(environment, Random::new(seeds[1])));
+        let backups = scope.spawn(move || {
+            backups::take_backups(
+                environment,
+                duration.as_secs() as usize / 4 + 1,
+                Random::new(seeds[1]),
+            )
+        });
         let listing = scope.spawn(move || imports::run_imports(environment, Random::new(seeds[2])));
         // The threads must also end after a panic.
         let logs =
