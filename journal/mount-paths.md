@@ -37,8 +37,9 @@ two requests belong to one call is decided from the kernel stack and the registe
 
 ## Creates
 
-A create now takes one round of reads and one flush, because its open is sent in the background. The mount already kept a file
-locally if it was deleted before that open, so no result depends on waiting for it. One thread went from 263 to 460 creates/s,
+For a while, a create took one round of reads and one flush, because its open was sent in the background. That was wrong: if a
+failover delayed the open past another client's change and unlink, the descriptor showed old attributes. A create waits for its open
+again, and the following figures are those of the removed variant. One thread went from 263 to 460 creates/s,
 and 64 threads from 6,100 to 9,700. That includes 16 FUSE threads and replies from other threads than the client's, which were
 not measured by themselves.
 

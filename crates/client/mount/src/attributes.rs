@@ -53,7 +53,6 @@ impl MountState {
     }
 
     pub async fn get_xattr(&self, node: INodeNo, name: Bytes) -> Result<Bytes, Error> {
-        self.wait_until_open(node).await;
         let result = self.get_root_client().getxattr(self.get_inode(node), name.clone()).await;
         self.fall_back_to_local_xattrs(result, node, |xattrs| {
             xattrs.get(&name).cloned().ok_or(Errno::ENODATA)
@@ -61,7 +60,6 @@ impl MountState {
     }
 
     pub async fn list_xattrs(&self, node: INodeNo) -> Result<Vec<Bytes>, Error> {
-        self.wait_until_open(node).await;
         let result = self.get_root_client().listxattr(self.get_inode(node)).await;
         self.fall_back_to_local_xattrs(result, node, |xattrs| Ok(xattrs.keys().cloned().collect()))
     }
@@ -74,7 +72,6 @@ impl MountState {
         value: Bytes,
         mode: XattrMode,
     ) -> Result<(), Error> {
-        self.wait_until_open(node).await;
         let result = client.setxattr(self.get_inode(node), name.clone(), value.clone(), mode).await;
         self.fall_back_to_local_xattrs(result.map(drop), node, |xattrs| {
             match (mode, xattrs.contains_key(&name)) {
@@ -92,7 +89,6 @@ impl MountState {
         node: INodeNo,
         name: Bytes,
     ) -> Result<(), Error> {
-        self.wait_until_open(node).await;
         let result = client.removexattr(self.get_inode(node), name.clone()).await;
         self.fall_back_to_local_xattrs(result.map(drop), node, |xattrs| {
             xattrs.remove(&name).map(drop).ok_or(Errno::ENODATA)

@@ -6,14 +6,11 @@
 //! directory therefore gets another node, with an alias id.
 
 use std::collections::BTreeMap;
-use std::sync::Weak;
 
 use bytes::Bytes;
 use flushline_client::{Attributes, FileKind, InodeId, Name};
 use fuser::INodeNo;
 use rustc_hash::FxHashMap;
-
-use crate::state::FileSlot;
 
 /// A name in a directory node: a dentry of the kernel.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -30,8 +27,6 @@ pub(crate) struct Node {
     pub symlink_target: Option<Bytes>,
     /// Present if the service deleted the file between this mount's create and open.
     pub local_xattrs: Option<BTreeMap<Bytes, Bytes>>,
-    /// The open that follows this mount's create of the file.
-    pub first_open: Weak<FileSlot>,
 }
 
 #[derive(Default)]
@@ -75,7 +70,6 @@ impl NodeTable {
             last_attributes: attributes,
             symlink_target: None,
             local_xattrs: None,
-            first_open: Weak::new(),
         });
         node.lookup_count += 1;
         node.location = is_directory.then_some(location);

@@ -4,14 +4,12 @@
 //! counts as having preceded the deletion. No other client can reach such a file, so it lives on
 //! in this mount alone.
 
-use std::sync::Arc;
-
-use flushline_client::{AttributeChanges, Client, Errno, Error, FileKind, spawn_detached};
+use flushline_client::{AttributeChanges, Client, Errno, Error, FileKind, OpenFile};
 use fuser::{FileHandle, INodeNo, OpenFlags};
 
 use crate::convert::to_saved_attributes;
 use crate::nodes::Location;
-use crate::state::{Entry, FileSlot, Handle, MountState, ignore_missing};
+use crate::state::{Entry, Handle, MountState, ignore_missing};
 use crate::threads::ThreadId;
 
 impl MountState {
@@ -26,7 +24,7 @@ impl MountState {
         if file.is_none() && self.begin_retry(thread) {
             return Ok(None);
         }
-        Ok(Some(self.finish_open(thread, Arc::new(file.map(|file| file.value).into()))))
+        Ok(Some(self.finish_open(thread, file.map(|file| file.value))))
     }
 
     /// Creates at most one file. Returns `None` if it created none, and the kernel must resolve
@@ -43,8 +41,13 @@ impl MountState {
         loop {
             match self.change_entry(&location, client.create(parent, name.clone(), mode)).await {
                 Ok(created) => {
-                    let entry = self.add_entry(location, created.value);
-                    let file = self.open_in_background(&entry);
+                    // A creator may open a file of any mode.
+                    let file = ignore_missing(client.open(created.value.id, 0).await)?;
+                    let (entry, file) =
+                        (self.add_entry(location, created.value), file.map(|file| file.value));
+                    if file.is_none() {
+                        self.update_node(entry.node, |node| node.local_xattrs = Some([].into()))?;
+                    }
                     self.expect_getattr(thread, entry.attributes);
                     return Ok(Some((entry, self.finish_open(thread, file))));
                 }
@@ -67,35 +70,9 @@ impl MountState {
                 attributes =
                     to_saved_attributes(client.setattr(attributes.id, changes).await?).value;
             }
-            let handle = self.finish_open(thread, Arc::new(Some(file.value).into()));
+            let handle = self.finish_open(thread, Some(file.value));
             return Ok(Some((self.add_entry(location, attributes), handle)));
         }
-    }
-
-    /// Returns once it is known whether the service or this mount keeps the extended attributes of `node`.
-    pub async fn wait_until_open(&self, node: INodeNo) {
-        if let Ok(Some(file)) = self.update_node(node, |node| node.first_open.upgrade()) {
-            drop(file.lock().await);
-        }
-    }
-
-    /// The create of `entry` succeeds whatever the result of this open is, so it does not wait for
-    /// a second flush.
-    fn open_in_background(&self, entry: &Entry) -> Arc<FileSlot> {
-        let (state, node, inode) = (self.clone(), entry.node, entry.attributes.id);
-        let slot = Arc::new(FileSlot::default());
-        let mut file = Arc::clone(&slot).try_lock_owned().expect("the slot is new");
-        _ = self.update_node(node, |node| node.first_open = Arc::downgrade(&slot));
-        spawn_detached(async move {
-            match state.get_root_client().open(inode, 0).await {
-                Ok(opened) => *file = Some(opened.value),
-                Err(error) => {
-                    state.handle_error(&error);
-                    _ = state.update_node(node, |node| node.local_xattrs = Some([].into()));
-                }
-            }
-        });
-        slot
     }
 
     /// Returns false if `thread` may have used up the kernel's single retry after `ESTALE`.
@@ -103,7 +80,7 @@ impl MountState {
         self.lock_tables().retried_opens.insert(thread, ()).is_none()
     }
 
-    fn finish_open(&self, thread: ThreadId, file: Arc<FileSlot>) -> FileHandle {
+    fn finish_open(&self, thread: ThreadId, file: Option<OpenFile>) -> FileHandle {
         self.lock_tables().retried_opens.remove(&thread);
         self.insert_handle(Handle::File(file))
     }

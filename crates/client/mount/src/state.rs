@@ -19,11 +19,9 @@ use crate::relocation::Relocation;
 use crate::requests::PendingRequest;
 use crate::threads::{ThreadId, ThreadMap};
 
-/// Locked while the open is pending. `None` if the service deleted the file before it was opened.
-pub(crate) type FileSlot = tokio::sync::Mutex<Option<OpenFile>>;
-
 pub(crate) enum Handle {
-    File(#[expect(dead_code, reason = "dropping it closes the file")] Arc<FileSlot>),
+    /// `None` if the service deleted the file before it was opened.
+    File(#[expect(dead_code, reason = "dropping it closes the file")] Option<OpenFile>),
     Directory(Arc<tokio::sync::Mutex<DirectoryStream>>),
 }
 
