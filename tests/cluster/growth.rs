@@ -83,3 +83,16 @@ fn concurrent_commands_give_each_replica_one_host() {
     assert_fully_replicated(&cluster, shard_count);
     cluster.run("fsck");
 }
+
+#[test]
+fn commands_with_an_outdated_topology_see_added_shards() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let commands = ["fs mkdir /striped --stripes 2", "fsck"].map(|arguments| {
+        (arguments, cluster.copy_files(&["topology.toml", "client.token", "admin.token"]))
+    });
+    cluster.run("cluster add-shards 1");
+    for (arguments, directory) in commands {
+        let mut command = cluster.build_command(arguments);
+        crate::common::run_command(command.env("FLUSHLINE_CLUSTER", directory.path()), 0);
+    }
+}

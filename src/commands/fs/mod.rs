@@ -376,7 +376,8 @@ impl Mutation {
         let unchanged = AttributeChanges::default();
         let set_attributes =
             async |changes| client.setattr(resolve_inode(client, path).await?, changes).await;
-        if matches!(*self, Self::Mkdir { shard: Some(shard), .. } if shard >= client.shard_count())
+        if let Self::Mkdir { shard, stripes, .. } = *self
+            && shard.unwrap_or(0).saturating_add(stripes.unwrap_or(1)) > client.shard_count()
         {
             // With the first reply, the client learns of the shards that its `topology.toml` lacks.
             client.statfs().await?;

@@ -53,6 +53,7 @@ pub enum AdminRequest {
     /// Makes a leader that has detected a [`Rollback`] serve again.
     AcceptRollback,
     Backup(crate::BackupRequest),
+    GetClusterMap,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +84,7 @@ pub enum AdminReply {
     Digest { applied: Lsn, digest: u64, counts: crate::InternalRecordCounts },
     Verification(Verification),
     Backup(crate::BackupReply),
+    ClusterMap(Box<ClusterMap>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,7 +19,9 @@ impl Replica {
                 refuse("this server was not started for testing")
             }
             AdminRequest::InjectFault(fault) => self.inject_fault(fault),
-            AdminRequest::GetCounters | AdminRequest::MergeClusterMap(_) => {
+            AdminRequest::GetCounters
+            | AdminRequest::GetClusterMap
+            | AdminRequest::MergeClusterMap(_) => {
                 refuse("only a `ServerCore` answers this request")
             }
             _ if host.gate.outbox.is_frozen() => refuse("this replica is frozen"),

@@ -42,6 +42,7 @@ pub fn check_cluster(
     connector: &Connector,
     timeout: Duration,
 ) -> Result<Report, ClusterError> {
+    let topology = &refresh_topology(topology, connector);
     let members =
         (0..topology.shard_count()).flat_map(|shard| topology.list_members(ShardId(shard)));
     let connections = members.filter_map(|member| {
@@ -64,6 +65,21 @@ pub fn check_cluster(
             result => return Ok(Report { replicas: report.replicas, ..result? }),
         }
     }
+}
+
+/// Adds the shards that `topology` lacks, whose inodes would seem to be missing. Every server knows a
+/// shard before that holds an inode, so one answer suffices.
+fn refresh_topology(topology: &Topology, connector: &Connector) -> Topology {
+    let reply = topology.list_replicas().find_map(|(member, _)| {
+        let mut connection =
+            BlockingConnection::new(topology.get_address(member)?, connector).ok()?;
+        connection.call(&AdminRequest::GetClusterMap, STATUS_TIMEOUT).ok()
+    });
+    let mut topology = topology.clone();
+    if let Some(AdminReply::ClusterMap(map)) = reply {
+        topology.map.merge(&map);
+    }
+    topology
 }
 
 struct Leaders(Vec<Leader>);

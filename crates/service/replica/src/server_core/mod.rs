@@ -210,6 +210,9 @@ impl ServerCore {
                 }
                 Some(AdminReply::Done)
             }
+            AdminRequest::GetClusterMap => Some(AdminReply::ClusterMap(
+                ClusterMap::clone(&self.replica.host.cluster_map).into(),
+            )),
             AdminRequest::GetCounters => {
                 Some(AdminReply::Counters(Box::new(self.recorder.counters.clone())))
             }
