@@ -145,8 +145,8 @@ fn a_read_that_waits_for_a_rename_stops_new_renames_but_not_creates() {
     assert_eq!(list_names(&answers), ["b", "c", "e"]);
 }
 
-#[test]
-fn one_snapshot_answers_all_listings_that_an_outage_has_delayed() {
+/// Returns the names of the directory. Each is the cursor of one pending listing.
+fn start_listings_during_outage() -> (Cluster, Vec<String>) {
     let (mut cluster, directory) = start_cluster();
     let names = Vec::from_iter((100..400).map(|number: u32| number.to_string()));
     for (number, name) in (10..).zip(&names) {
@@ -158,17 +158,41 @@ fn one_snapshot_answers_all_listings_that_an_outage_has_delayed() {
         cluster.send_request(build_request(2, sequence, readdir));
     }
     assert_eq!(cluster.run_for(Duration::from_secs(1)), []);
+    (cluster, names)
+}
+
+/// Returns the batch size of each read of the last stripe.
+fn list_query_counts(cluster: &Cluster) -> Vec<usize> {
+    let counts = cluster.transaction_messages.iter().filter_map(|envelope| {
+        let PeerMessage::Transaction(message) = &envelope.message else { return None };
+        let StripeStep::Read { queries, .. } = get_step_of_last_stripe(message)? else {
+            return None;
+        };
+        Some(queries.len())
+    });
+    counts.collect()
+}
+
+#[test]
+fn one_snapshot_answers_all_listings_that_an_outage_has_delayed() {
+    let (mut cluster, names) = start_listings_during_outage();
     cluster.is_dropped = |_| false;
     let answers = cluster.run_for(Duration::from_secs(2));
     assert_eq!(answers.len(), names.len());
     for (index, answer) in answers.chunks(1).enumerate() {
         assert_eq!(list_names(answer), names[index + 1..names.len().min(index + 5)]);
     }
-    let reads = cluster.transaction_messages.iter().filter(|envelope| {
-        matches!(&envelope.message, PeerMessage::Transaction(message)
-            if matches!(get_step_of_last_stripe(message), Some(StripeStep::Read { .. })))
-    });
-    assert_eq!(reads.count(), 1);
+    assert_eq!(list_query_counts(&cluster), [300]);
+}
+
+#[test]
+fn a_large_batch_that_times_out_is_split() {
+    let (mut cluster, names) = start_listings_during_outage();
+    cluster.is_dropped = |message| {
+        matches!(get_step_of_last_stripe(message),
+            Some(StripeStep::Read { queries, .. }) if queries.len() == 300)
+    };
+    assert_eq!(cluster.run_for(Duration::from_secs(6)).len(), names.len());
 }
 
 #[test]

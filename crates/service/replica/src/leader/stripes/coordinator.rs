@@ -8,7 +8,7 @@ use flushline_protocol::{
 };
 
 use super::StripeTask;
-use super::readers::{Answer, Batch, Reader, Readers};
+use super::readers::{Answer, Batch, MAX_LIMIT_FACTOR, Reader, Readers};
 use crate::gate::Dependency;
 use crate::host::Host;
 use crate::leader::router::{Exchange, Router};
@@ -53,6 +53,8 @@ pub struct Coordinator {
     earliest_start: Timestamp,
     /// The drains of the current attempt.
     drain_count: u8,
+    /// Restarts at 1 after a read times out, because a slow disk might never finish a larger batch.
+    max_batch_factor: u64,
 }
 
 /// Each vector has the response of every stripe that has answered.
@@ -128,6 +130,7 @@ impl Coordinator {
             blocked_duration: Duration::ZERO,
             earliest_start: Timestamp::default(),
             drain_count: 0,
+            max_batch_factor: MAX_LIMIT_FACTOR,
         }
     }
 
@@ -178,7 +181,11 @@ impl Coordinator {
                 self.lock_timeout.record_expiry(find_unanswered(responses));
                 self.abandon_attempt(messenger);
             }
-            Phase::Probing(_) | Phase::Reading(..) => self.abandon_attempt(messenger),
+            Phase::Reading(..) => {
+                self.max_batch_factor = 1;
+                self.abandon_attempt(messenger);
+            }
+            Phase::Probing(_) => self.abandon_attempt(messenger),
         }
         true
     }
@@ -208,6 +215,7 @@ impl Coordinator {
                 if let Some(stripes) = collect_response(stripes, index, contents) {
                     let answers = std::mem::take(batch).into_answers(&stripes, &mut self.waiting);
                     (self.lock_timeout.late_stripes, self.drain_timeout.late_stripes) = (0, 0);
+                    self.max_batch_factor = (2 * self.max_batch_factor).min(MAX_LIMIT_FACTOR);
                     self.enter_phase(Phase::Idle, messenger.host.now);
                     return answers;
                 }
@@ -286,7 +294,7 @@ impl Coordinator {
 
     /// Every reader that has arrived by now may share the snapshot.
     fn start_reading(&mut self, messenger: &mut Messenger, locks: &[StripeLockId]) {
-        let batch = Batch::take_from(&mut self.waiting, messenger.host.now);
+        let batch = Batch::take_from(&mut self.waiting, messenger.host.now, self.max_batch_factor);
         self.broadcast_step(messenger, |index| StripeStep::Read {
             lock: locks[usize::from(index)],
             queries: batch.queries.clone(),

@@ -17,7 +17,7 @@ const MAX_RESULT_ITEMS: u32 = 16_384;
 /// Both limits grow by their own value for each such period that the oldest reader has waited. Outages
 /// may leave time for only one snapshot, which then has to answer all readers that they have delayed.
 const LIMIT_GROWTH_PERIOD_MS: u64 = 250;
-const MAX_LIMIT_FACTOR: u64 = 32;
+pub const MAX_LIMIT_FACTOR: u64 = 32;
 
 /// Oldest first.
 pub type Readers = BTreeMap<TaskId, Reader>;
@@ -63,9 +63,9 @@ pub struct Batch {
 
 impl Batch {
     /// Takes the oldest of `waiting` until the batch is full.
-    pub fn take_from(waiting: &mut Readers, now: Timestamp) -> Self {
+    pub fn take_from(waiting: &mut Readers, now: Timestamp, max_factor: u64) -> Self {
         let age_ms = waiting.keys().next().map_or(0, |oldest| oldest.compute_age_ms(now));
-        let factor = (1 + age_ms / LIMIT_GROWTH_PERIOD_MS).min(MAX_LIMIT_FACTOR) as u32;
+        let factor = (1 + age_ms / LIMIT_GROWTH_PERIOD_MS).min(max_factor) as u32;
         let (mut batch, mut stripe_entries, mut result_items) = (Self::default(), 0, 0);
         while stripe_entries < factor * MAX_STRIPE_ENTRIES
             && result_items < factor * MAX_RESULT_ITEMS
