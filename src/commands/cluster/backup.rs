@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use flushline_agent::Deployment;
 use flushline_backup::compute_restore_capacity;
-use flushline_operator::backup::{Backup, BackupProgress, BackupWriter, take_backup};
+use flushline_operator::backup::{
+    Backup, BackupProgress, BackupWriter, RequestAction, take_backup,
+};
 use flushline_protocol::ClusterConfig;
 use flushline_store::StoreConfig;
 use flushline_transport::{ClusterDirectory, FileError};
@@ -48,8 +50,9 @@ impl BackupArguments {
             }
             BackupProgress::Retry(error) => eprintln!("starting again, since {error}"),
         };
-        let manifest =
-            take_backup(&deployment, writer, options.timeout, report_progress, |_| false)?;
+        let manifest = take_backup(&deployment, writer, options.timeout, report_progress, |_| {
+            RequestAction::Send
+        })?;
         Ok(format!(
             "wrote the backup to {} (shards: {}, records: {}, size: {})",
             self.backup_directory.display(),

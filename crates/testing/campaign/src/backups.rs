@@ -14,6 +14,15 @@ use crate::config::{PERCENT, SECONDS};
 use crate::{Campaign, Driver, ScheduleReport};
 
 const SEED_LABEL: u64 = u64::from_le_bytes(*b"backups ");
+const DELAY_PROBABILITY: f64 = 0.1;
+const MAX_DELAY: Duration = Duration::from_millis(150);
+
+/// The operator's machine may be far away or busy. So some messages from and to a coordinator have an
+/// additional log-uniform delay, during which other shards go on and a pause can end.
+pub fn sample_coordinator_delay(random: &mut Random) -> Option<Duration> {
+    let is_delayed = random.sample_bool(DELAY_PROBABILITY);
+    is_delayed.then(|| MAX_DELAY.div_f64(100f64.powf(random.sample_fraction())))
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

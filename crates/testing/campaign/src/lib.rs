@@ -15,7 +15,7 @@ mod scheduler;
 mod vary;
 
 pub use action::*;
-pub use backups::{BackupConfig, BackupOutcome, BackupStep};
+pub use backups::{BackupConfig, BackupOutcome, BackupStep, sample_coordinator_delay};
 pub use config::*;
 pub use driver::*;
 pub use fault::*;

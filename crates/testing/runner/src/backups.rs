@@ -9,10 +9,13 @@ use std::time::Duration;
 
 use flushline_agent::{Deployment, run_in_parallel};
 use flushline_backup::{RestoreError, ShardFileError};
-use flushline_campaign::{BackupOutcome, BackupStep, RestoreInspector};
+use flushline_campaign::{BackupOutcome, BackupStep, RestoreInspector, sample_coordinator_delay};
 use flushline_dataset::Dataset;
 use flushline_history::HarnessEvent;
-use flushline_operator::backup::{Backup, BackupError, BackupProgress, BackupWriter, take_backup};
+use flushline_operator::backup::{
+    Backup, BackupError, BackupProgress, BackupWriter, RequestAction, take_backup,
+};
+use flushline_random::{Random, derive_seed};
 
 use crate::run::{Run, join_thread};
 
@@ -80,9 +83,14 @@ impl BackupContext<'_> {
             }
         };
         let writer = BackupWriter::create(&directory)?;
+        let mut random = Random::new(derive_seed(self.run.campaign.seed, number.into()));
         let result = take_backup(self.deployment, writer, timeout, record_cut, |request| {
-            self.is_run_ending.load(Ordering::Relaxed)
+            if self.is_run_ending.load(Ordering::Relaxed)
                 || killed_at.is_some_and(|step| step.is_reached_before(request))
+            {
+                return RequestAction::CancelBackup;
+            }
+            sample_coordinator_delay(&mut random).map_or(RequestAction::Send, RequestAction::Delay)
         });
         let outcome = match result {
             Ok(_) => match self.restore_backup(number, &Backup::open(&directory)?) {

@@ -63,6 +63,14 @@ impl Targets {
         is_sampled.then(|| OwnedInode { id, ..OwnedInode::ROOT }.into())
     }
 
+    /// At least half of the watchers take the shared directory, however few operations it gets.
+    pub fn sample_watched_directory(&mut self) -> OwnedInode {
+        match self.shared_directory.id.filter(|_| self.random.sample_bool(0.5)) {
+            Some(id) => OwnedInode { id, ..OwnedInode::ROOT },
+            None => self.sample_directory().inode,
+        }
+    }
+
     /// Returns the `id` of a mkdir, if that is to create a striped directory.
     pub fn sample_striped_id(&mut self) -> Option<InodeId> {
         let (percent, max_count) = (self.config.striped_mkdir_percent, self.get_max_stripe_count());

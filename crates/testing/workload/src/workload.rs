@@ -281,7 +281,7 @@ impl Workload {
         while now >= self.subscription_time
             && let Some(client) = self.unsubscribed_watchers.pop()
         {
-            let directory = self.generator.targets.sample_directory().inode;
+            let directory = self.generator.targets.sample_watched_directory();
             let watch =
                 Submission::new(directory.owner, Operation::Watch { directory: directory.id });
             self.submit_unscheduled(now, client, watch, core);

@@ -4,6 +4,7 @@ mod connections;
 mod directory;
 mod restore;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -40,14 +41,21 @@ pub enum BackupProgress<'a> {
     Retry(&'a AttemptError),
 }
 
+/// Lets a test act as a coordinator that is slow or dies.
+pub enum RequestAction {
+    Send,
+    Delay(Duration),
+    CancelBackup,
+}
+
 /// Writes a backup of the running `deployment`, and returns once it is durable. It fails if it
-/// can write nothing for `timeout`. `should_cancel` sees each request before it is sent.
+/// can write nothing for `timeout`. `select_action` sees each request before it is sent.
 pub fn take_backup(
     deployment: &Deployment,
     mut writer: BackupWriter,
     timeout: Duration,
     mut report_progress: impl FnMut(BackupProgress),
-    should_cancel: impl Fn(&AdminRequest) -> bool,
+    mut select_action: impl FnMut(&AdminRequest) -> RequestAction,
 ) -> Result<Manifest, BackupError> {
     let mut state = deployment.get_state();
     let mut connections = AdminConnections::new(deployment)?;
@@ -58,15 +66,23 @@ pub fn take_backup(
         read_running_clock(),
     );
     let mut unix_time_s = 0;
+    // The coordinator has at most one pending request for each replica.
+    let mut delayed_requests = BTreeMap::new();
     loop {
         coordinator.advance(read_running_clock());
         while let Some(output) = coordinator.poll_output() {
             match output {
-                Output::Request { request, .. } if should_cancel(&request) => {
-                    return Err(BackupError::Cancelled);
+                Output::Request { to, request } => match select_action(&request) {
+                    RequestAction::Send => connections.send_request(to, &request),
+                    RequestAction::Delay(delay) => {
+                        delayed_requests.insert(to, (read_running_clock() + delay, request));
+                    }
+                    RequestAction::CancelBackup => return Err(BackupError::Cancelled),
+                },
+                Output::Disconnect(replica) => {
+                    delayed_requests.remove(&replica);
+                    connections.close_connection(replica);
                 }
-                Output::Request { to, request } => connections.send_request(to, &request),
-                Output::Disconnect(replica) => connections.close_connection(replica),
                 Output::Cut { positions, duration } => {
                     report_progress(BackupProgress::Cut { positions: &positions, duration });
                     unix_time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -96,6 +112,10 @@ pub fn take_backup(
                     });
                 }
             }
+        }
+        let now = read_running_clock();
+        for (to, (_, request)) in delayed_requests.extract_if(.., |_, (due, _)| *due <= now) {
+            connections.send_request(to, &request);
         }
         connections.receive_replies(Coordinator::TICK_INTERVAL, |from, reply| {
             coordinator.handle_reply(read_running_clock(), from, reply)

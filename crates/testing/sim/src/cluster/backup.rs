@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_backup::{Coordinator, Output, ShardSummary};
-use flushline_campaign::{BackupOutcome, BackupStep, Campaign, RestoreInspector};
+use flushline_campaign::{
+    BackupOutcome, BackupStep, Campaign, RestoreInspector, sample_coordinator_delay,
+};
 use flushline_dataset::Dataset;
 use flushline_drive::Latency;
 use flushline_history::HarnessEvent;
@@ -17,10 +19,6 @@ use super::{Cluster, Event, to_latency};
 use crate::RunInput;
 use crate::queue::Timer;
 
-/// The operator's machine may be far away or busy. So this share of the messages has an additional
-/// log-uniform delay, during which other shards go on and a pause can end.
-const DELAY_PROBABILITY: f64 = 0.1;
-const MAX_DELAY: Duration = Duration::from_millis(150);
 /// The smallest pages split the initial namespace into about 20. Others are larger by a power of 2.
 const MAX_PAGE_SHIFT: u64 = 6;
 
@@ -209,10 +207,8 @@ impl<T> Cluster<T> {
     }
 
     fn send_backup_message(&mut self, message: BackupEvent) {
-        let mut delay = self.backups.latency.sample_duration(&mut self.random);
-        if self.random.sample_bool(DELAY_PROBABILITY) {
-            delay += MAX_DELAY.div_f64(100f64.powf(self.random.sample_fraction()));
-        }
+        let delay = self.backups.latency.sample_duration(&mut self.random)
+            + sample_coordinator_delay(&mut self.random).unwrap_or_default();
         self.queue.push_event(self.now() + delay, Event::Backup(message));
     }
 }
