@@ -56,10 +56,29 @@ released sessions, a dead link that excuses no timeout, and a pause after a cloc
 
 With paths, striped directories, backups and an added shard, one run each detected 17 of the 21 mutants of later features.
 It missed `server-ignores-added-shards`, `hidden-stripe-gap`, `staggered-backup-cut` and `backup-trusts-pause`.
+Seed 1 now detects all four:
+
+| Mutant | Why it was missed | Change |
+|---|---|---|
+| `server-ignores-added-shards` | Faults restarted the servers after the growth, and a restart repairs this mutant. | A second shard is added after the last restart. The overloaded run took 170 s, of which 45 s are the wait for idle shards. |
+| `hidden-stripe-gap` | Only 1% of the watchers chose the striped directory. | At least half of them do. |
+| `staggered-backup-cut`, `backup-trusts-pause` | Only the simulator delayed a coordinator's messages, so real leaders paused and cut almost at once. | Both drivers share the delay. At twice the probability, an overloaded run completed only 8 backups, against 11 to 15. |
 
 On a machine with four to seven runnable threads per core, seed 2 has 238 to 746 timeouts where 100 are allowed, with or
 without those features. In the run that we examined, most were renames. Seed 1 has 12 to 42. Moving the new operations to
 their own group or to the last phase did not help, and the limit is unchanged.
+
+The timeouts of seed 2 grow with CPU starvation: 36 in the simulator, and 147, 689 and 1,201 in runs that were starved
+for 31, 52 and 67 s. Of the 689, about 575 were random renames between directories, which that seed issues 120 times a
+second on a few shared names. Such a rename needs several shards at once while up to four of six are faulted, and its
+p90 was 5.9 s against 1.8 s for renames of unique names. We infer that their lock queues are close to saturation. No run on an
+idle machine has confirmed that seed 2 passes.
+
+Seed 14 of `simulation-full-disks.toml` is inconclusive because 18% of its operations are refused, all for shard 1. That
+shard is so full that it delays a session's additional reply records for up to 5 s. Its six clients then have few mutations
+in flight, take the `Overloaded` refusals as an overload, and shed new operations. Without faults 3,100 operations are
+refused, with them 2,871. With 300 clients only 4 are, and with 52,000 files instead of 56,000 none, and both runs pass.
+The delay is the documented protection of the reserve, so we changed neither it nor the requirement.
 
 Runs without a mutant found two faults of the harness. The job that reaches `ELOOP` ended early in 4 of 7 runs, probably
 by repeating a move that had timed out but taken effect. Later, its move over five shards timed out at every attempt

@@ -231,3 +231,17 @@ CPU-seconds and bug 11 took 1,666, and each had one violating seed. With half th
 | 38 | `client-core/session/resolve.rs` | The loss of a provisional mutation does not cancel its immediate dependents | A sent mutation that was submitted directly after the lost reply executes | 1.38, 2.38 | Seed 0: `dependency` (client-order) |
 | 39 | `client-core/session.rs` | A wait for provisional mutations omits the last one | Fsync succeeds while the last provisional mutation is unsaved | 1.37 | Seed 0: `durability` (wrong-fsync) |
 | 40 | `client-core/path/cache.rs` | The path cache stores the position of a rename for the new entry, which may be on another shard | The foreign LSN is ahead when a step is sent and behind when it executes, so a change in between counts as unchanged and steps take effect out of order | No | **None** |
+
+## The hard bugs of batch 3
+
+Bugs 11, 17 and 40 survived the seeds 0..200. Each now has a profile, which was written with the bug in view. The counts
+are for the seeds 0..16 with that profile alone, and each control passed.
+
+| Bug | What was missing | Change | Violating seeds |
+|---|---|---|---:|
+| 11 | A random delay rarely delivers an acknowledgement while its receiver leads again and waits for one. | `network.stale_copies_percent` sends a message of an earlier term just before a current one of the same type. | 8 |
+| 17 | Hashed names give each stripe an even share of a page. | `load.stripe_skew_percent` chooses names that sort by their stripe. | 15 |
+| 40 | Only the library called `PathCache::apply_mutation`, so no campaign executed the faulty line. | The workload calls it too, and a profile resolves paths on two shards with equal terms. | 5 |
+
+Bug 33 made a server answer a member index that the addressed shard does not have. The simulator now loses such a message,
+and seed 8 is a violation.
