@@ -245,3 +245,65 @@ are for the seeds 0..16 with that profile alone, and each control passed.
 
 Bug 33 made a server answer a member index that the addressed shard does not have. The simulator now loses such a message,
 and seed 8 is a violation.
+
+## Batch 4, at 3f8e5dd
+
+**38 of 40 bugs were detected (95%), which just meets the target.** 29 were detected within 16 seeds, 35 within 60 and 38
+within 200. No detection took more than 186 CPU-seconds. Each seed ran as a sweep of its own.
+
+- The author had not seen the earlier batches, but was again a model, and **31 bugs repeat or nearly repeat one of them**.
+  All 31 were detected, and **7 of the other 9**, so this batch says little about new kinds of bugs. Bugs 7, 12, 13, 19, 32
+  and 39 repeat bugs for which the harness had been extended. Mutants resemble bugs 31, 38 and 40.
+- One detection, that of bug 13, depends on a server's own assertion. Bugs 2 and 4 violated only the rule on a server's
+  report that the records of a peer differ from its own.
+- The build was `cargo build --workspace --all-features`, which is slower than a release build. On the same overloaded
+  machine, the allowance was about 2,000 seeds. **The two undetected bugs got only 24% of it**: the seeds 0..489 took 460
+  CPU-seconds for bug 10 and 454 for bug 28.
+- The control passed the seeds 0..200 and the campaign. The campaign ran once each for 10 and 28, concurrently with the
+  seeds from 200 on, and passed.
+- No run demonstrated the predicted effect of an undetected bug. Bug 10 needs a restart on an old disk between the requests
+  of two candidates in one term. Bug 28 needs a cached path through a hidden stripe whose entry is set again in the same term.
+- Only one bug is in the relay layer, and none is in log recovery, repair, import or the addition of shards.
+
+| Bug | Crate and file | Change | Predicted effect | Repeats | First violation |
+|---|---|---|---|---|---|
+| 1 | `store/compaction.rs` | A checkpoint takes the position of the newest immutable memtable | A memtable rotates during a checkpoint, then a restart skips its entries: saved operations vanish | 1.4, 2.2 | Seed 2: `durability` (wrong-scan) |
+| 2 | `store/store/snapshot.rs` | A snapshot orders the immutable memtables oldest first | A snapshot is taken while a checkpoint is pending and both memtables have one key: a rebuilt replica or backup has the old value | 3.4 | Seed 0: `durability` (wrong-scan) |
+| 3 | `store/merge.rs` | A merge reinserts a cursor by key without its age | An older cursor advances onto the key of a newer one: scans and compactions return the old record | No | Seed 0: `durability` (wrong-scan) |
+| 4 | `store/merge.rs` | A scan ignores the start key of a partly compacted run | A compaction of all runs has dropped a tombstone and its input table, but not the older table: a scan returns the deleted record | 3.3 | Seed 45: `durability` (wrong-scan) |
+| 5 | `store/merge_step.rs` | A merge resumes after the key that did not fit in a table | A checkpoint or compaction writes two tables: the record at the boundary is lost | 1.3 | Seed 0: `durability` (wrong-scan) |
+| 6 | `store/empty_ranges.rs` | A put leaves its key in a range that scans skip | A scan of 32 tombstones is interrupted, a name in that range is created, and a later readdir omits it | 1.5, 2.3, 3.5 | Seed 14: `linearizability` (wrong-result) |
+| 7 | `consensus/follower.rs` | A follower acknowledges its whole log after any matching append | A follower with a divergent suffix matches a short append: the leader counts entries that it lacks | 1.9, 2.12, 3.9 | Seed 8: `durability` (unflushed-claim) |
+| 8 | `consensus/read_rounds.rs` | A read joins the read round that is in flight | The response to a round is delayed, a new leader saves a write, and a read at the old leader returns stale state | 1.10, 2.11, 3.8 | Seed 0: `linearizability` (unconfirmed-read) |
+| 9 | `consensus/leader/mod.rs` | A leader serves once its first entry is committed, not applied | A new leader has over 4,096 unapplied entries or an unapplied backup cut: it executes on stale state | 1.15, 2.18, 3.10 | Seed 25: `exactly_once` (repeated-execution) |
+| 10 | `consensus/restart.rs` | A restarted replica votes in the highest reported term | A voter restarts on an old disk and votes again in the same term: two leaders | No | **None** |
+| 11 | `consensus/adapter/mod.rs` | An installed snapshot counts as flushed at once | The follower acknowledges the position of a snapshot before a flush covers it, against the documented flush rule | No | Seed 1: `durability` (unflushed-claim) |
+| 12 | `consensus/restart.rs` | The restart floor compares LSNs without terms | A replica with an old disk votes for a longer log of an older term and a saved entry is lost, or it waits for an unreachable floor | 2.16, 3.12 | Seed 23: `durability` (divergent-logs) |
+| 13 | `consensus/adapter/configurations.rs` | A configuration survives the replacement of exactly its entry | A deposed leader has a configuration as its first divergent entry: it counts by a membership that is in no log | 2.13 | Seed 6: `liveness` (server-exit) |
+| 14 | `consensus/election.rs` | A candidate counts a granted vote of an earlier term | A vote is delayed past the next campaign: a leader is elected without a quorum of its term | 3.14 | Seed 23: `durability` (wrong-election) |
+| 15 | `namespace/rename.rs` | A rename treats two stripes of one directory as different parents | A caller without write access to a subdirectory renames it within a striped directory: EACCES instead of success | No | Seed 41: `linearizability` (wrong-result) |
+| 16 | `namespace/entries.rs` | A link takes a shared lock on its inode | Two cross-shard links of one inode are prepared together: one increment of the link count is lost | 3.19 | Seed 1: `atomicity` (in-doubt-conflict) |
+| 17 | `namespace/context.rs` | A replaced directory keeps its link to the parent | A directory is renamed over an empty one: the link count of the new parent is one too high | 1.18, 2.22 | Seed 0: `namespace` (link-count) |
+| 18 | `namespace/rename.rs` | A rename checks the target against the sticky bit of the source directory | A rename replaces the file of another user while exactly one parent is sticky: wrong success or EPERM | 1.20, 2.21, 3.15 | Seed 1: `linearizability` (wrong-result) |
+| 19 | `namespace/stripes.rs` | A striped page is complete up to the highest last name of any stripe | One stripe has more than its query limit of the names of a page: readdir skips entries | 3.17 | Seed 82: `linearizability` (wrong-result) |
+| 20 | `namespace/entries.rs` | A link accepts an open inode without links | Open, unlink, link: success instead of ENOENT | 1.23, 2.24, 3.16 | Seed 0: `linearizability` (wrong-result) |
+| 21 | `replica/leader/overlay.rs` | Provisional changes of two clients count as those of the later one | B and then A remove names of a directory provisionally, and the rmdir of A returns provisionally although it depends on B | 1.25, 3.20 | Seed 6: `dependency` (early-provisional-reply) |
+| 22 | `replica/leader/state.rs` | The lock range of a last readdir page ends at its last name | A decided transaction adds a name after the last one: a readdir omits it after another shard has shown the other half | 2.26, 3.27 | Seed 2: `atomicity` (in-doubt-conflict) |
+| 23 | `replica/leader/transactions.rs` | The oldest prepare is taken to be that of the lowest transaction id | A middle participant reports an older prepare as resolved, its decision retires, and it aborts a committed transaction | 2.29, 3.25 | Seed 8: `atomicity` (wrong-retirement) |
+| 24 | `replica/leader/peers.rs` | A report of resolved prepares leaves before they are saved | The decision retires, a failover loses the resolution, and the participant aborts a committed transaction | 3.26 | Seed 1: `dependency` (early-transaction-message) |
+| 25 | `replica/leader/participant.rs` | A participant matches a decision to its prepare by shard only | A repeated vote makes a middle participant prepare again after its resolution: it applies the effects twice | No | Seed 2: `atomicity` (inconsistent-outcome) |
+| 26 | `replica/leader/requests.rs` | A retry of a failed mutation is answered before its record is saved | A failed mutation is retransmitted during a flush stall: an error that depends on unsaved state leaves | No | Seed 0: `dependency` (early-result) |
+| 27 | `replica/leader/sessions.rs` | A transaction may execute an acknowledged request | A delayed begin reaches the origin after the client has acknowledged the reply: the call executes twice | 1.27 | Seed 2: `exactly_once` (repeated-execution) |
+| 28 | `replica/leader/path_versions.rs` | A traverse looks for changes of a striped entry under stripe 0 | A subdirectory on a hidden stripe is replaced, and a cached traverse is reported as unchanged | No | **None** |
+| 29 | `replica/leader/reads.rs` | A read skips the locks if no entry is unsaved | A prepare is saved and in doubt on an idle shard: a read returns the state before a committed transaction | 3.28 | Seed 4: `atomicity` (in-doubt-conflict) |
+| 30 | `replica/leader/transactions.rs` | A new leader does not reserve the slots of stored decisions | A new decision overwrites a stored one, and after another failover a repeated vote is decided again | 2.30, 3.24 | Seed 6: `exactly_once` (repeated-execution) |
+| 31 | `replica/leader/stripes/locks.rs` | A stripe read depends on its inode but not on its contents | A create on a stripe is unsaved: a getattr or readdir of the directory reveals it | No | Seed 2: `linearizability` (inconsistent-snapshot) |
+| 32 | `replica/leader/release.rs` | A release can lower the release watermark | Two sessions are released with descending LSNs, and a late copy of a request of the first executes twice | 1.28 | Seed 194: `exactly_once` (repeated-execution) |
+| 33 | `relay/server.rs` | A relayed peer message is attributed to its last relay | With a dead link between leaders, answers go to the relay and reports count for its shard: transactions stall or retire early | 3.33 | Seed 1: `liveness` (unexplained-timeout) |
+| 34 | `backup/coordinator/transactions.rs` | A backup identifies a prepare by the first participant | A middle participant is in doubt at the cut: the restored cluster lacks its effects | 3.35 | Seed 20: `durability` (wrong-restore) |
+| 35 | `backup/restore.rs` | A restore still counts the open, unlinked inodes that it drops | A file is open and unlinked at the cut: the inode count of the restored shard is too high | 3.34 | Seed 0: `durability` (wrong-restore) |
+| 36 | `client-core/session/resolve.rs` | A loss does not cancel the mutations that follow only that reply | A mutation is sent right after a provisional reply that is then lost: it executes anyway | 1.38, 2.38, 3.38 | Seed 0: `dependency` (client-order) |
+| 37 | `client-core/session.rs` | A mutation does not wait for other shards if its own has a provisional mutation | A session has provisional mutations on two shards, and its next mutation is saved while one of them is unsaved or lost | No | Seed 6: `dependency` (client-order) |
+| 38 | `client-core/session/fsync.rs` | Only the first of overlapping fsyncs names a loss | Two fsyncs are pending when a mutation is lost: the second succeeds | 2.40 | Seed 0: `durability` (wrong-fsync) |
+| 39 | `client-core/session.rs` | A client accepts a provisional reply of a term that it knows has ended | The reply arrives before the resend, after a later mutation has executed in the new term: replay order and dependencies are wrong | 2.39, 3.36 | Seed 119: `dependency` (client-order) |
+| 40 | `client-core/subscription.rs` | An interrupted subscription without notices reports no gap | A directory changes between a failover and the renewal: the subscriber gets neither a notice nor a gap | 1.39, 3.37 | Seed 0: `linearizability` (hidden-gap) |
