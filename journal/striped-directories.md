@@ -72,5 +72,56 @@ nanoseconds makes every change visible. The times then run ahead by 1 ms per mil
 At first every arrival became a lookup of the shared directory until its id was known. On an overloaded machine, 235,000 of
 the first 239,000 operations were pending after 3 s, all addressed to the root's shard. One search at a time replaced that.
 
-At 80,000 operations/s and 400 failovers, the simulator has 5,303 timeouts with seed 1. Their cause is not established. One
-candidate is that consecutive outages double the timeout of a drain up to 10 s, and that the pause after it is as long.
+## Overlapping outages
+
+At 80,000 operations/s and 400 failovers, the simulator had 5,303 timeouts with seed 1. That run is too slow to iterate on. These
+settings keep its faults and its 80 readdirs and 0.8 setattrs of the directory per second, and time out within 30 simulated seconds:
+
+```text
+--set load.ops_per_s=600 --set load.clients=20 --set load.watching_clients=0 --set load.striped_change_percent=4.4
+--set 'load.mix_percent={create=12,unlink=8,setattr=3,rename=60,getattr=3.7,readdir=13.3}'
+```
+
+In seed 3, 603 readdirs, 23 getattrs and 6 setattrs of the directory timed out, and no operation on a name. On average 2.3 to
+2.8 of the 16 shards are down. All are up only for 0.1 to 0.7 s at a time, usually seconds apart. The coordinator wasted these
+intervals in four ways:
+
+| Cause | Change |
+|---|---|
+| A snapshot answered about 50 listings, or 0.6 s of arrivals, so the backlog grew. | The batch grows with the age of its oldest reader. A stripe scans it in steps, and a read that times out resets the size. |
+| After a drain had timed out, the coordinator paused for 1 s or more. | After a failed attempt it pauses for one lock timeout. |
+| Each outage doubled the time for which the next attempt blocks creates, and so the pause. | A timeout doubles only if the same stripe is late twice in a row. |
+| A failover during a drain lost a fence, which led to the slow locking in shard order. | It drains a second time first. |
+
+The changes were measured only together. The runs were stopped after 29 to 46 simulated seconds, because the checker, which
+keeps each version of each pending page, reached 11 GB in this small directory.
+
+| Seed | Before: timeouts, listings answered, time | After |
+|---|---|---|
+| 1 | 0, 1,868 (median 10.1 s), 34 s | 0, 2,940 (median 3.1 s), 46 s |
+| 2 | 344, 425, 30 s | 274, 1,969, 30 s |
+| 3 | 632, 83, 29 s | 0, 2,449, 36 s |
+
+The rest is a limit of the design. From 1.2 s to 20.8 s of seed 2, all shards are up only for 70 ms and 126 ms. In the first
+run of seed 3 they never are from 4.6 s to 24.6 s. A snapshot without clocks must block the available stripes until it has heard
+from the others, and meanwhile five failovers per second lose the locks in memory. Two designs would end that, and neither is built:
+
+- A new leader could confirm a lost lock by comparing the stripe's change count. The coordinator's own shard, however, fails
+  every 3 s here, which is about as long as a drain and a lock take across outages.
+- A starving read could become a transaction, whose locks are in the log. A setattr of the directory is one, and shows the cost.
+  They run one at a time, and their median latency was 10 to 13 s. In 20 to 30 s at 3,000 operations/s, 0.8 of them per second raised
+  the slowest create from 2.1 s to 4.4 s. They would have to be batched.
+
+On real processes, other programs kept the load average of 32 cores above 100. Two runs at 80,000 operations/s got about 10 cores,
+fell behind and were stopped. At 10,000 operations/s there were 410 failovers, no violation and 6,739 timeouts, with 142 s of
+starvation in 160 s and 103 spurious elections. The simulation at full rate was not completed again.
+
+## Contended names
+
+Seed 141 of a sweep with 90% of the load in one striped directory timed out, and the shipped profile was then limited to 10%
+conflicts. That removed coverage without showing that the test was wrong. The seed offers 100 renames/s of the directory's two
+contended names, with 5 ms flushes and 2 ms links. They must run one at a time, and about 55/s completed. With every readdir and
+getattr replaced by a lookup it has 60 timeouts, against 1 with them, so snapshots are not the cause. At a quarter of the rate it passes.
+
+Without the limit, 149 of the seeds 0 to 149 pass. Two profiles now cover 90% conflicts: at the full rate on faster hardware,
+and at a quarter of it on any. Their seeds 100 to 159 pass.
