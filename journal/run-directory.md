@@ -44,7 +44,7 @@ zstd's long-distance matching with a window of 128 MiB.
 | That at level 7 instead | | | 38.0 MB | 17.1 ns |
 | That with matches from 32 bytes instead | | | 39.0 MB | 16.2 ns |
 | Matches from 32 bytes in a table of 2^19 entries, level 3 (`all`) | | | 39.8 MB | 8.2 ns |
-| The same at level 1 (`auto`) | | | 42.9 MB | 4.3 ns |
+| The same at level 1 (`crashes`) | | | 42.9 MB | 4.3 ns |
 
 The redundancy is between replicas, and hardly between the successive records of a disk. The base is in the archive because a
 full compaction copies it, but in this run that gained nothing over a base that is compressed alone.
@@ -77,11 +77,12 @@ codings can change without a new format version.
 | `--pack` | Size | Eight times that | CPU time per operation, three runs |
 |---|---|---|---|
 | `none` | 270 MB | 2.16 GB | 0 |
-| `auto` | 172 MB | 1.37 GB | 3.4 to 4.6 µs |
+| `crashes` | 172 MB | 1.37 GB | 3.4 to 4.6 µs |
 | `all` | 122 MB | 0.97 GB | 11.5 to 14.9 µs |
 
-No design met both limits. The default keeps the limit on CPU time, because that decides whether the nightly fits on 8 cores.
-At these ratios, the 2.5 GB of the full nightly become 1.6 and 1.1 GB. The full nightly was not run for this entry.
+No design met both limits. With `crashes` as the default, the full nightly took 1.63 to 1.66 GB instead of 2.4, but its verdict came
+7 s after the load instead of 4. The time to the verdict matters more, so the default is `none`. At the ratio above, `all` would
+leave 1.1 GB; it was not run at full size.
 
 Other costs: `replay` of all 81 crashes takes 2.1 s of CPU time instead of 0.7, with a window of 128 MiB and a base in memory for
 each thread. Damage to an archive affects three disks. A later run loads a packed base image again instead of linking to it.

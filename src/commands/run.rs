@@ -50,9 +50,9 @@ pub struct Arguments {
     #[arg(long)]
     record_inputs: bool,
 
-    /// What to compress after a run without a failure: nothing, the crashes of a large run, or the
+    /// What to compress after a run without a failure: nothing, the crashes, or the
     /// crashes and the history
-    #[arg(long, value_name = "MODE", default_value = "auto")]
+    #[arg(long, value_name = "MODE", default_value = "none")]
     #[arg(value_parser = PossibleValuesParser::new(Packing::VARIANTS).try_map(|name| name.parse::<Packing>()))]
     pack: Packing,
 

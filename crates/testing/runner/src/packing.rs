@@ -1,28 +1,23 @@
 //! Compresses the directory of a finished run.
 
-use std::os::unix::fs::MetadataExt;
-
 use flushline_campaign::RunResults;
 use flushline_disk::list_crash_groups;
-use flushline_history::{RunDirectory, pack_stream};
+use flushline_history::pack_stream;
 use rayon::prelude::*;
 
 use crate::progress::Progress;
 use crate::run::{RunOptions, join_thread};
 
-/// With [`Packing::Auto`], a smaller run keeps its base images, which later runs can reuse.
-const MIN_RECORDED_BYTES: u64 = 256 << 20;
-
-/// What a run without a violation or an error compresses at its end.
+/// What a run without a violation or an error compresses at its end. The default is nothing, because
+/// packing delays the verdict; use it where disk space is scarcer than cores. See
+/// `journal/run-directory.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::EnumString, strum::VariantNames)]
 #[strum(serialize_all = "kebab-case")]
 pub enum Packing {
     None,
-    /// The base images and crash records of a large run.
-    Auto,
-    /// Those of any run at a higher level, and the history. The nightly becomes another 30% smaller.
-    /// It is not the default because it needs about three times the CPU time; use it where disk
-    /// space is scarcer than cores. See `journal/run-directory.md`.
+    /// The base images and crash records. The nightly becomes a third smaller.
+    Crashes,
+    /// Those at a higher level, and the history: another 30% smaller for three times the CPU time.
     All,
 }
 
@@ -32,12 +27,7 @@ pub(crate) fn pack_directory(options: &RunOptions, progress: &Progress, results:
     let is_clean = results.errors.is_empty()
         && results.check.violations.is_empty()
         && results.schedule.violations.is_empty();
-    let is_selected = match options.packing {
-        Packing::None => false,
-        Packing::Auto => count_recorded_bytes(&options.directory) >= MIN_RECORDED_BYTES,
-        Packing::All => true,
-    };
-    if !(is_clean && is_selected) {
+    if !is_clean || options.packing == Packing::None {
         return;
     }
     progress.print_line("packing the run directory");
@@ -48,12 +38,6 @@ pub(crate) fn pack_directory(options: &RunOptions, progress: &Progress, results:
             }
         }
     });
-}
-
-fn count_recorded_bytes(directory: &RunDirectory) -> u64 {
-    let paths = [directory.history_directory(), directory.crash_directory()];
-    let entries = paths.iter().flat_map(|path| path.read_dir()).flatten().flatten();
-    entries.flat_map(|entry| entry.metadata()).map(|metadata| metadata.blocks() * 512).sum()
 }
 
 fn pack_crashes(options: &RunOptions) -> anyhow::Result<()> {
