@@ -96,7 +96,17 @@ struct Cluster {
 
 impl Checker {
     /// Checks on the calling thread.
+    ///
+    /// # Panics
+    ///
+    /// Unless `initial` has `config.initial_shard_count` shards. The model would otherwise start
+    /// from another state than the servers, and report false violations.
     pub fn new(config: Config, initial: Arc<dyn InitialNamespace>, spill: SpillConfig) -> Self {
+        assert_eq!(
+            initial.count_shards(),
+            config.initial_shard_count,
+            "the shard count of the initial namespace must equal config.initial_shard_count"
+        );
         let spill = SpillContext::new(spill);
         let build_state = |shard| ShardState::new(ShardId(shard), initial.clone(), spill.clone());
         let build_shard = |shard| ShardChecker::new(build_state(shard), &config);

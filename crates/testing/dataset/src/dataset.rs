@@ -227,6 +227,10 @@ impl InitialNamespace for Dataset {
             .collect()
     }
 
+    fn count_shards(&self) -> u16 {
+        self.shard_count
+    }
+
     fn count_inodes(&self, shard: ShardId) -> u64 {
         self.count_directories(shard) + self.count_files(shard)
     }

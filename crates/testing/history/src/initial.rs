@@ -17,6 +17,9 @@ pub trait InitialNamespace: Send + Sync {
         limit: usize,
     ) -> Vec<DirectoryEntry>;
 
+    /// Excludes the shards that are added during the run.
+    fn count_shards(&self) -> u16;
+
     fn count_inodes(&self, shard: ShardId) -> u64;
 
     /// Returns a number above those of all initial inodes of `shard`; its first grant starts here.

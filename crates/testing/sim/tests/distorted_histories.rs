@@ -46,7 +46,7 @@ fn feed_checker(
     is_kept: impl Fn(usize, Source) -> bool,
 ) -> Checker {
     let config = campaign.build_checker_config(CLOCK_UNCERTAINTY);
-    let dataset = Dataset::new(&campaign.namespace, config.shard_count, campaign.seed);
+    let dataset = Dataset::new(&campaign.namespace, config.initial_shard_count, campaign.seed);
     let mut checker = Checker::new(config, Arc::new(dataset), SpillConfig::new(None));
     for (index, (source, record)) in records.iter().enumerate() {
         if is_kept(index, *source) {

@@ -28,7 +28,7 @@ fn check_with_and_without_spills(seed: u64, mutant: Option<Mutant>) -> CheckRepo
     let campaign = embedded.resolve(seed).unwrap();
     let [hot, cold] = [Duration::MAX, SPILL_INTERVAL].map(|interval| {
         let config = campaign.build_checker_config(Duration::ZERO);
-        let dataset = Dataset::new(&campaign.namespace, config.shard_count, campaign.seed);
+        let dataset = Dataset::new(&campaign.namespace, config.initial_shard_count, campaign.seed);
         let spill = SpillConfig { delay: interval, interval, ..SpillConfig::new(Some(&directory)) };
         let mut checker = Checker::new(config, Arc::new(dataset), spill);
         checker.add_finished_streams(&directory).unwrap();

@@ -1,5 +1,6 @@
 //! Checks small hand-built histories.
 
+mod added_shards;
 mod builder;
 mod incomplete;
 mod measurements;

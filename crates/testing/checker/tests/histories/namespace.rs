@@ -92,6 +92,10 @@ impl InitialNamespace for SmallNamespace {
         entries.filter(|entry| Some(&entry.name) > after).take(limit).collect()
     }
 
+    fn count_shards(&self) -> u16 {
+        2
+    }
+
     fn count_inodes(&self, shard: ShardId) -> u64 {
         [ROOT, A, B, F].iter().filter(|id| id.shard() == shard).count() as u64
     }
