@@ -44,7 +44,7 @@ pub(crate) enum ShardEvent {
         process_number: u32,
     },
     OutOfSpace(LogPosition),
-    /// A failed write, or the first one beyond `min_full_sector`.
+    /// A failed write, the first one beyond `min_full_sector`, or `ENOSPC` without a disk trace.
     DiskMayBeFull,
     PreparesResolved {
         lsn: Lsn,
@@ -232,7 +232,13 @@ impl ReplicaAudit {
             }
             ServerEvent::StoppedLeading => output.process.is_leading = false,
             ServerEvent::FormattingForSpace => output.erase_disk(time, &mut self.findings),
-            ServerEvent::OutOfSpace { position } => emit_to_shard(ShardEvent::OutOfSpace(position)),
+            ServerEvent::OutOfSpace { position } => {
+                // A real disk has no trace that could refute the claim.
+                if output.disk.is_none() {
+                    emit_to_shard(ShardEvent::DiskMayBeFull);
+                }
+                emit_to_shard(ShardEvent::OutOfSpace(position));
+            }
             ServerEvent::RecordsDiffer { lsn } => {
                 let text = format!("finds that a peer has other records at LSN {lsn}");
                 let step = Step::new(time, Actor::Server(output.replica), text);

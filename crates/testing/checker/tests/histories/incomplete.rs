@@ -186,6 +186,20 @@ fn acknowledgements_are_audited_without_disk_streams() {
 }
 
 #[test]
+fn only_a_disk_stream_refutes_enospc() {
+    let mut history = History::new();
+    let (id, position) =
+        history.execute_mutation(Operation::Link { parent: A, name: to_name("g"), inode: F });
+    history.record_server(LEADER, ServerEvent::OutOfSpace { position });
+    history.commit_log(S0);
+    history.send_reply(id, position, Err(Errno::ENOSPC));
+    history.end_run(0, &[]);
+    assert_eq!(history.list_broken_rules(), [Rule::WrongResult]);
+    history.records.retain(|(source, _)| !matches!(source, Source::Disk(_)));
+    assert_gap(&history, None);
+}
+
+#[test]
 fn timeout_after_a_stall_of_the_load_process_is_a_gap_and_no_completed_operation() {
     let mut history = History::new();
     let id = history.invoke_sync(build_lookup(A, "f"));
