@@ -114,7 +114,9 @@ from the others, and meanwhile five failovers per second lose the locks in memor
 
 On real processes, other programs kept the load average of 32 cores above 100. Two runs at 80,000 operations/s got about 10 cores,
 fell behind and were stopped. At 10,000 operations/s there were 410 failovers, no violation and 6,739 timeouts, with 142 s of
-starvation in 160 s and 103 spurious elections. The simulation at full rate was not completed again.
+starvation in 160 s and 103 spurious elections. The simulation at full rate was not completed again. At 4,000 operations/s, seed 1
+passed before the changes, with a maximum latency of 8.2 s. Afterwards its schedule differs: it has no timeout and a maximum of
+14.9 s, but one fault stays ineffective, which leaves 398 failovers.
 
 ## Contended names
 
