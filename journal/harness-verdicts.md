@@ -64,6 +64,12 @@ Seed 1 now detects all four:
 | `hidden-stripe-gap` | Only 1% of the watchers chose the striped directory. | At least half of them do. |
 | `staggered-backup-cut`, `backup-trusts-pause` | Only the simulator delayed a coordinator's messages, so real leaders paused and cut almost at once. | Both drivers share the delay. At twice the probability, an overloaded run completed only 8 backups, against 11 to 15. |
 
+Of 14 other mutants that we then ran again, `foreign-disk-accepted` and `unsaved-retirement` were missed, so their earlier
+detections were chance. The foreign disks now return after the loss of a quorum, 14 times instead of 6. Seed 1 then
+detects that mutant, after 168 s, and seed 3 does not. **`unsaved-retirement` remains undetected.** In short runs, one of
+about 130 `deposed-leader` faults exposed it, with durations from 0.3 to 1.4 s, and late copies of messages between shards
+never did.
+
 On a machine with four to seven runnable threads per core, seed 2 has 238 to 746 timeouts where 100 are allowed, with or
 without those features. In the run that we examined, most were renames. Seed 1 has 12 to 42. Moving the new operations to
 their own group or to the last phase did not help, and the limit is unchanged.
