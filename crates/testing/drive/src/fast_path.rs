@@ -35,6 +35,8 @@ use crate::ring::{Delegation, Lease, Ring};
 const MAX_COMMAND_COUNT: usize = 4096;
 /// The ring always keeps this much space for each flush in flight.
 const MAX_FLUSH_COMPLETION_BYTES: usize = 64;
+/// The host serves this many misses of the page cache, so that a warm base starts no reader thread.
+const MAX_HOSTED_MISSES: usize = 64;
 
 /// The host's first message. The ring's file precedes it.
 #[derive(Serialize, Deserialize)]
@@ -75,6 +77,7 @@ pub struct FastPath {
     /// Reads what the page cache lacks. The host would read one range at a time, and complete no
     /// other command meanwhile.
     pub base_reader: Option<AsyncFileDevice>,
+    hosted_miss_count: usize,
     changed_ranges: RangeSet<u64>,
 }
 
@@ -97,6 +100,7 @@ impl FastPath {
             hosted_writes: HashSet::new(),
             base_file: greeting.base_path.map(File::open).transpose()?,
             base_reader: base_device.map(AsyncFileDevice::start).transpose()?,
+            hosted_miss_count: 0,
             changed_ranges: greeting.changed_ranges.into_iter().collect(),
         })
     }
@@ -115,21 +119,7 @@ impl FastPath {
         self.changed_ranges.extend(requests.iter().filter_map(get_written_range));
         if let Some(lease) = self.ring.get_lease() {
             self.publish_writes_and_flushes(lease, requests, completions)?;
-            let mut reads = Vec::from_iter(
-                requests.extract_if(.., |request| self.is_base_read(&request.command)),
-            );
-            // An attempt that misses starts the device read on this thread, at the cost of several hits.
-            let mut is_cold =
-                self.base_reader.as_ref().is_some_and(AsyncFileDevice::has_pending_reads);
-            reads.retain(|&IoRequest { id, ref command }| {
-                let data = if is_cold { None } else { self.read_page_cache(command) };
-                is_cold = data.is_none();
-                completions.extend(data.map(|data| IoCompletion { id, result: Ok(data) }));
-                is_cold
-            });
-            if let Some(reader) = &mut self.base_reader {
-                reader.submit_batch(&mut reads, completions)?;
-            }
+            self.serve_base_reads(requests, completions)?;
         }
         self.hosted_writes
             .extend(requests.iter().filter(|request| is_write(request)).map(|request| request.id));
@@ -138,6 +128,32 @@ impl FastPath {
 
     pub fn handle_host_completion(&mut self, id: IoId) {
         self.hosted_writes.remove(&id);
+    }
+
+    /// Leaves the first misses of the page cache in `requests`.
+    fn serve_base_reads(
+        &mut self,
+        requests: &mut Vec<IoRequest>,
+        completions: &mut Vec<IoCompletion>,
+    ) -> io::Result<()> {
+        let reads = requests.extract_if(.., |request| self.is_base_read(&request.command));
+        let mut cold_reads = Vec::new();
+        // An attempt that misses starts the device read on this thread, at the cost of several hits.
+        let is_cold = self.base_reader.as_ref().is_some_and(AsyncFileDevice::has_pending_reads);
+        for request in Vec::from_iter(reads) {
+            if is_cold || !cold_reads.is_empty() {
+                cold_reads.push(request);
+            } else if let Some(data) = self.read_page_cache(&request.command) {
+                completions.push(IoCompletion { id: request.id, result: Ok(data) });
+            } else if self.hosted_miss_count < MAX_HOSTED_MISSES {
+                self.hosted_miss_count += 1;
+                requests.push(request);
+            } else {
+                cold_reads.push(request);
+            }
+        }
+        let reader = self.base_reader.as_mut();
+        reader.map_or(Ok(()), |reader| reader.submit_batch(&mut cold_reads, completions))
     }
 
     pub fn complete_due_flushes(&mut self, completions: &mut Vec<IoCompletion>) -> io::Result<()> {
