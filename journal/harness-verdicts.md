@@ -77,8 +77,8 @@ their own group or to the last phase did not help, and the limit is unchanged.
 The timeouts of seed 2 grow with CPU starvation: 36 in the simulator, and 147, 689 and 1,201 in runs that were starved
 for 31, 52 and 67 s. Of the 689, about 575 were random renames between directories, which that seed issues 120 times a
 second on a few shared names. Such a rename needs several shards at once while up to four of six are faulted, and its
-p90 was 5.9 s against 1.8 s for renames of unique names. We infer that their lock queues are close to saturation. No run on an
-idle machine has confirmed that seed 2 passes.
+p90 was 5.9 s against 1.8 s for renames of unique names. We infer that their lock queues are close to saturation. With 7.5 s of
+starvation seed 2 passed, but with 95 timeouts, so it has almost no margin.
 
 Seed 14 of `simulation-full-disks.toml` is inconclusive because 18% of its operations are refused, all for shard 1. That
 shard is so full that it delays a session's additional reply records for up to 5 s. Its six clients then have few mutations
