@@ -58,14 +58,17 @@ queue meanwhile. Between failovers their p99 is 10 to 30 ms.
 
 ## At full size
 
-The nightly with 3 billion files then passed at the first attempt, with seeds 1 and 2 at b6b5839.
+The nightly with 3 billion files then passed at the first attempt, with seeds 1 and 2 at b6b5839. The last two rows are from de22c3d1, which
+has the fix below, on another set of machines. These are all the runs.
 
 | Seed | Load; faults; scan; total | Stall p50 | Healthy p99 | Slowest |
 |---|---|---|---|---|
 | 1 | 27 s; 94 s; 60 s; 186 s | 195 ms | 237 ms | 8.2 s |
 | 2, with reused images | 7 s; 97 s; 62 s; 171 s | 232 ms | 404 ms | 19.4 s |
+| 2 | 28 s; 91 s; 57 s; 178 s | 182 ms | 193 ms | 6.9 s |
+| 3, with reused images | 8 s; 94 s; 53 s; 158 s | 213 ms | 340 ms | 13.9 s |
 
-The three slowest operations of seed 2 were renames over five shards, each aborted two to four times. They had asked for a
+The three slowest operations of the second run were renames over five shards, each aborted at least twice. They had asked for a
 provisional reply, and such a request is valid in one term only. The rule is needed, since a delayed proposal could otherwise
 contradict a provisional reply that the client has accepted. So the client gives up the provisional reply instead, for a
 rename whose parents are on different shards or that has met a failover.
@@ -74,7 +77,8 @@ rename whose parents are on different shards or that has met a failover.
 
 - The healthy p99 is the saturated time after a failover. Serving new requests before the backlog would lower it, and would
   prolong the slowest operations.
-- A transaction visits its shards in turn, and a quarter of all shards are down at any time.
+- A transaction visits its shards in turn, and a quarter of all shards are down at any time. The 13.9 s of the last run
+  were not traced.
 - A new leader scans the reply records of each of 4,000 sessions, and a call that misses runs again from its start.
 - The first run's verdict was a violation, although its cause was a lack of capacity. The checker cannot see a client's
   pending handshakes.

@@ -179,3 +179,18 @@ machine gave 15.9 s.
 With the machine otherwise idle, `rename-storm` passed twice, at 2.7 and 2.6 s; the second run was at c205684. All six
 campaigns ran again at 7c66f95 while the VM lost 6 to 23% of its CPU time to its host. Five passed, and `rename-storm` was
 `inconclusive` with a slowest operation of 8.5 s and no timeout.
+
+## After datagrams and worker threads
+
+Threads that started on demand broke the limit of `fsync-freeze` on thread growth twice: first the I/O and search threads, and then one
+reader for a rare miss of the page cache. The former now exist from the start, and the drive's host serves the first misses. Seed 1
+then passed on 22 cores. The run before that fix, on 12 cores of a busy machine, was also starved for 33 s and had 14,471 timeouts.
+
+`rename-storm` on those 12 cores, at de22c3d1, where it used about 11 of them. All six runs were `inconclusive`, so the row of ten
+passes is open.
+
+| Seed | 11 | 12 | 13 | 14 | 15 | 14 at 4fa8b89 |
+|---|---|---|---|---|---|---|
+| Slowest operation, s | 20 | 16.2 | 9.0 | 8.9 | 14.6 | 20 |
+| Timeouts | 119 | 0 | 0 | 0 | 0 | 273 |
+| Starvation, s | 13.9 | 3.8 | 2.0 | 0.3 | 7.2 | Not reported |
