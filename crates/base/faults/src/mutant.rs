@@ -244,7 +244,7 @@ impl Mutant {
             Self::BackupSplitsTransaction | Self::RestoreKeepsOrphans | Self::RestoreReusesIds => {
                 Promise::Durability
             }
-            Self::NoCycleCheck => Promise::Namespace,
+            Self::NoCycleCheck | Self::RmdirIgnoresStripes => Promise::Namespace,
             Self::StaleRead
             | Self::SearchOutlivesCheckpoint
             | Self::PathVersionIgnoresTerm
@@ -256,7 +256,6 @@ impl Mutant {
             | Self::ImportCountsOneLink
             | Self::UnlockedSnapshot
             | Self::SetattrSkipsStripes
-            | Self::RmdirIgnoresStripes
             | Self::HiddenStripeGap
             | Self::HiddenWatchGap => Promise::Linearizability,
             Self::SuccessWhileFrozen | Self::FrozenRelayForwards | Self::IgnoredFreeze => {
