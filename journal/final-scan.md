@@ -79,3 +79,7 @@ the CPU: about 100 s of it for 375 million records, or 25 s on four cores.
 
 The second change only saves memory. In the scan's profile, copying from the page cache takes 17%, generating and encoding the
 expected records about 30%, and no other function more than 7%. The slowest of 48 machines needs 60 s.
+
+On one 32-core machine, the nightly with 300 million files takes 115 s, or 30 s more than with 10 million; the target was 20. The load
+takes 12 s and the scan 15 s. The scan verifies 900 million files, which at 2.4 million a second on each core needs 12 s. The three
+replicas of a shard could share their expected records there; that was not built.

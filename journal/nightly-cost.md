@@ -271,3 +271,17 @@ the scan add about 6.5 s. Every 16 ms that a fault holds its slot longer adds a 
 simulator, which charges no CPU time, already needs 20 to 30 ms from power-on until a replica is seen to have caught up. Processes took
 105 to 127 ms on 8 cores, and waiting for crash points comes on top. A restart reads the whole retained log of
 16 MiB or more, although only the part after the checkpoint is applied. Reading the rest on demand is the next step.
+
+## The full nightly against the release and the baseline
+
+Each pair ran alternately on its own VM, three times, and these are all the runs. ce34fad3 and de22c3d1 still packed their run
+directories. During the baseline's pair the host was contended, more so in the baseline's runs.
+
+| Cores | Seeds | Commit | To verdict, s | CPU, µs | Stall p50; p99, ms | Healthy p50; p99, ms | Slowest, s | Timeouts |
+|---|---|---|---|---|---|---|---|---|
+| 32 | 101 to 103 | 4fa8b89 | 88.9, 86.4, 86.4 | 135 to 143 | 268 to 270; 284 to 310 | 5.6 to 5.7; 16 to 17 | 6.2, 6.0, 13.0 | 0 |
+| 32 | 101 to 103 | ce34fad3 | 87.6, 86.9, 86.4 | 174 to 177 | 117; 132 to 134 | 2.3; 12.6 to 12.8 | 4.5, 4.4, 5.0 | 0 |
+| 32 | 107 to 109 | `baseline` | 116, 129, 130 | 261 to 295 | 348 to 349; 650 to 1,029 | 1.7 to 4.5; 553 to 680 | 20 | 3,472, 6,555, 1,479 |
+| 32 | 107 to 109 | b907b8ba | 84.2, 85.0, 84.8 | 177 to 179 | 118; 135 to 141 | 2.4 to 2.5; 13.1 to 13.9 | 7.1, 4.5, 5.1 | 0 |
+| 8 | 104 to 106 | 4fa8b89 | 117, 131 (`inconclusive`), 116 | 103 to 109 | 300 to 321; 378 to 614 | 14 to 73; 344 to 922 | 17, 20, 20 | 0, 7,742, 16 |
+| 8 | 104 to 106 | de22c3d1 | 97, 105, 95 | 95 to 101 | 136 to 196; 222 to 419 | 19 to 29; 64 to 184 | 6.9, 12.9, 6.4 | 0 |
