@@ -251,7 +251,9 @@ at once. With the last change the faults also took 20 s instead of 44.
 
 - The healthy p50 is 156 and 161 ms, against 100. In the second run it was 83 ms before the faults and about 170 ms during
   them. The likely cause is that a link with one ping takes the same turn as a link with 50 requests. Turns in proportion
-  to the traffic were not tried.
+  to the traffic were not tried. The packet budget gives an estimated floor. A message waits for half a round of its sender's
+  links: 20 ms at a client (16 links, 400 writes/s), 23 ms in each direction at a relay (46 links, 1,000 writes/s) and 17 ms at a
+  leader (33 links). That is 83 ms.
 - A server still accumulates about 200 connections, against 64. Idle ones are never closed.
 - The verdict comes about 85 and 78 s after the load, against 60: 32 to 37 s for the scan and the download, and 44 s for
   the check, which had finished only 13% of the operations during the load.
