@@ -285,3 +285,8 @@ directories. During the baseline's pair the host was contended, more so in the b
 | 32 | 107 to 109 | b907b8ba | 84.2, 85.0, 84.8 | 177 to 179 | 118; 135 to 141 | 2.4 to 2.5; 13.1 to 13.9 | 7.1, 4.5, 5.1 | 0 |
 | 8 | 104 to 106 | 4fa8b89 | 117, 131 (`inconclusive`), 116 | 103 to 109 | 300 to 321; 378 to 614 | 14 to 73; 344 to 922 | 17, 20, 20 | 0, 7,742, 16 |
 | 8 | 104 to 106 | de22c3d1 | 97, 105, 95 | 95 to 101 | 136 to 196; 222 to 419 | 19 to 29; 64 to 184 | 6.9, 12.9, 6.4 | 0 |
+| 8 | 110 to 112 | de22c3d1 | 151 (`inconclusive`), 110, 107 | 102 to 157 | 200 to 488; 429 to 1,183 | 30 to 623; 251 to 6,390 | 22, 13, 10 | 446,382, 0, 0 |
+| 8 | 110 to 112 | b907b8ba | 115 and 117 (`inconclusive`), 107 | 100 to 107 | 269 to 334; 591 to 772 | 41 to 61; 631 to 2,589 | 21, 21, 18 | 24,499, 30,434, 0 |
+
+The last pair had a slower host, on which builds took 1.6 to 1.9 times as long. b907b8ba did worse with two of its three seeds, so a
+regression between those commits is not excluded. The first suspect is da4749ba, which sends some reads to the drive's host.
