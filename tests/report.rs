@@ -24,6 +24,13 @@ const PHONE_PAGE: &str = r#"<title></title><iframe src="report.html" width="360"
     const unfocusable = controls.filter((element) => element.tabIndex < 0 || (element.focus(), page.activeElement != element));
     document.title = `overflow ${root.scrollWidth - root.clientWidth}, unfocusable ${unfocusable.length}, first ${page.querySelector('section').id}`;
 "></iframe>"#;
+/// Shows the report at the width of a laptop, and states how much of the crash table is cut off.
+const LAPTOP_PAGE: &str = r#"<title></title><iframe src="report.html" width="1366" height="700" onload="
+    const table = this.contentDocument.querySelector('#crashes .scroll');
+    table.style.contentVisibility = 'visible';
+    table.querySelectorAll('details').forEach((element) => element.open = true);
+    document.title = `overflow ${table.scrollWidth - table.clientWidth}`;
+"></iframe>"#;
 
 fn run_simulation(arguments: &str, expected_code: i32) -> (TempDir, Report) {
     let directory = TempDir::new().unwrap();
@@ -95,6 +102,9 @@ fn run_without_faults_does_not_exercise_reachability_or_barrier() {
 fn missed_requirement_is_a_junit_failure() {
     let (directory, _) = run_simulation("--seed 1 --set require.failovers=1000", 3);
     assert!(read_file(&directory, "junit.xml").contains("<failure message=\"require.failovers:"));
+    for name in ["report.html", "report.json", "junit.xml"] {
+        assert!(read_file(&directory, name).contains("or lower require.failovers"), "{name}");
+    }
 }
 
 #[cfg(feature = "mutants")]
@@ -140,6 +150,10 @@ fn chromium_parses_every_section_and_keeps_names_as_text() {
         result.contains("<title>overflow 0, unfocusable 0, first wrong-result</title>"),
         "{result}"
     );
+
+    fs::write(directory.path().join("laptop.html"), LAPTOP_PAGE).unwrap();
+    let result = load_in_chromium(&directory, "laptop.html");
+    assert!(result.contains("<title>overflow 0</title>"), "{result}");
 }
 
 fn load_in_chromium(directory: &TempDir, name: &str) -> String {
@@ -173,6 +187,39 @@ fn every_printed_command_runs() {
         words[1].clone()
     });
     assert_eq!(Vec::from_iter(subcommands), ["explain", "history", "replay", "minimize"]);
+}
+
+#[test]
+fn each_crash_has_its_lost_writes_and_commands_work_in_any_directory() {
+    let directory = TempDir::new().unwrap();
+    let campaign = r#"namespace.files = 100
+        cluster.shards = 1
+        load = { clients = 4, ops_per_s = 500 }
+        faults = [
+          { kind = "power-loss", target = "leader-then-successor", count = 1 },
+          { kind = "power-loss", target = "shard", flush_stall_s = 0.1, count = 3 },
+        ]"#;
+    fs::write(directory.path().join("relative.toml"), campaign).unwrap();
+    run_command(build_command("sim relative.toml --output run").current_dir(&directory), 0);
+    let report: Report = serde_json::from_str(&read_file(&directory, "run/report.json")).unwrap();
+    let page = read_file(&directory, "run/report.html");
+    let run_printed_command = |command: &str| {
+        run_command(
+            build_command("").args(&shlex::split(command).unwrap()[1..]).current_dir("/"),
+            0,
+        )
+    };
+    run_printed_command(&report.command);
+    let target_count: usize = report.faults.iter().map(|fault| fault.targets.len()).sum();
+    assert_eq!(target_count, report.crashes.len());
+    assert!(page.contains("(the log up to "));
+    for crash in &report.crashes {
+        let row = page.split_once(&format!("id=\"crash-{}\"", crash.id)).unwrap().1;
+        let find_text = |start, end| row.split_once(start).unwrap().1.split_once(end).unwrap().0;
+        let output = run_printed_command(find_text("tabindex=\"0\">", "</code>"));
+        assert!(output.contains(&crash.image_digest.to_string()), "{output}");
+        assert_eq!(find_text("<pre>", "</pre>").lines().count() as u64, crash.lost_write_count);
+    }
 }
 
 #[test]

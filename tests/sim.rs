@@ -59,8 +59,10 @@ fn invalid_arguments_exit_with_2() {
         ("sim --set cluster.replicas=2", "[1, 3, 5]"),
         ("sim --mutant typo", "early-sync-reply"),
         ("sim missing.toml", "missing.toml"),
+        ("sim campaigns/nightly.toml", "`flushline examples`"),
     ] {
-        let error = run_command(&mut build_command(arguments), 2);
+        let directory = tempfile::tempdir().unwrap();
+        let error = run_command(build_command(arguments).current_dir(&directory), 2);
         assert!(error.contains(expected), "{error}");
     }
 }
@@ -73,4 +75,26 @@ fn sweep_records_its_first_failed_seed() {
     assert_eq!((&report["seed"], &report["seed_count"]), (&"4".into(), &2.into()));
     assert_eq!(report["violations"][0]["promise"], "durability");
     run_command(build_command("check").arg(directory.path()), 1);
+}
+
+#[cfg(feature = "mutants")]
+#[test]
+fn sweep_bundles_only_violations_of_its_recorded_seed() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_path = |name: &str| directory.path().join(name);
+    let report =
+        run_simulation("--seeds 0..20 --mutant reply-not-persisted", &get_path("sweep"), 1);
+    let run_bundle = |arguments: &str, code| {
+        run_command(build_command(&format!("bundle {arguments}")).current_dir(&directory), code)
+    };
+    assert_eq!(report["violations"][0]["seed"], report["seed"]);
+    run_bundle("sweep --output own.bundle", 0);
+    run_bundle("--verify own.bundle --output unpacked", 0);
+
+    let mut report = report;
+    report["violations"][0]["command"] = "flushline sim --seed 99".into();
+    std::fs::write(get_path("sweep/report.json"), report.to_string()).unwrap();
+    let rule = report["violations"][0]["rule"].as_str().unwrap();
+    let error = run_bundle(&format!("sweep --violation {rule} --output other.bundle"), 2);
+    assert!(error.contains("flushline sim --seed 99 --output DIR"), "{error}");
 }

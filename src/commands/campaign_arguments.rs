@@ -4,11 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use flushline_campaign::{Campaign, Override, Report, Verdict};
+use flushline_campaign::{Campaign, Override, Report, Verdict, quote_path};
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
 use strum::VariantNames;
 
+use super::examples::check_example_exists;
 use crate::exit::{Exit, reject_input};
 
 #[derive(clap::Args)]
@@ -34,7 +35,10 @@ impl CampaignArguments {
             Mutant::check_available().map_err(reject_input)?;
         }
         let campaign = match &self.path {
-            Some(path) => Campaign::read_file(path, &self.overrides),
+            Some(path) => {
+                check_example_exists(path)?;
+                Campaign::read_file(path, &self.overrides)
+            }
             None => Campaign::parse_text("embedded campaign", embedded_text, &self.overrides),
         };
         campaign.map_err(reject_input)
@@ -43,10 +47,12 @@ impl CampaignArguments {
     /// Returns the shell command that passes these arguments to `subcommand`.
     pub fn format_command(&self, subcommand: &str) -> String {
         let mut words = vec!["flushline".to_owned(), subcommand.to_owned()];
-        words.extend(self.path.iter().map(|path| path.display().to_string()));
-        words.extend(self.overrides.iter().flat_map(|set| ["--set".to_owned(), set.to_string()]));
-        words.extend(self.mutant.iter().flat_map(|name| ["--mutant".to_owned(), name.to_string()]));
-        shlex::try_join(words.iter().map(String::as_str)).expect("arguments contain no NUL")
+        words.extend(self.path.as_deref().map(quote_path));
+        for set in self.overrides.iter().map(ToString::to_string) {
+            words.push(shlex::try_join(["--set", &set]).expect("arguments contain no NUL"));
+        }
+        words.extend(self.mutant.map(|name| format!("--mutant {name}")));
+        words.join(" ")
     }
 }
 

@@ -2,10 +2,12 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use flushline_campaign::quote_path;
 use flushline_crash_test::{InvalidTest, TestConfig, TestOptions, replay_bundle, run_test};
-use flushline_report::write_crash_test_reports;
+use flushline_report::{format_replay_command, write_crash_test_reports};
 use flushline_transport::read_toml;
 
+use super::examples::check_example_exists;
 use super::run::create_run_directory;
 use crate::exit::{Exit, reject_input};
 
@@ -47,6 +49,7 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<Exit> {
+        check_example_exists(&self.test)?;
         let config = read_toml(&self.test).map_err(reject_input)?;
         ctrlc::set_handler(|| IS_INTERRUPTED.store(true, Ordering::Relaxed))?;
         self.run_config(&config).map_err(|error| match error.downcast::<InvalidTest>() {
@@ -73,27 +76,12 @@ impl Arguments {
         };
         let report = run_test(config, &options, &directory)?;
         let (name, path) = (self.test.to_string_lossy(), directory.path().to_string_lossy());
-        let mut next_commands = Vec::new();
-        if report.failure.is_some() {
-            next_commands.push(shlex::try_join([
-                "flushline",
-                "crash-test",
-                &name,
-                "--replay",
-                &format!("{path}/failure.bundle"),
-            ])?);
-        }
-        for id in report.crashes.iter().map(|crash| crash.id.to_string()) {
-            next_commands.push(shlex::try_join([
-                "flushline",
-                "replay",
-                &path,
-                "--crash",
-                &id,
-                "--image",
-                &format!("{path}/crash-{id}.img"),
-            ])?);
-        }
+        let [test_path, bundle_path] =
+            [&self.test, &directory.path().join("failure.bundle")].map(|path| quote_path(path));
+        let check_command = format!("flushline crash-test {test_path} --replay {bundle_path}");
+        let mut next_commands = Vec::from_iter(report.failure.is_some().then_some(check_command));
+        next_commands
+            .extend(report.crashes.iter().map(|crash| format_replay_command(&directory, crash.id)));
         write_crash_test_reports(&report, &name, &next_commands, &directory)?;
         write!(output, "output           {path}\n{report}")?;
         next_commands

@@ -1,6 +1,6 @@
 use std::fs;
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use include_dir::{Dir, include_dir};
@@ -12,6 +12,21 @@ static DIRECTORIES: [(&str, Dir); 3] = [
     ("crash-tests", include_dir!("$CARGO_MANIFEST_DIR/crash-tests")),
     ("scenarios", include_dir!("$CARGO_MANIFEST_DIR/scenarios")),
 ];
+
+/// Fails with the way to get `path`, if it names a shipped example that has not been written yet.
+pub fn check_example_exists(path: &Path) -> anyhow::Result<()> {
+    let relative_path = path.strip_prefix(".").unwrap_or(path);
+    let is_example = DIRECTORIES.iter().any(|(name, files)| {
+        relative_path.strip_prefix(name).is_ok_and(|rest| rest == "" || files.contains(rest))
+    });
+    if is_example && !path.exists() {
+        return Err(reject_input(format!(
+            "{} does not exist; `flushline examples` writes it to the current directory",
+            path.display()
+        )));
+    }
+    Ok(())
+}
 
 /// Write the shipped examples to DIR/campaigns, DIR/scenarios and DIR/crash-tests
 #[derive(clap::Args)]

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use flushline_campaign::{RequirementResult, Starvation, Verdict};
+use flushline_campaign::{RequirementResult, Starvation, Verdict, quote_path};
 use flushline_checker::{CheckReport, Measurements, Rule, Violation};
 use flushline_faults::Mutant;
 use flushline_history::RunDirectory;
@@ -57,13 +57,12 @@ impl RecordedReport {
     /// Adds the findings that the history does not show, because the harness itself observed them.
     pub fn add_harness_findings(&self, check: &mut CheckReport) {
         use Rule::{RecoveryTimeout, ScenarioResult, ScenarioTimeout, ServerExit};
-        let violations =
-            self.violations.iter().filter(|RecordedViolation { violation, command }| {
-                matches!(
-                    violation.rule,
-                    RecoveryTimeout | ServerExit | ScenarioResult | ScenarioTimeout
-                ) && (command.is_none() || *command == self.command)
-            });
+        let violations = self.violations.iter().filter(|recorded| {
+            matches!(
+                recorded.violation.rule,
+                RecoveryTimeout | ServerExit | ScenarioResult | ScenarioTimeout
+            ) && self.find_other_command(recorded).is_none()
+        });
         check.violations.extend(violations.map(|recorded| recorded.violation.clone()));
         let missed = self.requirements.iter().filter(|result| !result.is_met);
         check.gaps.extend(missed.map(ToString::to_string));
@@ -81,12 +80,46 @@ impl RecordedReport {
         mutant.transpose()
     }
 
+    /// Returns the command of the seed of `recorded`, unless the directory holds that seed.
+    fn find_other_command<'a>(&self, recorded: &'a RecordedViolation) -> Option<&'a String> {
+        recorded.command.as_ref().filter(|&command| Some(command) != self.command.as_ref())
+    }
+
+    /// Returns the rule of the first violation of the promise or rule `name`, in any seed.
+    pub fn select_rule(&self, name: Option<&str>) -> anyhow::Result<Rule> {
+        Ok(self.select_in_any_seed(name)?.violation.rule)
+    }
+
     /// Returns the first violation of the promise or rule `name`, or without it the first of all.
+    /// It is in the history that the directory holds.
     pub fn select_violation(&self, name: Option<&str>) -> anyhow::Result<&Violation> {
-        let violations = self.violations.iter().map(|recorded| &recorded.violation);
-        let list_names = |it: &Violation| [it.promise.to_string(), it.rule.to_string()];
-        let is_selected =
-            |it: &&Violation| name.is_none_or(|name| list_names(it).contains(&name.into()));
+        let recorded = self.select_in_any_seed(name)?;
+        match self.find_other_command(recorded) {
+            None => Ok(&recorded.violation),
+            Some(command) => Err(reject_input(format!(
+                "the directory holds a seed that does not break {}; record one that does with \
+                 `{command} --output DIR`",
+                recorded.violation.rule
+            ))),
+        }
+    }
+
+    /// Returns the violations of the directory's own seed in the order of time, and then the others.
+    fn list_violations(&self) -> Vec<&RecordedViolation> {
+        let mut violations = Vec::from_iter(&self.violations);
+        violations
+            .sort_by_key(|recorded| (self.find_other_command(recorded), recorded.violation.time));
+        violations
+    }
+
+    fn select_in_any_seed(&self, name: Option<&str>) -> anyhow::Result<&RecordedViolation> {
+        let violations = self.list_violations().into_iter();
+        let list_names = |RecordedViolation { violation, .. }: &RecordedViolation| {
+            [violation.promise.to_string(), violation.rule.to_string()]
+        };
+        let is_selected = |recorded: &&RecordedViolation| {
+            name.is_none_or(|name| list_names(recorded).contains(&name.into()))
+        };
         violations.clone().find(is_selected).ok_or_else(|| {
             let names: BTreeSet<_> = violations.flat_map(list_names).collect();
             reject_input(match name.filter(|_| !names.is_empty()) {
@@ -107,7 +140,7 @@ impl Arguments {
 pub fn explain_directory(directory: &Path, violation_name: Option<&str>) -> anyhow::Result<()> {
     let mut report: RecordedReport = read_report(&RunDirectory::new(directory))?;
     if violation_name.is_some() {
-        let rule = report.select_violation(violation_name)?.rule;
+        let rule = report.select_rule(violation_name)?;
         report.violations.retain(|recorded| recorded.violation.rule == rule);
     }
     let mut output = std::io::stdout().lock();
@@ -118,11 +151,12 @@ pub fn explain_directory(directory: &Path, violation_name: Option<&str>) -> anyh
         let count = report.violations.len();
         writeln!(output, "{count} rules were broken. The first often causes the others.\n")?;
     }
-    let directory = directory.to_string_lossy();
-    let directory = shlex::try_quote(&directory)?;
-    for RecordedViolation { violation, command } in &report.violations {
+    let directory = quote_path(directory);
+    for recorded @ RecordedViolation { violation, command } in report.list_violations() {
         writeln!(output, "{violation}")?;
-        if let Some(crash) = &violation.crash {
+        if report.find_other_command(recorded).is_some() {
+            writeln!(output, "  It is from another seed than the one that this directory holds.")?;
+        } else if let Some(crash) = &violation.crash {
             writeln!(
                 output,
                 "  Crash image: flushline replay {directory} --crash {}",

@@ -50,7 +50,7 @@ impl Arguments {
         let start_time = Instant::now();
         let directory = RunDirectory::new(&self.directory);
         let report: RecordedReport = read_report(&directory)?;
-        let rule = report.select_violation(self.violation.as_deref())?.rule;
+        let rule = report.select_rule(self.violation.as_deref())?;
         let subcommand = parse_subcommand(report.command.as_deref().unwrap_or_default())?;
         let mutant = report.parse_mutant()?;
         let mut campaign =

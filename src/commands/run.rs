@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use flushline_agent::Inventory;
+use flushline_campaign::quote_path;
 use flushline_history::RunDirectory;
 use flushline_runner::{
     EMBEDDED_CAMPAIGN, Packing, Resources, RunLimits, RunOptions, run_campaign,
@@ -81,7 +82,7 @@ impl Arguments {
         let mut command =
             format!("{} --seed {}", self.campaign.format_command("run"), campaign.seed);
         if let Some(path) = &self.inventory {
-            command += &format!(" --inventory {}", shlex::try_quote(&path.to_string_lossy())?);
+            command += &format!(" --inventory {}", quote_path(path));
         }
         if self.record_inputs {
             if campaign.schedule.external_faults {

@@ -109,6 +109,7 @@ impl Arguments {
         }
         let mut selected = Vec::new();
         for path in &self.paths {
+            super::examples::check_example_exists(path)?;
             let mut cases = read_cases(path).map_err(reject_input)?;
             let path = path.display();
             let row_count = cases.iter().map(|case| case.row_number).max();
@@ -147,8 +148,11 @@ fn print_result(case: &Case, report: &Report, directory: &Path) -> anyhow::Resul
         writeln!(output, "  {message}")?;
     }
     if report.verdict != Verdict::Pass {
-        let directory = directory.to_string_lossy();
-        writeln!(output, "  Explain:   flushline explain {}", shlex::try_quote(&directory)?)?;
+        writeln!(
+            output,
+            "  Explain:   flushline explain {}",
+            flushline_campaign::quote_path(directory)
+        )?;
         writeln!(output, "  Reproduce: {}", report.command)?;
     }
     Ok(())

@@ -17,6 +17,7 @@ use crate::Promise;
     Deserialize,
     strum::Display,
     strum::EnumIter,
+    strum::EnumMessage,
     strum::EnumString,
     strum::VariantNames,
 )]

@@ -107,6 +107,11 @@ pub trait Driver {
     fn should_cancel_faults(&self) -> bool {
         false
     }
+
+    /// Returns why the machine cannot run the campaign, once that is evident. The run then ends.
+    fn get_abort_reason(&self) -> Option<String> {
+        None
+    }
 }
 
 /// Returns a shard that is not [idle](is_shard_idle).

@@ -204,6 +204,9 @@ impl<D: Driver> CampaignRun<'_, D> {
             }
             scheduler.handle_observation(now, observation);
         }
+        if let Some(reason) = driver.get_abort_reason() {
+            scheduler.abort_schedule(reason);
+        }
         if driver.should_cancel_faults() {
             scheduler.cancel_remaining_faults();
             self.abort_time.get_or_insert(now + VIOLATION_TIMEOUT);

@@ -190,3 +190,28 @@ fn starvation_dismisses_only_a_timeout_that_it_overlaps_substantially() {
         assert_eq!(build_report("", results).verdict, expected, "{rule} {seconds:?}");
     }
 }
+
+#[test]
+fn run_that_ends_before_its_load_counts_its_planned_faults() {
+    let campaign = Campaign::parse_text("test", "faults = [{ kind = 'kill', count = 16 }]", &[]);
+    let scheduler = flushline_campaign::Scheduler::new(&campaign.unwrap(), None, Timestamp(0));
+    assert_eq!(scheduler.into_report().planned_fault_count, 16);
+}
+
+#[test]
+fn starved_run_is_advised_half_the_rate_that_it_served() {
+    let mut results = build_results();
+    (results.is_campaign, results.core_count) = (true, Some(2));
+    (results.command, results.load_time) = ("flushline run".into(), Duration::from_secs(1));
+    results.check.measurements.operations.completed = 250;
+    let build_advice = |results| {
+        let text = "load.ops_per_s = 1000";
+        Report::new(&Campaign::parse_text("test", text, &[]).unwrap(), results).advice
+    };
+    assert!(!build_advice(results.clone())[0].text.contains("too few free cores"));
+    let (start, end) = (Timestamp(0), Timestamp(900_000_000));
+    results.starvation.push(Starvation { start, end, agent: None, process: "s0r0".into() });
+    let advice = build_advice(results);
+    assert!(advice[0].text.contains("has 2, had too few free cores"), "{advice:?}");
+    assert_eq!(advice[0].command.as_deref(), Some("flushline run --set load.ops_per_s=120"));
+}

@@ -42,12 +42,25 @@ impl fmt::Display for CrashSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "crash {} of {} lost {} of {} pending writes; its state is {}",
+            "crash {} of {} lost all or part of {} of {} pending writes; its state is {}",
             self.crash_id,
             self.replica,
             self.lost_write_count,
             self.pending_write_count,
             if self.is_reachable { "verified as reachable" } else { "unreachable" }
         )
+    }
+}
+
+impl fmt::Display for crate::LostWrite {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { first_sector, sector_count, lost_sector_count, log_end } = *self;
+        let sectors = format!("sectors {first_sector} to {}", first_sector + sector_count - 1);
+        if lost_sector_count == sector_count {
+            write!(formatter, "lost: {sectors}")?;
+        } else {
+            write!(formatter, "torn: {lost_sector_count} of the {sectors} are lost")?;
+        }
+        log_end.map_or(Ok(()), |position| write!(formatter, " (the log up to {position})"))
     }
 }

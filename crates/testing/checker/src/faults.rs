@@ -1,5 +1,6 @@
 //! When each shard was under an injected fault.
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -32,6 +33,10 @@ pub(crate) struct FaultTimeline {
     /// When a leader started to serve or was thawed, in that order.
     service_starts: Vec<(Timestamp, ShardId)>,
     actions: Vec<(Timestamp, u32, ReplicaId, ActionKind)>,
+    /// The start of each outage that has not ended. It is one only if a leader starts to serve.
+    outage_starts: BTreeMap<ShardId, Timestamp>,
+    /// From the first action that stopped a replica until a leader served again, ordered by their ends.
+    outages: Vec<(Range<Timestamp>, ShardId)>,
 }
 
 impl FaultTimeline {
@@ -54,6 +59,9 @@ impl FaultTimeline {
         if let Some(index) = self.faults.iter().rposition(|fault| fault.id == id) {
             self.faults[index].end = end;
             self.update_ends(index);
+            let is_faulted =
+                |shard: &ShardId| self.ends.get(usize::from(shard.0)) > Some(&Some(end));
+            self.outage_starts.retain(|shard, _| is_faulted(shard));
         }
     }
 
@@ -74,6 +82,23 @@ impl FaultTimeline {
 
     pub fn add_service_start(&mut self, time: Timestamp, shard: ShardId) {
         self.service_starts.push((time, shard));
+        self.outages.extend(self.outage_starts.remove(&shard).map(|start| (start..time, shard)));
+    }
+
+    /// Returns the part of `period` in which some shard that `is_needed` had an outage.
+    pub fn sum_outages(
+        &self,
+        period: Range<Timestamp>,
+        is_needed: impl Fn(ShardId) -> bool,
+    ) -> Duration {
+        let recent = self.outages.iter().rev().take_while(|(outage, _)| outage.end > period.start);
+        let (mut total, mut counted_since) = (Duration::ZERO, period.end);
+        for (outage, _) in recent.filter(|(_, shard)| is_needed(*shard)) {
+            let start = outage.start.max(period.start);
+            total += outage.end.min(counted_since) - start;
+            counted_since = counted_since.min(start);
+        }
+        total
     }
 
     /// Returns the first time after `since` at which a leader of `shard` started to serve again.
@@ -89,7 +114,11 @@ impl FaultTimeline {
         replica: ReplicaId,
         action: ActionKind,
     ) {
+        use ActionKind::{Freeze, Isolate, Kill, Pause, PowerOff, StallFlush, Unreachable};
         self.actions.push((time, fault_id, replica, action));
+        if matches!(action, PowerOff | Kill | Freeze | Pause | Isolate | StallFlush | Unreachable) {
+            self.outage_starts.entry(replica.shard).or_insert(time);
+        }
     }
 
     /// Whether `shard` was under a fault at any time from `since` until now.
@@ -131,5 +160,35 @@ impl FaultTimeline {
         let mut steps: Vec<_> = steps.take(EXPLAINED_ACTION_COUNT).collect();
         steps.reverse();
         steps
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flushline_protocol::ReplicaIndex;
+
+    use super::*;
+
+    #[test]
+    fn overlapping_outages_count_once_and_a_stopped_follower_is_no_outage() {
+        let mut faults = FaultTimeline::new(3);
+        let stop_replica = |faults: &mut FaultTimeline, time, id, shard| {
+            let replica = ReplicaId { shard: ShardId(shard), index: ReplicaIndex(0) };
+            faults.start_fault(Timestamp(time), id, String::new(), vec![replica.shard]);
+            faults.add_action(Timestamp(time), id, replica, ActionKind::PowerOff);
+        };
+        stop_replica(&mut faults, 5, 1, 0);
+        faults.end_fault(Timestamp(8), 1);
+        for (time, shard) in [(10, 0), (20, 1), (25, 2)] {
+            stop_replica(&mut faults, time, u32::from(shard) + 2, shard);
+        }
+        for (time, shard) in [(30, 0), (50, 1), (90, 2)] {
+            faults.add_service_start(Timestamp(time), ShardId(shard));
+        }
+        let sum_outages = |start, shard_count| {
+            let period = Timestamp(start)..Timestamp(100);
+            faults.sum_outages(period, |shard| shard.0 < shard_count).as_nanos()
+        };
+        assert_eq!([sum_outages(0, 1), sum_outages(0, 2), sum_outages(40, 2)], [20, 40, 10]);
     }
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_faults::{ActionKind, CrashPoint, Promise};
-use flushline_protocol::{ClientId, Errno, OperationKind, ReplicaId, ShardId, Term, Timestamp};
+use flushline_protocol::{
+    ClientId, Errno, LogPosition, OperationKind, ReplicaId, ShardId, Term, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Rule;
@@ -102,6 +104,19 @@ pub struct CrashSummary {
     /// The pending writes in submission order, run-length encoded.
     pub write_outcomes: Vec<(WriteOutcome, u64)>,
     pub is_reachable: bool,
+    /// The torn and the lost writes, in submission order.
+    #[serde(default)]
+    pub lost_writes: Vec<LostWrite>,
+}
+
+/// A pending write of which some or all sectors fell back to an earlier version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostWrite {
+    pub first_sector: u64,
+    pub sector_count: u64,
+    pub lost_sector_count: u64,
+    /// The end of the log in the write's last frame, if it is a log write.
+    pub log_end: Option<LogPosition>,
 }
 
 /// Whether none, some or all sectors of a pending write fell back to an earlier version.
@@ -119,7 +134,10 @@ pub struct Measurements {
     pub operations: OperationCounts,
     /// From the scheduled time of each operation to its first result, provisional or final.
     pub latency: Latency,
-    /// The same for operations that needed no faulted shard: directly, through lock waits or
+    /// `latency` without the time in which a shard that the operation names had an outage.
+    #[serde(default)]
+    pub net_latency: Latency,
+    /// `latency` for operations that needed no faulted shard: directly, through lock waits or
     /// through client order.
     pub healthy_latency: Latency,
     /// The part of `healthy_latency` that overlapped a fault on another shard.

@@ -51,12 +51,18 @@ pub struct LostWrite {
     pub disk: String,
     pub offset: u64,
     pub length: u64,
+    /// The part of `length` that reached the disk. It is positive if the write was torn.
+    #[serde(default)]
+    pub kept_length: u64,
     /// Empty for a raw disk, file system metadata and files that exist in no examined state.
     pub files: BTreeSet<String>,
 }
 
 impl fmt::Display for LostWrite {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.kept_length > 0 {
+            write!(formatter, "{} bytes are missing from the ", self.length - self.kept_length)?;
+        }
         write!(formatter, "{} bytes at offset {} of {}", self.length, self.offset, self.disk)?;
         self.files.iter().try_for_each(|file| write!(formatter, ", in {file:?}"))
     }
@@ -78,11 +84,12 @@ impl fmt::Display for CrashTestReport {
                 .next_back()
                 .map_or(String::new(), |line| format!(", ending with {line:?}"));
             write_line("  acknowledged", &format!("{} lines{last_line}", lines.count()))?;
-            failure
-                .lost_writes
-                .iter()
-                .take(MAX_PRINTED_WRITES)
-                .try_for_each(|write| write_line("  lost write", write))?;
+            failure.lost_writes.iter().take(MAX_PRINTED_WRITES).try_for_each(|write| {
+                write_line(
+                    if write.kept_length > 0 { "  torn write" } else { "  lost write" },
+                    write,
+                )
+            })?;
             match failure.lost_writes.len() {
                 0 => write_line(
                     "  lost write",

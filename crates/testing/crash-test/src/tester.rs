@@ -197,7 +197,7 @@ impl<'a> Tester<'a> {
             let lost_writes = list_lost_writes(&state);
             let candidates = lost_writes.chunks(group_size).map(|group| {
                 let mut states = state.states.clone();
-                group.iter().for_each(|&(disk, write)| {
+                group.iter().for_each(|&(disk, write, _)| {
                     state.point.disks[disk].window.keep_write(&mut states[disk], write)
                 });
                 Ok(CrashState {
@@ -234,16 +234,19 @@ impl<'a> Tester<'a> {
         file_map.add_images(self.sandbox, &state.images)?;
         let mut final_file_map = FileMap::default();
         final_file_map.add_images(self.sandbox, &recording.final_images)?;
-        let lost_writes = list_lost_writes(state).into_iter().map(|(disk, write)| {
-            let write = &point.disks[disk].window.writes()[write];
-            let (offset, length) =
-                (write.sectors.start * config.atomic_write_bytes.bytes(), write.data.len() as u64);
-            // A new file's data can reach the disk before the metadata that names it.
-            let files = [&file_map, &final_file_map]
-                .map(|map| map.find_files(disk, &(offset..offset + length)));
-            let files = files.into_iter().find(|files| !files.is_empty()).unwrap_or_default();
-            LostWrite { disk: config.get_disk_name(disk), offset, length, files }
-        });
+        let lost_writes =
+            list_lost_writes(state).into_iter().map(|(disk, write, lost_sector_count)| {
+                let write = &point.disks[disk].window.writes()[write];
+                let sector_bytes = config.atomic_write_bytes.bytes();
+                let (offset, length) =
+                    (write.sectors.start * sector_bytes, write.data.len() as u64);
+                let kept_length = length - lost_sector_count * sector_bytes;
+                // A new file's data can reach the disk before the metadata that names it.
+                let files = [&file_map, &final_file_map]
+                    .map(|map| map.find_files(disk, &(offset..offset + length)));
+                let files = files.into_iter().find(|files| !files.is_empty()).unwrap_or_default();
+                LostWrite { disk: config.get_disk_name(disk), offset, length, kept_length, files }
+            });
         self.report.verdict = Verdict::Violation;
         self.report.failure = Some(Failure {
             message: format!(
@@ -265,12 +268,14 @@ impl<'a> Tester<'a> {
     }
 }
 
-/// Returns the disk, and the index in its window, of each write with a lost sector.
-fn list_lost_writes(state: &CrashState) -> Vec<(usize, usize)> {
+/// Returns the disk, the index in its window and the number of lost sectors of each write with one.
+fn list_lost_writes(state: &CrashState) -> Vec<(usize, usize, u64)> {
     let disks = state.point.disks.iter().zip(&state.states).enumerate();
     let writes = disks.flat_map(|(index, (disk, state))| {
         let counts = disk.window.count_lost_sectors(state).into_iter().enumerate();
-        counts.filter(|(_, count)| *count > 0).map(move |(write, _)| (index, write))
+        counts
+            .filter(|(_, count)| *count > 0)
+            .map(move |(write, count)| (index, write, count.into()))
     });
     writes.collect()
 }

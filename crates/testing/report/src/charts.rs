@@ -24,11 +24,12 @@ struct Point {
 
 pub fn render_timelines(report: &Report) -> Markup {
     let points = list_points(report);
-    let x = &Axis::new_linear(report.load_s, 16, " s", X_RANGE);
+    let end_s = points.last().map_or(0.0, |point| point.time_s).max(report.load_s);
+    let x = &Axis::new_linear(end_s, 16, " s", X_RANGE);
     html! {
         section #timeline {
             h2 { "Throughput " small { "results per second" } }
-            (render_legend(&[("primary", "operations"), ("fault", "fault; darker where several overlap")]))
+            (render_legend(&[("primary", "operations"), ("fault", "fault; darker where several overlap"), ("tertiary", "end of the load")]))
             (render_throughput(report, x, &points))
             h2 { "Latency " small { "from each operation's scheduled time" } }
             (render_legend(&[("primary", "p50"), ("secondary", "p99"), ("tertiary", "maximum")]))
@@ -43,10 +44,16 @@ pub fn render_timelines(report: &Report) -> Markup {
     }
 }
 
-/// Uses only the intervals that lie within the load, whose throughput is comparable.
+/// Continues past the end of the load while results arrive, so that the last backlog is seen to drain.
 fn list_points(report: &Report) -> Vec<Point> {
     let interval_s = TIMELINE_INTERVAL.as_secs_f64();
-    let interval_count = ((report.load_s / interval_s) as usize).saturating_sub(1);
+    let last_start_s = report
+        .measurements
+        .timeline
+        .last()
+        .map(|&(time, _)| subtract_times(time, report.load_start_time));
+    let end_s = last_start_s.map_or(0.0, |start_s| start_s + interval_s).max(report.load_s);
+    let interval_count = (end_s / interval_s) as usize;
     let mut intervals = vec![Percentiles::default(); interval_count];
     let mut offset_s = 0.0;
     for &(time, latency) in &report.measurements.timeline {
@@ -109,6 +116,7 @@ fn render_marks(report: &Report, plot: &Plot) -> Markup {
         @for fault in &report.faults {
             (plot.render_rectangle("fault band", fault.start_s..fault.end_s, 0.0..f64::MAX, &describe_fault(fault)))
         }
+        (plot.render_rectangle("tertiary", report.load_s..report.load_s, 0.0..f64::MAX, "end of the load"))
         (render_violation_marks(report, plot))
     }
 }
@@ -146,7 +154,7 @@ fn render_shards(report: &Report, x: &Axis) -> Markup {
         }
         @for stall in &report.measurements.stalls {
             @let times = to_seconds(stall.start)..to_seconds(stall.start + stall.duration);
-            @let tooltip = format!("stall of {:.0?} after {}", stall.duration, stall.action);
+            @let tooltip = format!("stall of {:.1} ms after {}", 1000.0 * stall.duration.as_secs_f64(), stall.action);
             (plot.render_rectangle("torn", times, to_row(stall.shard, 0.3, 0.7), &tooltip))
         }
         @for crash in &report.measurements.crashes {
@@ -208,6 +216,16 @@ mod tests {
     use flushline_protocol::Timestamp;
 
     use super::*;
+
+    #[test]
+    fn timeline_includes_the_last_intervals_and_the_results_after_the_load() {
+        let mut report = Report { load_s: 1.0, ..Report::default() };
+        for index in 0..6 {
+            let latency = Latency { operation_count: index.into(), ..Latency::default() };
+            report.measurements.timeline.push((Timestamp(0) + TIMELINE_INTERVAL * index, latency));
+        }
+        assert!(list_points(&report).iter().map(|point| point.latency_ms.count).eq(0..6));
+    }
 
     #[test]
     fn long_timeline_keeps_its_rate_outages_and_latency_spikes() {

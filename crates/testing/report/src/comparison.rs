@@ -68,6 +68,7 @@ fn list_figures(report: &Report) -> Vec<(String, Option<f64>)> {
     let mut figures = Vec::from_iter(values.map(|(label, value)| (label.to_owned(), Some(value))));
     let distributions = [
         ("stall", report.stall_ms),
+        ("net latency", report.net_latency_ms),
         ("healthy latency", report.healthy_latency_ms.percentiles),
         ("latency", report.latency_ms),
     ];

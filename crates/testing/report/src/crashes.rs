@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use flushline_campaign::Report;
 use flushline_checker::{CrashSummary, WriteOutcome};
-use flushline_disk::{get_crash_path, read_crash};
-use flushline_history::{LogMark, RunDirectory};
+use flushline_history::RunDirectory;
 use maud::{Markup, html};
 
+use crate::next_steps::format_replay_command;
 use crate::plot::{format_count, render_legend, subtract_times};
 
 const OUTCOME_CLASSES: [(WriteOutcome, &str); 3] =
@@ -16,7 +16,7 @@ const MAX_LISTED_WRITES: usize = 8;
 const WRITE_WIDTH: u64 = 12;
 const MAX_STRIP_WIDTH: u64 = 360;
 
-pub fn render_crashes(report: &Report) -> Markup {
+pub fn render_crashes(report: &Report, directory: &RunDirectory) -> Markup {
     let recorded: BTreeMap<_, _> = report.crashes.iter().map(|crash| (crash.id, crash)).collect();
     let mut crashes: Vec<_> = report.measurements.crashes.iter().collect();
     crashes.sort_by_key(|crash| crash.crash_id);
@@ -28,7 +28,7 @@ pub fn render_crashes(report: &Report) -> Markup {
             .scroll.long tabindex="0" { table {
                 thead { tr {
                     th.number { "Id" } th.number { "Time, s" } th { "Disk" } th { "Strategy" }
-                    th.number { "Pending" } th.number { "Lost" }
+                    th.number { "Pending" } th.number { "Lost or torn" }
                     th { "Pending writes in submission order" } th { "State" } th { "Image digest" }
                 } }
                 @for crash in crashes {
@@ -40,7 +40,7 @@ pub fn render_crashes(report: &Report) -> Markup {
                         td { @if let Some(record) = record { (record.strategy) } }
                         td.number { (format_count(crash.pending_write_count)) }
                         td.number { (format_count(crash.lost_write_count)) }
-                        td { (render_writes(crash)) " " small { (list_lost_numbers(crash)) } }
+                        td.event { (render_details(crash, directory)) }
                         @if crash.is_reachable { td { "reachable" } } @else { td.violation { "unreachable" } }
                         td { @if let Some(record) = record { code { (format!("{:.12}", record.image_digest.to_string())) } } }
                     }
@@ -50,38 +50,24 @@ pub fn render_crashes(report: &Report) -> Markup {
     }
 }
 
-fn format_list(items: impl Iterator<Item = String>) -> String {
-    let mut items = Vec::from_iter(items.take(MAX_LISTED_WRITES + 1));
-    if let Some(excess) = items.get_mut(MAX_LISTED_WRITES) {
+fn render_details(crash: &CrashSummary, directory: &RunDirectory) -> Markup {
+    html! {
+        details {
+            summary { (render_writes(crash)) " " small { "details" } }
+            code.command tabindex="0" { (format_replay_command(directory, crash.crash_id)) }
+            pre { @for write in &crash.lost_writes { (write) "\n" } }
+        }
+    }
+}
+
+/// Describes the first lost writes. The table of crashes has all of them.
+pub fn describe_lost_writes(crash: &CrashSummary) -> String {
+    let writes = crash.lost_writes.iter().map(ToString::to_string);
+    let mut writes = Vec::from_iter(writes.take(MAX_LISTED_WRITES + 1));
+    if let Some(excess) = writes.get_mut(MAX_LISTED_WRITES) {
         *excess = "and more".into();
     }
-    if items.is_empty() { String::new() } else { format!("Lost: {}.", items.join("; ")) }
-}
-
-/// Numbers the pending writes from 1.
-fn list_lost_numbers(crash: &CrashSummary) -> String {
-    let mut end = 0;
-    format_list(crash.write_outcomes.iter().filter_map(|&(outcome, count)| {
-        end += count;
-        (outcome != WriteOutcome::Kept).then(|| {
-            if count == 1 { end.to_string() } else { format!("{} to {end}", end - count + 1) }
-        })
-    }))
-}
-
-/// Says where each lost write was and what it held, if the crash record is readable.
-pub fn describe_lost_writes(directory: &RunDirectory, summary: &CrashSummary) -> String {
-    let Ok(crash) = read_crash(&get_crash_path(&directory.crash_directory(), summary.crash_id))
-    else {
-        return list_lost_numbers(summary);
-    };
-    let writes = crash.window.writes().iter().zip(crash.window.count_lost_sectors(&crash.state));
-    format_list(writes.filter(|(_, lost_count)| *lost_count > 0).map(|(write, lost_count)| {
-        let (start, end) = (write.sectors.start, write.sectors.end);
-        let content = LogMark::find_last(&write.data)
-            .map_or(String::new(), |mark| format!(" (the log up to {})", mark.last));
-        format!("{lost_count} of the {} sectors written at sector {start}{content}", end - start)
-    }))
+    writes.join("; ")
 }
 
 /// Draws one cell per pending write, with one path per outcome so that the page stays small.

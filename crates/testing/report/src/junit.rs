@@ -19,8 +19,18 @@ pub fn build_junit_report(report: &Report) -> quick_junit::Report {
         case.set_classname(class);
         suite.add_test_case(case);
     };
+    let append_advice = |mut problems: Vec<String>| {
+        if !problems.is_empty() {
+            problems.extend(report.advice.iter().map(|advice| format!("advice: {advice}")));
+        }
+        problems
+    };
     add_case("harness", "run", build_status(NonSuccessKind::Error, &report.errors));
-    add_case("harness", "complete_history", build_status(NonSuccessKind::Error, &report.gaps));
+    add_case(
+        "harness",
+        "complete_history",
+        build_status(NonSuccessKind::Error, &append_advice(report.gaps.clone())),
+    );
     for promise in Promise::iter() {
         let status = match evaluate_promise(report, promise) {
             PromiseVerdict::Pass => TestCaseStatus::success(),
@@ -39,8 +49,8 @@ pub fn build_junit_report(report: &Report) -> quick_junit::Report {
         add_case("promise", &promise.to_string(), status);
     }
     for result in &report.requirements {
-        let problem = (!result.is_met).then_some(result);
-        add_case("require", &result.key, build_status(NonSuccessKind::Failure, problem.as_slice()));
+        let problems = append_advice(Vec::from_iter((!result.is_met).then(|| result.to_string())));
+        add_case("require", &result.key, build_status(NonSuccessKind::Failure, &problems));
     }
     let time = Duration::from_secs_f64(report.wall_s);
     suite.set_time(time).set_system_out(escape_control_characters(report));

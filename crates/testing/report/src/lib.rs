@@ -23,6 +23,7 @@ use flushline_campaign::Report;
 use flushline_checker::Violation;
 use flushline_faults::Promise;
 use flushline_history::RunDirectory;
+pub use next_steps::format_replay_command;
 
 /// Writes both files. The history and the status dump in `directory` add detail if they exist.
 pub fn write_reports(report: &Report, directory: &RunDirectory) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! The commands that examine a run further.
 
-use flushline_campaign::Report;
+use flushline_campaign::{Report, quote_path};
 use flushline_checker::{Actor, Violation};
 use flushline_history::RunDirectory;
 use maud::{Markup, html};
@@ -18,13 +18,30 @@ fn render_commands(commands: &[(&str, String)]) -> Markup {
     }
 }
 
+/// Returns the command that rebuilds the disk of the crash `id`.
+pub fn format_replay_command(directory: &RunDirectory, id: u64) -> String {
+    let path = quote_path(directory.path());
+    format!("flushline replay {path} --crash {id} --image {path}/crash-{id}.img")
+}
+
+pub fn render_advice(report: &Report) -> Markup {
+    html! {
+        section #advice {
+            h2 { "What to change" }
+            @for advice in &report.advice {
+                p { (advice.text) }
+                @if let Some(command) = &advice.command { code.command tabindex="0" { (command) } }
+            }
+        }
+    }
+}
+
 pub fn render_next_steps(
     report: &Report,
     violation: &Violation,
     directory: &RunDirectory,
 ) -> Markup {
-    let (path, rule) = (directory.path().to_string_lossy(), violation.rule);
-    let path = shlex::try_quote(&path).unwrap_or_default();
+    let (path, rule) = (quote_path(directory.path()), violation.rule);
     let time_s = subtract_times(violation.time, report.load_start_time);
     let (from, to) = (time_s - HISTORY_WINDOW_S, time_s + 0.001);
     let mut commands = vec![
@@ -35,10 +52,7 @@ pub fn render_next_steps(
         ),
     ];
     if let Some(id) = violation.crash.as_ref().map(|crash| crash.crash_id) {
-        commands.push((
-            "Rebuild the crashed disk",
-            format!("flushline replay {path} --crash {id} --image {path}/crash-{id}.img"),
-        ));
+        commands.push(("Rebuild the crashed disk", format_replay_command(directory, id)));
     }
     let last_server = violation.evidence.iter().rev().find_map(|step| match step.actor {
         Actor::Server(replica) => Some(replica),

@@ -10,6 +10,7 @@ use strum::IntoEnumIterator;
 
 use crate::charts::{render_stalls, render_timelines};
 use crate::crashes::render_crashes;
+use crate::next_steps::render_advice;
 use crate::plot::format_count;
 use crate::tables::{render_coverage, render_faults, render_requirements, render_status_dump};
 use crate::violations::render_violation;
@@ -28,13 +29,14 @@ pub fn render_page(report: &Report, directory: &RunDirectory) -> Markup {
                 }
             }
         }
+        @if !report.advice.is_empty() { (render_advice(report)) }
         (render_summary(report))
         @if let Some(dump) = render_status_dump(directory) { (dump) }
         @if !report.requirements.is_empty() { (render_requirements(report)) }
         @if report.load_s > 0.0 { (render_timelines(report)) }
         @if !measurements.stalls.is_empty() { (render_stalls(report)) }
         @if report.operations.checked > 0 { (render_coverage(report)) }
-        @if !measurements.crashes.is_empty() { (render_crashes(report)) }
+        @if !measurements.crashes.is_empty() { (render_crashes(report, directory)) }
         @if !report.faults.is_empty() { (render_faults(report)) }
     };
     render_document(
@@ -89,6 +91,7 @@ fn render_summary(report: &Report) -> Markup {
             (render_percentiles(&stall_label, report.stall_ms))
             (render_percentiles("Latency p50, healthy shards", report.healthy_latency_ms.percentiles))
             (render_percentiles("Latency p50, all", report.latency_ms))
+            (render_percentiles("Latency p50, net of outages", report.net_latency_ms))
         }
         section #promises {
             h2 { "Promises" }

@@ -38,7 +38,7 @@ pub fn render_violation(
                 p {
                     (format!("Last crash of the shard, {:.3?} earlier: ", violation.time - crash.time))
                     a href={ "#crash-" (crash.crash_id) } { (crash) } " " (render_writes(crash))
-                    " " (describe_lost_writes(directory, crash))
+                    " " (describe_lost_writes(crash))
                 }
             }
         }

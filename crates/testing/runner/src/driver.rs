@@ -26,6 +26,7 @@ use flushline_workload::{LoadRequest, LoadStatus};
 use crate::action_order::ActionOrder;
 use crate::backups::Backups;
 use crate::load_group::LoadGroup;
+use crate::load_monitor::monitor_load;
 use crate::observer::Observer;
 use crate::recorder::Recorder;
 use crate::replacement::{drive_replacement, start_successor};
@@ -39,7 +40,6 @@ const MAX_STEP_INTERVAL: Duration = Duration::from_millis(5);
 const SCRIPTED_STEP_INTERVAL: Duration = Duration::from_millis(1);
 /// How long servers may take to close the connections of clients that have left.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(3);
 
 /// The thread ends when the sender is dropped.
 type StoppableThread<'scope> = (Sender<()>, ScopedJoinHandle<'scope, anyhow::Result<()>>);
@@ -140,18 +140,11 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
     }
 
     fn start_load_monitor(&mut self) {
-        let (loads, Run { campaign, progress, .. }) = (self.loads, self.run);
+        let (loads, run @ Run { campaign, progress, .. }) = (self.loads, self.run);
         progress
             .print_line(format_args!("starting {} clients and the faults", campaign.load.clients));
         let (stop_sender, stop_receiver) = mpsc::channel();
-        let thread = self.scope.spawn(move || {
-            while stop_receiver.recv_timeout(PROGRESS_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                let _task = progress.watchdog.watch_task("a load process");
-                let status = loads.call_all(LoadRequest::GetStatus)?;
-                progress.print_counts(progress.update_counts(|counts| counts.load = status));
-            }
-            Ok(())
-        });
+        let thread = self.scope.spawn(move || monitor_load(run, loads, &stop_receiver));
         self.load_monitor = Some((stop_sender, thread));
     }
 
@@ -415,6 +408,10 @@ impl Driver for ProcessDriver<'_, '_> {
         let path = options.directory.status_dump_path();
         progress.print_line(format_args!("the cluster is not idle; see {}", path.display()));
         Ok(())
+    }
+
+    fn get_abort_reason(&self) -> Option<String> {
+        self.run.progress.core_shortage.get().cloned()
     }
 
     fn should_cancel_faults(&self) -> bool {

@@ -9,6 +9,7 @@ mod backups;
 mod driver;
 mod live_check;
 mod load_group;
+mod load_monitor;
 mod observer;
 mod packing;
 mod preflight;
@@ -17,6 +18,7 @@ mod recorder;
 mod replacement;
 mod resources;
 mod run;
+mod saturation;
 mod scripted_clients;
 mod watchdog;
 

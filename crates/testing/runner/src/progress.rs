@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::io::Write;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 use std::time::Instant;
 
 use flushline_workload::LoadStatus;
@@ -19,6 +19,8 @@ pub struct Counts {
 
 pub struct Progress {
     pub watchdog: Watchdog,
+    /// Set once the machine has proved too small for the load.
+    pub core_shortage: OnceLock<String>,
     /// `None` prints nothing.
     start_time: Option<Instant>,
     counts: Mutex<Counts>,
@@ -26,7 +28,12 @@ pub struct Progress {
 
 impl Progress {
     pub fn new(start_time: Option<Instant>) -> Self {
-        Self { watchdog: Watchdog::default(), start_time, counts: Mutex::default() }
+        Self {
+            watchdog: Watchdog::default(),
+            core_shortage: OnceLock::new(),
+            start_time,
+            counts: Mutex::default(),
+        }
     }
 
     /// Returns the counts after `update`.

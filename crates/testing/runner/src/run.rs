@@ -51,6 +51,12 @@ pub struct RunOptions {
 }
 
 impl RunOptions {
+    /// Returns `None` if the run uses other machines.
+    pub(crate) fn count_local_cores(&self) -> Option<u64> {
+        let count = std::thread::available_parallelism().ok().filter(|_| self.inventory.is_none());
+        count.map(|count| count.get() as u64)
+    }
+
     pub(crate) fn check_interruption(&self) -> anyhow::Result<()> {
         ensure!(!self.is_interrupted.load(Ordering::Relaxed), "the run was interrupted");
         Ok(())
@@ -109,6 +115,7 @@ pub fn run_campaign(campaign: &Campaign, options: &RunOptions) -> Report {
     if let Ok(controller) = ProcessStatistics::read(std::process::id()) {
         results.cpu_s.total += controller.cpu_time.as_secs_f64();
     }
+    results.core_count = options.count_local_cores();
     results.errors.dedup();
     results.crashes.sort_by_key(|crash| crash.id);
     results.wall_time = options.start_time.elapsed();
@@ -287,6 +294,14 @@ fn record_history(
     let uncertainty = deployment.get_clock_uncertainty();
     recorder.record_event(read_clock(), HarnessEvent::ClocksCompared { uncertainty });
     results.errors.extend(recorder.finish().err().map(|error| error.to_string()));
+}
+
+/// Returns the CPU time of all processes of the run so far.
+pub(crate) fn measure_cpu_time(deployment: &Testbed) -> anyhow::Result<Duration> {
+    let mut results = RunResults::default();
+    measure_resources(deployment, &mut results)?;
+    let controller = ProcessStatistics::read(std::process::id())?;
+    Ok(Duration::from_secs_f64(results.cpu_s.total) + controller.cpu_time)
 }
 
 /// Measures the agents and their processes.

@@ -73,10 +73,9 @@ fn build_report(
     let results = results.map_err(|panic| anyhow!(panic)).flatten().unwrap_or_else(|error| {
         RunResults { errors: vec![format!("{error:#}")], ..RunResults::default() }
     });
-    let path = case.path.to_string_lossy();
     let mut command = format!(
         "flushline scenario {} --row {} --driver {} --seed {}",
-        shlex::try_quote(&path).unwrap_or_default(),
+        flushline_campaign::quote_path(&case.path),
         case.row_number,
         options.driver,
         campaign.seed

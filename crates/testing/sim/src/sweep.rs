@@ -36,7 +36,7 @@ pub struct SweepReport {
     pub wall_s: f64,
     /// The sum of the seeds' wall times.
     pub thread_s: f64,
-    /// One for each broken rule.
+    /// One for each broken rule: by rule during the sweep, and by seed and time after it.
     pub violations: Vec<SweepViolation>,
     pub failed_seed_count: u64,
     /// The first problem of each seed that did not pass.
@@ -92,6 +92,7 @@ pub fn run_seeds(
         Ok(())
     })?;
     let (mut sweep, _) = state.into_inner().expect("no thread panics with the lock");
+    sweep.violations.sort_by_key(|entry| (entry.seed, entry.violation.time));
     if let Some(directory) = &options.output_directory {
         let seed = sweep.select_recorded_seed();
         let recorded = run_seed(campaign, seed, options)?;

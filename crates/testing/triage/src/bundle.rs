@@ -3,6 +3,7 @@
 //! Writing and unpacking accept the same closed set of relative paths, and only regular files. So
 //! no token or key enters a bundle, and no entry is written outside the output directory.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::Path;
@@ -13,6 +14,9 @@ use tar::{Archive, Builder, EntryType, Header, HeaderMode};
 const VERSION_ENTRY: &str = "flushline-bundle-version";
 const FORMAT_VERSION: &str = "1";
 const COMPRESSION_LEVEL: i32 = 3;
+/// The headers of one entry, with its long name and its map of holes, are read into memory.
+const MAX_HEADER_BYTES: u64 = 4 << 20;
+const MAX_REPORTED_NAME_LENGTH: usize = 200;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BundleError {
@@ -63,14 +67,39 @@ impl<W: Write> BundleWriter<W> {
     }
 }
 
+/// Fails once more than `remaining_bytes` have been read.
+struct LimitedReader<'a, R> {
+    input: R,
+    remaining_bytes: &'a Cell<u64>,
+}
+
+impl<R: Read> Read for LimitedReader<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.input.read(buffer)?;
+        let remaining_bytes =
+            self.remaining_bytes.get().checked_sub(length as u64).ok_or_else(|| {
+                io::Error::other(format!("the headers of an entry exceed {MAX_HEADER_BYTES} bytes"))
+            })?;
+        self.remaining_bytes.set(remaining_bytes);
+        Ok(length)
+    }
+}
+
 /// Verifies the checksum of the whole bundle, then writes its files into the empty `output_directory`.
 pub fn unpack_bundle(path: &Path, output_directory: &Path) -> Result<(), BundleError> {
     use BundleError::Damaged;
     let open_decoder = || File::open(path).and_then(zstd::Decoder::new).map_err(Damaged);
     io::copy(&mut open_decoder()?, &mut io::sink()).map_err(Damaged)?;
-    let mut archive = Archive::new(open_decoder()?);
+    let remaining_bytes = &Cell::new(u64::MAX);
+    let mut archive = Archive::new(LimitedReader { input: open_decoder()?, remaining_bytes });
     archive.set_preserve_mtime(false);
     let mut entries = archive.entries().map_err(Damaged)?;
+    let mut entries = std::iter::from_fn(|| {
+        remaining_bytes.set(MAX_HEADER_BYTES);
+        let entry = entries.next();
+        remaining_bytes.set(u64::MAX);
+        entry
+    });
     let version_entry = (entries.next().transpose().map_err(Damaged)?)
         .filter(|entry| *entry.path_bytes() == *VERSION_ENTRY.as_bytes())
         .ok_or_else(|| {
@@ -107,7 +136,7 @@ fn check_entry(name: &str, is_regular_file: bool) -> Result<(), BundleError> {
     if is_regular_file && is_allowed {
         Ok(())
     } else {
-        Err(BundleError::ForbiddenEntry(name.into()))
+        Err(BundleError::ForbiddenEntry(name.chars().take(MAX_REPORTED_NAME_LENGTH).collect()))
     }
 }
 
@@ -167,6 +196,16 @@ mod tests {
             assert!(matches!(error, BundleError::ForbiddenEntry(_)), "{name}: {error}");
         }
         assert_eq!(other_directory.path().read_dir().unwrap().count(), 0);
+    }
+
+    #[test]
+    fn long_name_is_refused_with_a_short_message() {
+        for (length, expected) in [(1 << 20, "is not a regular file"), (8 << 20, "headers")] {
+            let mut writer = BundleWriter::new(Vec::new()).unwrap();
+            writer.append_entry(&"a".repeat(length), b"").unwrap();
+            let message = get_unpack_error(&writer.finish(b"{}").unwrap()).to_string();
+            assert!(message.len() < 400 && message.contains(expected), "{message:.400}");
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! The result of a run, as `report.json` stores it. `docs/campaigns.md` describes the fields.
 
+mod advice;
 mod coverage;
 mod named_load;
 mod overload;
@@ -18,6 +19,7 @@ use flushline_protocol::Timestamp;
 use flushline_workload::{LoadCounts, LoadResults};
 use serde::{Deserialize, Serialize};
 
+pub use self::advice::{Advice, quote_path};
 pub use self::coverage::{Coverage, CoverageGroup, RecoveryPath};
 pub use self::named_load::{LoadRequirements, LoadSummary};
 pub use self::overload::Overload;
@@ -66,6 +68,8 @@ pub struct RunResults {
     pub storage: Storage,
     pub trace_digest: Option<String>,
     pub starvation: Vec<Starvation>,
+    /// Present if all processes ran on one real machine.
+    pub core_count: Option<u64>,
     /// Failures of the harness or the machine.
     pub errors: Vec<String>,
 }
@@ -96,6 +100,9 @@ pub struct Report {
     #[serde(default)]
     pub starvation: Vec<Starvation>,
     pub errors: Vec<String>,
+    /// What to change, if the verdict is `inconclusive`.
+    #[serde(default)]
+    pub advice: Vec<Advice>,
     pub failover_count: u64,
     pub spurious_election_count: u64,
     pub operations: Operations,
@@ -107,6 +114,9 @@ pub struct Report {
     #[serde(default)]
     pub quorum_loss_stall_ms: Percentiles,
     pub latency_ms: Percentiles,
+    /// `latency_ms` without the outages of each operation's own shards.
+    #[serde(default)]
+    pub net_latency_ms: Percentiles,
     pub healthy_latency_ms: HealthyLatency,
     /// Present if a phase has a higher rate than the first one.
     pub overload: Option<Overload>,
@@ -246,6 +256,7 @@ impl Report {
             abort_reason,
             starvation: results.starvation,
             errors: results.errors,
+            advice: Vec::new(),
             failover_count: results.schedule.failover_count,
             spurious_election_count: elections.count() as u64,
             operations: Operations {
@@ -263,6 +274,7 @@ impl Report {
             stall_ms: stalls.map(|stall| stall.duration).collect(),
             quorum_loss_stall_ms: Percentiles::default(),
             latency_ms: (*latency).into(),
+            net_latency_ms: measurements.net_latency.into(),
             healthy_latency_ms: HealthyLatency {
                 percentiles: (*healthy_latency).into(),
                 fraction: divide_count(
@@ -294,6 +306,7 @@ impl Report {
             report.add_default_requirements(campaign);
         }
         report.verdict = report.decide_verdict();
+        report.advice = report.list_advice(campaign, results.core_count);
         report
     }
 

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::{Percentiles, Report, divide_count};
 use crate::{Campaign, FaultRecord, FaultRequirements, PercentileLimits, Requirements};
 
+const DEFAULT_OFFERED_LOAD_PERCENT: f64 = 99.0;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RequirementResult {
     pub key: String,
@@ -68,11 +70,6 @@ impl Report {
         let mut durations_s = planned_s.chain(outages.map(|outage| outage.end_s - outage.start_s));
         let expects_timeouts =
             durations_s.any(|duration_s| 2.0 * duration_s > campaign.load.operation_deadline_s);
-        let expects_refusals = require.overload_factor.is_some()
-            || require
-                .refused_operations
-                .or(require.max_refused_operations)
-                .is_some_and(|count| count > 0);
         let has_faults = self.planned_fault_count > 0;
         let defaults = Requirements {
             completed_operations: Some(1),
@@ -81,7 +78,8 @@ impl Report {
             // A sample may pair a fault with a configuration in which it cannot take effect.
             effective_faults_percent: (has_faults && schedule.sampled_faults.is_none())
                 .then_some(100.0),
-            offered_load_percent: (!expects_refusals).then_some(99.0),
+            offered_load_percent: (!require.expects_refusals())
+                .then_some(DEFAULT_OFFERED_LOAD_PERCENT),
             max_timeouts: (!expects_timeouts).then_some(0),
             max_fault_delay_s: self.find_max_fault_delay_s().map(|_| 10.0),
             ..Requirements::default()
@@ -104,6 +102,22 @@ impl Report {
 }
 
 impl Requirements {
+    fn expects_refusals(&self) -> bool {
+        self.overload_factor.is_some()
+            || self
+                .refused_operations
+                .or(self.max_refused_operations)
+                .is_some_and(|count| count > 0)
+    }
+
+    /// Whether a run passes only if the cluster keeps up with its load.
+    pub fn needs_whole_load(&self) -> bool {
+        !self.expects_refusals()
+            && self
+                .offered_load_percent
+                .is_none_or(|percent| percent >= DEFAULT_OFFERED_LOAD_PERCENT)
+    }
+
     pub(super) fn evaluate(&self, report: &Report) -> Vec<RequirementResult> {
         let to_float = |count: Option<u64>| count.map(|count| count as f64);
         let counts = self.compare_counts(report).chain(self.compare_tables(report));
@@ -259,6 +273,7 @@ impl Requirements {
                 report.quorum_loss_stall_ms,
             ),
             ("max_latency_ms", self.max_latency_ms, report.latency_ms),
+            ("max_net_latency_ms", self.max_net_latency_ms, report.net_latency_ms),
             ("max_healthy_latency_ms", self.max_healthy_latency_ms, healthy_latency),
             ("max_fsync_recovery_ms", self.max_fsync_recovery_ms, fsync_recovery),
         ];

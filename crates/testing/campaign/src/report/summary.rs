@@ -118,6 +118,7 @@ impl Report {
                 self.quorum_loss_stall_ms.count > 0,
             ),
             ("latency", self.latency_ms.to_string(), self.latency_ms.count > 0),
+            ("net of outages", self.net_latency_ms.to_string(), self.failover_count > 0),
             ("healthy latency", healthy_latency, healthy.percentiles.count > 0),
             ("coverage", maxima, true),
             ("storage", files, storage.file_count > 0),
@@ -159,6 +160,7 @@ impl Report {
     fn list_findings(&self) -> impl Iterator<Item = (&'static str, String)> {
         let command = (self.verdict != Verdict::Pass).then(|| ("command", self.command.clone()));
         let verdict = ("verdict", format!("{} after {:.1} s", self.verdict, self.wall_s));
-        self.list_problems().chain(command).chain([verdict])
+        let advice = self.advice.iter().map(|advice| ("advice", advice.to_string()));
+        self.list_problems().chain(advice).chain(command).chain([verdict])
     }
 }

@@ -367,6 +367,7 @@ impl RunningFault {
                 if cuts_power {
                     self.terms.insert(shard, status.log.term);
                     self.record.failover_count += 1;
+                    self.record.targets.push(successor);
                     let action = Action::PowerOff {
                         replicas: vec![successor],
                         trigger: Trigger::Now,

@@ -120,6 +120,9 @@ impl Scheduler {
         let cluster = campaign.cluster;
         let placement = placement.unwrap_or_else(|| Placement::new(cluster, campaign.placement));
         let mut random = Random::new(derive_seed(campaign.seed, SEED_LABEL));
+        let queue = build_queue(campaign, &placement, &mut random);
+        let report =
+            ScheduleReport { planned_fault_count: queue.len() as u64, ..ScheduleReport::default() };
         let create_monitor = |shard| ShardMonitor::new(cluster.list_shard_replicas(shard), now);
         Self {
             cluster,
@@ -129,7 +132,7 @@ impl Scheduler {
             min_load_time: sum_phase_durations(&campaign.phases),
             now,
             activity_time: now,
-            queue: build_queue(campaign, &placement, &mut random),
+            queue,
             running: Vec::new(),
             started_fault_count: 0,
             outages: OutageTracker::new(&placement),
@@ -141,14 +144,13 @@ impl Scheduler {
                 action_count: 0,
                 recovery_paths: BTreeMap::new(),
             },
-            report: ScheduleReport::default(),
+            report,
         }
     }
 
     /// `now` is the start of the load.
     pub fn start_faults(&mut self, now: Timestamp) {
         (self.has_started, self.report.load_start_time, self.now) = (true, now, now);
-        self.report.planned_fault_count = self.queue.len() as u64;
     }
 
     /// Includes the shards that faults have added, or are adding.
@@ -270,6 +272,11 @@ impl Scheduler {
         self.queue.clear();
         self.config.min_healthy_s = 0.0;
         (self.min_load_time, self.config.max_attempts) = (Duration::ZERO, 0);
+    }
+
+    /// Ends the schedule at once. The run is then inconclusive, with the first such `reason`.
+    pub fn abort_schedule(&mut self, reason: String) {
+        self.report.abort_reason.get_or_insert(reason);
     }
 
     pub fn get_failover_count(&self) -> u64 {

@@ -64,6 +64,7 @@ impl DiskAudit {
                     *self.contents.get_mut(sector) = 0;
                 }
                 if let Some(mark) = mark {
+                    self.trace.set_log_end(index, mark.last);
                     self.log.submit_frame(time, index, mark, &self.trace, findings);
                 }
             }
@@ -169,6 +170,7 @@ impl DiskAudit {
             lost_write_count: counts.lost_write_count,
             write_outcomes: counts.write_outcomes,
             is_reachable: result.is_ok(),
+            lost_writes: counts.lost_writes,
         });
         if let Err(error) = result {
             findings.report_violation(Rule::UnreachableState, time, replica.shard, || {

@@ -29,6 +29,13 @@ pub(crate) struct Invocation {
 }
 
 impl Invocation {
+    /// Yields the shards that the arguments name, possibly more than once. An fsync names none.
+    pub fn iter_shards(&self) -> impl Iterator<Item = ShardId> {
+        let stripes = self.iter_hidden_stripes().map(InodeId::shard);
+        let shards = [self.shard, self.other_shard].into_iter().chain(stripes);
+        shards.filter(|_| self.kind != OperationKind::Fsync)
+    }
+
     fn new(
         id: RequestId,
         operation: &Operation,

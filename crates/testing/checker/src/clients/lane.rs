@@ -317,6 +317,7 @@ impl Lane {
             operation.invocation.scheduled,
             now.time,
             !operation.is_faulted,
+            |shard| session.needs_shard(&operation.invocation, shard),
             faults,
         );
         session.order.add_provisional(operation, now);
@@ -359,6 +360,7 @@ impl Lane {
                 operation.invocation.scheduled,
                 now.time,
                 !operation.is_faulted,
+                |shard| session.needs_shard(&operation.invocation, shard),
                 faults,
             );
             self.latency.count_failures(u64::from(!has_result));
@@ -416,7 +418,13 @@ impl Lane {
         session.pending_fsyncs.remove(&id.sequence);
         session.fsyncs.check_fsync(&fsync, time, unsaved, latest_fsync, &mut self.findings);
         fsync.update_exposure(session.blocked_until, faults);
-        self.latency.record_result(fsync.invocation.scheduled, time, !fsync.is_faulted, faults);
+        self.latency.record_result(
+            fsync.invocation.scheduled,
+            time,
+            !fsync.is_faulted,
+            |shard| session.needs_shard(&fsync.invocation, shard),
+            faults,
+        );
         if let Some(start) = faults
             .find_service_start(session.last_settled_shard, fsync.invoked.time)
             .filter(|&start| start <= time)

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use flushline_protocol::{InodeId, LogPosition, OperationKind, Timestamp};
+use flushline_protocol::{LogPosition, OperationKind, Timestamp};
 
 use super::input::Invocation;
 use crate::faults::FaultTimeline;
@@ -49,10 +49,7 @@ impl PendingOperation {
     pub fn update_exposure(&mut self, blocked_until: Option<Timestamp>, faults: &FaultTimeline) {
         let is_fsync = self.invocation.kind == OperationKind::Fsync;
         let was_faulted = |shard| faults.was_faulted(shard, self.invocation.scheduled);
-        self.is_faulted |= !is_fsync
-            && (was_faulted(self.invocation.shard)
-                || was_faulted(self.invocation.other_shard)
-                || self.invocation.iter_hidden_stripes().map(InodeId::shard).any(was_faulted));
+        self.is_faulted |= self.invocation.iter_shards().any(was_faulted);
         self.is_faulted |= (is_fsync || self.invocation.is_mutation)
             && blocked_until >= Some(self.invocation.scheduled);
     }

@@ -39,6 +39,8 @@ pub(super) struct Session {
     pub blocked_until: Option<Timestamp>,
     /// Where a provisional mutation last ended. An fsync that returns has waited for that shard.
     pub last_settled_shard: ShardId,
+    /// For each shard, when the last faulted mutation ended for which later ones may have had to wait.
+    blocking_ends: BTreeMap<ShardId, Timestamp>,
 }
 
 impl Session {
@@ -110,6 +112,15 @@ impl Session {
             operation.invocation.is_async || operation.invocation.kind == OperationKind::GrantIds;
         if operation.is_faulted && operation.invocation.is_mutation && blocks_successors {
             self.blocked_until = Some(now.time);
+            self.blocking_ends
+                .extend(operation.invocation.iter_shards().map(|shard| (shard, now.time)));
         }
+    }
+
+    /// Whether `invocation` names `shard`, or is ordered after a mutation or an id grant there.
+    pub fn needs_shard(&self, invocation: &Invocation, shard: ShardId) -> bool {
+        let is_ordered = invocation.is_mutation || invocation.kind == OperationKind::Fsync;
+        invocation.iter_shards().any(|named| named == shard)
+            || is_ordered && self.blocking_ends.get(&shard) >= Some(&invocation.scheduled)
     }
 }

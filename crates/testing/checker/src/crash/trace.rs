@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
+use flushline_protocol::LogPosition;
 use rustc_hash::FxHashMap;
 
 use super::{SectorMap, Verifier, Version};
@@ -33,6 +34,7 @@ pub(super) struct Write {
     sectors: Range<u64>,
     /// Empty if the trace has no payloads.
     checksums: Vec<u32>,
+    pub(super) log_end: Option<LogPosition>,
     is_fua: bool,
     pub(super) is_durable: bool,
     /// It failed or was dropped, so it never becomes durable.
@@ -88,6 +90,7 @@ impl Trace {
             id,
             sectors: sector..end,
             checksums: Vec::new(),
+            log_end: None,
             is_fua: fua,
             is_durable: false,
             is_lost: false,
@@ -106,6 +109,11 @@ impl Trace {
         self.submit_write(id, sector, checksums.len() as u64, fua)?;
         self.window[offset].checksums = checksums;
         Ok(self.window_start + offset)
+    }
+
+    /// Labels the volatile write `index` for reports. Reachability does not depend on it.
+    pub(crate) fn set_log_end(&mut self, index: WriteIndex, log_end: LogPosition) {
+        self.window[index - self.window_start].log_end = Some(log_end);
     }
 
     pub fn submit_flush(&mut self, id: u64) -> Result<(), TraceError> {

@@ -1,10 +1,11 @@
 //! Runs the write-back schedule that a state implies, and compares the resulting medium with it.
 
 use flushline_history::SectorState;
+use flushline_protocol::LogPosition;
 use rustc_hash::FxHashMap;
 
 use super::{Trace, Version};
-use crate::WriteOutcome;
+use crate::{LostWrite, WriteOutcome};
 
 /// Verifies states of one trace, each in time linear in its sectors and pending writes.
 #[derive(Clone, Debug, Default)]
@@ -14,6 +15,8 @@ pub struct Verifier {
     sectors: Vec<u64>,
     medium: Vec<Version>,
     transfers: Vec<Transfer>,
+    /// One for each write in `transfers`.
+    log_ends: Vec<Option<LogPosition>>,
 }
 
 /// One sector of a write entering the cache.
@@ -56,6 +59,7 @@ pub(crate) struct WindowCounts {
     pub overwrite_count: u64,
     pub lost_write_count: u64,
     pub write_outcomes: Vec<(WriteOutcome, u64)>,
+    pub lost_writes: Vec<LostWrite>,
 }
 
 impl WindowCounts {
@@ -83,6 +87,7 @@ impl Verifier {
             verifier.assign_slot(sector, version);
         }
         for write in &trace.window {
+            verifier.log_ends.push(write.log_end);
             for (sector, version) in write.list_versions() {
                 let slot = verifier.assign_slot(sector, Version::default());
                 verifier.transfers.push(Transfer { slot, version, is_durable: write.is_durable });
@@ -208,23 +213,30 @@ impl Verifier {
         let mut counts = WindowCounts::default();
         let mut is_dirty = vec![false; targets.len()];
         let mut indexes = 0u32..;
-        for write in self.transfers.chunk_by(|a, b| a.version.write_id == b.version.write_id) {
-            let (mut is_kept, mut is_overwrite, mut is_lost) = (false, false, false);
+        let writes = self.transfers.chunk_by(|a, b| a.version.write_id == b.version.write_id);
+        for (write, &log_end) in writes.zip(&self.log_ends) {
+            let (mut is_kept, mut is_overwrite, mut lost_sector_count) = (false, false, 0);
             for (transfer, index) in write.iter().zip(&mut indexes) {
                 let slot = transfer.slot as usize;
                 if index >= durable_ends[slot] {
                     is_kept |= index < surviving_ends[slot];
                     is_overwrite |= std::mem::replace(&mut is_dirty[slot], true);
-                    is_lost |= index >= surviving_ends[slot];
+                    lost_sector_count += u64::from(index >= surviving_ends[slot]);
                 }
             }
-            let outcome = match (is_kept, is_lost) {
+            let outcome = match (is_kept, lost_sector_count > 0) {
                 (false, false) => continue,
                 (true, false) => WriteOutcome::Kept,
                 (true, true) => WriteOutcome::Torn,
                 (false, true) => WriteOutcome::Lost,
             };
             counts.add_write(outcome, is_overwrite);
+            counts.lost_writes.extend((lost_sector_count > 0).then(|| LostWrite {
+                first_sector: self.sectors[write[0].slot as usize],
+                sector_count: write.len() as u64,
+                lost_sector_count,
+                log_end,
+            }));
         }
         counts
     }

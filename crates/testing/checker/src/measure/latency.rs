@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use flushline_protocol::Timestamp;
+use flushline_protocol::{ShardId, Timestamp};
 use hdrhistogram::Histogram;
 
 use crate::faults::{AFTERMATH, FaultTimeline};
@@ -52,6 +52,7 @@ impl Distribution {
 /// The operations of one lane.
 #[derive(Default)]
 pub(crate) struct LatencyRecorder {
+    net: Distribution,
     healthy: Distribution,
     healthy_during_faults: Distribution,
     fault_free: Distribution,
@@ -66,11 +67,13 @@ impl LatencyRecorder {
         scheduled: Timestamp,
         now: Timestamp,
         is_healthy: bool,
+        is_needed: impl Fn(ShardId) -> bool,
         faults: &FaultTimeline,
     ) {
         const INTERVAL_NS: u64 = TIMELINE_INTERVAL.as_nanos() as u64;
         let interval = self.intervals.entry(Timestamp(now.0 - now.0 % INTERVAL_NS)).or_default();
         interval.record_latency(now - scheduled);
+        self.net.record_latency(now - scheduled - faults.sum_outages(scheduled..now, is_needed));
         if is_healthy {
             self.healthy.record_latency(now - scheduled);
             match faults.get_latest_end() {
@@ -134,6 +137,7 @@ impl LatencyTimeline {
         };
         Measurements {
             latency: self.all.to_summary(),
+            net_latency: sum_parts(|recorder| &recorder.net),
             healthy_latency: sum_parts(|recorder| &recorder.healthy),
             healthy_latency_during_faults: sum_parts(|recorder| &recorder.healthy_during_faults),
             fault_free_latency: sum_parts(|recorder| &recorder.fault_free),

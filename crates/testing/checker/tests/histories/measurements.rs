@@ -179,6 +179,8 @@ fn crash_summary_counts_pending_overwritten_and_lost_writes() {
     );
     assert_eq!(crash.write_outcomes, [(WriteOutcome::Kept, 3), (WriteOutcome::Lost, 1)]);
     assert!(crash.is_reachable);
+    let [write] = crash.lost_writes[..] else { panic!("{:?}", crash.lost_writes) };
+    assert_eq!(write.lost_sector_count, write.sector_count);
 }
 
 /// The slow read and the open prepare span several batches and prunings of the access table.
