@@ -48,7 +48,7 @@ pub struct Config {
     pub operation_timeout: Duration,
     /// How long batching in the transport may delay a result. Probes and retransmissions wait that
     /// much longer, or they would take more packets than the batching saves.
-    pub batching_delay: Duration,
+    pub relay_delay: Duration,
     pub relay: RelayConfig,
     /// The limit on unresolved operations of all sessions; see [`Failure::QueueFull`].
     pub max_pending_operations: usize,
@@ -72,7 +72,7 @@ impl Config {
             replica_count,
             grant_client,
             operation_timeout: Self::DEFAULT_OPERATION_TIMEOUT,
-            batching_delay: RelayConfig::default().get_batching_delay(shard_count),
+            relay_delay: RelayConfig::default().get_relay_delay(shard_count),
             relay: RelayConfig::default(),
             max_pending_operations: 1 << 17,
             sheds_load: false,

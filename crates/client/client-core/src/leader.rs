@@ -77,7 +77,7 @@ pub(crate) struct LeaderTracker {
     outage_backlog: OutageBacklog,
     operation_timeout: Duration,
     silent_since: Timestamp,
-    pub(crate) batching_delay: Duration,
+    pub(crate) relay_delay: Duration,
     /// A saved LSN, and a time at which the frontier was not above it. The time is the driver's,
     /// because the shard goes on while this process is paused.
     saved_lsn: Option<(Lsn, Timestamp)>,
@@ -98,7 +98,7 @@ pub(crate) enum Confirmation {
 impl LeaderTracker {
     pub(crate) fn new(config: &Config) -> Self {
         let mut tracker = Self {
-            batching_delay: config.batching_delay,
+            relay_delay: config.relay_delay,
             operation_timeout: config.operation_timeout,
             ..Self::default()
         };
@@ -230,7 +230,7 @@ impl LeaderTracker {
     /// The operations that waited for an outage are slow without any overload.
     pub(crate) fn record_latency(&mut self, now: Timestamp, latency: Duration) {
         let latency = if now < self.outage_backlog.expiry { Duration::ZERO } else { latency };
-        let queue_time = latency.saturating_sub(self.batching_delay);
+        let queue_time = latency.saturating_sub(self.relay_delay);
         if let Some(limit) = self.congestion_detector.handle_result(now, queue_time) {
             self.last_congestion = Some((now, limit));
             self.retry_budget.handle_refusal(now);
@@ -305,10 +305,10 @@ impl LeaderTracker {
 
     fn compute_due_time(&self, probe: ProbeState) -> Timestamp {
         let timeout =
-            if self.is_confirmed { SILENCE_TIMEOUT + self.batching_delay } else { Duration::ZERO };
+            if self.is_confirmed { SILENCE_TIMEOUT + self.relay_delay } else { Duration::ZERO };
         let Some(last_probe) = probe.last_probe else { return self.silent_since + timeout };
         if probe.is_subscribed {
-            return last_probe.max(self.silent_since) + MAX_PROBE_INTERVAL + self.batching_delay;
+            return last_probe.max(self.silent_since) + MAX_PROBE_INTERVAL + self.relay_delay;
         }
         let interval = (last_probe - self.silent_since) / PROBE_INTERVAL_DIVISOR;
         let repeat_time = last_probe + interval.clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);

@@ -110,9 +110,9 @@ impl<T> Shared<T> {
         }
         let config = &mut self.config;
         config.shard_count = map.open_shard_count();
-        config.batching_delay =
-            config.batching_delay.max(config.relay.get_batching_delay(config.shard_count));
-        self.leaders.iter_mut().for_each(|leader| leader.batching_delay = config.batching_delay);
+        config.relay_delay =
+            config.relay_delay.max(config.relay.get_relay_delay(config.shard_count));
+        self.leaders.iter_mut().for_each(|leader| leader.relay_delay = config.relay_delay);
         self.cluster_map = map;
         added_shards.for_each(|shard| self.schedule_probe(shard));
     }

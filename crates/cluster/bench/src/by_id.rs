@@ -17,7 +17,9 @@ use futures_util::TryStreamExt;
 use futures_util::stream::FuturesUnordered;
 
 use crate::phase::Phase;
-use crate::tree::{Answer, CHANGED_MODE, Directory, INITIAL_MODE, Step, VALUE, XATTR_NAME};
+use crate::tree::{
+    Answer, CHANGED_MODE, Directory, INITIAL_MODE, PhaseOperation, VALUE, XATTR_NAME,
+};
 use crate::worker::{StepQueue, Worker, block_on};
 
 pub(crate) struct DriverWorker {
@@ -116,7 +118,7 @@ impl Worker for ClientWorker {
     }
 }
 
-fn build_operation(step: Step) -> Operation {
+fn build_operation(step: PhaseOperation) -> Operation {
     let convert = |(directory, name): (&Directory, String)| {
         (directory.id, Name::new(name).expect("generated names are valid"))
     };
@@ -164,7 +166,7 @@ fn build_operation(step: Step) -> Operation {
     }
 }
 
-fn build_close(step: Step, success: &Success) -> Option<Operation> {
+fn build_close(step: PhaseOperation, success: &Success) -> Option<Operation> {
     let &Success::Opened { handle } = success else { return None };
     Some(Operation::Close { inode: step.get_inode(), handle })
 }

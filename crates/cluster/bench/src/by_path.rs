@@ -15,7 +15,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::phase::Phase;
-use crate::tree::{Answer, CHANGED_MODE, Step, VALUE, XATTR_NAME};
+use crate::tree::{Answer, CHANGED_MODE, PhaseOperation, VALUE, XATTR_NAME};
 use crate::worker::{StepQueue, Worker};
 
 /// One `fs batch` process.
@@ -58,7 +58,7 @@ impl BatchWorker {
         Ok(reply)
     }
 
-    fn execute_step(&mut self, step: Step) -> anyhow::Result<Answer> {
+    fn execute_step(&mut self, step: PhaseOperation) -> anyhow::Result<Answer> {
         let [path, to] = step.build_paths();
         let op = step.phase;
         let reply = self.call_process(match step.phase {

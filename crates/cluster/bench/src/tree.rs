@@ -45,7 +45,7 @@ pub(crate) struct Tree {
 
 /// One operation of a phase.
 #[derive(Clone, Copy)]
-pub(crate) struct Step<'a> {
+pub(crate) struct PhaseOperation<'a> {
     pub(crate) tree: &'a Tree,
     pub(crate) phase: Phase,
     pub(crate) index: usize,
@@ -106,7 +106,7 @@ impl Tree {
     }
 }
 
-impl Step<'_> {
+impl PhaseOperation<'_> {
     pub(crate) fn get_inode(&self) -> InodeId {
         InodeId(self.get_inode_slot().load(Ordering::Relaxed))
     }

@@ -6,7 +6,7 @@ use std::time::Instant;
 use hdrhistogram::Histogram;
 
 use crate::phase::Phase;
-use crate::tree::{Answer, Step, Tree};
+use crate::tree::{Answer, PhaseOperation, Tree};
 
 /// A prime above any operation count, so multiplying by it permutes the indexes.
 const PERMUTATION_FACTOR: u128 = (1 << 61) - 1;
@@ -26,12 +26,12 @@ pub(crate) struct StepQueue<'a> {
 }
 
 impl<'a> StepQueue<'a> {
-    pub(crate) fn get_step(&self, index: usize) -> Step<'a> {
-        Step { tree: self.tree, phase: self.phase, index }
+    pub(crate) fn get_step(&self, index: usize) -> PhaseOperation<'a> {
+        PhaseOperation { tree: self.tree, phase: self.phase, index }
     }
 
     /// Existing inodes are visited out of creation order, which would favor the block cache.
-    pub(crate) fn take_step(&mut self) -> Option<Step<'a>> {
+    pub(crate) fn take_step(&mut self) -> Option<PhaseOperation<'a>> {
         let number = self.taken_count.fetch_add(1, Ordering::Relaxed);
         let factor = if self.phase.creates_inode() { 1 } else { PERMUTATION_FACTOR };
         (number < self.step_count)
@@ -40,7 +40,7 @@ impl<'a> StepQueue<'a> {
 
     pub(crate) fn finish_step(
         &mut self,
-        step: Step,
+        step: PhaseOperation,
         start: Instant,
         answer: &Answer,
     ) -> anyhow::Result<()> {

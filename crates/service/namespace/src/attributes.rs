@@ -5,11 +5,15 @@ use flushline_protocol::{
     Success, TimeChange,
 };
 
-use crate::context::{Context, Step, View};
+use crate::context::{Context, StepResult, View};
 use crate::permissions::{Caller, GROUP_EXECUTE, MODE_MASK, SETGID, SETUID, WRITE, require};
 
 impl<V: View> Context<'_, V> {
-    pub fn execute_setattr(&mut self, id: InodeId, changes: &AttributeChanges) -> Step<Success, V> {
+    pub fn execute_setattr(
+        &mut self,
+        id: InodeId,
+        changes: &AttributeChanges,
+    ) -> StepResult<Success, V> {
         let mut whole = self.read_whole_inode(id, LockMode::Exclusive)?;
         check_changes(self.caller, &whole.inode.attributes, changes)?;
         apply_changes(self.caller, &mut whole.inode.attributes, changes, self.time);

@@ -55,7 +55,7 @@ impl<I: From<MalformedRecord>> From<MalformedRecord> for Stop<I> {
     }
 }
 
-pub type Step<T, V> = Result<T, Stop<<V as View>::Interrupt>>;
+pub type StepResult<T, V> = Result<T, Stop<<V as View>::Interrupt>>;
 
 pub struct Context<'a, V> {
     pub view: &'a mut V,
@@ -65,24 +65,28 @@ pub struct Context<'a, V> {
 }
 
 impl<V: View> Context<'_, V> {
-    pub fn read_object(&mut self, object: Object, mode: LockMode) -> Step<Option<&[u8]>, V> {
+    pub fn read_object(&mut self, object: Object, mode: LockMode) -> StepResult<Option<&[u8]>, V> {
         self.view.read_object(object, mode).map_err(Stop::Interrupted)
     }
 
     /// Reads the record of an inode or of a hidden stripe.
-    pub fn read_stored_inode(&mut self, id: InodeId, mode: LockMode) -> Step<Option<Inode>, V> {
+    pub fn read_stored_inode(
+        &mut self,
+        id: InodeId,
+        mode: LockMode,
+    ) -> StepResult<Option<Inode>, V> {
         let value = self.read_object(Object::Inode(id), mode)?;
         Ok(value.map(|value| value::decode_inode(id, value)).transpose()?)
     }
 
     /// Reads an inode. Of a directory, the parts in [`Object::Contents`] must not be used.
-    pub fn read_inode(&mut self, id: InodeId, mode: LockMode) -> Step<Inode, V> {
+    pub fn read_inode(&mut self, id: InodeId, mode: LockMode) -> StepResult<Inode, V> {
         require(id.stripe_index() == 0, Errno::ENOENT)?;
         Ok(self.read_stored_inode(id, mode)?.ok_or(Errno::ENOENT)?)
     }
 
     /// Reads an inode with all its attributes.
-    pub fn read_whole_inode(&mut self, id: InodeId, mode: LockMode) -> Step<WholeInode, V> {
+    pub fn read_whole_inode(&mut self, id: InodeId, mode: LockMode) -> StepResult<WholeInode, V> {
         let inode = self.read_inode(id, mode)?;
         if inode.attributes.kind == FileKind::Directory {
             self.view.lock_object(Object::Contents(id), LockMode::Shared);
@@ -94,14 +98,14 @@ impl<V: View> Context<'_, V> {
     }
 
     /// Share-locks a live directory on which the caller has the permission `bits`.
-    pub fn read_directory(&mut self, id: InodeId, bits: u16) -> Step<Attributes, V> {
+    pub fn read_directory(&mut self, id: InodeId, bits: u16) -> StepResult<Attributes, V> {
         let attributes = self.read_inode(id, LockMode::Shared)?.attributes;
         check_directory(self.caller, &attributes, bits)?;
         Ok(attributes)
     }
 
     /// Like [`Self::read_directory`], for any one stripe.
-    pub fn read_stripe(&mut self, stripe: InodeId, bits: u16) -> Step<Attributes, V> {
+    pub fn read_stripe(&mut self, stripe: InodeId, bits: u16) -> StepResult<Attributes, V> {
         let inode = self.read_stored_inode(stripe, LockMode::Shared)?.ok_or(Errno::ENOENT)?;
         check_directory(self.caller, &inode.attributes, bits)?;
         Ok(inode.attributes)
@@ -112,7 +116,7 @@ impl<V: View> Context<'_, V> {
         &mut self,
         directory: InodeId,
         name: Option<&Name>,
-    ) -> Step<Attributes, V> {
+    ) -> StepResult<Attributes, V> {
         require(directory.stripe_index() == 0, Errno::ENOENT)?;
         self.read_stripe(name.map_or(directory, |name| directory.find_stripe(name)), EXECUTE)
     }
@@ -123,14 +127,14 @@ impl<V: View> Context<'_, V> {
         parent: InodeId,
         name: &Name,
         mode: LockMode,
-    ) -> Step<(Attributes, Option<Child>), V> {
+    ) -> StepResult<(Attributes, Option<Child>), V> {
         let stripe = self.read_searchable_stripe(parent, Some(name))?;
         let value = self.read_object(Object::Entry(stripe.id, name.clone()), mode)?;
         Ok((stripe, value.map(|value| value::decode_child(stripe.id, value)).transpose()?))
     }
 
     /// Share-locks and returns the parent pointer of `directory`.
-    pub fn read_parent(&mut self, directory: InodeId) -> Step<InodeId, V> {
+    pub fn read_parent(&mut self, directory: InodeId) -> StepResult<InodeId, V> {
         let value = self.read_object(Object::Parent(directory), LockMode::Shared)?;
         Ok(codec::decode(value.ok_or(Errno::ENOENT)?).map_err(MalformedRecord::from)?)
     }

@@ -7,12 +7,12 @@ use flushline_protocol::{
     MAX_SYMLINK_BYTES, Name, Object, Success,
 };
 
-use crate::context::{Context, Step, Stop, View};
+use crate::context::{Context, StepResult, Stop, View};
 use crate::permissions::{EXECUTE, MODE_MASK, READ, SETGID, STICKY, WRITE, require};
 use crate::value;
 
 impl<V: View> Context<'_, V> {
-    pub fn execute_lookup(&mut self, parent: InodeId, name: &Name) -> Step<Success, V> {
+    pub fn execute_lookup(&mut self, parent: InodeId, name: &Name) -> StepResult<Success, V> {
         let child = self.search_directory(parent, name, Shared)?.1.ok_or(Errno::ENOENT)?;
         let is_local_file = child.kind != FileKind::Directory
             && child.id.shard() == parent.find_stripe(name).shard();
@@ -20,7 +20,7 @@ impl<V: View> Context<'_, V> {
         Ok(Success::Found { child, attributes: inode.map(|inode| inode.attributes) })
     }
 
-    pub fn execute_lookup_parent(&mut self, directory: InodeId) -> Step<Success, V> {
+    pub fn execute_lookup_parent(&mut self, directory: InodeId) -> StepResult<Success, V> {
         self.read_directory(directory, EXECUTE)?;
         let child = Child { id: self.read_parent(directory)?, kind: FileKind::Directory };
         Ok(Success::Found { child, attributes: None })
@@ -31,7 +31,7 @@ impl<V: View> Context<'_, V> {
         directory: InodeId,
         after: Option<&Name>,
         limit: u32,
-    ) -> Step<Success, V> {
+    ) -> StepResult<Success, V> {
         require((1..=MAX_PAGE_ENTRIES).contains(&limit), Errno::EINVAL)?;
         self.read_directory(directory, READ)?;
         self.view.lock_object(Object::Contents(directory), Shared);
@@ -70,7 +70,7 @@ impl<V: View> Context<'_, V> {
         name: &Name,
         mut inode: Inode,
         device: u32,
-    ) -> Step<Success, V> {
+    ) -> StepResult<Success, V> {
         match inode.attributes.kind {
             FileKind::Directory | FileKind::Symlink => return Err(Errno::EINVAL.into()),
             FileKind::CharacterDevice | FileKind::BlockDevice => inode.attributes.device = device,
@@ -85,7 +85,7 @@ impl<V: View> Context<'_, V> {
         name: &Name,
         id: InodeId,
         target: &Bytes,
-    ) -> Step<Success, V> {
+    ) -> StepResult<Success, V> {
         check_target(target)?;
         let mut inode = self.build_inode(id, FileKind::Symlink, 0o777);
         inode.attributes.size = target.len() as u64;
@@ -98,7 +98,7 @@ impl<V: View> Context<'_, V> {
         parent: InodeId,
         name: &Name,
         mut inode: Inode,
-    ) -> Step<Success, V> {
+    ) -> StepResult<Success, V> {
         let attributes = &mut inode.attributes;
         let child = Child { id: attributes.id, kind: attributes.kind };
         let is_directory = child.kind == FileKind::Directory;
@@ -123,7 +123,12 @@ impl<V: View> Context<'_, V> {
         Ok(success)
     }
 
-    pub fn execute_link(&mut self, parent: InodeId, name: &Name, id: InodeId) -> Step<Success, V> {
+    pub fn execute_link(
+        &mut self,
+        parent: InodeId,
+        name: &Name,
+        id: InodeId,
+    ) -> StepResult<Success, V> {
         self.check_absent(parent, name)?;
         let mut inode = self.read_inode(id, Exclusive)?;
         let child = add_link(&mut inode)?;
@@ -137,7 +142,7 @@ impl<V: View> Context<'_, V> {
         parent: InodeId,
         name: &Name,
         expects_directory: bool,
-    ) -> Step<Success, V> {
+    ) -> StepResult<Success, V> {
         let (directory, child) = self.search_directory(parent, name, Exclusive)?;
         let child = child.ok_or(Errno::ENOENT)?;
         self.check_removable(&directory, child)?;
@@ -147,14 +152,14 @@ impl<V: View> Context<'_, V> {
         Ok(Success::Removed(child.id))
     }
 
-    fn check_absent(&mut self, parent: InodeId, name: &Name) -> Step<Attributes, V> {
+    fn check_absent(&mut self, parent: InodeId, name: &Name) -> StepResult<Attributes, V> {
         let (directory, child) = self.search_directory(parent, name, Exclusive)?;
         require(child.is_none(), Errno::EEXIST)?;
         self.caller.check_access(&directory, WRITE)?;
         Ok(directory)
     }
 
-    pub fn check_fresh(&mut self, Child { id, kind }: Child) -> Step<(), V> {
+    pub fn check_fresh(&mut self, Child { id, kind }: Child) -> StepResult<(), V> {
         require(kind == FileKind::Directory || !id.is_striped(), Errno::EINVAL)?;
         // The counter only grows, so this check commutes with later grants.
         let next_number = self.read_object(Object::NextNumber(id.shard()), Update)?;
@@ -166,7 +171,7 @@ impl<V: View> Context<'_, V> {
         Ok(())
     }
 
-    pub fn check_removable(&mut self, directory: &Attributes, child: Child) -> Step<(), V> {
+    pub fn check_removable(&mut self, directory: &Attributes, child: Child) -> StepResult<(), V> {
         self.caller.check_access(directory, WRITE)?;
         if directory.mode & STICKY != 0 && !self.caller.is_owner_or_root(directory) {
             let attributes = self.read_inode(child.id, Shared)?.attributes;
@@ -176,7 +181,7 @@ impl<V: View> Context<'_, V> {
     }
 
     /// Accounts for the removal of an entry that refers to `child`.
-    pub fn release_link(&mut self, child: Child) -> Step<(), V> {
+    pub fn release_link(&mut self, child: Child) -> StepResult<(), V> {
         let mut whole = match self.read_whole_inode(child.id, Exclusive) {
             // Its shard was restored from an older copy. The entry must stay removable.
             Err(Stop::Failed(Errno::ENOENT)) => return Ok(()),

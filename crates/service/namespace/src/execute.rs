@@ -7,7 +7,7 @@ use flushline_protocol::{
     Sequence, ShardId, Success,
 };
 
-use crate::context::{Context, Step, Stop, View};
+use crate::context::{Context, StepResult, Stop, View};
 use crate::import::list_remote_objects;
 use crate::permissions::{Caller, READ, require};
 use crate::value;
@@ -107,7 +107,11 @@ pub fn list_named_objects(operation: &Operation) -> Vec<Object> {
 }
 
 impl<V: View> Context<'_, V> {
-    fn execute_operation(&mut self, request: RequestId, operation: &Operation) -> Step<Success, V> {
+    fn execute_operation(
+        &mut self,
+        request: RequestId,
+        operation: &Operation,
+    ) -> StepResult<Success, V> {
         require(self.caller.0.groups.len() <= MAX_GROUP_COUNT, Errno::EINVAL)?;
         match operation {
             Operation::Lookup { parent, name } => self.execute_lookup(*parent, name),
@@ -168,7 +172,12 @@ impl<V: View> Context<'_, V> {
         }
     }
 
-    fn execute_open(&mut self, id: InodeId, request: RequestId, access: u8) -> Step<Success, V> {
+    fn execute_open(
+        &mut self,
+        id: InodeId,
+        request: RequestId,
+        access: u8,
+    ) -> StepResult<Success, V> {
         let RequestId { client, sequence: handle } = request;
         let mut inode = self.read_inode(id, Exclusive)?;
         self.caller.check_access(&inode.attributes, u16::from(access & 7))?;
@@ -184,7 +193,7 @@ impl<V: View> Context<'_, V> {
         id: InodeId,
         client: ClientId,
         handle: Sequence,
-    ) -> Step<Success, V> {
+    ) -> StepResult<Success, V> {
         self.read_object(Object::Handle { inode: id, client, handle }, Exclusive)?
             .ok_or(Errno::EBADF)?;
         let mut inode = self.read_inode(id, Exclusive)?;
@@ -194,7 +203,7 @@ impl<V: View> Context<'_, V> {
         Ok(Success::Done)
     }
 
-    fn execute_grant(&mut self, shard: ShardId, count: u32) -> Step<Success, V> {
+    fn execute_grant(&mut self, shard: ShardId, count: u32) -> StepResult<Success, V> {
         require((1..=MAX_GRANT_IDS).contains(&count), Errno::EINVAL)?;
         let first = value::decode_counter(self.read_object(Object::NextNumber(shard), Update)?)?;
         let number = first + u64::from(count);

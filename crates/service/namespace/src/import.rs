@@ -10,7 +10,7 @@ use flushline_protocol::{
     InodeId, MAX_FILE_BYTES, MAX_IMPORT_BYTES, MAX_IMPORT_ENTRIES, Object, ShardId, Success,
 };
 
-use crate::context::{Context, Step, View, check_directory, compute_change_time};
+use crate::context::{Context, StepResult, View, check_directory, compute_change_time};
 use crate::entries::{add_link, check_target};
 use crate::permissions::require;
 use crate::value::decode_child;
@@ -43,7 +43,7 @@ impl<V: View> Context<'_, V> {
         &mut self,
         shard: ShardId,
         entries: &[ImportedEntry],
-    ) -> Step<Success, V> {
+    ) -> StepResult<Success, V> {
         check_entry_keys(shard, entries)?;
         let (mut batch, mut existing, mut directories) = (Batch::default(), Vec::new(), Vec::new());
         for (index, entry @ ImportedEntry { parent, name, inode }) in (0..).zip(entries) {
@@ -89,7 +89,7 @@ impl<V: View> Context<'_, V> {
     }
 
     /// Only the owner may choose a directory's mtime, and the owner could also make it writable.
-    fn check_import_parent(&mut self, batch: &mut Batch, stripe: InodeId) -> Step<(), V> {
+    fn check_import_parent(&mut self, batch: &mut Batch, stripe: InodeId) -> StepResult<(), V> {
         let Entry::Vacant(additions) = batch.additions.entry(stripe) else { return Ok(()) };
         additions.insert(Additions::default());
         let directory = self.read_stored_inode(stripe, Shared)?.ok_or(Errno::ENOENT)?;
@@ -103,7 +103,7 @@ impl<V: View> Context<'_, V> {
         batch: &mut Batch,
         entry: &ImportedEntry,
         given: &Inode,
-    ) -> Step<Child, V> {
+    ) -> StepResult<Child, V> {
         let Attributes { id, kind, .. } = given.attributes;
         let is_local = id.shard() == entry.parent.find_stripe(&entry.name).shard();
         require(is_local || kind == FileKind::Directory, Errno::EINVAL)?;
@@ -145,7 +145,7 @@ impl<V: View> Context<'_, V> {
         Ok(Inode { xattrs: given.xattrs.clone(), ..inode })
     }
 
-    fn import_link(&mut self, batch: &mut Batch, id: InodeId) -> Step<Child, V> {
+    fn import_link(&mut self, batch: &mut Batch, id: InodeId) -> StepResult<Child, V> {
         let mut inode = match batch.linked_inodes.remove(&id) {
             Some(_) if Mutant::ImportCountsOneLink.is_active() => self.read_inode(id, Exclusive)?,
             Some(inode) => inode,

@@ -4,7 +4,7 @@ use flushline_faults::Mutant;
 use flushline_protocol::LockMode::{Exclusive, Shared};
 use flushline_protocol::{Errno, FileKind, InodeId, MAX_DIRECTORY_DEPTH, Name, Success};
 
-use crate::context::{Context, Step, View};
+use crate::context::{Context, StepResult, View};
 use crate::entries::check_kind;
 use crate::permissions::{WRITE, require};
 
@@ -14,7 +14,7 @@ impl<V: View> Context<'_, V> {
         (parent, name): (InodeId, &Name),
         (new_parent, new_name): (InodeId, &Name),
         no_replace: bool,
-    ) -> Step<Success, V> {
+    ) -> StepResult<Success, V> {
         let (directory, source) = self.search_directory(parent, name, Exclusive)?;
         let (new_directory, target) = self.search_directory(new_parent, new_name, Exclusive)?;
         let source = source.ok_or(Errno::ENOENT)?;
@@ -57,7 +57,7 @@ impl<V: View> Context<'_, V> {
         moved: InodeId,
         old_parent: InodeId,
         new_parent: InodeId,
-    ) -> Step<(), V> {
+    ) -> StepResult<(), V> {
         let mut ancestor = new_parent;
         let mut step_count = 0;
         while ancestor != old_parent && ancestor != InodeId::ROOT {

@@ -8,7 +8,7 @@ use flushline_protocol::{
     Object, Success,
 };
 
-use crate::context::{Context, Step, View, check_directory};
+use crate::context::{Context, StepResult, View, check_directory};
 use crate::permissions::{Caller, READ};
 
 /// An inode with all its attributes.
@@ -33,7 +33,7 @@ impl From<Inode> for WholeInode {
 
 impl<V: View> Context<'_, V> {
     /// Reads the hidden stripes of the live directory whose stripe 0 is `inode`.
-    pub fn read_stripes(&mut self, mut inode: Inode, mode: LockMode) -> Step<WholeInode, V> {
+    pub fn read_stripes(&mut self, mut inode: Inode, mode: LockMode) -> StepResult<WholeInode, V> {
         let mut stripes = vec![inode.attributes];
         for stripe in inode.attributes.id.iter_stripes().skip(1) {
             self.view.lock_object(Object::Contents(stripe), LockMode::Shared);

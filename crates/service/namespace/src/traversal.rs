@@ -2,7 +2,7 @@
 
 use flushline_protocol::{Errno, InodeId, Name, Permissions, Success, Traversal};
 
-use crate::context::{Context, Step, Stop, View};
+use crate::context::{Context, StepResult, Stop, View};
 
 impl<V: View> Context<'_, V> {
     /// Looks up `name`, or without one the parent. Only the leader can set `is_unchanged`.
@@ -10,7 +10,7 @@ impl<V: View> Context<'_, V> {
         &mut self,
         directory: InodeId,
         name: Option<&Name>,
-    ) -> Step<Success, V> {
+    ) -> StepResult<Success, V> {
         let stripe = self.read_searchable_stripe(directory, name)?;
         let permissions = Permissions { id: directory, ..stripe.into() };
         let lookup = match name {

@@ -6,7 +6,7 @@ use flushline_protocol::{
     XattrMode,
 };
 
-use crate::context::{Context, Step, View};
+use crate::context::{Context, StepResult, View};
 use crate::permissions::{READ, WRITE, require};
 use crate::stripes::WholeInode;
 
@@ -22,7 +22,7 @@ fn check_name(name: &[u8]) -> Result<(), Errno> {
 }
 
 impl<V: View> Context<'_, V> {
-    pub fn execute_getxattr(&mut self, id: InodeId, name: &Bytes) -> Step<Success, V> {
+    pub fn execute_getxattr(&mut self, id: InodeId, name: &Bytes) -> StepResult<Success, V> {
         check_name(name)?;
         let mut inode = self.read_inode(id, LockMode::Shared)?;
         if name.starts_with(USER_PREFIX) {
@@ -38,7 +38,7 @@ impl<V: View> Context<'_, V> {
         name: &Bytes,
         value: &Bytes,
         mode: XattrMode,
-    ) -> Step<Success, V> {
+    ) -> StepResult<Success, V> {
         let mut whole = self.read_inode_to_change_xattr(id, name)?;
         require(value.len() <= MAX_XATTR_BYTES, Errno::E2BIG)?;
         match whole.inode.xattrs.insert(name.clone(), value.clone()) {
@@ -49,7 +49,7 @@ impl<V: View> Context<'_, V> {
         Ok(Success::Attributes(self.touch_inode(whole)))
     }
 
-    pub fn execute_removexattr(&mut self, id: InodeId, name: &Bytes) -> Step<Success, V> {
+    pub fn execute_removexattr(&mut self, id: InodeId, name: &Bytes) -> StepResult<Success, V> {
         let mut whole = self.read_inode_to_change_xattr(id, name)?;
         whole.inode.xattrs.remove(name).ok_or(Errno::ENODATA)?;
         Ok(Success::Attributes(self.touch_inode(whole)))
@@ -70,7 +70,11 @@ impl<V: View> Context<'_, V> {
         require(inode.count_xattr_bytes() <= MAX_XATTR_BYTES, Errno::ENOSPC)
     }
 
-    fn read_inode_to_change_xattr(&mut self, id: InodeId, name: &[u8]) -> Step<WholeInode, V> {
+    fn read_inode_to_change_xattr(
+        &mut self,
+        id: InodeId,
+        name: &[u8],
+    ) -> StepResult<WholeInode, V> {
         check_name(name)?;
         let whole = self.read_whole_inode(id, LockMode::Exclusive)?;
         let inode = &whole.inode;

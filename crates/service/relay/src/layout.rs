@@ -18,7 +18,7 @@ const OUTAGE_ROUND_COUNT: u32 = 4;
 /// How many random servers each round but the first tries.
 const RANDOM_RELAY_COUNT: u64 = 3;
 /// Covers the time that aggregation adds to nearly all round trips through a relay.
-const GROUPED_BATCHING_DELAY: Duration = Duration::from_millis(120);
+const GROUPED_RELAY_DELAY: Duration = Duration::from_millis(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RelayConfig {
@@ -38,8 +38,8 @@ impl RelayConfig {
     }
 
     /// Returns how much longer probes and retransmissions wait in a cluster of this size.
-    pub fn get_batching_delay(self, shard_count: u16) -> Duration {
-        if self.is_grouped(shard_count) { GROUPED_BATCHING_DELAY } else { Duration::ZERO }
+    pub fn get_relay_delay(self, shard_count: u16) -> Duration {
+        if self.is_grouped(shard_count) { GROUPED_RELAY_DELAY } else { Duration::ZERO }
     }
 }
 
@@ -86,8 +86,8 @@ impl Layout {
         }
     }
 
-    pub fn get_batching_delay(&self) -> Duration {
-        self.config.get_batching_delay(self.map.open_shard_count())
+    pub fn get_relay_delay(&self) -> Duration {
+        self.config.get_relay_delay(self.map.open_shard_count())
     }
 
     pub fn is_mesh(&self) -> bool {

@@ -139,7 +139,7 @@ impl PathSelector {
 
     /// In a large cluster it first pings the path's relay, whose answer restricts the search.
     pub fn schedule_search(&mut self, now: Timestamp, destination: ReplicaId, delay: Duration) {
-        let delay = delay + self.layout.get_batching_delay();
+        let delay = delay + self.layout.get_relay_delay();
         if let Some(relay) =
             self.get_path(destination).iter_relays().next().filter(|_| !self.layout.is_mesh())
             && let times = self.relays.entry(relay).or_default()
@@ -179,7 +179,7 @@ impl PathSelector {
     ) {
         self.record_answer(now, destination, path);
         let Some(entry) = self.entries.get_mut(&destination) else { return };
-        let switch_delay = SWITCH_DELAY + self.layout.get_batching_delay() / 2;
+        let switch_delay = SWITCH_DELAY + self.layout.get_relay_delay() / 2;
         // Traffic does not return to a path that is still congested.
         let is_prompt = now - ping_time <= entry.round_trip + switch_delay;
         if path == self.layout.get_preferred_path(destination) && is_prompt {
@@ -264,7 +264,7 @@ impl PathSelector {
             last_use: now,
             last_query: None,
             is_detour: false,
-            round_trip: self.layout.get_batching_delay(),
+            round_trip: self.layout.get_relay_delay(),
         })
     }
 }
@@ -288,7 +288,7 @@ impl Entry {
                 actions.extend(link.map(SelectorAction::Report));
             }
             State::Searching { round, deadline } if now >= deadline => {
-                let delay = layout.get_batching_delay();
+                let delay = layout.get_relay_delay();
                 // A search on the destination's behalf has one round, and starts no other search.
                 let is_search =
                     self.last_query.is_some_and(|time| now - time < QUERY_LIFETIME + delay);

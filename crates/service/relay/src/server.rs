@@ -67,8 +67,8 @@ impl ServerRelay {
         self.selector.layout.set_map(map);
     }
 
-    pub fn get_batching_delay(&self) -> Duration {
-        self.selector.layout.get_batching_delay()
+    pub fn get_relay_delay(&self) -> Duration {
+        self.selector.layout.get_relay_delay()
     }
 
     /// Whether a message for `connection` needs [`Self::wrap_client_message`].

@@ -23,7 +23,7 @@ pub struct ReplicaConfig {
     pub shard_count: u16,
     /// How long batching in the transport may delay a transaction. Probes and retransmissions wait
     /// that much longer.
-    pub batching_delay: Duration,
+    pub relay_delay: Duration,
     /// Accept fault requests and emit history events.
     pub is_test: bool,
     pub node: NodeConfig,

@@ -58,7 +58,7 @@ impl Server {
         let cluster_id =
             topology.cluster_id.ok_or_else(|| FileError::new(cluster.path(), UPGRADE_REQUIRED))?;
         let (shard_count, replica_count) = (topology.shard_count(), topology.replica_count());
-        let batching_delay = RelayConfig::default().get_batching_delay(topology.open_shard_count());
+        let relay_delay = RelayConfig::default().get_relay_delay(topology.open_shard_count());
         let map = topology.map.clone();
         let seed = RandomState::new().hash_one(replica);
         // The port is exclusive, so a second process of this replica fails before it has any effect.
@@ -75,7 +75,7 @@ impl Server {
             ..NodeConfig::new(replica.index, replica_count, seed, store)
         };
         let replica_config =
-            ReplicaConfig { shard: replica.shard, shard_count, batching_delay, is_test, node };
+            ReplicaConfig { shard: replica.shard, shard_count, relay_delay, is_test, node };
         tracing::info!(%replica, pid = std::process::id(), "server started");
         let (mut event_sink, now) =
             (open_event_sink().map_err(ServerError::History)?, read_clock());

@@ -230,7 +230,7 @@ mod tests {
         let config = ReplicaConfig {
             shard: replica.shard,
             shard_count: 1,
-            batching_delay: Duration::ZERO,
+            relay_delay: Duration::ZERO,
             is_test: true,
             node,
         };

@@ -9,7 +9,7 @@ use flushline_random::Random;
 use crate::sampling::sample_exponential;
 use crate::{LoadConfig, PhaseConfig};
 
-pub(crate) enum Step {
+pub(crate) enum ScheduleEvent {
     /// With the name under which results count from now on, which may be empty.
     StartPhase(String),
     Arrival,
@@ -79,11 +79,11 @@ impl Schedule {
     }
 
     /// Returns the step at [`Self::peek_offset`].
-    pub fn pop_step(&mut self) -> Step {
+    pub fn pop_step(&mut self) -> ScheduleEvent {
         let time_s = self.get_next_time();
         if time_s == self.burst_fsyncs_s {
             self.burst_fsyncs_s = f64::INFINITY;
-            Step::BurstFsyncs
+            ScheduleEvent::BurstFsyncs
         } else if time_s == self.phase_end_s {
             let (config, name, duration_s) =
                 self.phases.pop_front().expect("the last phase never ends");
@@ -92,20 +92,20 @@ impl Schedule {
             self.burst_mutations_s =
                 if self.config.fsync_burst.is_some() { time_s } else { f64::INFINITY };
             self.arrival_s = time_s + self.sample_interval(self.config.ops_per_s);
-            Step::StartPhase(name)
+            ScheduleEvent::StartPhase(name)
         } else if let Some(burst) = &self.config.fsync_burst
             && time_s == self.burst_mutations_s
         {
             self.burst_fsyncs_s = self.phase_end_s.min(time_s + burst.delay_s);
             self.burst_mutations_s += burst.interval_s;
-            Step::BurstMutations
+            ScheduleEvent::BurstMutations
         } else if let Some(index) = self.load_bursts.iter().position(|it| it.arrival_s == time_s) {
             let burst = self.load_bursts.swap_remove(index);
             self.continue_load_burst(burst);
-            Step::Arrival
+            ScheduleEvent::Arrival
         } else {
             self.arrival_s = time_s + self.sample_interval(self.config.ops_per_s);
-            Step::Arrival
+            ScheduleEvent::Arrival
         }
     }
 

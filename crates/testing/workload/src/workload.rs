@@ -17,7 +17,7 @@ use crate::group::{ClientGroup, Submitter, build_groups};
 use crate::lateness::LatenessMonitor;
 use crate::paths::PathAction;
 use crate::resolutions::Resolutions;
-use crate::schedule::Step;
+use crate::schedule::ScheduleEvent;
 use crate::targets::Targets;
 use crate::workers::{RETRY_DELAY, Workers};
 use crate::{
@@ -416,8 +416,8 @@ impl Workload {
         // A burst uses the same clients for its provisional mutations and its fsyncs.
         let (mut first_offset, mut sync_percent) = (0, 0.0);
         match step {
-            Step::StartPhase(name) => return self.start_phase(due, group_index, name),
-            Step::Arrival if due < self.min_arrival_time => {
+            ScheduleEvent::StartPhase(name) => return self.start_phase(due, group_index, name),
+            ScheduleEvent::Arrival if due < self.min_arrival_time => {
                 self.counts.scheduled += 1;
                 let context = Context {
                     effect: Effect::None,
@@ -428,16 +428,18 @@ impl Workload {
                 };
                 self.count_result(now, &context, Some(Failure::QueueFull));
             }
-            Step::Arrival => {
+            ScheduleEvent::Arrival => {
                 first_offset = generator.targets.random.sample_index(clients.len());
                 sync_percent = config.sync_percent;
                 generator.generate_operations(submissions);
             }
-            Step::BurstMutations => submissions.extend((0..burst_size).map(|_| {
+            ScheduleEvent::BurstMutations => submissions.extend((0..burst_size).map(|_| {
                 let directory = generator.targets.sample_directory_on(ShardId(burst_shard));
                 generator.build_unique_creation(FileKind::File, directory)
             })),
-            Step::BurstFsyncs => submissions.extend((0..burst_size).map(|_| build_fsync())),
+            ScheduleEvent::BurstFsyncs => {
+                submissions.extend((0..burst_size).map(|_| build_fsync()))
+            }
         }
         for (offset, submission) in (first_offset..).zip(submissions.drain(..)) {
             let client_index = clients.start + offset % clients.len();

@@ -39,7 +39,7 @@ impl<T> Shared<T> {
         self.map_queries.is_timer_queued = true;
         let query_number = self.map_queries.sent_count;
         self.send_query(replica, ClientMessage::GetClusterMap { query_number });
-        let time = self.now + QUERY_TIMEOUT + self.config.batching_delay;
+        let time = self.now + QUERY_TIMEOUT + self.config.relay_delay;
         self.schedule_timer(Timer::MapQuery, None, time);
     }
 }

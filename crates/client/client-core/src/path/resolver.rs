@@ -5,7 +5,7 @@ use flushline_faults::Mutant;
 use flushline_protocol::{Errno, InodeId, Operation, PathCall, PathTarget, Success};
 
 use super::PathCache;
-use super::walk::{Step, Walk};
+use super::walk::{Walk, WalkStep};
 use crate::{Failure, Response};
 
 /// Numbers the requests of one resolution from 0.
@@ -46,11 +46,11 @@ pub struct PathResolver {
     first_id: StepId,
     next_index: usize,
     /// The step whose deleted inode last made the walk start again.
-    deleted_step: Option<Step>,
+    deleted_step: Option<WalkStep>,
 }
 
 struct SentStep {
-    step: Step,
+    step: WalkStep,
     result: Option<Result<Response, Failure>>,
 }
 
@@ -58,7 +58,7 @@ struct SentStep {
 enum RoundEnd {
     UnpredictedStep,
     MissingName,
-    DeletedInode(Step),
+    DeletedInode(WalkStep),
     Finished(Result<PathTarget, Failure>),
 }
 
@@ -132,9 +132,9 @@ impl PathResolver {
             && let Ok(step) = take_step(&mut walk)
         {
             let (edge, target) = match &step {
-                Step::Traverse(edge) => (cache.find_edge(edge), None),
-                Step::Readlink(symlink) => (None, cache.find_symlink_target(*symlink)),
-                Step::Getattr(_) => (None, None),
+                WalkStep::Traverse(edge) => (cache.find_edge(edge), None),
+                WalkStep::Readlink(symlink) => (None, cache.find_symlink_target(*symlink)),
+                WalkStep::Getattr(_) => (None, None),
             };
             let since = edge.map(|edge| edge.position).unwrap_or_default();
             requests.push((StepId(self.first_id.0 + requests.len()), step.to_operation(since)));
@@ -169,11 +169,11 @@ impl PathResolver {
     fn apply_result(
         &mut self,
         cache: &mut PathCache,
-        step: Step,
+        step: WalkStep,
         result: Result<Response, Failure>,
     ) -> Result<(), RoundEnd> {
         match (step, result.map(|response| (response.success, response.position))) {
-            (Step::Traverse(edge), Ok((Success::Traversed(traversal), position))) => {
+            (WalkStep::Traverse(edge), Ok((Success::Traversed(traversal), position))) => {
                 let trusted = Mutant::PathTrustsCache.is_active().then(|| cache.find_edge(&edge));
                 cache.update_edge(edge, traversal.child, position);
                 let child = trusted
@@ -186,14 +186,17 @@ impl PathResolver {
                     self.restart_point.get_or_insert_with(|| self.walk.clone());
                 }
             }
-            (Step::Readlink(symlink), Ok((Success::Bytes(target), _))) => {
+            (WalkStep::Readlink(symlink), Ok((Success::Bytes(target), _))) => {
                 cache.insert_symlink_target(symlink, target.clone());
                 self.walk.follow_symlink(target);
             }
-            (Step::Getattr(_), Ok((Success::Attributes(attributes), _))) => {
+            (WalkStep::Getattr(_), Ok((Success::Attributes(attributes), _))) => {
                 self.walk.set_attributes(attributes);
             }
-            (step @ (Step::Readlink(_) | Step::Getattr(_)), Err(Failure::Errno(Errno::ENOENT))) => {
+            (
+                step @ (WalkStep::Readlink(_) | WalkStep::Getattr(_)),
+                Err(Failure::Errno(Errno::ENOENT)),
+            ) => {
                 return Err(RoundEnd::DeletedInode(step));
             }
             // A reply of the wrong kind is no result.
@@ -213,6 +216,6 @@ fn finish_resolution(
 }
 
 /// Returns the next step of `walk`, or else its result.
-fn take_step(walk: &mut Walk) -> Result<Step, Result<PathTarget, Failure>> {
+fn take_step(walk: &mut Walk) -> Result<WalkStep, Result<PathTarget, Failure>> {
     walk.take_step().map_err(|errno| Err(errno.into()))?.ok_or_else(|| Ok(walk.get_target()))
 }

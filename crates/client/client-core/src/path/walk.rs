@@ -16,13 +16,13 @@ pub(super) struct Edge {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Step {
+pub(super) enum WalkStep {
     Traverse(Edge),
     Readlink(InodeId),
     Getattr(InodeId),
 }
 
-impl Step {
+impl WalkStep {
     pub fn to_operation(&self, since: LogPosition) -> Operation {
         match self.clone() {
             Self::Traverse(Edge { directory, name: Some(name) }) => {
@@ -73,7 +73,7 @@ impl Walk {
 
     /// Returns `None` at the end of the walk. The result of each step must be applied before the next
     /// is taken.
-    pub fn take_step(&mut self) -> Result<Option<Step>, Errno> {
+    pub fn take_step(&mut self) -> Result<Option<WalkStep>, Errno> {
         let is_final = self.path.is_none() && self.symlink_targets.is_empty();
         if self.current.kind == FileKind::Symlink && (!is_final || self.follows_final_symlink) {
             self.symlink_count += 1;
@@ -81,7 +81,7 @@ impl Walk {
             return if is_loop {
                 Err(Errno::ELOOP)
             } else {
-                Ok(Some(Step::Readlink(self.current.id)))
+                Ok(Some(WalkStep::Readlink(self.current.id)))
             };
         }
         while let Some(component) = self.take_component() {
@@ -91,10 +91,10 @@ impl Walk {
                 b".." => None,
                 name => Some(Name::new(name)?),
             };
-            return Ok(Some(Step::Traverse(Edge { directory: self.current.id, name })));
+            return Ok(Some(WalkStep::Traverse(Edge { directory: self.current.id, name })));
         }
         let lacks_attributes = self.needs_attributes && self.attributes.is_none();
-        Ok(lacks_attributes.then_some(Step::Getattr(self.current.id)))
+        Ok(lacks_attributes.then_some(WalkStep::Getattr(self.current.id)))
     }
 
     pub fn enter_child(&mut self, child: Child, attributes: Option<Attributes>) {

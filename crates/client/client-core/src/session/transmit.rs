@@ -102,7 +102,7 @@ impl<T> Session<T> {
             operation.sent_after = operation.sent_after.or(recent_lsn);
         }
         operation.retry_time = shared.now
-            + shared.config.batching_delay
+            + shared.config.relay_delay
             + RETRANSMIT_BACKOFF.compute_delay(operation.attempt_count);
         let mode = match (&operation.provisional, operation.durability) {
             _ if operation.is_sent_as_cancellation() => ReplyMode::Cancel,

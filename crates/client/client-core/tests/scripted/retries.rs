@@ -56,9 +56,9 @@ fn probe_repairs_a_lost_announcement() {
 }
 
 #[test]
-fn batching_delay_postpones_probes_and_retransmissions() {
-    let batching_delay = Duration::from_millis(600);
-    let mut fixture = Fixture::with_config(|config| config.batching_delay = batching_delay);
+fn relay_delay_postpones_probes_and_retransmissions() {
+    let relay_delay = Duration::from_millis(600);
+    let mut fixture = Fixture::with_config(|config| config.relay_delay = relay_delay);
     fixture.submit_sync(build_read(0));
     let [_] = fixture.take_requests();
     let counts = [849, 1, 149, 1].map(|milliseconds| {

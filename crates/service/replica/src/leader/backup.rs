@@ -4,7 +4,7 @@ use flushline_consensus::ExecutedPosition;
 use flushline_protocol::{EntryLabel, ShardId};
 
 use super::Leader;
-use super::transactions::find_deciding_shard;
+use super::transaction::records::find_deciding_shard;
 use crate::host::Host;
 
 impl Leader {

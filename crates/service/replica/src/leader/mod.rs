@@ -2,29 +2,17 @@
 //!
 //! Everything here is either unsaved or a cache of the store, and is dropped with the leadership.
 
-mod availability;
 mod backup;
-mod entry;
-mod eviction;
-mod indexed_queue;
-mod locks;
-mod origin;
-mod overlay;
-mod participant;
-mod path_versions;
+mod exchanges;
 mod peers;
 mod reads;
-mod release;
 mod requests;
 mod rollback;
-mod router;
 mod scheduler;
-mod sessions;
+mod session;
 mod state;
 mod stripes;
-mod tasks;
-mod transactions;
-mod unsaved_writes;
+mod transaction;
 mod watches;
 
 use std::time::Duration;
@@ -38,20 +26,20 @@ use flushline_protocol::{
 };
 use flushline_store::ReadToken;
 
-pub use self::entry::DraftBuffers;
-use self::eviction::Evictor;
-use self::origin::Prediction;
-pub use self::overlay::IndependenceProof;
-use self::participant::Participant;
-use self::release::{SweepSchedule, release_sessions};
-use self::requests::{Origin, RequestTask, is_for_other_term};
-use self::router::{Exchange, Router};
+use self::exchanges::{Exchange, Exchanges};
+use self::requests::{RequestExecutor, RequestTask, is_for_other_term};
 use self::scheduler::Scheduler;
+use self::scheduler::tasks::Wait::{Block, LockRelease, LogSpace, Pong};
+use self::scheduler::tasks::{Stop, Task, TaskId, Wait};
+use self::session::eviction::Evictor;
+use self::session::release::{SweepSchedule, release_sessions};
 use self::state::ExecutedState;
+pub use self::state::entry::DraftBuffers;
+pub use self::state::overlay::IndependenceProof;
 use self::stripes::run_stripe_step;
-use self::tasks::Wait::{Block, LockRelease, LogSpace, Pong};
-use self::tasks::{Stop, Task, TaskId, Wait};
-use self::transactions::{ProposalKey, Transactions, find_deciding_shard};
+use self::transaction::origin::Prediction;
+use self::transaction::participant::Participant;
+use self::transaction::records::{ProposalKey, Transactions, find_deciding_shard};
 use crate::gate::{Gate, Message, Requester};
 use crate::host::Host;
 use crate::{MAX_WAITERS, WAITER_TIMEOUT};
@@ -72,7 +60,7 @@ const MAX_STATUS_DETAILS: usize = 1000;
 pub struct Leader {
     state: ExecutedState,
     scheduler: Scheduler,
-    router: Router,
+    exchanges: Exchanges,
     transactions: Transactions,
     sweep_schedule: SweepSchedule,
     /// Whether the stored prepares hold their locks again. Nothing executes before that.
@@ -91,7 +79,7 @@ impl Leader {
         Self {
             state: ExecutedState::default(),
             scheduler,
-            router: Router::default(),
+            exchanges: Exchanges::default(),
             transactions: Transactions::default(),
             sweep_schedule: SweepSchedule::default(),
             is_loaded: false,
@@ -162,15 +150,15 @@ impl Leader {
     }
 
     pub fn handle_peer_reset(&mut self, peer: ReplicaId) {
-        self.router.handle_peer_reset(peer);
+        self.exchanges.handle_peer_reset(peer);
     }
 
     pub fn advance(&mut self, host: &mut Host) {
         if host.now >= self.tick_deadline {
             self.tick_deadline = host.now + TICK_INTERVAL;
-            self.router.handle_tick(host);
+            self.exchanges.handle_tick(host);
             self.scheduler.wake_waiters(Wait::Tick);
-            for shard in self.router.list_pinged_shards() {
+            for shard in self.exchanges.list_pinged_shards() {
                 self.scheduler.wake_waiters(Pong(shard));
             }
             if self.is_loaded {
@@ -228,8 +216,8 @@ impl Leader {
     }
 
     fn as_participant<'a>(&'a mut self, host: &'a mut Host) -> Participant<'a> {
-        let Self { state, scheduler, router, transactions, .. } = self;
-        Participant { host, state, scheduler, router, transactions }
+        let Self { state, scheduler, exchanges, transactions, .. } = self;
+        Participant { host, state, scheduler, exchanges, transactions }
     }
 
     fn run_spawned_tasks(&mut self, host: &mut Host) {
@@ -239,12 +227,12 @@ impl Leader {
     }
 
     fn run_task(&mut self, host: &mut Host, task_id: TaskId, mut task: Task) {
-        let Self { state, scheduler, router, .. } = self;
+        let Self { state, scheduler, exchanges, .. } = self;
         let result = match &mut task {
             // A read found the store corrupt. The leadership ends with the node's next outputs.
             _ if !host.node.is_serving() => Err(Stop::Wait(Wait::Tick)),
             Task::Request(task) => {
-                Origin { host, state, scheduler, router }.run_request(task_id, task)
+                RequestExecutor { host, state, scheduler, exchanges }.run_request(task_id, task)
             }
             Task::Evict(connection, client) => {
                 Evictor { host, state, scheduler }.run_eviction(*connection, *client)
@@ -311,7 +299,7 @@ impl Leader {
         match task {
             Task::Request(task) => {
                 self.scheduler.parked_requests.remove(&task.request.id);
-                self.router.end_exchange(Exchange::Request(task.request.id));
+                self.exchanges.end_exchange(Exchange::Request(task.request.id));
                 self.scheduler.wake_waiters(Wait::Completion(task_id));
             }
             Task::Participate(proposal, _) if !self.scheduler.locks.is_holding(task_id) => {

@@ -10,14 +10,14 @@ use flushline_protocol::{
 };
 
 use super::Leader;
-use super::locks::Lateness;
-use super::origin::handle_fetched;
-use super::participant::Participant;
+use super::exchanges::Exchange;
 use super::requests::build_reply_lock;
-use super::router::Exchange;
+use super::scheduler::locks::DecisionDelay;
+use super::scheduler::tasks::{Task, TaskResult, Wait};
 use super::stripes::StripeTask;
-use super::tasks::{Task, TaskResult, Wait};
-use super::transactions::list_participants;
+use super::transaction::origin::handle_fetched;
+use super::transaction::participant::Participant;
+use super::transaction::records::list_participants;
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
 
@@ -47,8 +47,8 @@ impl Leader {
         from: ReplicaId,
         message: TransactionMessage,
     ) {
-        self.router.verify_sender(host, from);
-        self.router.record_message(from.shard, host.now);
+        self.exchanges.verify_sender(host, from);
+        self.exchanges.record_message(from.shard, host.now);
         self.scheduler.wake_waiters(Wait::Pong(from.shard));
         let (is_overloaded, detector) =
             (self.is_overloaded(host), &mut self.state.rollback_detector);
@@ -78,10 +78,10 @@ impl Leader {
                 self.scheduler.spawn_task(Task::StorePeerLsn(from))
             }
             TransactionMessage::KnownLsn(lsn) => {
-                if self.router.get_destination(Exchange::GrantReport) == Some(from.shard)
+                if self.exchanges.get_destination(Exchange::GrantReport) == Some(from.shard)
                     && Some(lsn) >= detector.last_grant
                 {
-                    self.router.end_exchange(Exchange::GrantReport);
+                    self.exchanges.end_exchange(Exchange::GrantReport);
                 }
                 self.scheduler.spawn_task(Task::FinishPeerCheck(from.shard, lsn))
             }
@@ -89,7 +89,7 @@ impl Leader {
                 .scheduler
                 .spawn_task(Task::Fetch { from, request, objects, arrival_time: host.now }),
             TransactionMessage::Fetched { request, facts, .. } => {
-                handle_fetched(&mut self.scheduler, &mut self.router, request, facts)
+                handle_fetched(&mut self.scheduler, &mut self.exchanges, request, facts)
             }
             TransactionMessage::Begin(proposal, _) | TransactionMessage::Vote(proposal) => {
                 if is_valid_proposal(host, &proposal) {
@@ -121,10 +121,10 @@ impl Leader {
     }
 
     pub fn handle_leader_hint(&mut self, host: &mut Host, shard: ShardId, hint: LeaderHint) {
-        if self.router.update_hint(host, shard, hint) {
+        if self.exchanges.update_hint(host, shard, hint) {
             for decision in self.transactions.decided.values().map(|decided| &decided.decision) {
                 if self.transactions.iter_unresolved(decision).any(|other| other == shard) {
-                    self.router.send_decision(host, shard, decision);
+                    self.exchanges.send_decision(host, shard, decision);
                 }
             }
         }
@@ -147,18 +147,18 @@ impl Participant<'_> {
 
     /// Lets the tasks that wait for an overdue transaction give up their other queue positions.
     pub fn mark_overdue_prepares(&mut self) {
-        let overdue_age = DECISION_OVERDUE_AGE + self.host.config.batching_delay;
+        let overdue_age = DECISION_OVERDUE_AGE + self.host.config.relay_delay;
         let prepares = self.transactions.prepared.iter();
         let ages = prepares.map(|(id, it)| (*id, it.task, self.host.now - it.prepared_at));
         for (id, task, age) in ages.filter(|(.., age)| *age >= overdue_age).collect::<Vec<_>>() {
-            let lateness = if age < DECISION_LONG_OVERDUE_AGE {
-                Lateness::Overdue
+            let decision_delay = if age < DECISION_LONG_OVERDUE_AGE {
+                DecisionDelay::Overdue
             } else {
-                Lateness::LongOverdue
+                DecisionDelay::LongOverdue
             };
             if Mutant::AbortOnTimeout.is_active() {
                 self.handle_decision(id, None);
-            } else if self.scheduler.locks.set_lateness(task, lateness) {
+            } else if self.scheduler.locks.set_decision_delay(task, decision_delay) {
                 self.scheduler.wake_waiters(Wait::LockRelease(task));
             }
         }
@@ -182,9 +182,9 @@ impl Participant<'_> {
         }
         for (shard, is_overdue) in is_overdue_by_shard {
             let query = TransactionMessage::QueryResolved;
-            self.router.send_once(self.host, shard, Dependency::None, query);
+            self.exchanges.send_once(self.host, shard, Dependency::None, query);
             if is_overdue {
-                self.router.probe_shard(self.host, shard);
+                self.exchanges.probe_shard(self.host, shard);
             }
         }
     }

@@ -5,14 +5,14 @@ use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_counter;
 use flushline_protocol::{Operation, Refusal, Request, Success};
 
-use super::locks::LockDuration::Instant;
-use super::locks::LockSet;
-use super::overlay::Overlay;
 use super::requests::RequestTask;
 use super::scheduler::Scheduler;
+use super::scheduler::locks::LockDuration::Instant;
+use super::scheduler::locks::LockSet;
+use super::scheduler::tasks::{TaskId, TaskResult};
+use super::state::overlay::Overlay;
 use super::state::{Evaluation, ExecutedState};
 use super::stripes::list_directory_locks;
-use super::tasks::{TaskId, TaskResult};
 use crate::gate::Dependency;
 use crate::host::Host;
 

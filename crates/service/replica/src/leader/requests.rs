@@ -7,14 +7,14 @@ use flushline_protocol::{
     ReplyMode, Request, RequestId, ServerEvent, Success, Timestamp,
 };
 
-use super::locks::LockDuration::Instant;
-use super::locks::LockSet;
-use super::origin::Prediction;
+use super::exchanges::Exchanges;
 use super::reads::run_read;
-use super::router::Router;
 use super::scheduler::Scheduler;
+use super::scheduler::locks::LockDuration::Instant;
+use super::scheduler::locks::LockSet;
+use super::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 use super::state::ExecutedState;
-use super::tasks::{Stop, TaskId, TaskResult, Wait};
+use super::transaction::origin::Prediction;
 use crate::gate::{CrashScope, Dependency, Message, Requester};
 use crate::host::Host;
 
@@ -68,14 +68,14 @@ pub fn fail_for_space(request: &Request, execution: &mut Option<Execution>) -> b
 }
 
 /// A shard's role for the requests that clients send to it.
-pub struct Origin<'a> {
+pub struct RequestExecutor<'a> {
     pub host: &'a mut Host,
     pub state: &'a mut ExecutedState,
     pub scheduler: &'a mut Scheduler,
-    pub router: &'a mut Router,
+    pub exchanges: &'a mut Exchanges,
 }
 
-impl Origin<'_> {
+impl RequestExecutor<'_> {
     /// Answers the request from its session if possible, and otherwise executes it.
     pub fn run_request(&mut self, task_id: TaskId, task: &mut RequestTask) -> TaskResult {
         let Request { id, acknowledged_below, after, ref call, .. } = task.request;
@@ -238,7 +238,7 @@ impl Origin<'_> {
         if is_grant {
             self.host.reach_crash_point(Dependency::None, CrashPoint::GrantExecuted, scope);
             self.state.rollback_detector.last_grant = Some(position.lsn);
-            self.state.rollback_detector.report_last_grant(self.host, self.router);
+            self.state.rollback_detector.report_last_grant(self.host, self.exchanges);
         }
         Ok(())
     }

@@ -20,11 +20,11 @@ use flushline_random::derive_seed;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::entry::DraftEntry;
-use super::participant::Participant;
-use super::router::{Exchange, Router};
+use super::exchanges::{Exchange, Exchanges};
+use super::scheduler::tasks::{Stop, TaskResult, Wait};
 use super::state::ExecutedState;
-use super::tasks::{Stop, TaskResult, Wait};
+use super::state::entry::DraftEntry;
+use super::transaction::participant::Participant;
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
 
@@ -71,7 +71,7 @@ fn get_grant_witness(host: &Host) -> ShardId {
 }
 
 impl RollbackDetector {
-    pub fn report_last_grant(&self, host: &mut Host, router: &mut Router) {
+    pub fn report_last_grant(&self, host: &mut Host, exchanges: &mut Exchanges) {
         let peer = get_grant_witness(host);
         if let Some(lsn) = self.last_grant
             && peer != host.config.shard
@@ -82,7 +82,7 @@ impl RollbackDetector {
                 Dependency::Entry(lsn.max(self.last_check_lsn)),
                 TransactionMessage::GrantSaved(lsn),
             );
-            router.send_until_answered(host, Exchange::GrantReport, peer, dependency, report);
+            exchanges.send_until_answered(host, Exchange::GrantReport, peer, dependency, report);
         }
     }
 
@@ -179,7 +179,7 @@ impl Participant<'_> {
         for (&peer, _) in checks.iter().filter(|(_, check)| matches!(check, PeerCheck::Pending(_)))
         {
             let (exchange, query) = (Exchange::PeerCheck(peer), TransactionMessage::QueryKnownLsn);
-            self.router.send_until_answered(self.host, exchange, peer, Dependency::None, query);
+            self.exchanges.send_until_answered(self.host, exchange, peer, Dependency::None, query);
         }
         let grant_time = Some(self.host.now + GRANT_DELAY);
         self.state.rollback_detector =
@@ -230,8 +230,8 @@ impl Participant<'_> {
         }
         self.state.rollback_detector.last_check_lsn =
             self.state.append_entry(self.host, &EntryLabel::Internal, draft).lsn;
-        self.router.end_exchange(Exchange::PeerCheck(peer));
-        self.state.rollback_detector.report_last_grant(self.host, self.router);
+        self.exchanges.end_exchange(Exchange::PeerCheck(peer));
+        self.state.rollback_detector.report_last_grant(self.host, self.exchanges);
         self.scheduler.wake_waiters(Wait::PeerCheck);
         Ok(())
     }

@@ -205,7 +205,7 @@ impl ServerCore {
                 let mut map = Arc::clone(&self.replica.host.cluster_map);
                 if Arc::make_mut(&mut map).merge(other) {
                     self.relay.set_cluster_map(Arc::clone(&map));
-                    self.replica.host.config.batching_delay = self.relay.get_batching_delay();
+                    self.replica.host.config.relay_delay = self.relay.get_relay_delay();
                     self.replica.set_cluster_map(map);
                 }
                 Some(AdminReply::Done)

@@ -24,7 +24,7 @@ fn probe_is_answered_at_once_and_again_at_the_election() {
 }
 
 #[test]
-fn batching_delay_postpones_probes_and_retransmissions_between_shards() {
+fn relay_delay_postpones_probes_and_retransmissions_between_shards() {
     let store = StoreConfig::new(256 << 20, 512);
     let mut cluster = Cluster::start_with_delay(2, store, Duration::from_millis(300));
     cluster.is_dropped = |_| true;

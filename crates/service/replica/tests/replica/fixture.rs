@@ -54,7 +54,7 @@ pub fn build_request(client: u64, sequence: u64, operation: Operation) -> Reques
 }
 
 pub fn build_config(shard: ShardId, shard_count: u16, node: NodeConfig) -> ReplicaConfig {
-    ReplicaConfig { shard, shard_count, batching_delay: Duration::ZERO, is_test: true, node }
+    ReplicaConfig { shard, shard_count, relay_delay: Duration::ZERO, is_test: true, node }
 }
 
 impl Cluster {
@@ -77,18 +77,14 @@ impl Cluster {
         cluster
     }
 
-    pub fn create_unelected(
-        shard_count: u16,
-        store: StoreConfig,
-        batching_delay: Duration,
-    ) -> Self {
+    pub fn create_unelected(shard_count: u16, store: StoreConfig, relay_delay: Duration) -> Self {
         let dataset = Dataset::new(&NamespaceConfig::with_files(0), shard_count, 1);
         let start_shard = |shard| {
             let mut disk = DiskModel::new(Image::new(store.capacity_bytes), AtomicUnit::Bytes512);
             flushline_dataset::load_shard(&dataset, shard, &mut disk, store, Default::default())
                 .unwrap();
             let node = NodeConfig::new(ReplicaIndex(0), 1, 1, store);
-            let config = ReplicaConfig { batching_delay, ..build_config(shard, shard_count, node) };
+            let config = ReplicaConfig { relay_delay, ..build_config(shard, shard_count, node) };
             Shard {
                 replica: Replica::new(config, Timestamp(0)),
                 disk,

@@ -33,7 +33,7 @@ fn replica_that_awaits_a_snapshot_refuses_scans() {
     let config = ReplicaConfig {
         shard: ShardId(0),
         shard_count: 1,
-        batching_delay: Duration::ZERO,
+        relay_delay: Duration::ZERO,
         is_test: true,
         node,
     };

@@ -14,7 +14,7 @@ use flushline_random::Random;
 use flushline_workload::LoadRequest;
 
 use super::monitor::ClusterMonitor;
-use super::target::{list_shards, select_expendable};
+use super::target::{list_shards, select_redundant_replicas};
 use super::trigger::Condition;
 use crate::{
     Action, ClusterConfig, Direction, DiskContent, Fault, FaultConfig, FaultScope,
@@ -143,7 +143,7 @@ impl Planner<'_> {
     fn plan_restarts(&mut self) {
         for replica in self.targets.clone() {
             let is_erased = self.fault.kind == Fault::ReplaceReplica {}
-                && !select_expendable(&[replica], self.monitor).is_empty();
+                && !select_redundant_replicas(&[replica], self.monitor).is_empty();
             let disk = if is_erased { DiskContent::Empty } else { DiskContent::Same };
             self.steps.push_back(Step::TransferLeadership(replica));
             self.apply_action(Action::Kill(replica));
@@ -155,7 +155,7 @@ impl Planner<'_> {
 
     /// The running process may find the damage. If not, the next one does, with an empty cache.
     fn plan_latent_damage(&mut self) {
-        self.targets = select_expendable(&self.targets, self.monitor);
+        self.targets = select_redundant_replicas(&self.targets, self.monitor);
         let (cluster, seed) = (self.cluster, self.random.next_u64());
         let scope = FaultScope { cluster, targets: &self.targets, seed };
         self.steps.push_back(Step::Apply(self.fault.kind.build_actions(scope)));
@@ -276,7 +276,7 @@ impl Planner<'_> {
 
     /// Returns as many targets as may return with `disk`. An old one must be the only damage.
     fn select_damaged(&self, disk: DiskContent) -> Vec<ReplicaId> {
-        let mut damaged = select_expendable(&self.targets, self.monitor);
+        let mut damaged = select_redundant_replicas(&self.targets, self.monitor);
         if disk == DiskContent::Old {
             let mut shards = std::collections::BTreeSet::new();
             damaged.retain(|&target| {
@@ -290,9 +290,9 @@ impl Planner<'_> {
 
     fn plan_damaged_return(&mut self) {
         let damaged_disk = self.fault.get_power_loss().disk;
-        let expendable = self.select_damaged(damaged_disk.unwrap_or_default());
+        let redundant = self.select_damaged(damaged_disk.unwrap_or_default());
         self.apply_to_targets(|replica| {
-            let disk = damaged_disk.filter(|_| expendable.contains(&replica)).unwrap_or_default();
+            let disk = damaged_disk.filter(|_| redundant.contains(&replica)).unwrap_or_default();
             Action::PowerOn { replica, disk, crash_points: Vec::new() }
         });
     }
@@ -302,7 +302,7 @@ impl Planner<'_> {
         let loss = self.fault.get_power_loss();
         if matches!(self.fault.kind, Fault::CorruptBlock { .. }) {
             // Before the cut, because a drive chooses among the sectors written since power-on.
-            for replica in select_expendable(&self.targets, self.monitor) {
+            for replica in select_redundant_replicas(&self.targets, self.monitor) {
                 let seed = self.random.next_u64();
                 self.apply_action(Action::Drive(replica, DriveFault::CorruptSector { seed }));
             }
@@ -398,8 +398,8 @@ impl Planner<'_> {
         disk: DiskContent,
         crash_points: Vec<CrashPoint>,
     ) {
-        let is_expendable = !select_expendable(&[replica], self.monitor).is_empty();
-        let disk = if is_expendable { disk } else { DiskContent::Same };
+        let is_redundant = !select_redundant_replicas(&[replica], self.monitor).is_empty();
+        let disk = if is_redundant { disk } else { DiskContent::Same };
         self.power_off(vec![replica], FIRST_WRITE_TRIGGER);
         self.apply_action(Action::PowerOn { replica, disk, crash_points });
     }

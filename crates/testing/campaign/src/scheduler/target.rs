@@ -80,19 +80,22 @@ pub(super) fn select_targets_by_role(
 
 /// Returns those of `targets` whose data can be destroyed while a majority of each shard keeps an
 /// intact copy.
-pub(super) fn select_expendable(targets: &[ReplicaId], monitor: &ClusterMonitor) -> Vec<ReplicaId> {
-    let mut expendable = Vec::new();
+pub(super) fn select_redundant_replicas(
+    targets: &[ReplicaId],
+    monitor: &ClusterMonitor,
+) -> Vec<ReplicaId> {
+    let mut redundant = Vec::new();
     for &target in targets {
-        expendable.push(target);
+        redundant.push(target);
         let replicas = &monitor.get_shard(target.shard).replicas;
         let destroyed = replicas
             .iter()
-            .filter(|replica| replica.is_corrupted || expendable.contains(&replica.id));
+            .filter(|replica| replica.is_corrupted || redundant.contains(&replica.id));
         if destroyed.count() > replicas.len() / 2 {
-            expendable.pop();
+            redundant.pop();
         }
     }
-    expendable
+    redundant
 }
 
 /// Returns the distinct shards of `replicas` in ascending order.

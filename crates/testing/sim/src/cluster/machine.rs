@@ -63,10 +63,8 @@ impl Process {
         relay: RelayConfig,
         now: Timestamp,
     ) -> Self {
-        let config = ReplicaConfig {
-            batching_delay: relay.get_batching_delay(config.shard_count),
-            ..config
-        };
+        let config =
+            ReplicaConfig { relay_delay: relay.get_relay_delay(config.shard_count), ..config };
         Self {
             core: ServerCore::new(config, map, relay, now),
             inbox: Vec::new(),

@@ -134,8 +134,8 @@ impl<T> Cluster<T> {
     /// Adds a client process that records its operations, and returns its index.
     pub fn add_client_core(&mut self, config: ClientConfig) -> usize {
         let relay = self.network.relay_config;
-        let batching_delay = relay.get_batching_delay(config.shard_count);
-        let core = RecordedCore::new(ClientConfig { relay, batching_delay, ..config });
+        let relay_delay = relay.get_relay_delay(config.shard_count);
+        let core = RecordedCore::new(ClientConfig { relay, relay_delay, ..config });
         self.client_cores.push((core, Timer::default()));
         self.client_cores.len() - 1
     }
@@ -373,8 +373,8 @@ impl<T> Cluster<T> {
                 preferred_leader: shard.get_preferred_leader(replica_count),
                 ..NodeConfig::new(replica.index, replica_count, 0, store)
             };
-            let (batching_delay, is_test) = (Duration::ZERO, true);
-            let config = ReplicaConfig { shard, shard_count, batching_delay, is_test, node };
+            let (relay_delay, is_test) = (Duration::ZERO, true);
+            let config = ReplicaConfig { shard, shard_count, relay_delay, is_test, node };
             self.add_machine(config, image.clone());
         }
         Ok(())

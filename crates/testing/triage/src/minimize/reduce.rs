@@ -10,7 +10,7 @@ use flushline_checker::Rule;
 use flushline_scenario::{parse_cases, simulate_case};
 use rayon::prelude::*;
 
-use crate::minimize::script::{Command, Step};
+use crate::minimize::script::{Command, ScriptStep};
 use crate::minimize::{Minimizer, Script};
 
 /// How many seeds an unreduced script gets to break the rule, and how many steps they run in total.
@@ -29,7 +29,7 @@ impl Minimizer {
     /// Most violations need only the last fault. A short suffix can try many seeds in the time of one
     /// run of the whole script.
     pub(crate) fn reproduce_violation(&self, script: &Script) -> Option<Script> {
-        let is_setup = |step: &&Step| matches!(*step.command, Command::Setup(_));
+        let is_setup = |step: &&ScriptStep| matches!(*step.command, Command::Setup(_));
         let setup_count = script.steps.iter().take_while(is_setup).count();
         let max_length = script.steps.len() - setup_count;
         let lengths = std::iter::successors(Some(MIN_SUFFIX_LENGTH), |length| Some(length * 2));

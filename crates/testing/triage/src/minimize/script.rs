@@ -38,7 +38,7 @@ pub(crate) enum Command {
 }
 
 #[derive(Clone)]
-pub(crate) struct Step {
+pub(crate) struct ScriptStep {
     /// Since the previous step.
     pub delay_us: u64,
     pub command: Arc<Command>,
@@ -51,7 +51,7 @@ pub struct Script {
     pub(crate) cluster: ClusterConfig,
     /// Further `KEY=VALUE` settings.
     pub(crate) settings: Vec<String>,
-    pub(crate) steps: Vec<Step>,
+    pub(crate) steps: Vec<ScriptStep>,
     /// The parent in which each directory was created.
     pub(crate) parents: Arc<BTreeMap<InodeId, InodeId>>,
 }
@@ -84,7 +84,7 @@ impl Script {
             entries: BTreeMap::new(),
         };
         let (mut lines, mut clients) = (Vec::new(), BTreeMap::new());
-        let is_same_fault = |first: &Step, second: &Step| {
+        let is_same_fault = |first: &ScriptStep, second: &ScriptStep| {
             matches!((&*first.command, &*second.command),
                 (Command::Fault(_, first), Command::Fault(_, next)) if first == next && second.delay_us == 0)
         };
@@ -107,7 +107,7 @@ impl Script {
         lines
     }
 
-    fn format_replicas(&self, steps: &[Step]) -> String {
+    fn format_replicas(&self, steps: &[ScriptStep]) -> String {
         let is_target = |replica: &ReplicaId| {
             steps
                 .iter()
@@ -180,7 +180,8 @@ mod tests {
     use super::*;
 
     fn build_script(commands: impl IntoIterator<Item = Command>) -> Script {
-        let steps = commands.into_iter().map(|it| Step { delay_us: 0, command: Arc::new(it) });
+        let steps =
+            commands.into_iter().map(|it| ScriptStep { delay_us: 0, command: Arc::new(it) });
         Script {
             seed: 0,
             cluster: ClusterConfig::default(),

@@ -15,7 +15,7 @@ use flushline_protocol::{
 };
 use flushline_sim::{InputTrace, RunInput};
 
-use crate::minimize::script::{Command, Script, Step, Word};
+use crate::minimize::script::{Command, Script, ScriptStep, Word};
 
 /// The targets of a network fault, and its command.
 type NetworkFault = (Vec<ReplicaId>, String);
@@ -23,7 +23,7 @@ type NetworkFault = (Vec<ReplicaId>, String);
 #[derive(Default)]
 struct Transcriber {
     replica_count: u8,
-    steps: Vec<Step>,
+    steps: Vec<ScriptStep>,
     /// Since the last step.
     delay_us: u64,
     parents: BTreeMap<InodeId, InodeId>,
@@ -69,7 +69,7 @@ fn list_settings(campaign: &Campaign) -> Vec<String> {
 impl Transcriber {
     fn add_step(&mut self, command: Command) {
         let delay_us = std::mem::take(&mut self.delay_us);
-        self.steps.push(Step { delay_us, command: Arc::new(command) });
+        self.steps.push(ScriptStep { delay_us, command: Arc::new(command) });
     }
 
     fn add_fault(&mut self, replicas: &[ReplicaId], text: &str) {

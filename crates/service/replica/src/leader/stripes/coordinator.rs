@@ -11,9 +11,9 @@ use super::StripeTask;
 use super::readers::{Answer, Batch, MAX_LIMIT_FACTOR, Reader, Readers};
 use crate::gate::Dependency;
 use crate::host::Host;
-use crate::leader::router::{Exchange, Router};
+use crate::leader::exchanges::{Exchange, Exchanges};
 use crate::leader::scheduler::Scheduler;
-use crate::leader::tasks::{Task, TaskId};
+use crate::leader::scheduler::tasks::{Task, TaskId};
 
 /// The initial timeout of locking: how long an outage of one stripe blocks the creates on the others.
 const MIN_LOCK_TIMEOUT: Duration = Duration::from_millis(50);
@@ -34,7 +34,7 @@ const RETENTION: Duration = Duration::from_secs(5);
 pub struct Messenger<'a> {
     pub host: &'a mut Host,
     pub scheduler: &'a mut Scheduler,
-    pub router: &'a mut Router,
+    pub exchanges: &'a mut Exchanges,
     pub last_snapshot: &'a mut SnapshotId,
 }
 
@@ -117,7 +117,7 @@ fn collect_response<T>(responses: &mut Vec<Option<T>>, index: u16, response: T) 
 }
 
 impl Coordinator {
-    pub fn new(directory: InodeId, batching_delay: Duration) -> Self {
+    pub fn new(directory: InodeId, relay_delay: Duration) -> Self {
         Self {
             directory,
             waiting: Readers::new(),
@@ -125,8 +125,8 @@ impl Coordinator {
             snapshot: SnapshotId::default(),
             phase: Phase::Idle,
             phase_start: Timestamp::default(),
-            lock_timeout: AdaptiveTimeout::new(MIN_LOCK_TIMEOUT + batching_delay),
-            drain_timeout: AdaptiveTimeout::new(MIN_DRAIN_TIMEOUT + batching_delay),
+            lock_timeout: AdaptiveTimeout::new(MIN_LOCK_TIMEOUT + relay_delay),
+            drain_timeout: AdaptiveTimeout::new(MIN_DRAIN_TIMEOUT + relay_delay),
             blocked_duration: Duration::ZERO,
             earliest_start: Timestamp::default(),
             drain_count: 0,
@@ -199,7 +199,7 @@ impl Coordinator {
         match (&mut self.phase, result) {
             _ if snapshot != self.snapshot => {}
             (Phase::Probing(probes) | Phase::Draining(probes), StripeResult::Probed) => {
-                messenger.router.end_exchange(exchange);
+                messenger.exchanges.end_exchange(exchange);
                 match (collect_response(probes, index, ()), &self.phase) {
                     (None, _) => {}
                     (_, Phase::Probing(_)) => self.enter_phase(Phase::Idle, messenger.host.now),
@@ -211,7 +211,7 @@ impl Coordinator {
             (Phase::Reading(batch, stripes), StripeResult::Read(contents))
                 if contents.pages.len() == batch.queries.len() =>
             {
-                messenger.router.end_exchange(exchange);
+                messenger.exchanges.end_exchange(exchange);
                 if let Some(stripes) = collect_response(stripes, index, contents) {
                     let answers = std::mem::take(batch).into_answers(&stripes, &mut self.waiting);
                     (self.lock_timeout.late_stripes, self.drain_timeout.late_stripes) = (0, 0);
@@ -242,7 +242,7 @@ impl Coordinator {
         if responses[usize::from(index)].is_some() {
             return;
         }
-        messenger.router.end_exchange(Exchange::Stripe(stripe));
+        messenger.exchanges.end_exchange(Exchange::Stripe(stripe));
         let Some(responses) = collect_response(responses, index, lock) else {
             if order == LockOrder::Ascending && stripe != self.directory.last_stripe() {
                 self.send_step(messenger, index + 1, self.build_lock_step(order));
@@ -339,7 +339,7 @@ impl Coordinator {
     }
 
     fn send_step(&self, messenger: &mut Messenger, index: u16, step: StripeStep) {
-        let Messenger { host, scheduler, router, .. } = messenger;
+        let Messenger { host, scheduler, exchanges, .. } = messenger;
         let (stripe, reader) = (self.directory.get_stripe(index), self.oldest_reader);
         let has_response = step != StripeStep::Unlock;
         let request = StripeRequest { stripe, snapshot: self.snapshot, reader, step };
@@ -349,10 +349,10 @@ impl Coordinator {
         let (exchange, shard) = (Exchange::Stripe(stripe), stripe.shard());
         let message = TransactionMessage::StripeRequest(request);
         if has_response {
-            router.send_until_answered(host, exchange, shard, Dependency::None, message);
+            exchanges.send_until_answered(host, exchange, shard, Dependency::None, message);
         } else {
-            router.end_exchange(exchange);
-            router.send_once(host, shard, Dependency::None, message);
+            exchanges.end_exchange(exchange);
+            exchanges.send_once(host, shard, Dependency::None, message);
         }
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use flushline_protocol::{InodeId, Object, Proposal, SnapshotId, Timestamp};
 
 use crate::leader::scheduler::Scheduler;
-use crate::leader::tasks::{Stop, TaskResult, Wait};
+use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
 
 /// For each fenced directory, the latest snapshot that fences it and the deadline.
 #[derive(Default)]

@@ -17,12 +17,12 @@ use flushline_protocol::{
 use super::readers::MAX_STRIPE_ENTRIES;
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
-use crate::leader::locks::LockDuration::UntilResolved;
-use crate::leader::locks::LockSet;
-use crate::leader::overlay::Overlay;
 use crate::leader::scheduler::Scheduler;
+use crate::leader::scheduler::locks::LockDuration::UntilResolved;
+use crate::leader::scheduler::locks::LockSet;
+use crate::leader::scheduler::tasks::{TaskId, TaskResult, Wait};
 use crate::leader::state::ExecutedState;
-use crate::leader::tasks::{TaskId, TaskResult, Wait};
+use crate::leader::state::overlay::Overlay;
 
 /// How long a lock lasts while its read waits for the disk and completes no page.
 const READ_TIMEOUT: Duration = Duration::from_secs(1);

@@ -20,7 +20,7 @@ pub use self::locks::{StripeTask, list_directory_locks, run_stripe_step};
 use self::readers::Reader;
 use super::Leader;
 use super::requests::RequestTask;
-use super::tasks::{Stop, Task, TaskId, TaskResult, Wait};
+use super::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use crate::gate::Dependency;
 use crate::host::Host;
 
@@ -49,7 +49,7 @@ impl Stripes {
         }
         let coordinator = self.coordinators.entry(directory);
         coordinator
-            .or_insert_with(|| Coordinator::new(directory, host.config.batching_delay))
+            .or_insert_with(|| Coordinator::new(directory, host.config.relay_delay))
             .add_reader(task_id, reader);
         Err(Stop::Wait(Wait::Message))
     }
@@ -64,11 +64,11 @@ impl Stripes {
 
 impl Leader {
     pub(super) fn advance_stripes(&mut self, host: &mut Host) {
-        let Self { state, scheduler, router, .. } = self;
+        let Self { state, scheduler, exchanges, .. } = self;
         let Stripes { coordinators, last_snapshot, locks, fences, .. } = &mut state.stripes;
         locks.release_expired(scheduler, host.now);
         fences.release_expired(scheduler, host.now);
-        let messenger = &mut Messenger { host, scheduler, router, last_snapshot };
+        let messenger = &mut Messenger { host, scheduler, exchanges, last_snapshot };
         coordinators.retain(|_, coordinator| coordinator.advance(messenger));
         self.run_spawned_tasks(host);
         while let Some(response) = self.state.stripes.local_responses.pop_front() {
@@ -78,12 +78,12 @@ impl Leader {
     }
 
     pub(super) fn handle_stripe_response(&mut self, host: &mut Host, response: StripeResponse) {
-        let Self { state, scheduler, router, .. } = self;
+        let Self { state, scheduler, exchanges, .. } = self;
         let Stripes { coordinators, last_snapshot, .. } = &mut state.stripes;
         let Some(coordinator) = coordinators.get_mut(&response.stripe.to_directory()) else {
             return;
         };
-        let messenger = &mut Messenger { host, scheduler, router, last_snapshot };
+        let messenger = &mut Messenger { host, scheduler, exchanges, last_snapshot };
         for (task_id, position, outcome) in coordinator.handle_response(messenger, response) {
             let Some(ref task @ Task::Request(ref read)) = self.scheduler.take_parked(task_id)
             else {

@@ -12,12 +12,12 @@ use flushline_protocol::{Child, ClientId, Effect, EntryLabel, InodeId, LogPositi
 use flushline_store::{Store, WriteBatchBuilder};
 use serde::Serialize;
 
+use super::ExecutedState;
 use super::overlay::{ObjectHash, ObjectHashes, Overlay};
 use super::path_versions::changes_version;
-use super::state::ExecutedState;
-use super::tasks::{Stop, TaskResult, Wait};
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
+use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
 
 /// Passed from each entry to the next, so that they stay allocated and in the CPU cache.
 #[derive(Default)]

@@ -17,8 +17,8 @@ use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 
 use super::indexed_queue::IndexedQueue;
-use super::tasks::TaskResult;
 use super::unsaved_writes::UnsavedWrites;
+use crate::leader::scheduler::tasks::TaskResult;
 
 /// Shows that a mutation observed no unsaved state other than its own client's provisional
 /// mutations, which that client replays if they are lost.

@@ -43,12 +43,12 @@ struct Unanswered {
 
 impl Unanswered {
     fn is_overdue(&self, host: &Host) -> bool {
-        host.now - self.started_at >= PROBE_DELAY + host.config.batching_delay
+        host.now - self.started_at >= PROBE_DELAY + host.config.relay_delay
     }
 }
 
 #[derive(Default)]
-pub struct Router {
+pub struct Exchanges {
     hints: FxHashMap<ShardId, LeaderHint>,
     last_message_times: FxHashMap<ShardId, Timestamp>,
     next_probe_times: BTreeMap<ReplicaId, Timestamp>,
@@ -70,7 +70,7 @@ fn send_to_leader(
     host.gate.send_when_saved(dependency, Message::Transaction(leader, message));
 }
 
-impl Router {
+impl Exchanges {
     /// Sends `message` to the leader of `shard` when `dependency` is saved.
     pub fn send_once(
         &self,
@@ -98,7 +98,7 @@ impl Router {
     ) {
         self.send_once(host, shard, dependency, message.clone());
         let started_at = host.now;
-        let retransmit_at = started_at + host.config.batching_delay + MIN_RETRANSMIT_DELAY;
+        let retransmit_at = started_at + host.config.relay_delay + MIN_RETRANSMIT_DELAY;
         self.unanswered.insert(
             exchange,
             Unanswered { shard, dependency, message: Box::new(message), started_at, retransmit_at },
@@ -189,7 +189,7 @@ impl Router {
         for unanswered in self.unanswered.values_mut().filter(|unanswered| predicate(unanswered)) {
             let age = host.now - unanswered.started_at;
             unanswered.retransmit_at = host.now
-                + host.config.batching_delay
+                + host.config.relay_delay
                 + age.clamp(MIN_RETRANSMIT_DELAY, MAX_RETRANSMIT_DELAY);
             let saved = Dependency::Entry(host.node.frontier().lsn);
             // A copy that still waits at the gate after this long is enough.

@@ -18,10 +18,10 @@ use flushline_protocol::{
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::entry::DraftEntry;
-use super::overlay::Overlay;
-use super::tasks::TaskResult;
 use crate::host::Host;
+use crate::leader::scheduler::tasks::TaskResult;
+use crate::leader::state::entry::DraftEntry;
+use crate::leader::state::overlay::Overlay;
 
 /// Above this many cached sessions, the next cleanup empties the cache.
 const MAX_CACHED_SESSIONS: usize = 1 << 17;
@@ -292,6 +292,6 @@ impl Sessions {
 
 #[test]
 fn reply_records_have_their_golden_bytes() {
-    let golden = include_str!("../../tests/golden/reply_record.txt");
+    let golden = include_str!("../../../tests/golden/reply_record.txt");
     flushline_protocol::golden::assert_golden_encodings::<ReplyRecord>(golden);
 }

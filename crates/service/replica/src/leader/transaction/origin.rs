@@ -5,13 +5,13 @@ use flushline_namespace::list_named_objects;
 use flushline_protocol::{Fact, Object, Proposal, Refusal, RequestId, TransactionMessage};
 
 use super::participant::list_local_locks;
-use super::requests::{Origin, RequestTask, build_reply_lock};
-use super::router::{Exchange, Router};
-use super::scheduler::Scheduler;
-use super::state::Evaluation;
-use super::tasks::{Stop, TaskResult, Wait};
-use super::transactions::list_participants;
+use super::records::list_participants;
 use crate::gate::Dependency;
+use crate::leader::exchanges::{Exchange, Exchanges};
+use crate::leader::requests::{RequestExecutor, RequestTask, build_reply_lock};
+use crate::leader::scheduler::Scheduler;
+use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
+use crate::leader::state::Evaluation;
 
 #[derive(Default)]
 pub struct Prediction {
@@ -43,7 +43,7 @@ impl Prediction {
     }
 }
 
-impl Origin<'_> {
+impl RequestExecutor<'_> {
     /// Fetches the fact that `evaluation` lacks, or else proposes the transaction. `predecessor` is
     /// the entry of the client's previous mutation, which must be saved first.
     pub fn start_transaction(
@@ -70,7 +70,7 @@ impl Origin<'_> {
             }
             task.prediction.phase = Phase::Fetching(missing);
             let fetch = TransactionMessage::Fetch { request: request.id, objects };
-            self.router.send_until_answered(self.host, exchange, shard, dependency, fetch);
+            self.exchanges.send_until_answered(self.host, exchange, shard, dependency, fetch);
             return Err(Stop::Wait(Wait::Message));
         }
 
@@ -95,7 +95,7 @@ impl Origin<'_> {
             let local_locks = list_local_locks(self.host, &proposal.locks);
             proposal.facts.extend(self.state.read_facts(self.host, &local_locks)?);
             let begin = TransactionMessage::Begin(proposal, position);
-            self.router.send_until_answered(self.host, exchange, first_shard, dependency, begin);
+            self.exchanges.send_until_answered(self.host, exchange, first_shard, dependency, begin);
         }
         task.prediction.phase = Phase::Proposed;
         Err(Stop::Wait(Wait::Message))
@@ -104,7 +104,7 @@ impl Origin<'_> {
 
 pub fn handle_fetched(
     scheduler: &mut Scheduler,
-    router: &mut Router,
+    exchanges: &mut Exchanges,
     request: RequestId,
     facts: Vec<Fact>,
 ) {
@@ -114,18 +114,18 @@ pub fn handle_fetched(
     {
         prediction.facts.extend(facts);
         prediction.phase = Phase::Evaluating;
-        router.end_exchange(Exchange::Request(request));
+        exchanges.end_exchange(Exchange::Request(request));
         scheduler.wake_task(task_id);
     }
 }
 
 /// Runs `request` again, now that a transaction for it has ended on this shard. It finds its
 /// reply record, or predicts a new lock set.
-pub fn resume_request(scheduler: &mut Scheduler, router: &mut Router, request: RequestId) {
+pub fn resume_request(scheduler: &mut Scheduler, exchanges: &mut Exchanges, request: RequestId) {
     if let Some((task_id, RequestTask { prediction, .. })) = scheduler.find_parked_request(request)
     {
         *prediction = Prediction { attempt: prediction.attempt + 1, ..Prediction::default() };
-        router.end_exchange(Exchange::Request(request));
+        exchanges.end_exchange(Exchange::Request(request));
         scheduler.wake_task(task_id);
     }
 }

@@ -11,10 +11,10 @@ use std::time::Duration;
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_protocol::{ClientId, EntryLabel, Lsn, SESSION_RELEASE_TIMEOUT, Timestamp};
 
-use super::sessions::{Session, read_release_watermark};
-use super::state::ExecutedState;
-use super::tasks::{Stop, TaskResult, Wait};
+use super::replies::{Session, read_release_watermark};
 use crate::host::Host;
+use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
+use crate::leader::state::ExecutedState;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 /// The most sessions that one run of the releasing task visits.

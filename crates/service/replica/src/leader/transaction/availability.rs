@@ -9,8 +9,8 @@ use std::time::Duration;
 use flushline_protocol::{Proposal, Timestamp};
 
 use super::participant::Participant;
-use super::tasks::{Stop, TaskId, TaskResult, Wait};
-use super::transactions::list_participants;
+use super::records::list_participants;
+use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 
 /// A shard that sent a message this recently counts as available.
 const MAX_SILENCE: Duration = Duration::from_millis(50);
@@ -32,14 +32,15 @@ impl Participant<'_> {
         proposal: &Proposal,
         checks: &mut AvailabilityChecks,
     ) -> TaskResult {
-        let (now, max_silence) = (self.host.now, MAX_SILENCE + self.host.config.batching_delay);
+        let (now, max_silence) = (self.host.now, MAX_SILENCE + self.host.config.relay_delay);
         if Duration::from_millis(task_id.compute_age_ms(now)) < max_silence {
             return Ok(());
         }
         let list_silent_shards = |start: Timestamp| {
             let mut shards = list_participants(proposal).split_off(proposal.prepares.len() + 1);
             let is_stale = |time| start - time > max_silence;
-            shards.retain(|&shard| self.router.get_last_message_time(shard).is_none_or(is_stale));
+            shards
+                .retain(|&shard| self.exchanges.get_last_message_time(shard).is_none_or(is_stale));
             shards
         };
         let mut silent_shards = checks.last_start.map_or(Vec::new(), list_silent_shards);
@@ -52,8 +53,8 @@ impl Participant<'_> {
             silent_shards = list_silent_shards(now);
         }
         for &shard in &silent_shards {
-            self.router.send_ping(self.host, shard);
-            if self.router.is_ping_overdue(self.host, shard) {
+            self.exchanges.send_ping(self.host, shard);
+            if self.exchanges.is_ping_overdue(self.host, shard) {
                 self.scheduler.leave_lock_queues(self.host, task_id);
             }
         }

@@ -1,5 +1,8 @@
 //! The queues in which tasks wait, and the indexes that keep a repeated message from adding one.
 
+pub mod locks;
+pub mod tasks;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -7,10 +10,10 @@ use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{ConnectionId, Lsn, Proposal, RequestId, ServerEvent, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::locks::{LockDuration, LockSet, LockTable};
+use self::locks::{LockDuration, LockSet, LockTable};
+use self::tasks::{NANOS_PER_MILLI, Stop, Task, TaskId, TaskResult, Wait};
 use super::requests::RequestTask;
-use super::tasks::{NANOS_PER_MILLI, Stop, Task, TaskId, TaskResult, Wait};
-use super::transactions::ProposalKey;
+use super::transaction::records::ProposalKey;
 use crate::host::Host;
 
 /// An origin repeats its begin at least once a second, for as long as its client waits.

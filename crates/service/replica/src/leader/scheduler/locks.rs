@@ -72,7 +72,7 @@ enum OwnerState {
 
 /// How late the decision of a holder is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Lateness {
+pub enum DecisionDelay {
     OnTime,
     Overdue,
     LongOverdue,
@@ -85,7 +85,7 @@ struct Owner {
     range: Option<Box<NameRange>>,
     /// Whom a waiter waits for.
     blocker: Option<Blocker>,
-    lateness: Lateness,
+    decision_delay: DecisionDelay,
     /// A waiter that has given up its queue positions at least once.
     has_yielded: bool,
 }
@@ -190,8 +190,9 @@ impl LockTable {
         // A waiter that yields every time starves behind a series of slow holders, though.
         let has_yielded =
             is_starving || self.owners.get(&task).is_some_and(|owner| owner.has_yielded);
-        let threshold = if has_yielded { Lateness::LongOverdue } else { Lateness::Overdue };
-        if self.owners[&blocker.task].lateness >= threshold {
+        let threshold =
+            if has_yielded { DecisionDelay::LongOverdue } else { DecisionDelay::Overdue };
+        if self.owners[&blocker.task].decision_delay >= threshold {
             set.locks = &[];
         }
         let previous = self.insert_owner(task, request, set, Some(blocker));
@@ -217,10 +218,10 @@ impl LockTable {
         self.owners.get(&task).is_some_and(|owner| owner.state == OwnerState::Holding)
     }
 
-    /// Returns whether the holder `task` had another lateness before.
-    pub fn set_lateness(&mut self, task: TaskId, lateness: Lateness) -> bool {
+    /// Returns whether the holder `task` had another decision_delay before.
+    pub fn set_decision_delay(&mut self, task: TaskId, decision_delay: DecisionDelay) -> bool {
         let owner = self.owners.get_mut(&task).expect("a prepared transaction holds locks");
-        std::mem::replace(&mut owner.lateness, lateness) != lateness
+        std::mem::replace(&mut owner.decision_delay, decision_delay) != decision_delay
     }
 
     /// The number of objects that are held or waited for.
@@ -264,7 +265,7 @@ impl LockTable {
                 locks: locks.to_vec(),
                 range: range.cloned().map(Box::new),
                 blocker,
-                lateness: Lateness::OnTime,
+                decision_delay: DecisionDelay::OnTime,
                 has_yielded,
             },
         );
@@ -324,22 +325,24 @@ mod tests {
     fn a_reader_behind_an_overdue_holder_stops_nobody() {
         let table = &mut LockTable::default();
         request_lock(table, 1, Update, UntilResolved);
-        assert!(table.set_lateness(TaskId(0, 1), Lateness::Overdue));
+        assert!(table.set_decision_delay(TaskId(0, 1), DecisionDelay::Overdue));
         assert_eq!(request_lock(table, 2, Shared, Instant), Some(1));
         assert_eq!(request_lock(table, 3, Update, UntilResolved), None);
     }
 
     #[test]
     fn a_reader_yields_again_only_to_a_long_overdue_holder() {
-        for (lateness, expected) in [(Lateness::Overdue, Some(2)), (Lateness::LongOverdue, None)] {
+        for (decision_delay, expected) in
+            [(DecisionDelay::Overdue, Some(2)), (DecisionDelay::LongOverdue, None)]
+        {
             let table = &mut LockTable::default();
             let [first, second] = [1, 3].map(|number| TaskId(0, number));
             request_lock(table, 1, Update, UntilResolved);
-            table.set_lateness(first, Lateness::Overdue);
+            table.set_decision_delay(first, DecisionDelay::Overdue);
             request_lock(table, 2, Shared, Instant);
             request_lock(table, 3, Update, UntilResolved);
             assert_eq!(request_lock(table, 2, Shared, Instant), Some(1));
-            table.set_lateness(second, lateness);
+            table.set_decision_delay(second, decision_delay);
             table.release(first);
             assert_eq!(request_lock(table, 2, Shared, Instant), Some(3));
             assert_eq!(request_lock(table, 4, Update, UntilResolved), expected);

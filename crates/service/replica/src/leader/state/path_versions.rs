@@ -14,7 +14,7 @@ use flushline_store::Store;
 
 use super::indexed_queue::IndexedQueue;
 use super::overlay::{ObjectHash, ObjectHashes, Overlay};
-use super::tasks::TaskResult;
+use crate::leader::scheduler::tasks::TaskResult;
 
 const MAX_RETAINED_CHANGES: u64 = 1 << 16;
 

@@ -8,13 +8,13 @@ use flushline_protocol::{
     SESSION_TIMEOUT,
 };
 
-use super::locks::LockDuration::Instant;
-use super::locks::LockSet;
-use super::scheduler::Scheduler;
-use super::state::ExecutedState;
-use super::tasks::{Stop, TaskId, TaskResult, Wait};
 use crate::gate::Message;
 use crate::host::Host;
+use crate::leader::scheduler::Scheduler;
+use crate::leader::scheduler::locks::LockDuration::Instant;
+use crate::leader::scheduler::locks::LockSet;
+use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
+use crate::leader::state::ExecutedState;
 
 /// The most handles or live clients that one run of the reclaiming task visits.
 const MAX_RECLAIM_STEPS: usize = 256;

@@ -1,5 +1,11 @@
 //! The executed state of a shard, and the evaluation of a call on it and on facts about others.
 
+pub mod entry;
+mod indexed_queue;
+pub mod overlay;
+pub mod path_versions;
+mod unsaved_writes;
+
 use bytes::Bytes;
 use flushline_namespace::key::Key;
 use flushline_namespace::value::{MalformedRecord, decode_record};
@@ -10,13 +16,13 @@ use flushline_protocol::{
 };
 use flushline_store::Store;
 
-use super::locks::{NameRange, merge_lock};
-use super::overlay::Overlay;
-use super::path_versions::PathVersions;
+use self::overlay::Overlay;
+use self::path_versions::PathVersions;
 use super::rollback::RollbackDetector;
-use super::sessions::{Session, Sessions};
+use super::scheduler::locks::{NameRange, merge_lock};
+use super::scheduler::tasks::{Stop, TaskResult};
+use super::session::replies::{Session, Sessions};
 use super::stripes::Stripes;
-use super::tasks::{Stop, TaskResult};
 use super::watches::Watches;
 use crate::host::Host;
 

@@ -9,9 +9,9 @@ use flushline_protocol::{
 };
 use flushline_store::{CacheMiss, ReadToken};
 
-use super::availability::AvailabilityChecks;
-use super::requests::RequestTask;
-use super::stripes::StripeTask;
+use crate::leader::requests::RequestTask;
+use crate::leader::stripes::StripeTask;
+use crate::leader::transaction::availability::AvailabilityChecks;
 
 pub const NANOS_PER_MILLI: u64 = 1_000_000;
 

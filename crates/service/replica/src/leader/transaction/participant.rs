@@ -22,19 +22,19 @@ use flushline_protocol::{
 };
 
 use super::availability::AvailabilityChecks;
-use super::locks::LockDuration::{Instant, UntilResolved};
-use super::locks::{LockSet, is_covered, merge_lock};
 use super::origin::resume_request;
-use super::requests::{build_reply_lock, fail_for_space, has_conflict, is_for_other_term};
-use super::router::{Exchange, Router};
-use super::scheduler::Scheduler;
-use super::state::ExecutedState;
-use super::tasks::{Stop, Task, TaskId, TaskResult, Wait};
-use super::transactions::{
+use super::records::{
     ProposalKey, Transactions, find_deciding_shard, get_transaction_id, list_participants,
 };
 use crate::gate::Dependency;
 use crate::host::Host;
+use crate::leader::exchanges::{Exchange, Exchanges};
+use crate::leader::requests::{build_reply_lock, fail_for_space, has_conflict, is_for_other_term};
+use crate::leader::scheduler::Scheduler;
+use crate::leader::scheduler::locks::LockDuration::{Instant, UntilResolved};
+use crate::leader::scheduler::locks::{LockSet, is_covered, merge_lock};
+use crate::leader::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
+use crate::leader::state::ExecutedState;
 
 /// A shard that is low on space starts no transaction while it has this many prepares with the same
 /// deciding shard. They and their decisions take space even if the call fails.
@@ -56,7 +56,7 @@ pub struct Participant<'a> {
     pub host: &'a mut Host,
     pub state: &'a mut ExecutedState,
     pub scheduler: &'a mut Scheduler,
-    pub router: &'a mut Router,
+    pub exchanges: &'a mut Exchanges,
     pub transactions: &'a mut Transactions,
 }
 
@@ -78,7 +78,7 @@ impl Participant<'_> {
         match id {
             Some(id) if is_last => self.decide_transaction(task_id, id, proposal, is_settled),
             None if is_settled => {
-                resume_request(self.scheduler, self.router, request.id);
+                resume_request(self.scheduler, self.exchanges, request.id);
                 Ok(())
             }
             None if self.lacks_prepare_space(task_id, proposal) => Err(Stop::Wait(Wait::Tick)),
@@ -173,7 +173,7 @@ impl Participant<'_> {
         let scope = self.host.gate.outbox.get_crash_scope(proposal);
         self.host.reach_crash_point(entry, TransactionPrepareSaved, scope);
         let vote = TransactionMessage::Vote(proposal.clone());
-        self.router.send_until_answered(
+        self.exchanges.send_until_answered(
             self.host,
             Exchange::Vote(id),
             next_shard,
@@ -247,11 +247,11 @@ impl Participant<'_> {
         let dependency = entry.drop_if_active(Mutant::EarlyDecision);
         for prepare in prepares {
             let message = TransactionMessage::Decision(decision.clone());
-            self.router.send_once(self.host, prepare.shard, dependency, message);
+            self.exchanges.send_once(self.host, prepare.shard, dependency, message);
             self.host.reach_crash_point(dependency, TransactionDecisionSent, scope);
         }
         self.host.reach_crash_point(Dependency::None, TransactionDecisionExecuted, scope);
-        resume_request(self.scheduler, self.router, request);
+        resume_request(self.scheduler, self.exchanges, request);
         Ok(())
     }
 
@@ -275,10 +275,10 @@ impl Participant<'_> {
             None => return false,
         };
         for prepare in prepares {
-            self.router.send_once(self.host, prepare.shard, dependency, answer.clone());
+            self.exchanges.send_once(self.host, prepare.shard, dependency, answer.clone());
             // The last answer may have gone to a dead replica. An early participant never writes
             // to this shard, so nothing else would reveal its leader.
-            self.router.probe_shard(self.host, prepare.shard);
+            self.exchanges.probe_shard(self.host, prepare.shard);
         }
         true
     }
@@ -318,12 +318,12 @@ impl Participant<'_> {
         // gate holds back its reply or vote.
         self.scheduler.locks.release(prepared.task);
         self.scheduler.wake_waiters(Wait::LockRelease(prepared.task));
-        self.router.end_exchange(Exchange::Vote(transaction));
+        self.exchanges.end_exchange(Exchange::Vote(transaction));
         let key = ProposalKey::new(&prepared.proposal, self.host.config.shard);
         self.scheduler.active_proposals.remove(&key);
         if is_origin {
             self.host.reach_crash_point(entry, TransactionApplySaved, scope);
-            resume_request(self.scheduler, self.router, request);
+            resume_request(self.scheduler, self.exchanges, request);
         }
         Ok(())
     }

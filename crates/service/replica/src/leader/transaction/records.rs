@@ -10,8 +10,8 @@ use flushline_protocol::{
     Decision, Lsn, Prepare, Proposal, RequestId, ShardId, Timestamp, TransactionId, codec,
 };
 
-use super::entry::DraftEntry;
-use super::tasks::{Stop, TaskId, TaskResult};
+use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult};
+use crate::leader::state::entry::DraftEntry;
 
 /// Returns the shards of `proposal` in the order in which it visits them.
 pub fn list_participants(proposal: &Proposal) -> Vec<ShardId> {
