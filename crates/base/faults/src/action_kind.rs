@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub enum ActionKind {
     PowerOff,
     PowerOn,
+    /// Follows the `PowerOn` of a process that an operator exempts from the restart rule.
+    ForceStart,
     Kill,
     Pause,
     Resume,
