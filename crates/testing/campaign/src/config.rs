@@ -32,6 +32,7 @@ pub struct Campaign {
     pub disk: DiskConfig,
     pub store: StoreGeometry,
     pub network: NetworkConfig,
+    pub cpu: Option<CpuConfig>,
     pub namespace: NamespaceConfig,
     pub load: LoadConfig,
     pub phases: Vec<PhaseConfig>,
@@ -102,6 +103,24 @@ pub enum StorePreset {
     Production,
     /// A few hundred mutations cause checkpoints, compactions, snapshots and cache misses.
     Tiny,
+}
+
+/// Makes simulated processes spend CPU time. Real processes ignore it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, SmartDefault)]
+#[serde(default, deny_unknown_fields)]
+pub struct CpuConfig {
+    /// All servers and clients share this many cores. By default, each process has its own.
+    pub shared_cores: Option<f64>,
+    /// Multiplies every cost.
+    #[default(1.0)]
+    pub slowdown: f64,
+}
+
+impl CpuConfig {
+    fn validate(self) -> Result<(), ConfigError> {
+        check_range("cpu.shared_cores", self.shared_cores.unwrap_or(1.0), 0.1..=1e6)?;
+        check_range("cpu.slowdown", self.slowdown, 0.01..=1000.0)
+    }
 }
 
 /// The network of the simulator. Real processes use the real one.
@@ -378,6 +397,7 @@ impl Campaign {
             0.0..=100.0,
         )?;
         check_range("network.stale_copies_percent", self.network.stale_copies_percent, PERCENT)?;
+        self.cpu.map_or(Ok(()), CpuConfig::validate)?;
         check_range("network.client_processes", self.network.client_processes, 1..=1000)?;
         self.network.link_setup_ms.map_or(Ok(()), |it| it.validate("network.link_setup_ms"))?;
         self.network.latency_ms.validate("network.latency_ms")?;

@@ -9,6 +9,9 @@ use rayon::prelude::*;
 /// Leaves a process the spare CPU time to catch up after a failover.
 const MAX_PER_CLIENT_OPS_PER_S: f64 = 15_000.0;
 const MAX_SHARED_OPS_PER_S: f64 = 80_000.0;
+const MAX_ISOLATED_OPS_PER_S: f64 = 5000.0;
+/// What an isolated client needs besides its connections: a poller, a waker and UDP sockets.
+const ISOLATED_CLIENT_DESCRIPTOR_COUNT: u64 = 4;
 /// For a process's files, and its standard streams.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 64;
 
@@ -50,9 +53,15 @@ pub fn count_load_processes(campaign: &Campaign, agent_count: usize, descriptor_
     let load = &campaign.load;
     let replica_count = campaign.get_final_cluster().list_replicas().count() as u64;
     // Failovers make a client connect to every replica. The core has one more set of connections.
-    let group_limit = descriptor_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT) / replica_count;
+    let descriptor_count = descriptor_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+    let group_limit = descriptor_count / replica_count;
     let (max_rate, max_client_count) = match load.connections {
         ConnectionMode::PerClient => (MAX_PER_CLIENT_OPS_PER_S, group_limit.max(2) - 1),
+        ConnectionMode::Isolated => {
+            let client_limit =
+                descriptor_count / (replica_count + ISOLATED_CLIENT_DESCRIPTOR_COUNT);
+            (MAX_ISOLATED_OPS_PER_S, client_limit.max(1))
+        }
         ConnectionMode::Shared => (MAX_SHARED_OPS_PER_S, u64::MAX),
     };
     let rate_minimum = (find_peak_rate(campaign) / max_rate).ceil() as u64;

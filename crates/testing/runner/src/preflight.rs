@@ -64,7 +64,7 @@ impl Resources {
         };
         let file_count = if has_inventory { 0 } else { campaign.namespace.files };
         let connection_count = match load.connections {
-            ConnectionMode::PerClient => client_count,
+            ConnectionMode::PerClient | ConnectionMode::Isolated => client_count,
             ConnectionMode::Shared => 0,
         };
         Self {

@@ -14,7 +14,7 @@ use flushline_history::{HarnessEvent, RunDirectory};
 use flushline_protocol::{
     AdminReply, AdminRequest, FileTime, ReplicaId, ReplicaStatus, ShardId, Timestamp,
 };
-use flushline_workload::{Context, LoadRequest, LoadShare, LoadStatus, Workload};
+use flushline_workload::{ConnectionMode, Context, LoadRequest, LoadShare, LoadStatus, Workload};
 
 use crate::Cluster;
 
@@ -29,6 +29,8 @@ pub struct Simulation<'a> {
     pub(crate) cluster: Cluster<Context>,
     /// By the index of the client core.
     workloads: BTreeMap<usize, Workload>,
+    /// The deadline of every workload with its index, and possibly outdated ones.
+    load_timers: BTreeSet<(Timestamp, usize)>,
     /// Each shard is polled at the multiples of its interval.
     poll_intervals: BTreeMap<ShardId, Duration>,
     next_poll_time: Timestamp,
@@ -48,11 +50,16 @@ pub fn run_script(
         cluster: Cluster::new(campaign, dataset.clone(), output_directory)?,
         dataset,
         workloads: BTreeMap::new(),
+        load_timers: BTreeSet::new(),
         poll_intervals: BTreeMap::new(),
         next_poll_time: Timestamp(u64::MAX),
     };
     script(&mut simulation)?;
     Ok(simulation.cluster.finish())
+}
+
+fn get_load_timer(core_index: usize, workload: &Workload) -> Option<(Timestamp, usize)> {
+    Some((workload.next_deadline()?, core_index))
 }
 
 impl Simulation<'_> {
@@ -83,13 +90,8 @@ impl Driver for Simulation<'_> {
 
     fn wait_for_events(&mut self, deadline: Timestamp) -> anyhow::Result<Vec<ClusterEvent>> {
         let mut events = Vec::new();
-        let get_timer =
-            |index: usize, workload: &Workload| Some((workload.next_deadline()?, index));
-        // Holds the deadline of every workload, and possibly outdated ones.
-        let mut timers: BTreeSet<_> =
-            self.workloads.iter().filter_map(|(&index, it)| get_timer(index, it)).collect();
         while events.is_empty() || self.cluster.has_queued_event() {
-            let load_deadlines = timers.first().into_iter().map(|&(time, _)| time);
+            let load_deadlines = self.load_timers.first().into_iter().map(|&(time, _)| time);
             let step_deadline =
                 load_deadlines.fold(deadline.min(self.next_poll_time), Timestamp::min);
             match self.cluster.run_until(step_deadline) {
@@ -97,7 +99,7 @@ impl Driver for Simulation<'_> {
                     match self.workloads.get_mut(&core_index) {
                         Some(workload) => {
                             workload.handle_output(self.cluster.now(), output);
-                            timers.extend(get_timer(core_index, workload));
+                            self.load_timers.extend(get_load_timer(core_index, workload));
                         }
                         None => events.push(ClusterEvent::Client { core_index, output }),
                     }
@@ -105,15 +107,21 @@ impl Driver for Simulation<'_> {
                 Some(event) => events.push(event),
                 None => {
                     let now = self.now();
-                    let due: Vec<_> = timers.extract_if(..=(now, usize::MAX), |_| true).collect();
+                    let due: Vec<_> =
+                        self.load_timers.extract_if(..=(now, usize::MAX), |_| true).collect();
                     for (_, core_index) in due {
                         let workload = self.workloads.get_mut(&core_index).expect("it has a timer");
+                        let ready_time = self.cluster.get_client_ready_time(core_index);
+                        if ready_time > now {
+                            self.load_timers.insert((ready_time, core_index));
+                            continue;
+                        }
                         if workload.next_deadline().is_some_and(|deadline| deadline <= now) {
                             self.cluster.call_client_core(core_index, |now, core| {
                                 workload.advance(now, core)
                             });
                         }
-                        timers.extend(get_timer(core_index, workload));
+                        self.load_timers.extend(get_load_timer(core_index, workload));
                     }
                     if now >= self.next_poll_time {
                         self.poll_statuses(&mut events);
@@ -172,7 +180,10 @@ impl Driver for Simulation<'_> {
 
     fn spawn_load(&mut self) -> anyhow::Result<()> {
         let Campaign { cluster, seed, ref load, ref phases, .. } = *self.campaign;
-        let count = load.clients.min(self.campaign.network.client_processes);
+        let count = match load.connections {
+            ConnectionMode::Isolated => load.clients,
+            _ => load.clients.min(self.campaign.network.client_processes),
+        };
         let ids_per_grant = (GRANTED_IDS_PER_CLIENT * load.clients.div_ceil(count)).min(1 << 14);
         for index in 0..count {
             let mut workload =
@@ -190,6 +201,7 @@ impl Driver for Simulation<'_> {
             let (status, _) = self.cluster.call_client_core(core_index, |now, core| {
                 workload.handle_request(now, START_WALL_TIME, request, core)
             });
+            self.load_timers.extend(get_load_timer(core_index, workload));
             // All connections close, so that servers cancel the waiters of the killed clients and
             // the remaining clients resend their requests.
             if matches!(request, LoadRequest::KillClients { .. }) {

@@ -86,6 +86,8 @@ pub enum ConnectionMode {
     PerClient,
     /// The clients of one process share connections.
     Shared,
+    /// Each client is like a machine of its own: it shares no connection, credit or knowledge.
+    Isolated,
 }
 
 #[derive(

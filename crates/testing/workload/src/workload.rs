@@ -45,6 +45,13 @@ impl LoadShare {
         total.saturating_sub(self.index).div_ceil(self.count)
     }
 
+    /// Returns a share for each client core of the process that has this share.
+    pub fn split_by_core(self, config: &LoadConfig) -> impl Iterator<Item = Self> + use<> {
+        let is_isolated = config.connections == ConnectionMode::Isolated;
+        let count = if is_isolated { config.clients } else { self.count };
+        (self.index..count).step_by(self.count as usize).map(move |index| Self { index, count })
+    }
+
     /// Maps `local_number` to a number that no other share produces.
     pub(crate) fn to_unique_number(self, local_number: u64) -> u64 {
         local_number * u64::from(self.count) + u64::from(self.index)

@@ -8,6 +8,7 @@ mod tests;
 use std::collections::BTreeSet;
 use std::io;
 use std::marker::PhantomData;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -91,6 +92,13 @@ pub struct Driver<T, C = ClientCore<T>> {
     rejecting_replicas: BTreeSet<ReplicaId>,
 }
 
+/// Readable while [`Driver::poll`] has input.
+impl<T, C> AsFd for Driver<T, C> {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.endpoint.as_fd()
+    }
+}
+
 impl<T> Driver<T> {
     pub fn new(config: Config, cluster: Cluster) -> io::Result<Self> {
         Self::with_host(config, cluster)
@@ -171,6 +179,16 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         self.receive_messages()?;
         self.dispatch_outputs(&mut handler);
         Ok(())
+    }
+
+    /// For a caller that waits for several drivers by their descriptors. Writes the queued messages,
+    /// and returns when [`poll`](Self::poll) is due even without input.
+    pub fn prepare_wait(&mut self) -> Option<Timestamp> {
+        self.endpoint.flush();
+        let endpoint_deadline = self.endpoint.get_timeout().map(|timeout| read_clock() + timeout);
+        let deadlines =
+            [endpoint_deadline, self.core.core_mut().next_deadline(), self.standby.next_deadline()];
+        deadlines.into_iter().flatten().min()
     }
 
     /// Closes the connections of `group`, whose sessions were abandoned.

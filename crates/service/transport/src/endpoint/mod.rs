@@ -100,6 +100,13 @@ pub struct Endpoint {
     unacknowledged_timeout: Duration,
 }
 
+/// Readable while [`Endpoint::wait`] has new input.
+impl AsFd for Endpoint {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.poll.registry().as_fd()
+    }
+}
+
 impl Endpoint {
     pub fn new() -> io::Result<Self> {
         let poll = Poll::new()?;
@@ -296,19 +303,25 @@ impl Endpoint {
         self.write_queue = queue;
     }
 
+    /// Returns the time after which [`Self::wait`] has work even without new input.
+    pub fn get_timeout(&self) -> Option<Duration> {
+        let has_work = self.input.has_work() || !self.queued_events.is_empty();
+        let listener_timeout = self.listener.as_ref().and_then(Listener::get_timeout);
+        let pacer_timeout =
+            self.pacer.as_ref().and_then(Pacer::next_deadline).map(|time| time - read_clock());
+        [listener_timeout, pacer_timeout, has_work.then_some(Duration::ZERO)]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
     /// Flushes, then blocks until there may be an event, a wakeup, or `timeout` has passed. The
     /// kernel rounds `timeout` up to milliseconds. Under sparse traffic from many sessions, an
     /// event or a wakeup may wait for a few milliseconds.
     pub fn wait(&mut self, timeout: Option<Duration>) -> io::Result<()> {
         self.flush();
-        let has_work = self.input.has_work() || !self.queued_events.is_empty();
         let has_client_backlog = self.input.has_client_backlog();
-        let listener_timeout = self.listener.as_ref().and_then(Listener::get_timeout);
-        let pacer_timeout =
-            self.pacer.as_ref().and_then(Pacer::next_deadline).map(|time| time - read_clock());
-        let timeouts =
-            [timeout, listener_timeout, pacer_timeout, has_work.then_some(Duration::ZERO)];
-        let mut timeout = timeouts.into_iter().flatten().min();
+        let mut timeout = timeout.into_iter().chain(self.get_timeout()).min();
         if timeout != Some(Duration::ZERO) {
             let delay = self.coalescer.compute_delay(read_clock(), self.listener.is_some());
             self.sleep_for_batch(delay);

@@ -13,6 +13,7 @@ use flushline_relay::RelayConfig;
 use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
 use rustc_hash::FxHashMap;
 
+use super::cpu::{Iteration, estimate_input_cost, estimate_output_cost};
 use super::network::Packet;
 use super::{Cluster, ClusterEvent, Event, MIN_STEP};
 use crate::panics::catch_panic;
@@ -29,6 +30,8 @@ const MAX_STARVED_MERGE_TIME: Duration = Duration::from_millis(30);
 const SEARCH_CHANGE_PROBABILITY: f64 = 0.01;
 /// More consecutive iterations whose deadline had already passed are a busy loop.
 const MAX_OVERDUE_ITERATIONS: u32 = 1_000_000;
+/// What a real server reads in one iteration.
+const MAX_CLIENT_INPUTS: usize = 256;
 
 pub struct Machine {
     pub drive: Drive,
@@ -83,9 +86,20 @@ impl Process {
         Some(deadline.max(self.busy_until))
     }
 
-    fn run_iteration(&mut self, now: Timestamp) {
+    /// Returns the CPU time of reading the inputs, of which `max_client_inputs` may be from clients.
+    fn run_iteration(&mut self, now: Timestamp, max_client_inputs: usize) -> Duration {
+        let (mut cost, mut client_input_count) = (Duration::ZERO, 0);
+        let is_within_budget = |(_, input): &mut (Timestamp, ServerInput)| {
+            let is_from_client = matches!(
+                input,
+                ServerInput::Client { .. } | ServerInput::Local(Input::ConnectionClosed(_))
+            );
+            client_input_count += usize::from(is_from_client);
+            !is_from_client || client_input_count <= max_client_inputs
+        };
         let mut delays = FxHashMap::<ConnectionId, InputDelay>::default();
-        for (arrival, mut input) in self.inbox.drain(..) {
+        for (arrival, mut input) in self.inbox.extract_if(.., is_within_budget) {
+            cost += estimate_input_cost(&input);
             if let ServerInput::Client { connection, delay, .. } = &mut input
                 && arrival < now
             {
@@ -107,6 +121,7 @@ impl Process {
             self.overdue_iteration_count < MAX_OVERDUE_ITERATIONS,
             "the replica is in a busy loop"
         );
+        cost
     }
 }
 
@@ -123,15 +138,16 @@ impl<T> Cluster<T> {
         let now = self.now();
         self.get_machine_mut(replica).drive.advance(now);
         self.record_disk_events(replica);
+        let max_client_inputs = if self.cpu.is_modelled() { MAX_CLIENT_INPUTS } else { usize::MAX };
         let Machine { drive, process: Some(process), .. } = self.get_machine_mut(replica) else {
             return;
         };
         let completions = std::iter::from_fn(|| drive.poll_completion());
         process.inbox.extend(completions.map(|completion| (now, Input::Disk(completion).into())));
         if process.next_deadline().is_some_and(|deadline| deadline <= now) {
-            let result = catch_panic(|| process.run_iteration(now))
+            let result = catch_panic(|| process.run_iteration(now, max_client_inputs))
                 .map_err(|message| ProcessExit { cause: ExitCause::Panic, message });
-            if let Err(exit) = result.and_then(|()| self.drain_outputs(replica)) {
+            if let Err(exit) = result.and_then(|cost| self.drain_outputs(replica, cost)) {
                 self.kill_process(replica);
                 let observation = Observation::Exited { replica, exit };
                 return self.events.push_back(ClusterEvent::Observation(observation));
@@ -152,8 +168,8 @@ impl<T> Cluster<T> {
         }
     }
 
-    /// Ends an iteration. The error is the reason for which the process exits.
-    fn drain_outputs(&mut self, replica: ReplicaId) -> Result<(), ProcessExit> {
+    /// Ends an iteration whose inputs took `cost`. The error is the reason for which the process exits.
+    fn drain_outputs(&mut self, replica: ReplicaId, mut cost: Duration) -> Result<(), ProcessExit> {
         let now = self.now();
         let is_busy = self.random.sample_bool(BUSY_PROBABILITY);
         let busy_fraction = if is_busy { self.random.sample_fraction() } else { 0.0 };
@@ -164,9 +180,14 @@ impl<T> Cluster<T> {
         }
         loop {
             let process = self.get_process_mut(replica).expect("the process runs");
-            match process.core.poll_output() {
+            let output = process.core.poll_output();
+            cost += output.as_ref().map_or(Duration::ZERO, estimate_output_cost);
+            match output {
                 None => {
-                    process.busy_until = now + MAX_BUSY_TIME.mul_f64(busy_fraction);
+                    let mut iteration = Iteration::default();
+                    self.cpu.charge_time(now, &mut iteration, cost);
+                    self.get_process_mut(replica).expect("the process runs").busy_until =
+                        iteration.end.max(now + MAX_BUSY_TIME.mul_f64(busy_fraction));
                     return Ok(());
                 }
                 Some(Output::Client { connection, message }) => {

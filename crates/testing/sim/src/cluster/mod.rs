@@ -4,6 +4,8 @@
 //! knows nothing of workloads or fault schedules.
 
 mod backup;
+mod clients;
+mod cpu;
 mod fabric;
 mod faults;
 mod final_state;
@@ -20,7 +22,6 @@ use std::time::Duration;
 use flushline_campaign::{
     ActionId, ActionResult, Campaign, ClusterConfig, ClusterEvent, LatencyConfig, RunResults,
 };
-use flushline_client_core::{Config as ClientConfig, Output as ClientOutput};
 use flushline_consensus::NodeConfig;
 use flushline_dataset::Dataset;
 use flushline_dataset::load_shard;
@@ -34,13 +35,14 @@ use flushline_protocol::{
 use flushline_random::{Random, derive_seed};
 use flushline_replica::{Input, ReplicaConfig};
 use flushline_store::StoreConfig;
-use flushline_workload::RecordedCore;
 
+use self::clients::ClientProcess;
+use self::cpu::Cpu;
 use self::faults::PendingPowerLoss;
 use self::machine::{Machine, Process};
 use self::network::{Network, NetworkEvent, Packet};
 use crate::SimulationError;
-use crate::queue::{EventQueue, Timer};
+use crate::queue::EventQueue;
 use crate::recorder::Recorder;
 
 const SEED_LABEL: u64 = u64::from_le_bytes(*b"simulate");
@@ -78,8 +80,8 @@ pub struct Cluster<T> {
     /// By shard and member index, including removed members.
     machines: Vec<Vec<Machine>>,
     drive_config: DriveConfig,
-    /// Each core stands for a client process, with its own knowledge of the leaders.
-    client_cores: Vec<(RecordedCore<T>, Timer)>,
+    cpu: Cpu,
+    clients: Vec<ClientProcess<T>>,
     are_clients_stopped: bool,
     pending_power_losses: Vec<PendingPowerLoss>,
     /// Each admin request has its own connection. Their ids count down from the maximum.
@@ -92,7 +94,7 @@ pub struct Cluster<T> {
 
 impl<T> Cluster<T> {
     /// Loads `dataset` and starts every replica. Of the resolved `campaign` it uses the seed and the
-    /// sections `[cluster]`, `[disk]`, `[store]` and `[network]`. `output_directory` must exist.
+    /// sections `[cluster]`, `[disk]`, `[store]`, `[network]` and `[cpu]`. `output_directory` must exist.
     pub fn new(
         campaign: &Campaign,
         dataset: Arc<Dataset>,
@@ -110,7 +112,8 @@ impl<T> Cluster<T> {
             machines: Vec::new(),
             drive_config: build_drive_config(campaign),
             random,
-            client_cores: Vec::new(),
+            cpu: Cpu::new(campaign.cpu),
+            clients: Vec::new(),
             are_clients_stopped: false,
             pending_power_losses: Vec::new(),
             admin_request_count: 0,
@@ -129,62 +132,6 @@ impl<T> Cluster<T> {
 
     pub fn now(&self) -> Timestamp {
         self.queue.now()
-    }
-
-    /// Adds a client process that records its operations, and returns its index.
-    pub fn add_client_core(&mut self, config: ClientConfig) -> usize {
-        let relay = self.network.relay_config;
-        let relay_delay = relay.get_relay_delay(config.shard_count);
-        let core = RecordedCore::new(ClientConfig { relay, relay_delay, ..config });
-        self.client_cores.push((core, Timer::default()));
-        self.client_cores.len() - 1
-    }
-
-    /// Lets `function` open sessions and submit operations, then sends what the core emitted.
-    pub fn call_client_core<R>(
-        &mut self,
-        core_index: usize,
-        function: impl FnOnce(Timestamp, &mut RecordedCore<T>) -> R,
-    ) -> R {
-        let now = self.now();
-        let result = function(now, &mut self.client_cores[core_index].0);
-        while let Some(output) = self.client_cores[core_index].0.poll_output() {
-            match output {
-                ClientOutput::Send { route, .. } if !self.has_machine(route.replica) => {}
-                ClientOutput::Send { route, message } => {
-                    let process_number = self.get_machine(route.replica).process_number;
-                    let connection = self.network.connect_route(core_index, route, process_number);
-                    self.send_packet(Packet::ToServer { connection, message });
-                }
-                ClientOutput::Record(event) => {
-                    let source = Source::Clients(core_index as u32);
-                    self.recorder.record_event(now, source, HistoryEvent::Client(event));
-                }
-                output => self.events.push_back(ClusterEvent::Client { core_index, output }),
-            }
-        }
-        let (core, timer) = &mut self.client_cores[core_index];
-        if let Some(deadline) = core.next_deadline() {
-            timer.arm(
-                &mut self.queue,
-                deadline.max(now + MIN_STEP),
-                Event::ClientTimer(core_index),
-            );
-        }
-        result
-    }
-
-    /// Closes every connection of a client core. It reconnects when it next sends.
-    pub fn close_client_connections(&mut self, core_index: usize) {
-        for id in self.network.list_open_connections(|it| it.core_index == core_index) {
-            self.send_packet(Packet::ClientClose(id));
-            self.disconnect_client(id);
-        }
-    }
-
-    /// Counts the unresolved operations of all client cores.
-    pub fn count_pending_operations(&self) -> usize {
-        self.client_cores.iter().map(|(core, _)| core.pending_count()).sum()
     }
 
     /// Runs until the next event for the caller. Returns `None` once the clock reaches `deadline`.
@@ -282,11 +229,7 @@ impl<T> Cluster<T> {
                     self.run_machine(replica);
                 }
             }
-            Event::ClientTimer(core_index) => {
-                if self.client_cores[core_index].1.take_expiry(now) {
-                    self.call_client_core(core_index, |now, core| core.advance(now));
-                }
-            }
+            Event::ClientTimer(core_index) => self.handle_client_timer(core_index),
             Event::ReplacementTimer(replacement) => self.advance_replacement(replacement),
             Event::GrowthTimer(growth) => self.advance_growth(growth),
             Event::GrowthEnd(id) => self.finish_action(id, ActionResult::Applied),
@@ -323,14 +266,7 @@ impl<T> Cluster<T> {
                     self.deliver_input(to, Input::PeerReset(from));
                 }
             }
-            Packet::ToClient { connection: id, message } => {
-                let connection = self.network.get_connection(id);
-                if connection.is_open {
-                    self.call_client_core(connection.core_index, |now, core| {
-                        core.handle_message(now, connection.route, message);
-                    });
-                }
-            }
+            Packet::ToClient { connection, message } => self.deliver_to_client(connection, message),
             Packet::ClientReset(id) => self.disconnect_client(id),
             Packet::ClientClose(id) => {
                 let replica = self.network.get_connection(id).route.replica;
@@ -339,16 +275,6 @@ impl<T> Cluster<T> {
                     self.deliver_input(replica, Input::ConnectionClosed(id));
                 }
             }
-        }
-    }
-
-    fn disconnect_client(&mut self, id: ConnectionId) {
-        let connection = self.network.get_connection(id);
-        if connection.is_open {
-            self.network.close_client_end(id);
-            self.call_client_core(connection.core_index, |now, core| {
-                core.handle_disconnect(now, connection.route);
-            });
         }
     }
 }

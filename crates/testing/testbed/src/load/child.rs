@@ -14,6 +14,7 @@ use flushline_protocol::{ClientEvent, FileTime, Timestamp};
 use flushline_transport::{raise_descriptor_limit, read_clock};
 use flushline_workload::{Context, RecordedCore, Workload};
 
+use super::poller::Poller;
 use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
 
 /// Bounds the delay of a request from the parent, and the lag of the history's watermark.
@@ -48,9 +49,16 @@ fn spawn_input_reader() -> Receiver<String> {
     receiver
 }
 
-struct LoadRunner {
+/// The clients that share a core: one if they are isolated, and otherwise all of the process.
+struct ShareRunner {
     workload: Workload,
     driver: Driver<Context, RecordedCore<Context>>,
+}
+
+struct LoadRunner {
+    shares: Vec<ShareRunner>,
+    /// Present if there are several shares.
+    poller: Option<Poller>,
     history: LoadHistory,
 }
 
@@ -75,6 +83,28 @@ impl LoadHistory {
     }
 }
 
+impl ShareRunner {
+    fn run_iteration(
+        &mut self,
+        history: &mut LoadHistory,
+        max_timeout: Duration,
+    ) -> anyhow::Result<()> {
+        let now = read_clock();
+        self.workload.advance(now, self.driver.core_mut());
+        let timeout =
+            self.workload.next_deadline().map_or(Duration::MAX, |deadline| deadline - now);
+        let mut history_error = None;
+        self.driver.poll(Some(timeout.min(max_timeout)), |_, time, output| match output {
+            Output::Record(event) => {
+                let result = history.record_event(time, event);
+                history_error = history_error.take().or(result.err());
+            }
+            output => self.workload.handle_output(time, output),
+        })?;
+        history_error.map_or(Ok(()), |error| Err(error.into()))
+    }
+}
+
 impl LoadRunner {
     fn new(directory: &RunDirectory, config: LoadProcessConfig) -> anyhow::Result<Self> {
         let LoadProcessConfig { seed, share, namespace, load, phases, mutant } = config;
@@ -83,38 +113,50 @@ impl LoadRunner {
         let cluster = Cluster::load(directory.path())?;
         let topology = &cluster.topology;
         let dataset = Arc::new(Dataset::new(&namespace, topology.shard_count(), seed));
-        let mut workload = Workload::new(&load, &phases, dataset, share, seed);
-        let client_config = workload.build_client_config(topology.replica_count());
-        let mut driver = Driver::with_host(client_config, cluster)?;
-        workload.open_sessions(read_clock(), driver.core_mut());
+        let mut shares = Vec::new();
+        for share in share.split_by_core(&load) {
+            let mut workload = Workload::new(&load, &phases, dataset.clone(), share, seed);
+            let client_config = workload.build_client_config(topology.replica_count());
+            let mut driver = Driver::with_host(client_config, cluster.clone())?;
+            workload.open_sessions(read_clock(), driver.core_mut());
+            shares.push(ShareRunner { workload, driver });
+        }
+        let drivers = shares.iter().map(|share| &share.driver);
+        let poller = (shares.len() > 1).then(|| Poller::new(drivers)).transpose()?;
         let writer = StreamWriter::open(directory, Source::Clients(share.index))?;
         let history = LoadHistory { writer, last_activity: read_clock() };
-        Ok(Self { workload, driver, history })
+        Ok(Self { shares, poller, history })
     }
 
     fn run_iteration(&mut self) -> anyhow::Result<()> {
         let now = read_clock();
         self.history.detect_stall(now)?;
         self.history.writer.advance_watermark(now);
-        self.workload.advance(now, self.driver.core_mut());
-        let timeout =
-            self.workload.next_deadline().map_or(Duration::MAX, |deadline| deadline - now);
-        let mut history_error = None;
-        self.driver.poll(Some(timeout.min(MAX_POLL_TIMEOUT)), |_, time, output| match output {
-            Output::Record(event) => {
-                let result = self.history.record_event(time, event);
-                history_error = history_error.take().or(result.err());
-            }
-            output => self.workload.handle_output(time, output),
-        })?;
-        history_error.map_or(Ok(()), |error| Err(error.into()))
+        let Some(poller) = &mut self.poller else {
+            return self.shares[0].run_iteration(&mut self.history, MAX_POLL_TIMEOUT);
+        };
+        for index in poller.wait_for_drivers()? {
+            let share = &mut self.shares[index];
+            share.run_iteration(&mut self.history, Duration::ZERO)?;
+            let deadlines =
+                share.driver.prepare_wait().into_iter().chain(share.workload.next_deadline());
+            poller.set_deadline(index, deadlines.min().unwrap_or(Timestamp(u64::MAX)));
+        }
+        Ok(())
     }
 
     fn handle_request(&mut self, request: LoadRequest) -> LoadStatus {
         let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let (wall_time, core) = (FileTime(wall_time.as_nanos() as i64), self.driver.core_mut());
-        let (status, groups) = self.workload.handle_request(read_clock(), wall_time, request, core);
-        groups.into_iter().for_each(|group| self.driver.close_group(group));
-        status
+        let (now, wall_time) = (read_clock(), FileTime(wall_time.as_nanos() as i64));
+        if let Some(poller) = self.poller.as_mut().filter(|_| request != LoadRequest::GetStatus) {
+            (0..self.shares.len()).for_each(|index| poller.set_deadline(index, now));
+        }
+        let statuses = self.shares.iter_mut().map(|ShareRunner { workload, driver }| {
+            let (status, groups) =
+                workload.handle_request(now, wall_time, request, driver.core_mut());
+            groups.into_iter().for_each(|group| driver.close_group(group));
+            status
+        });
+        statuses.sum()
     }
 }

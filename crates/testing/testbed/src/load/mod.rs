@@ -6,6 +6,7 @@
 
 mod child;
 mod parent;
+mod poller;
 
 pub use child::run_load_process;
 use flushline_dataset::NamespaceConfig;

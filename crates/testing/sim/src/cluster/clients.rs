@@ -1,0 +1,141 @@
+//! The event loops of simulated client processes.
+
+use std::time::Duration;
+
+use flushline_client_core::{Config, Output};
+use flushline_history::{Event as HistoryEvent, Source};
+use flushline_protocol::{ConnectionId, ServerMessage, Timestamp};
+use flushline_workload::RecordedCore;
+
+use super::cpu::{Iteration, MESSAGE_COST, OPERATION_COST};
+use super::network::Packet;
+use super::{Cluster, ClusterEvent, Event, MIN_STEP};
+use crate::queue::Timer;
+
+pub struct ClientProcess<T> {
+    core: RecordedCore<T>,
+    timer: Timer,
+    iteration: Iteration,
+    /// The messages that have arrived during `iteration`.
+    inbox: Vec<(ConnectionId, ServerMessage)>,
+}
+
+impl<T> Cluster<T> {
+    /// Adds a client process that records its operations, and returns its index.
+    pub fn add_client_core(&mut self, config: Config) -> usize {
+        let relay = self.network.relay_config;
+        let relay_delay = relay.get_relay_delay(config.shard_count);
+        self.clients.push(ClientProcess {
+            core: RecordedCore::new(Config { relay, relay_delay, ..config }),
+            timer: Timer::default(),
+            iteration: Iteration::default(),
+            inbox: Vec::new(),
+        });
+        self.clients.len() - 1
+    }
+
+    /// Lets `function` open sessions and submit operations, then sends what the core emitted.
+    pub fn call_client_core<R>(
+        &mut self,
+        core_index: usize,
+        function: impl FnOnce(Timestamp, &mut RecordedCore<T>) -> R,
+    ) -> R {
+        let (now, mut cost) = (self.now(), Duration::ZERO);
+        let result = function(now, &mut self.clients[core_index].core);
+        while let Some(output) = self.clients[core_index].core.poll_output() {
+            match output {
+                Output::Send { route, .. } if !self.has_machine(route.replica) => {}
+                Output::Send { route, message } => {
+                    cost += MESSAGE_COST;
+                    let process_number = self.get_machine(route.replica).process_number;
+                    let connection = self.network.connect_route(core_index, route, process_number);
+                    self.send_packet(Packet::ToServer { connection, message });
+                }
+                Output::Record(event) => {
+                    let source = Source::Clients(core_index as u32);
+                    self.recorder.record_event(now, source, HistoryEvent::Client(event));
+                }
+                output => {
+                    cost += OPERATION_COST;
+                    self.events.push_back(ClusterEvent::Client { core_index, output });
+                }
+            }
+        }
+        let ClientProcess { core, timer, iteration, .. } = &mut self.clients[core_index];
+        self.cpu.charge_time(now, iteration, cost);
+        if let Some(deadline) = core.next_deadline() {
+            let time = deadline.max(now + MIN_STEP);
+            timer.arm(&mut self.queue, time, Event::ClientTimer(core_index));
+        }
+        result
+    }
+
+    /// Closes every connection of a client core. It reconnects when it next sends.
+    pub fn close_client_connections(&mut self, core_index: usize) {
+        for id in self.network.list_open_connections(|it| it.core_index == core_index) {
+            self.send_packet(Packet::ClientClose(id));
+            self.disconnect_client(id);
+        }
+    }
+
+    /// Counts the unresolved operations of all client cores.
+    pub fn count_pending_operations(&self) -> usize {
+        self.clients.iter().map(|client| client.core.pending_count()).sum()
+    }
+
+    /// Returns when the client process next has CPU time.
+    pub(crate) fn get_client_ready_time(&self, core_index: usize) -> Timestamp {
+        self.clients[core_index].iteration.get_ready_time(self.now())
+    }
+
+    pub(super) fn deliver_to_client(&mut self, id: ConnectionId, message: ServerMessage) {
+        let core_index = self.network.get_connection(id).core_index;
+        self.clients[core_index].inbox.push((id, message));
+        if !self.postpone_if_busy(core_index) {
+            self.drain_client_inbox(core_index);
+        }
+    }
+
+    pub(super) fn handle_client_timer(&mut self, core_index: usize) {
+        let now = self.now();
+        if self.clients[core_index].timer.take_expiry(now) && !self.postpone_if_busy(core_index) {
+            self.drain_client_inbox(core_index);
+            self.call_client_core(core_index, |now, core| core.advance(now));
+        }
+    }
+
+    pub(super) fn disconnect_client(&mut self, id: ConnectionId) {
+        let connection = self.network.get_connection(id);
+        if connection.is_open {
+            self.drain_client_inbox(connection.core_index);
+            self.network.close_client_end(id);
+            self.call_client_core(connection.core_index, |now, core| {
+                core.handle_disconnect(now, connection.route);
+            });
+        }
+    }
+
+    /// Returns whether the process is in an iteration, and then arms its timer for the end of that.
+    fn postpone_if_busy(&mut self, core_index: usize) -> bool {
+        let ready_time = self.get_client_ready_time(core_index);
+        let is_busy = ready_time > self.now();
+        if is_busy {
+            let timer = &mut self.clients[core_index].timer;
+            timer.arm(&mut self.queue, ready_time, Event::ClientTimer(core_index));
+        }
+        is_busy
+    }
+
+    fn drain_client_inbox(&mut self, core_index: usize) {
+        for (id, message) in std::mem::take(&mut self.clients[core_index].inbox) {
+            let connection = self.network.get_connection(id);
+            if connection.is_open {
+                let iteration = &mut self.clients[core_index].iteration;
+                self.cpu.charge_time(self.queue.now(), iteration, MESSAGE_COST);
+                self.call_client_core(core_index, |now, core| {
+                    core.handle_message(now, connection.route, message);
+                });
+            }
+        }
+    }
+}

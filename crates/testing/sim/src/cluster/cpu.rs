@@ -1,0 +1,115 @@
+//! The CPU time of simulated processes, for campaigns with a `[cpu]` section.
+//!
+//! An iteration takes effect at its start, and its process then handles nothing until the iteration's
+//! cost has passed. The costs are fitted to real runs; see `journal/cpu-model.md`.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use flushline_campaign::CpuConfig;
+use flushline_protocol::{
+    Outcome, PeerMessage, Reply, ServerEvent, ServerMessage, Success, Timestamp,
+};
+use flushline_replica::{Output, ServerInput};
+
+/// A wakeup, with its poll and its context switch.
+const ITERATION_COST: Duration = Duration::from_micros(20);
+/// To send or to receive one message, at either end.
+pub const MESSAGE_COST: Duration = Duration::from_micros(9);
+/// To generate an operation and to record its call and its result.
+pub const OPERATION_COST: Duration = Duration::from_micros(4);
+/// One attempt to execute a request or a step of a transaction.
+const EXECUTION_COST: Duration = Duration::from_micros(5);
+const CONSENSUS_MESSAGE_COST: Duration = Duration::from_micros(20);
+const DISK_COMMAND_COST: Duration = Duration::from_micros(25);
+const APPLIED_ENTRY_COST: Duration = Duration::from_micros(20);
+const LISTED_ENTRY_COST: Duration = Duration::from_nanos(300);
+
+/// The latest iteration of one process.
+#[derive(Clone, Copy, Default)]
+pub struct Iteration {
+    start: Timestamp,
+    pub end: Timestamp,
+}
+
+impl Iteration {
+    /// Returns the first time from `now` on at which the process can handle input.
+    pub fn get_ready_time(self, now: Timestamp) -> Timestamp {
+        if now == self.start { now } else { now.max(self.end) }
+    }
+}
+
+pub struct Cpu {
+    config: Option<CpuConfig>,
+    /// The bounds of the intervals in which processes are runnable, each with its effect on the count.
+    transitions: BinaryHeap<Reverse<(Timestamp, i32)>>,
+    runnable_count: i32,
+}
+
+impl Cpu {
+    pub fn new(config: Option<CpuConfig>) -> Self {
+        Self { config, transitions: BinaryHeap::new(), runnable_count: 0 }
+    }
+
+    pub fn is_modelled(&self) -> bool {
+        self.config.is_some()
+    }
+
+    /// Adds `cost` to `iteration`, or to a new one if that has ended. Runnable processes get equal
+    /// shares of the cores.
+    pub fn charge_time(&mut self, now: Timestamp, iteration: &mut Iteration, mut cost: Duration) {
+        let Some(CpuConfig { shared_cores, mut slowdown }) = self.config else { return };
+        let is_new = iteration.end <= now;
+        if is_new {
+            *iteration = Iteration { start: now, end: now };
+            cost += ITERATION_COST;
+        }
+        let previous_end = iteration.end;
+        while let Some(&Reverse((time, change))) = self.transitions.peek()
+            && time <= now
+        {
+            self.runnable_count += change;
+            self.transitions.pop();
+        }
+        if let Some(core_count) = shared_cores {
+            slowdown *= (f64::from(self.runnable_count + i32::from(is_new)) / core_count).max(1.0);
+        }
+        iteration.end = previous_end + cost.mul_f64(slowdown);
+        self.transitions.extend([Reverse((previous_end, 1)), Reverse((iteration.end, -1))]);
+    }
+}
+
+pub fn estimate_input_cost(input: &ServerInput) -> Duration {
+    match input {
+        ServerInput::Client { .. } => MESSAGE_COST,
+        ServerInput::Peer { message, .. } => estimate_peer_message_cost(message),
+        _ => Duration::ZERO,
+    }
+}
+
+/// Includes the work that produced `output`.
+pub fn estimate_output_cost(output: &Output) -> Duration {
+    match output {
+        Output::Client { message: ServerMessage::Reply(Reply { outcome, .. }), .. } => {
+            let entry_count = match outcome {
+                Outcome::Succeeded(Success::Page { entries, .. }) => entries.len() as u32,
+                _ => 0,
+            };
+            MESSAGE_COST + EXECUTION_COST + entry_count * LISTED_ENTRY_COST
+        }
+        Output::Client { .. } => MESSAGE_COST,
+        Output::Peer { message, .. } => estimate_peer_message_cost(message),
+        Output::Disk(_) => DISK_COMMAND_COST,
+        Output::Event(ServerEvent::Applied { .. }) => APPLIED_ENTRY_COST,
+        Output::Event(ServerEvent::LockWaitStarted { .. }) => EXECUTION_COST,
+        _ => Duration::ZERO,
+    }
+}
+
+fn estimate_peer_message_cost(message: &PeerMessage) -> Duration {
+    match message {
+        PeerMessage::Consensus(..) => CONSENSUS_MESSAGE_COST,
+        _ => MESSAGE_COST,
+    }
+}
