@@ -43,8 +43,7 @@ stuck for 20 s at 500,000 operations/s.
   simulated seeds built a backlog with a median latency of 7 to 9.5 s. A grant now covers twice the waiting operations,
   which gives 166 to 238 ms (`scenarios/load/creates-outpace-grants.scenario`).
 - A lookup of a provisional directory waits for its flush, which would make an async `mkdir a; create a/f` by path
-  synchronous. The client resolves its own unsettled directories locally. The cost: if the confirmation is delayed and
-  another client renames the directory in that time, the path still resolves to it.
+  synchronous. [paths.md](paths.md#directories-of-provisional-mkdirs) has the first, wrong solution and its replacement.
 
 ## Timeouts inside a provisional chain
 

@@ -32,6 +32,20 @@ round per component. The resolver instead keeps reading the replies that match i
 Prediction multiplies a client's pending requests by the depth, which would turn 20,000 concurrent `stat` calls into
 `QueueFull` errors. Predicted steps therefore have their own limit, above which a round shrinks to one step.
 
+## Directories of provisional mkdirs
+
+An async `mkdir a; create a/f` must not wait for a flush. The library first resolved the session's unsettled directories
+locally, on the argument that nobody else can move a directory before it is saved. But the session learns of the save later
+than other clients do. With the confirmation lost, a create went into a directory whose rename had already returned, and
+another passed a parent after `chmod 700`. The simulator never saw it, because that index was outside the client core.
+
+| Option | Result |
+|---|---|
+| Always wait for the flush | Right, but an async unpack of a tree takes one flush per directory, and none can proceed during a flush stall. |
+| Send the assumed entries with the mutation | No extra round trip, but requests are stored in prepares, and a resolution without a mutation stays stale. |
+| A provisional reply to any traverse that observes only its client's changes | If an observed rename or chmod is lost just before the mutation is submitted, the mutation acts on a directory that the path never led to. |
+| The same, only if the last observed change is the mkdir of the result (chosen) | A loss leaves no such directory. It costs one round trip with a confirmed leadership per unsaved directory, and deletes the client's index. |
+
 ## Batches
 
 `fs batch --concurrency` could have declared all lines independent. Then `mkdir /a` followed by `create /a/f` fails at random,

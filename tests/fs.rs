@@ -156,6 +156,32 @@ fn provisional_mutations_are_replayed_or_named_by_fsync() {
 }
 
 #[test]
+fn async_path_sees_changes_that_follow_an_unconfirmed_mkdir() {
+    let cluster = TestCluster::start("--shards 1 --replicas 3 --disk simulated");
+    let [session, other] = &mut [(); 2].map(|()| cluster.start_batch_client());
+    let caller = json!({"uid": 1000, "gid": 1000, "groups": []});
+    for (parent, change, expected_error) in [
+        ("/a", json!({"op": "rename", "path": "/a/run", "to": "/a/archive"}), "ENOENT"),
+        ("/b", json!({"op": "setattr", "path": "/b", "mode": "700"}), "EACCES"),
+    ] {
+        assert_eq!(session.call(json!({"op": "mkdir", "path": parent, "mode": "777"}))["ok"], true);
+        let mut call_async = |operation: &str, suffix: &str| {
+            let path = format!("{parent}/{suffix}");
+            session.call(
+                json!({"op": operation, "path": path, "durability": "async", "caller": caller}),
+            )
+        };
+        cluster.run("fault stall-flush --shard 0 --replica all");
+        assert_eq!(call_async("mkdir", "run")["saved"], false);
+        assert_eq!(call_async("create", "run/first")["saved"], false);
+        cluster.run("fault drop mkdir-reply --shard 0 --replica leader");
+        cluster.run("fault resume-flush --shard 0 --replica all");
+        assert_eq!(other.call(change)["ok"], true);
+        assert_eq!(call_async("create", "run/second")["error"], expected_error);
+    }
+}
+
+#[test]
 fn bench_runs_every_operation_and_fsck_raises_no_false_alarm_meanwhile() {
     let cluster = TestCluster::start("--shards 2 --replicas 1");
     for options in

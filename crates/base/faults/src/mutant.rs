@@ -158,6 +158,10 @@ pub enum Mutant {
     PathIgnoresVersion,
     /// The client continues a path in the cached directory, although its name now leads elsewhere.
     PathTrustsCache,
+    /// The client resolves a directory of its own provisional mkdir without asking the leader.
+    PathTrustsOwnMkdir,
+    /// A leader answers a traverse provisionally without confirming its leadership.
+    UnconfirmedProvisionalTraverse,
     /// A backup covers only the shards of a stale cluster map.
     BackupOmitsAddedShard,
 }
@@ -252,6 +256,8 @@ impl Mutant {
             | Self::ChmodKeepsPathVersion
             | Self::PathIgnoresVersion
             | Self::PathTrustsCache
+            | Self::PathTrustsOwnMkdir
+            | Self::UnconfirmedProvisionalTraverse
             | Self::ChangeTimeOnlyGrows
             | Self::ImportChangesMtime
             | Self::ImportCountsOneLink

@@ -23,9 +23,9 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Call, ClientEvent, ClientId, Credentials, Durability, FileTime, LogPosition, Lsn,
-    MAX_SHARD_COUNT, Operation, OperationResult, Outcome, Reply, RequestId, Sequence, ShardId,
-    StripedRead, Success, Term, Timestamp,
+    Call, Child, ClientEvent, ClientId, Credentials, Durability, FileTime, LogPosition, Lsn,
+    MAX_SHARD_COUNT, Operation, OperationResult, Outcome, Permissions, Reply, RequestId, Sequence,
+    ShardId, StripedRead, Success, Term, Timestamp, Traversal,
 };
 use rustc_hash::FxHashMap;
 
@@ -110,6 +110,8 @@ struct ProvisionalReply {
 enum Resolution {
     /// A saved result from the server.
     Finished(LogPosition, OperationResult),
+    /// A traverse found a directory of a provisional mkdir. No second reply follows.
+    ProvisionalRead(LogPosition, Success),
     Failed(Failure),
 }
 
@@ -198,13 +200,17 @@ impl<T> Session<T> {
         let rejection = self.find_rejection(shared, &call.operation, context.is_some());
         let (shard, is_mutation) = (call.operation.origin_shard(), call.operation.is_mutation());
         let delay = if context.is_some() { shared.schedule_delay } else { Duration::ZERO };
-        let durability =
-            if Mutant::SyncDowngraded.is_active() { Durability::Async } else { durability };
+        let durability = match call.operation {
+            Operation::Traverse { .. } => durability,
+            _ if !is_mutation => Durability::Sync,
+            _ if Mutant::SyncDowngraded.is_active() => Durability::Async,
+            _ => durability,
+        };
         let deadline = shared.now + shared.config.operation_timeout;
         let operation = Box::new(PendingOperation {
             call,
             shard,
-            durability: if is_mutation { durability } else { Durability::Sync },
+            durability,
             context,
             scheduled_time: Timestamp(shared.now.0.saturating_sub(delay.as_nanos() as u64)),
             deadline: Some(deadline),
@@ -233,6 +239,9 @@ impl<T> Session<T> {
         self.operations.insert(id.sequence, operation);
         shared.add_operation(shard);
         self.start_operation(shared, id.sequence);
+        if Mutant::PathTrustsOwnMkdir.is_active() {
+            self.answer_from_own_mkdir(shared, id);
+        }
         id
     }
 
@@ -439,6 +448,31 @@ impl<T> Session<T> {
         }
     }
 
+    /// The mutant [`Mutant::PathTrustsOwnMkdir`].
+    fn answer_from_own_mkdir(&mut self, shared: &mut Shared<T>, id: RequestId) {
+        let traverse = self.operations.get(&id.sequence).map(|pending| &pending.call.operation);
+        let Some(Operation::Traverse { parent, name, .. }) = traverse else { return };
+        let entry = (parent, name);
+        let reply = self.operations.values().find_map(|pending| {
+            let ProvisionalReply { position, success, .. } = pending.provisional.as_deref()?;
+            let (Operation::Mkdir { parent, name, .. }, &Success::Attributes(directory)) =
+                (&pending.call.operation, success)
+            else {
+                return None;
+            };
+            let traversal = Traversal {
+                permissions: Permissions { id: *parent, ..directory.into() },
+                child: Some(Child { id: directory.id, kind: directory.kind }),
+                attributes: None,
+                is_unchanged: false,
+            };
+            ((parent, name) == entry).then(|| (*position, Success::Traversed(traversal.into())))
+        });
+        if let Some((position, success)) = reply {
+            self.handle_provisional_reply(shared, id, position, success);
+        }
+    }
+
     fn handle_provisional_reply(
         &mut self,
         shared: &mut Shared<T>,
@@ -454,6 +488,10 @@ impl<T> Session<T> {
             || operation.durability == Durability::Sync
         {
             return;
+        }
+        if !operation.call.operation.is_mutation() {
+            let resolution = Resolution::ProvisionalRead(position, success);
+            return self.resolve_operation(shared, id.sequence, resolution);
         }
         let Some(context) = operation.context.take() else { return };
         let ordinal = allocate_ordinal(&mut self.next_ordinal);

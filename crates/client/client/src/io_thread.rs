@@ -10,12 +10,11 @@ use std::time::Duration;
 use flushline_client_core::{
     ClientCore, ConnectionGroup, Failure, Output, Response, UnsavedOperation, WatchEvent,
 };
-use flushline_protocol::{Call, ClientId, Durability, InodeId};
+use flushline_protocol::{Call, ClientId, Durability};
 use flushline_transport::{Waker, read_clock};
 use rustc_hash::FxHashMap;
 use tokio::sync::{broadcast, oneshot};
 
-use crate::provisional_directories::{DirectoryKey, ProvisionalDirectories};
 use crate::{Driver, DriverError, Error, Result};
 
 type ResultSender = oneshot::Sender<Result<Response, Failure>>;
@@ -29,12 +28,10 @@ pub(crate) enum Command {
     PrefetchIds,
     Submit(Call, Durability, ResultSender),
     Fsync(oneshot::Sender<Vec<UnsavedOperation>>),
-    FindProvisionalDirectory(DirectoryKey, oneshot::Sender<Option<InodeId>>),
 }
 
 pub(crate) enum Context {
-    /// The key is present for an asynchronous mkdir.
-    Operation(ResultSender, Option<Box<DirectoryKey>>),
+    Operation(ResultSender),
     Fsync(oneshot::Sender<Vec<UnsavedOperation>>),
     CloseSession,
 }
@@ -125,13 +122,9 @@ impl IoThread {
 /// Keeps a stream of submissions from starving the sockets.
 const MAX_COMMANDS_PER_POLL: usize = 1024;
 
+/// The open sessions, each with the sender of its watch events.
 #[derive(Default)]
-struct Sessions(FxHashMap<ClientId, SessionState>);
-
-struct SessionState {
-    watch_events: Option<broadcast::Sender<WatchEvent>>,
-    directories: ProvisionalDirectories,
-}
+struct Sessions(FxHashMap<ClientId, Option<broadcast::Sender<WatchEvent>>>);
 
 impl Sessions {
     fn handle_command(
@@ -144,37 +137,24 @@ impl Sessions {
         match command {
             Command::OpenSession { watch_events } => {
                 core.open_session(client, ConnectionGroup::default());
-                let directories = ProvisionalDirectories::default();
-                self.0.insert(client, SessionState { watch_events, directories });
+                self.0.insert(client, watch_events);
             }
             Command::CloseSession => _ = core.submit_fsync(now, client, Context::CloseSession),
             Command::PrefetchIds => core.prefetch_ids(now),
             Command::Submit(call, durability, sender) => {
-                let key = DirectoryKey::from_call(&call, durability).map(Box::new);
-                core.submit(now, client, call, durability, Context::Operation(sender, key));
+                core.submit(now, client, call, durability, Context::Operation(sender));
             }
             Command::Fsync(sender) => _ = core.submit_fsync(now, client, Context::Fsync(sender)),
-            Command::FindProvisionalDirectory(key, sender) => {
-                _ = sender.send(self.0[&client].directories.find_directory(&key));
-            }
         }
     }
 
     /// A failed send means that the application dropped the future.
     fn handle_output(&mut self, core: &mut ClientCore<Context>, output: Output<Context>) {
         match output {
-            Output::Returned { id, context: Context::Operation(sender, key), result } => {
-                if let Some(session) = self.0.get_mut(&id.client) {
-                    session.directories.handle_result(key.map(|key| *key), &result);
-                }
+            Output::Returned { context: Context::Operation(sender), result, .. } => {
                 _ = sender.send(result);
             }
-            Output::Settled { id, operation, .. } => {
-                if let Some(session) = self.0.get_mut(&id.client) {
-                    session.directories.handle_settlement(&operation);
-                }
-            }
-            Output::Resolved { .. } => {}
+            Output::Settled { .. } | Output::Resolved { .. } => {}
             Output::FsyncReturned { context: Context::Fsync(sender), unsaved, .. } => {
                 _ = sender.send(unsaved);
             }
@@ -186,7 +166,7 @@ impl Sessions {
                 self.0.remove(&id.client);
             }
             Output::Watch { client, event, .. } => {
-                if let Some(SessionState { watch_events: Some(sender), .. }) = self.0.get(&client) {
+                if let Some(Some(sender)) = self.0.get(&client) {
                     _ = sender.send(event);
                 }
             }

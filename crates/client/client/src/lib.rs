@@ -44,7 +44,6 @@ mod handles;
 mod io_thread;
 mod operations;
 mod paths;
-mod provisional_directories;
 mod resolution;
 mod stripes;
 

@@ -7,15 +7,10 @@ use std::sync::{Mutex, MutexGuard};
 use flushline_client_core::{
     Config, Failure, PathCache, PathResolver, Progress, Resolution, Response, StepId,
 };
-use flushline_protocol::{
-    Child, Durability, FileKind, InodeId, LogPosition, Name, Operation, PathCall, Permissions,
-    Success, Traversal,
-};
+use flushline_protocol::{InodeId, Name, Operation, PathCall, Success};
 use futures_util::future::BoxFuture;
 
 use crate::executor::spawn_inline;
-use crate::io_thread::Command;
-use crate::provisional_directories::DirectoryKey;
 use crate::{Client, Error, Result};
 
 /// Predicted steps use at most 1/16 of the limit on pending operations, so that many concurrent
@@ -145,33 +140,10 @@ impl Client {
     }
 
     async fn execute_step(&self, operation: Operation) -> StepResult {
-        if let (Operation::Traverse { parent, name, .. }, Durability::Async) =
-            (&operation, self.durability())
-        {
-            let (caller, parent, name) = (self.caller().clone(), *parent, name.clone());
-            let key = DirectoryKey { caller, parent, name };
-            let build_command = |sender| Command::FindProvisionalDirectory(key, sender);
-            if let Some(id) = self.call_io_thread(build_command).await? {
-                return Ok(Ok(build_provisional_traversal(parent, id)));
-            }
-        }
         match self.execute(operation).await {
             Err(Error::Errno(errno)) => Ok(Err(errno.into())),
             Err(Error::Failed(failure)) => Ok(Err(failure)),
             result => result.map(Ok),
         }
     }
-}
-
-/// The resolver does not read the permissions.
-fn build_provisional_traversal(parent: InodeId, id: InodeId) -> Response {
-    let kind = FileKind::Directory;
-    let traversal = Traversal {
-        permissions: Permissions { id: parent, kind, mode: 0, uid: 0, gid: 0 },
-        child: Some(Child { id, kind }),
-        attributes: None,
-        is_unchanged: true,
-    };
-    let success = Success::Traversed(Box::new(traversal));
-    Response { success, position: LogPosition::default(), is_saved: false }
 }

@@ -23,6 +23,7 @@ const COMPONENT_WEIGHTS: [(&str, f64); 6] = [
     ("", 1.0),
 ];
 const SYMLINK_TARGETS: [&str; 6] = ["d", "d/d/", "../d", "/paths/d", FILE_NAME, SYMLINK_NAME];
+const MAX_REPEAT_DELAY_US: u64 = 8000;
 const MAX_UNDO_DELAY_MS: u64 = 40;
 /// Owns nothing in the tree, so a mode of 700 denies it access.
 const OTHER_USER: Owner = Owner { uid: 999, gid: 999 };
@@ -48,7 +49,6 @@ pub(crate) enum PathAction {
 }
 
 impl Generator {
-    /// The resolver chooses the requests, so the operation of the result is ignored.
     pub fn build_path_operation(&mut self) -> Submission {
         use PathAction::*;
         let random = &mut self.targets.random;
@@ -59,7 +59,7 @@ impl Generator {
             components.push(sample_weighted(random, COMPONENT_WEIGHTS.into_iter()));
         }
         let owner = if action == Stat { OTHER_USER } else { Owner::default() };
-        let submission = Submission::new(owner, Operation::Getattr { inode: InodeId::ROOT });
+        let submission = build_placeholder(owner);
         let call = PathCall {
             caller: submission.caller.clone(),
             start: InodeId::ROOT,
@@ -70,9 +70,11 @@ impl Generator {
         submission.with_effect(Effect::Path(Box::new(PathOperation { call, action })))
     }
 
-    /// Returns the mutations that follow `resolution`. They run as root.
+    /// Returns the mutations that follow `resolution`. They run as root. After a mkdir, `call` is
+    /// repeated as by `mkdir -p`, so it can meet the directory while that is provisional.
     pub fn build_path_mutations(
         &mut self,
+        call: PathCall,
         action: PathAction,
         resolution: &Resolution,
     ) -> Vec<Submission> {
@@ -104,6 +106,14 @@ impl Generator {
                 }
                 _ => Vec::new(),
             };
+        if let [mkdir @ Operation::Mkdir { .. }] = &operations[..] {
+            let delay =
+                Duration::from_micros(self.targets.random.sample_below(MAX_REPEAT_DELAY_US));
+            let effect = Effect::Path(Box::new(PathOperation { call, action }));
+            let repetition = build_placeholder(Owner::default()).with_effect(effect);
+            let mkdir = Submission::new(Owner::default(), mkdir.clone());
+            return vec![mkdir, Submission { delay, ..repetition }];
+        }
         let undo_delay = Duration::from_millis(self.targets.random.sample_below(MAX_UNDO_DELAY_MS));
         let build_submission = |(operation, delay)| Submission {
             delay,
@@ -124,6 +134,11 @@ impl Generator {
             Operation::Mkdir { parent, name, id, mode: 0o755 }
         })
     }
+}
+
+/// The resolver chooses the requests, so the operation of the result is ignored.
+fn build_placeholder(owner: Owner) -> Submission {
+    Submission::new(owner, Operation::Getattr { inode: InodeId::ROOT })
 }
 
 fn to_name(name: &str) -> Name {

@@ -30,6 +30,7 @@ struct PendingResolution<T> {
     resolver: PathResolver,
     /// Indexed by [`StepId`].
     sequences: Vec<Sequence>,
+    durability: Durability,
     context: T,
 }
 
@@ -61,6 +62,7 @@ impl<T> Resolutions<T> {
         now: Timestamp,
         client: ClientId,
         call: PathCall,
+        durability: Durability,
         context: T,
         core: &mut RecordedCore<Context>,
     ) {
@@ -68,7 +70,8 @@ impl<T> Resolutions<T> {
         let id = ResolutionId { client, number: self.started_count };
         core.record_path_event(ClientEvent::PathInvoked { id, call: Box::new(call.clone()) });
         let resolver = PathResolver::new(call);
-        self.pending.insert(id, PendingResolution { resolver, sequences: Vec::new(), context });
+        self.pending
+            .insert(id, PendingResolution { resolver, sequences: Vec::new(), durability, context });
         self.ready.push((now, id));
     }
 
@@ -94,7 +97,7 @@ impl<T> Resolutions<T> {
         &mut self,
         now: Timestamp,
         core: &mut RecordedCore<Context>,
-    ) -> Option<(Resolution, T)> {
+    ) -> Option<(PathCall, Resolution, T)> {
         loop {
             let (_, id) = self.ready.pop()?;
             let Some(pending) = self.pending.get_mut(&id) else { continue };
@@ -107,14 +110,16 @@ impl<T> Resolutions<T> {
                         let caller = pending.resolver.call().caller.clone();
                         let call = Call { caller, time: FileTime(0), operation };
                         let context = Context::from(Effect::PathStep(id, step));
-                        let request = core.submit(now, id.client, call, Durability::Sync, context);
+                        let request =
+                            core.submit(now, id.client, call, pending.durability, context);
                         pending.sequences.push(request.sequence);
                     }
                 }
                 Progress::Finished(resolution) => {
                     let completion = build_completion(&resolution, pending);
                     core.record_path_event(ClientEvent::PathCompleted { id, completion });
-                    return Some((resolution, self.pending.remove(&id)?.context));
+                    let call = pending.resolver.call().clone();
+                    return Some((call, resolution, self.pending.remove(&id)?.context));
                 }
             }
         }

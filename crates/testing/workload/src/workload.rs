@@ -372,7 +372,7 @@ impl Workload {
     }
 
     fn advance_resolutions(&mut self, now: Timestamp, core: &mut RecordedCore<Context>) {
-        while let Some((resolution, (action, submitter, context))) =
+        while let Some((call, resolution, (action, submitter, context))) =
             self.resolutions.poll_resolution(now, core)
         {
             self.counts.returned += 1;
@@ -381,7 +381,7 @@ impl Workload {
                 self.evicted_clients.push(self.clients[submitter.client_index]);
             }
             let sync_percent = self.groups[submitter.group_index].schedule.config().sync_percent;
-            for submission in self.generator.build_path_mutations(action, &resolution) {
+            for submission in self.generator.build_path_mutations(call, action, &resolution) {
                 let durability = self.sample_durability(&submission, sync_percent);
                 let delayed = self.delayed_submissions.entry(now + submission.delay);
                 delayed.or_default().push((submitter, submission, durability));
@@ -477,7 +477,8 @@ impl Workload {
     }
 
     fn sample_durability(&mut self, submission: &Submission, sync_percent: f64) -> Durability {
-        let is_async = submission.operation.is_mutation()
+        let is_async = (submission.operation.is_mutation()
+            || matches!(submission.effect, Effect::Path(_)))
             && !self.generator.targets.sample_percent(sync_percent);
         if is_async { Durability::Async } else { Durability::Sync }
     }
@@ -520,7 +521,14 @@ impl Workload {
         if let Effect::Path(operation) = context.effect {
             let context =
                 (operation.action, submitter, Context { effect: Effect::None, ..context });
-            self.resolutions.start_resolution(now, client, operation.call, context, core);
+            self.resolutions.start_resolution(
+                now,
+                client,
+                operation.call,
+                durability,
+                context,
+                core,
+            );
         } else if matches!(operation, Operation::Fsync { .. }) {
             core.submit_fsync(now, client, context);
         } else {

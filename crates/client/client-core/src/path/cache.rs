@@ -16,6 +16,11 @@ pub(super) struct CachedEdge {
     pub position: LogPosition,
 }
 
+/// An unsaved position cannot show that an entry held before a later call began.
+pub(super) fn get_saved_position(response: &Response) -> LogPosition {
+    if response.is_saved { response.position } else { LogPosition::default() }
+}
+
 /// Predicts the steps of a path. No result comes from it, so an outdated entry costs only time, and
 /// all sessions and callers of one cluster can share it.
 #[derive(Default)]
@@ -38,10 +43,8 @@ impl PathCache {
         let to_edge = |directory, name: Name| Edge { directory, name: Some(name) };
         match (operation, &response.success) {
             (Operation::Mkdir { parent, name, .. }, Success::Attributes(directory)) => {
-                let position =
-                    if response.is_saved { response.position } else { Default::default() };
                 let child = Child { id: directory.id, kind: directory.kind };
-                self.update_edge(to_edge(parent, name), Some(child), position);
+                self.update_edge(to_edge(parent, name), Some(child), get_saved_position(response));
             }
             (Operation::Rmdir { parent, name }, _) => _ = self.edges.remove(&to_edge(parent, name)),
             (

@@ -5,6 +5,7 @@ use flushline_faults::Mutant;
 use flushline_protocol::{Errno, InodeId, Operation, PathCall, PathTarget, Success};
 
 use super::PathCache;
+use super::cache::get_saved_position;
 use super::walk::{Walk, WalkStep};
 use crate::{Failure, Response};
 
@@ -172,8 +173,8 @@ impl PathResolver {
         step: WalkStep,
         result: Result<Response, Failure>,
     ) -> Result<(), RoundEnd> {
-        match (step, result.map(|response| (response.success, response.position))) {
-            (WalkStep::Traverse(edge), Ok((Success::Traversed(traversal), position))) => {
+        match (step, result.map(|response| (get_saved_position(&response), response.success))) {
+            (WalkStep::Traverse(edge), Ok((position, Success::Traversed(traversal)))) => {
                 let trusted = Mutant::PathTrustsCache.is_active().then(|| cache.find_edge(&edge));
                 cache.update_edge(edge, traversal.child, position);
                 let child = trusted
@@ -186,11 +187,11 @@ impl PathResolver {
                     self.restart_point.get_or_insert_with(|| self.walk.clone());
                 }
             }
-            (WalkStep::Readlink(symlink), Ok((Success::Bytes(target), _))) => {
+            (WalkStep::Readlink(symlink), Ok((_, Success::Bytes(target)))) => {
                 cache.insert_symlink_target(symlink, target.clone());
                 self.walk.follow_symlink(target);
             }
-            (WalkStep::Getattr(_), Ok((Success::Attributes(attributes), _))) => {
+            (WalkStep::Getattr(_), Ok((_, Success::Attributes(attributes)))) => {
                 self.walk.set_attributes(attributes);
             }
             (

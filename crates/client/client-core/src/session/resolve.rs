@@ -13,6 +13,7 @@ impl<T> PendingOperation<T> {
     fn to_completion(&self, resolution: &Resolution) -> Completion {
         match resolution {
             Resolution::Finished(position, result) => Completion::from_result(*position, result),
+            Resolution::ProvisionalRead(..) => unreachable!("the core's own calls are sync"),
             Resolution::Failed(Failure::Lost) => Completion::Lost,
             Resolution::Failed(Failure::TimedOut) => Completion::TimedOut,
             Resolution::Failed(Failure::Evicted) if self.is_sent() => Completion::Evicted,
@@ -26,6 +27,9 @@ impl Resolution {
         match self {
             Self::Finished(position, result) => {
                 Ok(Response { success: result?, position, is_saved: true })
+            }
+            Self::ProvisionalRead(position, success) => {
+                Ok(Response { success, position, is_saved: false })
             }
             Self::Failed(failure) => Err(failure),
         }
@@ -42,7 +46,7 @@ impl Resolution {
     /// Returns how an unsent mutation fails if it depends on one with this resolution.
     fn to_dependent_failure(&self) -> Option<Failure> {
         match self {
-            Self::Finished(_, Ok(_)) => None,
+            Self::Finished(_, Ok(_)) | Self::ProvisionalRead(..) => None,
             Self::Failed(Failure::TimedOut) => Some(Failure::Unavailable),
             Self::Failed(Failure::Evicted) => Some(Failure::Evicted),
             _ => Some(Failure::Lost),

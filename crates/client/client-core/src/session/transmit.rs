@@ -107,6 +107,10 @@ impl<T> Session<T> {
         let mode = match (&operation.provisional, operation.durability) {
             _ if operation.is_sent_as_cancellation() => ReplyMode::Cancel,
             (Some(reply), _) => ReplyMode::Replay { expected: Box::new(reply.success.clone()) },
+            // A traverse that follows no provisional mutation has no provisional result.
+            _ if operation.after.is_none() && !operation.call.operation.is_mutation() => {
+                ReplyMode::Sync
+            }
             (None, Durability::Async) => ReplyMode::Provisional { term },
             (None, Durability::Sync) => ReplyMode::Sync,
         };

@@ -236,6 +236,23 @@ impl Gate {
         self.outbox.push(build_reply(to, position, Outcome::Provisional(success)));
     }
 
+    /// For a read, which no replay validates.
+    pub fn send_provisional_when_confirmed(
+        &mut self,
+        proof: IndependenceProof,
+        round: ReadRound,
+        to: Requester,
+        position: LogPosition,
+        success: Success,
+    ) {
+        if Mutant::UnconfirmedProvisionalTraverse.is_active() {
+            return self.send_provisional(proof, to, position, success);
+        }
+        let outcome = Outcome::Provisional(success);
+        let reply = Message::Reply { to, position, outcome, is_fsync: false };
+        self.send_when_confirmed_and_saved(round, Dependency::None, reply);
+    }
+
     pub fn send_refusal(&mut self, to: Requester, reason: Refusal) {
         self.outbox.push_even_if_frozen(build_refusal(to, reason));
     }

@@ -3,7 +3,7 @@
 use flushline_faults::Mutant;
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value::decode_counter;
-use flushline_protocol::{Operation, Refusal, Request, Success};
+use flushline_protocol::{Operation, Refusal, ReplyMode, Request, Success};
 
 use super::requests::RequestTask;
 use super::scheduler::Scheduler;
@@ -44,6 +44,24 @@ pub fn run_read(
     let mut result = execution.result;
     let mut position = state.overlay.find_read_position(host.node.frontier(), &locks);
     if let Ok(Success::Traversed(traversal)) = &mut result {
+        // The last change that the traverse observed created its result. If any observed change is
+        // lost, that directory never exists, so no call can act on a wrong one.
+        if matches!(task.request.mode, ReplyMode::Provisional { .. })
+            && let Some(child) = traversal.child
+            && state.overlay.find_creation(child.id) == Some(position.lsn)
+            && let Some(proof) = state.overlay.prove_independence(id.client, &locks)
+        {
+            let (round, success) =
+                (host.node.request_read_round(), Success::Traversed(traversal.clone()));
+            host.gate.send_provisional_when_confirmed(
+                proof,
+                round,
+                task.requester(),
+                position,
+                success,
+            );
+            return Ok(());
+        }
         traversal.is_unchanged =
             state.path_versions.is_unchanged(&call.operation, traversal, position);
     }

@@ -8,7 +8,9 @@ use flushline_faults::Mutant;
 use flushline_namespace::effects::{count_created_inodes, encode_effect};
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value;
-use flushline_protocol::{Child, ClientId, Effect, EntryLabel, InodeId, LogPosition, Name, codec};
+use flushline_protocol::{
+    Child, ClientId, Effect, EntryLabel, FileKind, Inode, InodeId, LogPosition, Name, codec,
+};
 use flushline_store::{Store, WriteBatchBuilder};
 use serde::Serialize;
 
@@ -97,6 +99,11 @@ impl ExecutedState {
                 draft.versioned_objects.push(ObjectHash::new(&object));
             }
             draft.changed_objects.push(ObjectHash::new(&object));
+            if let Effect::CreateInode(Inode { attributes, .. }) = effect
+                && attributes.kind == FileKind::Directory
+            {
+                draft.changed_objects.push(ObjectHash::for_creation(attributes.id));
+            }
         }
         if inode_count_change != 0 {
             let key = Key::new(Table::InodeCount);

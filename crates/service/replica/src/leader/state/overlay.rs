@@ -20,7 +20,7 @@ use super::indexed_queue::IndexedQueue;
 use super::unsaved_writes::UnsavedWrites;
 use crate::leader::scheduler::tasks::TaskResult;
 
-/// Shows that a mutation observed no unsaved state other than its own client's provisional
+/// Shows that a call observed no unsaved state other than its own client's provisional
 /// mutations, which that client replays if they are lost.
 pub struct IndependenceProof(());
 
@@ -32,6 +32,11 @@ pub type ObjectHashes = SmallVec<[ObjectHash; 4]>;
 impl ObjectHash {
     pub fn new(object: &Object) -> Self {
         Self(FxBuildHasher.hash_one(object))
+    }
+
+    /// Stands for the existence of `directory`, which only its mkdir changes.
+    pub fn for_creation(directory: InodeId) -> Self {
+        Self(FxBuildHasher.hash_one(directory))
     }
 }
 
@@ -95,6 +100,11 @@ impl Overlay {
     pub fn find_read_position(&self, frontier: SavedPosition, locks: &[Lock]) -> LogPosition {
         let lsns = self.iter_observed_changes(locks).map(|change| change.lsn);
         LogPosition { lsn: lsns.fold(frontier.lsn, Lsn::max), ..*frontier }
+    }
+
+    /// Returns the LSN of the mkdir of `directory`, if that is unsaved.
+    pub fn find_creation(&self, directory: InodeId) -> Option<Lsn> {
+        self.find_last_change(&ObjectHash::for_creation(directory)).map(|change| change.lsn)
     }
 
     pub fn prove_independence(
