@@ -182,6 +182,30 @@ fn async_path_sees_changes_that_follow_an_unconfirmed_mkdir() {
 }
 
 #[test]
+fn notices_follow_the_order_of_calls_although_a_decision_is_lost() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1 --disk simulated");
+    let [writer, watcher] = &mut [(); 2].map(|()| cluster.start_batch_client());
+    cluster.run("fs mkdir -p /source/data --shard 1");
+    let handle = watcher.call(json!({"op": "watch", "path": "/"}))["handle"].clone();
+    cluster.run("fault drop decision --shard 1 --replica leader");
+    run_script(
+        writer,
+        r#"
+        {"op":"rename","path":"/source/data","to":"/data"} => {"saved":true}
+        {"op":"create","path":"/done"}                     => {"saved":true}
+    "#,
+    );
+    let mut names = Vec::new();
+    while names.len() < 2 {
+        let reply = watcher.call(json!({"op": "events", "handle": handle, "timeout_ms": 30_000}));
+        let events = reply["events"].as_array().unwrap();
+        assert!(!events.is_empty(), "no notice follows {names:?}");
+        names.extend(events.iter().map(|event| event["name"].clone()));
+    }
+    assert_eq!(names, ["data", "done"]);
+}
+
+#[test]
 fn bench_runs_every_operation_and_fsck_raises_no_false_alarm_meanwhile() {
     let cluster = TestCluster::start("--shards 2 --replicas 1");
     for options in

@@ -158,6 +158,8 @@ pub enum Mutant {
     PathIgnoresVersion,
     /// The client continues a path in the cached directory, although its name now leads elsewhere.
     PathTrustsCache,
+    /// A call gets its notices before an earlier transaction that the shard has not applied yet.
+    NoticesInLogOrder,
     /// The client resolves a directory of its own provisional mkdir without asking the leader.
     PathTrustsOwnMkdir,
     /// A leader answers a traverse provisionally without confirming its leadership.
@@ -256,6 +258,7 @@ impl Mutant {
             | Self::ChmodKeepsPathVersion
             | Self::PathIgnoresVersion
             | Self::PathTrustsCache
+            | Self::NoticesInLogOrder
             | Self::PathTrustsOwnMkdir
             | Self::UnconfirmedProvisionalTraverse
             | Self::ChangeTimeOnlyGrows

@@ -4,22 +4,19 @@
 //! first drafts its entry, which may have to wait, and only then changes the leader's memory.
 
 use flushline_consensus::ExecutedPosition;
-use flushline_faults::Mutant;
 use flushline_namespace::effects::{count_created_inodes, encode_effect};
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value;
-use flushline_protocol::{
-    Child, ClientId, Effect, EntryLabel, FileKind, Inode, InodeId, LogPosition, Name, codec,
-};
+use flushline_protocol::{ClientId, Effect, EntryLabel, FileKind, Inode, LogPosition, Lsn, codec};
 use flushline_store::{Store, WriteBatchBuilder};
 use serde::Serialize;
 
 use super::ExecutedState;
 use super::overlay::{ObjectHash, ObjectHashes, Overlay};
 use super::path_versions::changes_version;
-use crate::gate::{Dependency, Message};
 use crate::host::Host;
 use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
+use crate::leader::watches::EntryChange;
 
 /// Passed from each entry to the next, so that they stay allocated and in the CPU cache.
 #[derive(Default)]
@@ -31,12 +28,14 @@ pub struct DraftBuffers {
 pub struct DraftEntry {
     /// The position that the entry will have.
     pub position: LogPosition,
+    /// The first entry of its call on this shard, which orders the notices.
+    pub first_lsn: Lsn,
     /// The client that gets a provisional reply for the entry.
     pub replaying_client: Option<ClientId>,
     buffers: DraftBuffers,
     changed_objects: ObjectHashes,
     versioned_objects: ObjectHashes,
-    watched_changes: Vec<(InodeId, Name, Option<Child>)>,
+    watched_changes: Vec<EntryChange>,
 }
 
 impl DraftEntry {
@@ -75,6 +74,7 @@ impl ExecutedState {
         }
         let mut draft = DraftEntry {
             position: host.node.next_position(),
+            first_lsn: host.node.next_position().lsn,
             replaying_client: None,
             buffers: std::mem::take(&mut host.draft_buffers),
             changed_objects: ObjectHashes::new(),
@@ -91,7 +91,8 @@ impl ExecutedState {
             if let Effect::SetEntry { parent, name, child } = effect
                 && self.watches.is_watched(*parent)
             {
-                draft.watched_changes.push((*parent, name.clone(), *child))
+                let (directory, name, position) = (*parent, name.clone(), draft.position);
+                draft.watched_changes.push(EntryChange { directory, name, child: *child, position })
             }
             draft.write_effect(&self.overlay, store, effect)?;
             inode_count_change += count_created_inodes(effect);
@@ -136,14 +137,12 @@ impl ExecutedState {
         self.path_versions.record_changes(position.lsn, draft.versioned_objects);
         self.overlay.push_entry(position.lsn, batch, draft.changed_objects, draft.replaying_client);
 
-        let dependency = Dependency::from(position).drop_if_active(Mutant::EarlyNotice);
-        for (directory, name, child) in draft.watched_changes {
-            for (connection, notice) in
-                self.watches.create_notices(*position, directory, name, child)
-            {
-                host.gate.send_when_saved(dependency, Message::Notice(connection, notice));
-            }
-        }
+        self.watches.report_changes(
+            &mut host.gate,
+            position.into(),
+            draft.first_lsn,
+            draft.watched_changes,
+        );
         position
     }
 }

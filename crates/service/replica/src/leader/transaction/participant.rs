@@ -161,6 +161,7 @@ impl Participant<'_> {
         let proposal = &prepared.proposal;
         let entry = Dependency::Entry(prepared.own_prepare().position.lsn);
         let locks = list_local_locks(self.host, &proposal.locks);
+        self.state.watches.add_prepare(prepared.own_prepare().position.lsn, &locks);
         if self.scheduler.locks.hold(prepared.task, proposal.request.id, &locks) {
             self.host.record_event(ServerEvent::LockWaitEnded { waiter: proposal.request.id });
         }
@@ -310,9 +311,13 @@ impl Participant<'_> {
             self.state.sessions.record_reply(self.host, &mut draft, request, outcome.clone());
         }
         let prepared = self.transactions.record_resolution(&mut draft, transaction);
+        let prepare = prepared.own_prepare().position.lsn;
+        draft.first_lsn = prepare;
         let label = EntryLabel::Resolved { transaction, is_executed: outcome.is_some() };
         let entry = Dependency::from(self.state.append_entry(self.host, &label, draft));
         self.host.reach_crash_point(Dependency::None, TransactionApplyExecuted, scope);
+        let locks = &prepared.proposal.locks;
+        self.state.watches.remove_prepare(&mut self.host.gate, entry, prepare, locks);
 
         // The locks are free at once. Whatever observes the effects depends on this entry, so the
         // gate holds back its reply or vote.
