@@ -55,6 +55,8 @@ pub enum Received {
     },
     /// An injected fault moves the clock of the replica's timers forward.
     ClockJump(Duration),
+    /// An operator has forced this process to start its shard. It follows `Started` directly.
+    ForcedStart,
 }
 
 impl Received {

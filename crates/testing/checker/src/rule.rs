@@ -87,6 +87,9 @@ pub enum Rule {
     InconsistentBackup,
     WrongRestore,
     EarlyErasure,
+    NoticeOrder,
+    UnjustifiedRefusal,
+    UnfencedHistory,
 }
 
 impl Rule {
@@ -101,6 +104,7 @@ impl Rule {
             | WrongMembership
             | EarlyApply
             | EarlyErasure
+            | UnfencedHistory
             | DivergentLogs
             | MissingOperation
             | LostOperationExecuted
@@ -117,17 +121,16 @@ impl Rule {
             | WrongRetirement => Promise::Atomicity,
             UnreachableState | InvalidTrace | WrongDiskRead => Promise::Reachability,
             OutputWhileFrozen | IgnoredFreeze => Promise::Barrier,
-            WrongResult | StaleRead | RealTimeOrder | WrongNotice | SkippedNotice | HiddenGap
-            | UnconfirmedRead | WrongPath | InconsistentSnapshot | InconsistentBackup => {
-                Promise::Linearizability
-            }
+            WrongResult | StaleRead | RealTimeOrder | WrongNotice | SkippedNotice | NoticeOrder
+            | HiddenGap | UnconfirmedRead | WrongPath | InconsistentSnapshot
+            | InconsistentBackup => Promise::Linearizability,
             RepeatedExecution | UnexpectedExecution => Promise::ExactlyOnce,
             EarlyGrant | WrongGrant | ReusedId => Promise::UniqueIds,
             TreeShape | LinkCount => Promise::Namespace,
             ScenarioResult => Promise::Linearizability,
             ScenarioTimeout => Promise::Liveness,
             UnexplainedTimeout | NoResult | NotIdle | UnjustifiedLoss | UnjustifiedEviction
-            | LeakedRecord | RecoveryTimeout | ServerExit => Promise::Liveness,
+            | UnjustifiedRefusal | LeakedRecord | RecoveryTimeout | ServerExit => Promise::Liveness,
         }
     }
 

@@ -8,8 +8,8 @@ use flushline_protocol::{ClientId, InodeId, Notice, ReplicaId, RequestId, Term, 
 use rustc_hash::FxHashMap;
 
 use crate::audit::{
-    CommittedLog, Entry, ProvisionalSend, ResolutionAudit, Retirement, SentFacts, ShardEvent,
-    TransactionAudit,
+    CommittedLog, Entry, ForcedStartAudit, ProvisionalSend, ResolutionAudit, Retirement, SentFacts,
+    ShardEvent, TransactionAudit,
 };
 use crate::execution::{Executor, WatchTransition};
 use crate::merge::{Batch, merge_batches};
@@ -43,6 +43,7 @@ pub(crate) struct ShardChecker {
     pub transaction_entries: Vec<Entry>,
     pub retirements: Vec<Retirement>,
     resolutions: ResolutionAudit,
+    forced_starts: ForcedStartAudit,
     pub findings: Findings,
     pub log: CommittedLog,
     scans: BTreeMap<ReplicaId, ScanAudit>,
@@ -61,6 +62,7 @@ impl ShardChecker {
             scans: BTreeMap::new(),
             retirements: Vec::new(),
             resolutions: ResolutionAudit::default(),
+            forced_starts: ForcedStartAudit::default(),
             leaders: FxHashMap::default(),
         }
     }
@@ -93,6 +95,10 @@ impl ShardChecker {
                 .update_watch(time, client, directory, transition),
             ShardInput::Replica(replica, event) => self.handle_replica_event(time, replica, event),
             ShardInput::Action(_, ActionKind::FillHost) => self.executor.model.may_be_full = true,
+            ShardInput::Action(replica, ActionKind::ForceStart) => {
+                self.forced_starts.add_forced_start(replica);
+                self.log.allow_abandonment();
+            }
             ShardInput::Action(replica, action) => {
                 self.executor.sessions.add_action(time, replica, action)
             }
@@ -108,6 +114,9 @@ impl ShardChecker {
         match event {
             ShardEvent::Applied { position, label, is_leading } => {
                 let entry = Entry { position, label, replica, time };
+                if let Some(end) = self.log.abandon_entries(position, &mut self.findings) {
+                    self.executor.truncate_log(end);
+                }
                 if is_leading {
                     self.executor.add_read_bound(&entry);
                 }
@@ -134,6 +143,7 @@ impl ShardChecker {
                 if let Some(first) = entries.find(|entry| entry.position.term == term) {
                     self.executor.add_read_bound(&Entry { time, replica, ..first.clone() });
                 }
+                self.forced_starts.add_leader(term);
                 self.check_leader(time, replica, process_number, term)
             }
             ShardEvent::OutOfSpace(position) => {
@@ -169,6 +179,9 @@ impl ShardChecker {
             }
             ShardEvent::ClockJumped(forward) => {
                 self.executor.sessions.clock_jumps.push((time, replica, forward))
+            }
+            ShardEvent::ForcedTermEntered(term) => {
+                self.forced_starts.check_first_term(time, replica, term, &mut self.findings)
             }
             ShardEvent::DiskMayBeFull => self.executor.model.may_be_full = true,
         }

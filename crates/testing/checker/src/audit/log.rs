@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
 
 use flushline_history::EntryLabel;
 use flushline_protocol::{LogPosition, Lsn, ReplicaId, Timestamp};
 use rustc_hash::FxBuildHasher;
 
+use super::forced_starts::get_era;
 use crate::describe::describe_label;
 use crate::rule::Findings;
 use crate::{Actor, Rule, Step};
@@ -48,9 +50,57 @@ pub(crate) struct CommittedLog {
     unverified_acknowledgements: BTreeMap<(LogPosition, ReplicaId), (Timestamp, LogPosition)>,
     /// Two replicas disagreed, so there is no single log any more.
     pub is_divergent: bool,
+    /// From a forced start until a later era commits an entry: the era of the last entry.
+    abandonable_era: Option<u64>,
+    /// The first and the last abandoned entry of each term.
+    abandoned: Vec<RangeInclusive<LogPosition>>,
+    /// The last entry that a client can observe.
+    last_observable_lsn: Lsn,
 }
 
 impl CommittedLog {
+    /// After a forced start, the next leader's log replaces whatever contradicts it.
+    pub fn allow_abandonment(&mut self) {
+        self.abandonable_era = self.terms.last().map(|(first, _)| get_era(first.position.term));
+    }
+
+    fn is_abandoned(&self, position: LogPosition) -> bool {
+        self.abandoned.iter().any(|positions| positions.contains(&position))
+    }
+
+    /// Removes the entries that the entry at `position` replaces after a forced start, if there are
+    /// any, and returns the new end of the log.
+    pub fn abandon_entries(
+        &mut self,
+        position: LogPosition,
+        findings: &mut Findings,
+    ) -> Option<LogPosition> {
+        self.abandonable_era?;
+        if !self.contradicts(position) || self.is_abandoned(position) {
+            return None;
+        }
+        self.abandonable_era = None;
+        if self.last_observable_lsn >= position.lsn {
+            findings.report_gap(
+                "a forced start abandoned saved operations, so later ones cannot be checked"
+                    .to_owned(),
+            );
+            self.is_divergent = true;
+            return None;
+        }
+        let end = Lsn(position.lsn.0.saturating_sub(1));
+        for (first, last) in self.terms.iter_mut().filter(|(_, last)| last.position.lsn > end) {
+            let start = LogPosition { lsn: first.position.lsn.max(position.lsn), ..first.position };
+            self.abandoned.push(start..=last.position);
+            last.position.lsn = end;
+        }
+        self.terms.retain(|(first, _)| first.position.lsn <= end);
+        let removed_count = (self.last_lsn.0 - end.0) as usize;
+        self.fingerprints.truncate(self.fingerprints.len().saturating_sub(removed_count));
+        self.last_lsn = end;
+        Some(self.terms.last().map(|(_, last)| last.position).unwrap_or_default())
+    }
+
     /// Passes the entries that extend the gapless prefix to `deliver`, in order.
     pub fn add_entry(
         &mut self,
@@ -58,7 +108,8 @@ impl CommittedLog {
         findings: &mut Findings,
         mut deliver: impl FnMut(Entry),
     ) {
-        if self.is_divergent {
+        // A returning replica applies its own saved log again before it learns of the new era.
+        if self.is_divergent || self.is_abandoned(entry.position) {
             return;
         }
         if entry.position.lsn <= self.last_lsn {
@@ -84,6 +135,10 @@ impl CommittedLog {
             }
             self.fingerprints.push_back(entry.to_fingerprint());
             self.last_lsn = entry.position.lsn;
+            self.abandonable_era.take_if(|era| get_era(entry.position.term) > *era);
+            if entry.label != EntryLabel::Internal {
+                self.last_observable_lsn = entry.position.lsn;
+            }
             deliver(entry);
             next = self.after_gap.remove(&Lsn(self.last_lsn.0 + 1));
         }

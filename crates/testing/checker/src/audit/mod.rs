@@ -4,6 +4,7 @@ mod disk;
 mod elections;
 mod facts;
 mod flushed_log;
+mod forced_starts;
 mod freezes;
 mod log;
 mod membership;
@@ -25,3 +26,4 @@ pub(crate) use self::replica::{AuditEvent, AuditSummary, ClusterEvent, ReplicaAu
 pub(crate) use self::resolutions::ResolutionAudit;
 pub(crate) use self::transactions::{Retirement, TransactionAudit};
 pub use disk::find_flushed_positions;
+pub(crate) use forced_starts::ForcedStartAudit;

@@ -4,12 +4,12 @@
 //! completions of its own disk, and acknowledgements, each audited against its sender's disk in
 //! turn. All of that is recorded on the sender's machine, so clock uncertainty plays no part.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use flushline_history::{ReplyClass, Sent};
 use flushline_protocol::{
-    Configuration, ConsensusClaim, Fingerprint, LogPosition, Lsn, ReadRound, Received, ReplicaId,
-    ReplicaIndex, Stamp, Term, Timestamp,
+    ClientId, Configuration, ConsensusClaim, Fingerprint, LogPosition, Lsn, ReadRound, Received,
+    ReplicaId, ReplicaIndex, RequestId, Stamp, Term, Timestamp,
 };
 
 use smallvec::SmallVec;
@@ -23,6 +23,8 @@ use super::read_rounds::{ReadId, ReadRounds};
 use super::restart::RestartAudit;
 use crate::rule::Findings;
 use crate::{Actor, Rule, Step};
+
+const MAX_PROVISIONAL_REPLY_COUNT: usize = 1 << 14;
 
 /// A provisional reply, which can be judged only once the model has derived its dependencies.
 #[derive(Clone, Copy)]
@@ -70,7 +72,14 @@ pub(crate) struct Process {
     /// The peers that have verified their disks for it.
     verified_peers: BTreeSet<ReplicaIndex>,
     pub(super) restart: RestartAudit,
+    /// Until it first votes, campaigns or acknowledges.
+    is_starting_by_force: bool,
+    /// From a forced start until it applies an entry of a term that it led, excluded members vote too.
+    counts_excluded_members: bool,
+    pub(super) unreported_forced_term: Option<Term>,
     read_rounds: ReadRounds,
+    /// Those to mutations, the latest first.
+    provisional_replies: VecDeque<(ClientId, LogPosition)>,
 }
 
 impl Process {
@@ -139,6 +148,11 @@ impl OutputAudit {
             }
             Received::RestartResponse { from, nonce, term, position, configuration } => {
                 self.process.restart.receive_answer(from, nonce, (term, position), configuration);
+            }
+            Received::ForcedStart => {
+                let process = &mut self.process;
+                (process.is_starting_by_force, process.counts_excluded_members) = (true, true);
+                process.restart = RestartAudit::default();
             }
             Received::EvictionRequest(_) | Received::ClockJump(_) => {}
         }
@@ -266,6 +280,7 @@ impl OutputAudit {
             findings.report_step(Rule::WrongMembership, self.replica.shard, step, &reason, []);
         }
         self.process.applied = position.lsn;
+        self.process.counts_excluded_members &= position.term != self.process.led_term;
         if position.term != self.process.term_start.term {
             self.process.term_start = position;
         }
@@ -276,7 +291,7 @@ impl OutputAudit {
     pub fn adopt_configuration(
         &mut self,
         time: Timestamp,
-        new: Configuration,
+        mut new: Configuration,
         findings: &mut Findings,
     ) {
         let term = self.process.led_term;
@@ -285,7 +300,11 @@ impl OutputAudit {
         self.confirm_read_rounds();
         let old = &self.process.configuration;
         // Any other entry was appended, and is audited, by another leader.
-        if new.position.term == term && new.position > self.process.latest_configuration {
+        if self.process.counts_excluded_members {
+            for membership in std::iter::once(&mut new.membership).chain(&mut new.next) {
+                membership.voters.append(&mut membership.excluded);
+            }
+        } else if new.position.term == term && new.position > self.process.latest_configuration {
             let mut new_voters =
                 new.next.iter().flat_map(|next| next.voters.difference(&old.membership.voters));
             let is_silent = |voter| self.process.acknowledged_terms.get(voter) != Some(&term);
@@ -374,6 +393,30 @@ impl OutputAudit {
         }
     }
 
+    /// A read may observe an unsaved entry only if its client has that entry's provisional reply.
+    fn check_provisional_reply(
+        &mut self,
+        time: Timestamp,
+        sent: Sent,
+        id: RequestId,
+        position: LogPosition,
+        findings: &mut Findings,
+    ) {
+        let Process { provisional_replies: replies, read_rounds, .. } = &mut self.process;
+        if !read_rounds.is_pending(ReadId::Request(id)) {
+            replies.truncate(MAX_PROVISIONAL_REPLY_COUNT - 1);
+            return replies.push_front((id.client, position));
+        }
+        let oldest = replies.get(MAX_PROVISIONAL_REPLY_COUNT - 1);
+        if oldest.is_none_or(|oldest| oldest.1 < position)
+            && !replies.contains(&(id.client, position))
+        {
+            let reason = "although that entry is no provisional mutation of the reader";
+            self.report_message(Rule::EarlyProvisionalReply, time, sent, reason, findings);
+        }
+        self.check_read_round(time, ReadId::Request(id), findings);
+    }
+
     fn build_step(&self, time: Timestamp, text: String) -> Step {
         Step::new(time, Actor::Server(self.replica), text)
     }
@@ -396,11 +439,11 @@ impl OutputAudit {
             self.report_message(Rule::WrongElection, time, sent, &reason, findings);
         }
         let position = match sent {
-            Sent::Reply { class: ReplyClass::Provisional, .. }
-            | Sent::Refusal
-            | Sent::Advisory
-            | Sent::VoteRequest { .. }
-            | Sent::Retired { .. } => {
+            Sent::Reply { class: ReplyClass::Provisional, id, position } => {
+                self.check_provisional_reply(time, sent, id, position, findings);
+                return None;
+            }
+            Sent::Refusal | Sent::Advisory | Sent::VoteRequest { .. } | Sent::Retired { .. } => {
                 return None;
             }
             Sent::RestartQuery { nonce } => {
@@ -479,8 +522,16 @@ impl OutputAudit {
     fn find_election_error(&mut self, sent: Sent) -> Option<String> {
         use ConsensusClaim::{Acknowledgement, Leadership, Vote};
         let (own, has_inputs) = (self.replica.index, self.saved_lsn.is_some());
-        let Process { restart, configuration, elections, led_term, elected_term, .. } =
-            &mut self.process;
+        let Process {
+            restart,
+            configuration,
+            elections,
+            led_term,
+            elected_term,
+            is_starting_by_force,
+            unreported_forced_term,
+            ..
+        } = &mut self.process;
         let (candidate, term) = match sent {
             Sent::Append { term, .. } | Sent::Consensus { claim: Leadership { term }, .. } => {
                 let is_new = term > std::mem::replace(led_term, term.max(*led_term));
@@ -495,6 +546,9 @@ impl OutputAudit {
             Sent::Consensus { claim: Acknowledgement { term, .. }, .. } => (None, term),
             _ => return None,
         };
+        if std::mem::take(is_starting_by_force) {
+            *unreported_forced_term = Some(term);
+        }
         if has_inputs && !restart.join_shard(own, configuration) {
             return Some("before enough peers have answered since its start".into());
         }

@@ -60,6 +60,10 @@ impl ReadRounds {
         read.unanswered_count += 1;
     }
 
+    pub fn is_pending(&self, id: ReadId) -> bool {
+        self.reads.contains_key(&id)
+    }
+
     pub fn answer_read(&mut self, id: ReadId) -> Option<ArrivedRead> {
         let mut read = self.reads.remove(&id)?;
         read.unanswered_count -= 1;

@@ -59,6 +59,8 @@ pub(crate) enum ShardEvent {
         flushed: LogPosition,
     },
     ClockJumped(Duration),
+    /// The first term in which a forced process voted, campaigned or acknowledged.
+    ForcedTermEntered(Term),
 }
 
 /// For the router.
@@ -263,6 +265,9 @@ impl ReplicaAudit {
         let output = &mut self.output;
         if let Some(send) = output.check_message(time, sent, &mut self.findings) {
             emit_to_shard(ShardEvent::UnverifiedSent(send));
+        }
+        if let Some(term) = output.process.unreported_forced_term.take() {
+            emit_to_shard(ShardEvent::ForcedTermEntered(term));
         }
         match sent {
             Sent::Reply { position, class: ReplyClass::Provisional, .. } => {

@@ -14,19 +14,23 @@ use super::faulted_mutations::FaultedMutations;
 use super::ids::FreeIds;
 use super::input::{ClientInput, CompletionSummary, Invocation};
 use super::operation::{Moment, PendingOperation};
+use super::overload::MIN_BACKLOG_DELAY;
 use super::paths::PathAudit;
 use super::session::Session;
 use crate::describe::describe_inode;
 use crate::faults::FaultTimeline;
 use crate::measure::LatencyRecorder;
 use crate::merge::{Batch, merge_batches};
-use crate::request::HistoryVersion;
+use crate::request::{HistoryVersion, ProvisionalResult};
 use crate::rule::Findings;
 use crate::shard::ShardInput;
 use crate::{OperationCounts, Rule};
 
 /// A load process that invokes operations this late is starved, and may cause timeouts itself.
 const MAX_SCHEDULE_DELAY: Duration = Duration::from_secs(1);
+
+/// An operation that ends unsent within this time was refused, and did not reach its deadline.
+const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(1);
 
 /// The few events that concern more than one lane.
 pub(super) enum LaneEvent {
@@ -49,6 +53,8 @@ pub(super) struct ShardOutbox {
     /// The highest LSN in a saved reply.
     saved_lsn: Lsn,
     last_grant: Timestamp,
+    /// When the shard last answered an operation that had waited in a backlog.
+    last_delayed_result: Timestamp,
 }
 
 /// The clients of some load processes.
@@ -158,6 +164,11 @@ impl Lane {
                 self.route_input(time, invocation.shard, ShardInput::Invoked(request));
                 self.start_operation(time, invocation);
             }
+            ClientInput::Provisional { id, result } if self.is_async_traverse(id) => {
+                if self.complete_provisional_traverse(now, id, result, faults).is_none() {
+                    self.report_unmatched(id);
+                }
+            }
             ClientInput::Provisional { id, result } => {
                 if let Some(shard) = self.accept_provisional(now, id, faults) {
                     self.route_input(time, shard, ShardInput::Provisional(id, result));
@@ -210,6 +221,28 @@ impl Lane {
             }
             ClientInput::Died(client) => self.remove_client(now, client, faults),
         }
+    }
+
+    fn is_async_traverse(&self, id: RequestId) -> bool {
+        let invocation = self.pending.get(&id).map(|operation| &operation.invocation);
+        invocation.is_some_and(|call| call.kind == OperationKind::Traverse && call.is_async)
+    }
+
+    /// A provisional reply is the only one of a traverse that observes its client's unsaved mkdir.
+    fn complete_provisional_traverse(
+        &mut self,
+        now: Moment,
+        id: RequestId,
+        reply: Box<ProvisionalResult>,
+        faults: &FaultTimeline,
+    ) -> Option<()> {
+        let completion = Completion::from_result(reply.position, &reply.result);
+        let summary = CompletionSummary::new(&completion);
+        let shard = self.complete_operation(now, id, summary, faults)?.invocation.shard;
+        self.paths.add_completion(now, id, &completion);
+        self.route_input(now.time, shard, ShardInput::Provisional(id, reply));
+        self.route_input(now.time, shard, ShardInput::Completed(id, completion.into()));
+        Some(())
     }
 
     fn handle_completion(
@@ -355,6 +388,29 @@ impl Lane {
             operation.ready = operation.ready.max(session.last_provisional_timeout);
         }
         let has_result = completion.get_position().is_some();
+        if let Some(outbox) = self.outboxes.get_mut(usize::from(operation.invocation.shard.0)) {
+            if has_result && now.time - operation.invoked.time >= MIN_BACKLOG_DELAY {
+                outbox.last_delayed_result = now.time;
+            } else if completion == CompletionSummary::NotSent {
+                operation.ready = operation.ready.max(outbox.last_delayed_result);
+                // A client knows a shard once that has answered, and any failure may explain later ones.
+                let OperationCounts { invoked, completed, .. } = self.counts;
+                if invoked == completed + 1
+                    && outbox.saved_lsn > Lsn(0)
+                    && now.time - operation.invoked.time < MAX_REFUSAL_DELAY
+                {
+                    let step = operation.explain_event(now.time, "is refused");
+                    let reason = "although every earlier operation of its process had a result";
+                    self.findings.report_step(
+                        Rule::UnjustifiedRefusal,
+                        operation.invocation.shard,
+                        step,
+                        reason,
+                        [],
+                    );
+                }
+            }
+        }
         if operation.provisional.is_none() && completion != CompletionSummary::NotSent {
             self.latency.record_result(
                 operation.invocation.scheduled,

@@ -60,8 +60,8 @@ impl LivenessAudit {
         } else if self.hop_time >= UNSTABLE_HOP_TIME && self.last_spurious_election >= Some(start) {
             "while disks or a network that are too slow for the failure timeout caused elections"
         } else if measure_availability(operation.ready) < required {
-            "while their clients were still getting the inode ids or the earlier results that \
-             they waited for"
+            "while their clients were still getting the inode ids, the credits or the earlier results \
+             that they waited for"
         } else if !is_isolated
             && decision_time.is_some_and(|time| measure_availability(time) < required)
         {

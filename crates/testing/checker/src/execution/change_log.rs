@@ -8,11 +8,18 @@ use crate::spill::{ColdKey, ColdTable, Row, SpillContext};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Change {
+    /// Of the entry that applies it.
     pub position: LogPosition,
+    /// Of its prepare on this shard, or else of `position`.
+    pub first_lsn: Lsn,
+    /// From here on, no transaction that was prepared before `first_lsn` is in doubt.
+    pub settled_lsn: Lsn,
     /// When its mutation was invoked.
     pub invoked: Timestamp,
-    /// Counts the changes of its directory from 1.
-    number: u64,
+    /// When its client learned that it was saved, if the model waited for that.
+    pub acknowledged: Option<Timestamp>,
+    /// Counts the changes of its directory from 1, in the order of the log that holds it.
+    pub number: u64,
     /// Keeping the name itself would retain the names of deleted files.
     pub digest: u64,
 }
@@ -22,33 +29,28 @@ fn build_key(directory: InodeId, lsn: Lsn, number: u64) -> ColdKey {
 }
 
 pub(super) struct ChangeLog {
-    /// The changes since the last spill, in log order.
+    /// Returns the LSN by which the changes are ordered and found.
+    get_lsn: fn(&Change) -> Lsn,
+    /// The changes since the last spill.
     hot: FxHashMap<InodeId, Vec<Change>>,
     pub cold: ColdTable,
 }
 
 impl ChangeLog {
-    pub fn new(spill: SpillContext) -> Self {
-        Self { hot: FxHashMap::default(), cold: ColdTable::new(spill) }
+    pub fn new(spill: SpillContext, get_lsn: fn(&Change) -> Lsn) -> Self {
+        Self { get_lsn, hot: FxHashMap::default(), cold: ColdTable::new(spill) }
     }
 
-    pub fn add_change(
-        &mut self,
-        directory: InodeId,
-        position: LogPosition,
-        invoked: Timestamp,
-        digest: u64,
-    ) {
-        let last = self.hot.get(&directory).and_then(|changes| changes.last());
-        let count_cold = || self.count_changes(directory, position.lsn);
-        let number = last.map_or_else(count_cold, |change| change.number) + 1;
-        self.hot.entry(directory).or_default().push(Change { position, invoked, number, digest });
+    /// Assigns the number of `change`.
+    pub fn add_change(&mut self, directory: InodeId, change: Change) {
+        let number = self.count_changes(directory, (self.get_lsn)(&change)) + 1;
+        self.hot.entry(directory).or_default().push(Change { number, ..change });
     }
 
     /// Yields the changes up to `end`, the latest first.
     pub fn iterate_changes(&self, directory: InodeId, end: Lsn) -> impl Iterator<Item = Change> {
         let hot = self.hot.get(&directory).map_or(&[][..], Vec::as_slice);
-        let hot = &hot[..hot.partition_point(|change| change.position.lsn <= end)];
+        let hot = &hot[..hot.partition_point(|change| (self.get_lsn)(change) <= end)];
         let cold = std::iter::once_with(move || {
             let keys = build_key(directory, Lsn(0), 0)..=build_key(directory, end, u64::MAX);
             self.cold.iterate_rows_backward(keys).map(|(_, change)| change)
@@ -62,9 +64,10 @@ impl ChangeLog {
     }
 
     pub fn spill_changes(&mut self) {
+        let get_lsn = self.get_lsn;
         self.cold.write_rows(self.hot.drain().flat_map(|(directory, changes)| {
             changes.into_iter().map(move |change| {
-                Row::new(build_key(directory, change.position.lsn, change.number), Some(change))
+                Row::new(build_key(directory, get_lsn(&change), change.number), Some(change))
             })
         }));
     }

@@ -79,6 +79,13 @@ impl DeferredReads {
         }
     }
 
+    /// No mutation may lie between the two bounds.
+    pub fn lower_bound(&mut self, request: &Request, old_bound: Lsn, new_bound: Lsn) {
+        let call = self.calls.get_mut(&self.ids[&to_key(request)]).expect("the call has a reader");
+        call.readers.remove(&(old_bound, request.id));
+        call.readers.insert((new_bound, request.id));
+    }
+
     pub fn remove_reader(&mut self, request: &Request, bound: Lsn) {
         let key = to_key(request);
         let id = self.ids[&key];

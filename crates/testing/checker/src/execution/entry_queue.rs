@@ -42,6 +42,13 @@ impl EntryQueue {
         Some(entry)
     }
 
+    pub(super) fn truncate_entries(&mut self, end: LogPosition) {
+        self.entries.retain(|entry| entry.position <= end);
+        self.term_starts.retain(|start| start.0 <= end);
+        self.executed = self.executed.min(end);
+        (self.limit, self.overdue) = (self.limit.min(end.lsn), self.overdue.min(end.lsn));
+    }
+
     pub(super) fn order_after(&mut self, invocation: LatestInvocation) {
         self.latest_invocation = self.latest_invocation.max(invocation);
     }

@@ -81,6 +81,12 @@ impl Executor {
         self.reads.add_bound(LowerBound { position, leader, time });
     }
 
+    /// A forced start has abandoned the entries after `end`, none of which changed the model.
+    pub fn truncate_log(&mut self, end: LogPosition) {
+        self.log.truncate_entries(end);
+        self.reads.limit_bounds(end);
+    }
+
     pub fn add_invocation(&mut self, request: Box<Request>) {
         if request.call.operation.is_mutation() {
             self.mutations.unexecuted.insert(request.id, request);
@@ -106,6 +112,9 @@ impl Executor {
     }
 
     pub fn add_provisional_result(&mut self, id: RequestId, result: Box<ProvisionalResult>) {
+        if let Some(read) = self.reads.find_pending_mut(id) {
+            return read.provisional = Some(result);
+        }
         if self.mutations.unexecuted.contains_key(&id) {
             self.own_writes.add_provisional(result.time, id);
         }
@@ -162,7 +171,7 @@ impl Executor {
         LogPosition { term, lsn }: LogPosition,
     ) {
         if self.log.find_term_start(lsn).0.term != term {
-            return self.verdicts.report_unsaved_position(Rule::UnsavedPosition, request);
+            return self.verdicts.report_unsaved_read(request);
         }
         self.verdicts.count_operation(request);
         match self.reads.deferred.check_reader(request, lsn) {
@@ -179,13 +188,19 @@ impl Executor {
     fn check_read(&mut self, request: Box<Request>, footprint: &mut Footprint) {
         let Some((time, position)) = request.get_acknowledgement() else { return };
         if position != self.log.executed {
-            return self.verdicts.report_unsaved_position(Rule::UnsavedPosition, &request);
+            return self.verdicts.report_unsaved_read(&request);
         }
         match check_result(&[&self.model], &request, false, footprint) {
             Ok(expected) => self.stripes.add_read(&request, &expected),
             Err(mismatch) => self.verdicts.report_mismatch(mismatch),
         }
-        self.verdicts.check_real_time(&request, self.log.latest_invocation);
+        // A provisional traverse takes effect with its mkdir, which may be saved after it returned.
+        let earlier = if request.provisional.is_some() {
+            Default::default()
+        } else {
+            self.log.latest_invocation
+        };
+        self.verdicts.check_real_time(&request, earlier);
         self.log.latest_read_invocation =
             self.log.latest_read_invocation.max((request.invoked, request.id));
         if !self.prepares.is_empty() {
@@ -221,6 +236,9 @@ impl Executor {
         let mut footprint = std::mem::take(&mut self.scratch_footprint);
         while !self.verdicts.is_stopped {
             let lsn = self.log.executed.lsn;
+            if self.notices.has_unsettled_changes() {
+                self.notices.settle_changes(lsn, self.get_resolved_lsn());
+            }
             for request in self.reads.take_completed(lsn).unwrap_or_default() {
                 self.check_read(request, &mut footprint);
             }
@@ -236,8 +254,14 @@ impl Executor {
         self.scratch_footprint = footprint;
         self.verdicts.is_stopped |= self.spill_timer.context.has_error();
         if !self.verdicts.is_stopped {
-            self.notices.check_observations(self.log.executed.lsn, &mut self.verdicts.findings);
+            self.notices.check_observations(self.get_resolved_lsn(), &mut self.verdicts.findings);
         }
+    }
+
+    /// Returns the highest executed LSN up to which no prepare is open.
+    fn get_resolved_lsn(&self) -> Lsn {
+        let first_open = self.prepares.values().map(OpenPrepare::get_lsn).min();
+        first_open.map_or(self.log.executed.lsn, |lsn| Lsn(lsn.0 - 1))
     }
 
     fn take_ready_entry(&mut self, end: Lsn) -> Option<Entry> {
@@ -361,7 +385,7 @@ impl Executor {
         for effect in footprint.effects.drain(..) {
             match effect {
                 Effect::SetEntry { parent, ref name, child } => {
-                    self.notices.add_change(position, request.invoked, parent, name, child)
+                    self.notices.add_change(position, prepare, request, parent, name, child)
                 }
                 Effect::SetHandle { handle, is_open, .. } => {
                     self.sessions.update_handles(handle.client, is_open)
@@ -397,8 +421,9 @@ impl Executor {
     pub fn check_remainder(&mut self) {
         self.mutations.check_remainder(&mut self.verdicts);
         for request in std::iter::from_fn(|| self.reads.take_completed(Lsn(u64::MAX))).flatten() {
-            self.verdicts.report_unsaved_position(Rule::UnsavedPosition, &request);
+            self.verdicts.report_unsaved_read(&request);
         }
+        self.notices.settle_changes(Lsn(u64::MAX), Lsn(u64::MAX));
         self.notices.check_observations(Lsn(u64::MAX), &mut self.verdicts.findings);
     }
 

@@ -2,6 +2,9 @@
 //!
 //! A notice may be lost in transit, which its client detects by the numbers. So the server must
 //! number every change, and the client must report a gap wherever it does not deliver one.
+//!
+//! A transaction can return before a participant has applied it. So changes are numbered in the order
+//! of their first entries, and a change has no number while an earlier prepare is in doubt.
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
@@ -15,7 +18,7 @@ use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::change_log::ChangeLog;
+use super::change_log::{Change, ChangeLog};
 use super::subscriptions::{Coverage, Subscriptions, WatchTransition};
 use crate::describe::{describe_child, describe_entry, describe_inode};
 use crate::request::{HistoryVersion, Request};
@@ -39,19 +42,24 @@ enum Observation {
 pub(crate) struct NoticeAudit {
     pub subscriptions: Subscriptions,
     clock_uncertainty: Duration,
-    /// Of each directory from its first watch on.
+    /// Of each directory from its first watch on, by position.
     changes: ChangeLog,
+    /// Those of `changes` that follow an open prepare, by their first LSN.
+    unsettled_changes: BTreeMap<Lsn, Vec<(InodeId, Change)>>,
+    /// The others, by their first LSN.
+    settled_changes: ChangeLog,
     /// By the LSN that the model must reach first.
     observations: BTreeMap<Lsn, Vec<Observation>>,
 }
 
 impl NoticeAudit {
     pub fn new(spill: SpillContext, clock_uncertainty: Duration) -> Self {
-        let changes = ChangeLog::new(spill);
         Self {
             subscriptions: Subscriptions::default(),
             clock_uncertainty,
-            changes,
+            changes: ChangeLog::new(spill.clone(), |change| change.position.lsn),
+            unsettled_changes: BTreeMap::new(),
+            settled_changes: ChangeLog::new(spill, |change| change.first_lsn),
             observations: BTreeMap::new(),
         }
     }
@@ -111,13 +119,36 @@ impl NoticeAudit {
     pub fn add_change(
         &mut self,
         position: LogPosition,
-        invoked: Timestamp,
+        prepare: Option<Lsn>,
+        request: &Request,
         parent: InodeId,
         name: &Name,
         child: Option<Child>,
     ) {
         if self.subscriptions.was_watched(parent) {
-            self.changes.add_change(parent, position, invoked, hash_change(name, child));
+            let change = Change {
+                position,
+                first_lsn: prepare.unwrap_or(position.lsn),
+                settled_lsn: Lsn(u64::MAX),
+                invoked: request.invoked,
+                acknowledged: request.get_acknowledgement().map(|(time, _)| time),
+                number: 0,
+                digest: hash_change(name, child),
+            };
+            self.changes.add_change(parent, change);
+            self.unsettled_changes.entry(change.first_lsn).or_default().push((parent, change));
+        }
+    }
+
+    pub fn has_unsettled_changes(&self) -> bool {
+        !self.unsettled_changes.is_empty()
+    }
+
+    /// At `settled_lsn`, no prepare up to `resolved_lsn` is open.
+    pub fn settle_changes(&mut self, settled_lsn: Lsn, resolved_lsn: Lsn) {
+        let settled = self.unsettled_changes.extract_if(..=resolved_lsn, |_, _| true);
+        for (directory, change) in settled.flat_map(|(_, changes)| changes) {
+            self.settled_changes.add_change(directory, Change { settled_lsn, ..change });
         }
     }
 
@@ -127,17 +158,32 @@ impl NoticeAudit {
 
     pub fn spill_changes(&mut self) {
         self.changes.spill_changes();
+        self.settled_changes.spill_changes();
     }
 
-    /// Counts the changes after `start` and up to `end`.
-    fn count_changes(&self, directory: InodeId, start: Lsn, end: Lsn) -> u64 {
-        let count_through = |lsn| self.changes.count_changes(directory, lsn);
-        count_through(end).saturating_sub(count_through(start))
+    /// Counts the changes of a subscription from `since` up to those of the entry of `change`.
+    fn count_numbered_changes(&self, directory: InodeId, since: Lsn, change: &Change) -> u64 {
+        let uncovered = self.changes.iterate_changes(directory, since);
+        let uncovered = uncovered.take_while(|other| other.position.lsn > change.first_lsn);
+        let overtaken_count = uncovered.filter(|other| other.first_lsn > change.first_lsn).count();
+        (self.settled_changes.count_changes(directory, change.first_lsn) + overtaken_count as u64)
+            .saturating_sub(self.changes.count_changes(directory, since))
     }
 
-    pub fn check_observations(&mut self, executed: Lsn, findings: &mut Findings) {
+    /// Yields the changes that had their numbers at `lsn`, the latest first.
+    fn iterate_settled_changes(
+        &self,
+        directory: InodeId,
+        lsn: Lsn,
+    ) -> impl Iterator<Item = Change> {
+        let changes = self.settled_changes.iterate_changes(directory, lsn);
+        changes.skip_while(move |change| change.settled_lsn > lsn)
+    }
+
+    /// The model has executed `resolved_lsn`, and has resolved every prepare up to there.
+    pub fn check_observations(&mut self, resolved_lsn: Lsn, findings: &mut Findings) {
         while let Some(first) =
-            self.observations.first_entry().filter(|first| *first.key() <= executed)
+            self.observations.first_entry().filter(|first| *first.key() <= resolved_lsn)
         {
             let (lsn, observations) = first.remove_entry();
             for observation in observations {
@@ -146,7 +192,8 @@ impl NoticeAudit {
                         self.check_notice(time, &notice, coverage, findings)
                     }
                     Observation::Renewal { time, client, directory, coverage } => {
-                        let Some(reason) = self.find_missed_change(directory, coverage, lsn) else {
+                        let changes = self.iterate_settled_changes(directory, lsn);
+                        let Some(reason) = self.find_missed_change(changes, coverage) else {
                             continue;
                         };
                         findings.report_violation(Rule::HiddenGap, time, directory.shard(), || {
@@ -161,7 +208,10 @@ impl NoticeAudit {
                         });
                     }
                     Observation::Count { request, directory, since, notice_count } => {
-                        let expected = self.count_changes(directory, since, lsn);
+                        let last = self.iterate_settled_changes(directory, lsn).next();
+                        let uncovered_count = self.changes.count_changes(directory, since);
+                        let expected =
+                            last.map_or(0, |last| last.number.saturating_sub(uncovered_count));
                         if expected > notice_count && !self.changes.cold.context.has_error() {
                             report_low_count(&request, notice_count, expected, findings);
                         }
@@ -178,8 +228,15 @@ impl NoticeAudit {
         coverage: Option<Coverage>,
         findings: &mut Findings,
     ) {
-        let find_gap = || Some((Rule::HiddenGap, self.find_gap(notice, coverage?)?));
-        let Some((rule, reason)) = self.verify_notice(notice).err().or_else(find_gap) else {
+        let check_sequence = |change| {
+            let gap =
+                self.find_gap(notice, &change, coverage?).map(|reason| (Rule::HiddenGap, reason));
+            gap.or_else(|| {
+                Some((Rule::NoticeOrder, self.find_inversion(notice, &change, coverage?)?))
+            })
+        };
+        let Some((rule, reason)) = self.verify_notice(notice).map_or_else(Some, check_sequence)
+        else {
             return;
         };
         if self.changes.cold.context.has_error() {
@@ -196,54 +253,78 @@ impl NoticeAudit {
     }
 
     /// Describes what is missing or repeated between `coverage` and `notice`.
-    fn find_gap(&self, notice: &Notice, coverage: Coverage) -> Option<String> {
+    fn find_gap(&self, notice: &Notice, change: &Change, coverage: Coverage) -> Option<String> {
         match coverage.last_notice {
             Some((since, number, _)) if since == notice.since => (number + 1 != notice.number)
                 .then(|| format!("the previous one was notice {number}, and no gap was reported")),
             _ => {
-                self.find_missed_change(notice.directory, coverage, Lsn(notice.position.lsn.0 - 1))
+                let earlier =
+                    self.settled_changes.iterate_changes(notice.directory, change.first_lsn);
+                self.find_missed_change(
+                    earlier.filter(|other| other.position < notice.position),
+                    coverage,
+                )
             }
         }
     }
 
-    /// Describes a change up to `end` of which the application has not learned.
+    /// Describes why `notice` had to precede the previous one.
+    fn find_inversion(
+        &self,
+        notice: &Notice,
+        change: &Change,
+        coverage: Coverage,
+    ) -> Option<String> {
+        let (_, number, lsn) = coverage.last_notice?;
+        let previous = self.changes.iterate_changes(notice.directory, lsn).next()?;
+        (change.acknowledged? + self.clock_uncertainty < previous.invoked).then(|| {
+            format!("its call had returned before the call of notice {number} was invoked")
+        })
+    }
+
+    /// Describes one of `changes`, the latest first, of which the application has not learned.
     fn find_missed_change(
         &self,
-        directory: InodeId,
+        changes: impl Iterator<Item = Change>,
         coverage: Coverage,
-        end: Lsn,
     ) -> Option<String> {
         let delivered = coverage.last_notice.unwrap_or_default().2;
-        let changes = self.changes.iterate_changes(directory, end).take(EXAMINED_CHANGE_COUNT);
-        let mut changes = changes.take_while(|change| change.position.lsn > delivered);
+        let mut changes =
+            changes.take(EXAMINED_CHANGE_COUNT).take_while(|change| change.first_lsn > delivered);
         let missed =
             changes.find(|change| change.invoked > coverage.listed + self.clock_uncertainty)?;
         Some(format!("neither the change at {} nor a gap was reported", missed.position))
     }
 
-    fn verify_notice(&self, notice: &Notice) -> Result<(), (Rule, String)> {
+    fn verify_notice(&self, notice: &Notice) -> Result<Change, (Rule, String)> {
         let (directory, lsn) = (notice.directory, notice.position.lsn);
         if !self.subscriptions.has_watched(notice.client, directory) {
             return Err((Rule::WrongNotice, "it never watched that directory".into()));
         }
         let changes = self.changes.iterate_changes(directory, lsn);
         let changes = changes.take_while(|change| change.position == notice.position);
-        let digests: SmallVec<[u64; 2]> = changes.map(|change| change.digest).collect();
-        if !digests.contains(&hash_change(&notice.name, notice.child)) {
+        let changes: SmallVec<[Change; 2]> = changes.collect();
+        let digest = hash_change(&notice.name, notice.child);
+        let Some(&change) = changes.iter().find(|change| change.digest == digest) else {
             return Err((Rule::WrongNotice, "the committed log has no such change".into()));
-        }
+        };
         if notice.since.term != notice.position.term || notice.since.lsn >= lsn {
             return Err((Rule::WrongNotice, format!("its subscription began at {}", notice.since)));
         }
         // The notices of one entry may be in any order.
-        let count = self.count_changes(directory, notice.since.lsn, lsn);
-        if !(notice.number..notice.number.saturating_add(digests.len() as u64)).contains(&count) {
+        let numbers = notice.number..notice.number.saturating_add(changes.len() as u64);
+        let count = self.count_numbered_changes(directory, notice.since.lsn, &change);
+        // The order of positions, which stored histories have, skips no change either.
+        let applied_count = changes[0]
+            .number
+            .saturating_sub(self.changes.count_changes(directory, notice.since.lsn));
+        if !numbers.contains(&count) && !numbers.contains(&applied_count) {
             return Err((
                 Rule::SkippedNotice,
                 format!("its subscription had {count} changes by then"),
             ));
         }
-        Ok(())
+        Ok(change)
     }
 }
 

@@ -30,7 +30,8 @@ pub(super) struct PendingRead {
 
 impl LowerBound {
     pub fn check_position(self, request: &Request, position: LogPosition) -> Result<(), Mismatch> {
-        if position.lsn >= self.position.lsn {
+        let is_deposed = request.provisional.is_some() && position.term < self.position.term;
+        if position.lsn >= self.position.lsn && !is_deposed {
             return Ok(());
         }
         let saved = self.position;
@@ -67,6 +68,19 @@ impl Reads {
     pub fn add_bound(&mut self, bound: LowerBound) {
         if bound.position.lsn > self.uncertain_bounds.back().unwrap_or(&self.bound).position.lsn {
             self.uncertain_bounds.push_back(bound);
+        }
+    }
+
+    /// No read has to observe the abandoned entries after `end`.
+    pub fn limit_bounds(&mut self, end: LogPosition) {
+        for read in
+            self.pending.values().filter(|read| read.is_deferred && read.bound.position > end)
+        {
+            self.deferred.lower_bound(&read.request, read.bound.position.lsn, end.lsn);
+        }
+        let bounds = self.pending.values_mut().map(|read| &mut read.bound);
+        for bound in bounds.chain(&mut self.uncertain_bounds).chain([&mut self.bound]) {
+            bound.position = bound.position.min(end);
         }
     }
 

@@ -75,4 +75,11 @@ impl Verdicts {
             format!("was acknowledged at {position}, but the committed log lacks that entry");
         self.report_mismatch(Mismatch::new(rule, request, predicate));
     }
+
+    /// The position of a provisional traverse is lost with the mkdir that it observed.
+    pub(super) fn report_unsaved_read(&mut self, request: &Request) {
+        if request.provisional.is_none() {
+            self.report_unsaved_position(Rule::UnsavedPosition, request);
+        }
+    }
 }

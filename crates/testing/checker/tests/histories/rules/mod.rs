@@ -5,6 +5,7 @@ mod client_order;
 mod consensus;
 mod deferred;
 mod disks;
+mod forced_starts;
 mod notices;
 mod output;
 mod paths;
@@ -69,6 +70,7 @@ fn every_rule_has_a_scenario() {
         output::RULES,
         paths::RULES,
         results::RULES,
+        forced_starts::RULES,
         sessions::RULES,
         stripes::RULES,
         transactions::RULES,

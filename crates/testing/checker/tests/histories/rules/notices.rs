@@ -1,7 +1,7 @@
 //! Notices, and the gaps between them.
 
 use flushline_history::{ClientEvent, HarnessEvent};
-use flushline_protocol::{ClientId, LogPosition, Notice, Operation, Success};
+use flushline_protocol::{Child, ClientId, LogPosition, Notice, Operation, Success};
 
 use crate::builder::{History, LEADER, to_position};
 use crate::namespace::*;
@@ -13,6 +13,7 @@ super::define_scenarios! {
     HiddenGap: skip_first_notice,
     HiddenGap: deliver_notice_twice,
     HiddenGap: miss_last_notice,
+    NoticeOrder: announce_later_call_first,
     NotIdle: keep_subscription_of_closed_connection,
 }
 
@@ -22,16 +23,17 @@ fn watch_directory(history: &mut History, notice_count: u64) {
 }
 
 fn receive_removal(history: &mut History, number: u64, position: LogPosition, name: &str) {
+    receive_notice(history, number, (position, name, None));
+}
+
+fn receive_notice(
+    history: &mut History,
+    number: u64,
+    (position, name, child): (LogPosition, &str, Option<Child>),
+) {
     let (client, name) = (ClientId(1), to_name(name));
-    let notice = Notice {
-        client,
-        since: to_position(1, 1),
-        number,
-        position,
-        directory: A,
-        name,
-        child: None,
-    };
+    let notice =
+        Notice { client, since: to_position(1, 1), number, position, directory: A, name, child };
     history.record_client(ClientEvent::NoticeReceived(notice));
 }
 
@@ -97,4 +99,23 @@ fn keep_subscription_of_closed_connection(history: &mut History, is_faulty: bool
         watch_directory(history, 0);
     }
     history.record_harness(HarnessEvent::SubscriptionsCounted { replica: LEADER, count: 1 });
+}
+
+/// A rename into the directory returns from its other shard, and a create overtakes its resolution.
+fn announce_later_call_first(history: &mut History, is_faulty: bool) {
+    let renamed = Ok(Success::Renamed { moved: F, replaced: None });
+    history.run_transaction(build_rename(A, "f", B, "f"), renamed.clone());
+    history.drain_pipeline();
+    watch_directory(history, 0);
+    let rename = history.invoke_sync(build_rename(B, "f", A, "data"));
+    let transaction = history.decide_transaction(rename);
+    history.send_reply(rename, history.get_last_position(S1), renamed);
+    let (create, result) = build_create("done", 5);
+    let Operation::Create { id, .. } = create else { unreachable!() };
+    let done = (history.run_mutation(create, result).1, "done", Some(Child { id, ..FILE }));
+    let resolution = flushline_history::EntryLabel::Resolved { transaction, is_executed: true };
+    let data = (history.commit_entry(S0, resolution), "data", Some(FILE));
+    for (number, change) in (1..).zip(if is_faulty { [done, data] } else { [data, done] }) {
+        receive_notice(history, number, change);
+    }
 }

@@ -14,6 +14,7 @@ super::define_scenarios! {
     WrongPath: overlap_step_that_may_have_changed,
     WrongPath: use_step_from_before_the_call,
     WrongPath: return_other_inode,
+    StaleRead: answer_async_traverse_from_saved_state,
 }
 
 const RESOLUTION: ResolutionId = ResolutionId { client: ClientId(1), number: 1 };
@@ -79,4 +80,17 @@ fn use_step_from_before_the_call(history: &mut History, is_faulty: bool) {
 fn return_other_inode(history: &mut History, is_faulty: bool) {
     let [_, first, second] = run_steps(history, true);
     complete_resolution(history, if is_faulty { DIRECTORY } else { FILE }, [first, second]);
+}
+
+/// A provisional traverse may name an entry that is never saved, but none before a saved one.
+fn answer_async_traverse_from_saved_state(history: &mut History, is_faulty: bool) {
+    history.run_mutation(build_unlink(A, "f"), REMOVED);
+    let id = history.invoke_operation(
+        1,
+        build_traverse(ROOT, "a"),
+        flushline_protocol::Durability::Async,
+    );
+    let position = to_position(1, if is_faulty { 1 } else { 3 });
+    let success = build_traversal(ROOT, DIRECTORY, false).unwrap();
+    history.record_client(ClientEvent::Provisional { id, position, success });
 }
