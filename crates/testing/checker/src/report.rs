@@ -137,6 +137,9 @@ pub struct Measurements {
     /// `latency` without the time in which a shard that the operation names had an outage.
     #[serde(default)]
     pub net_latency: Latency,
+    /// `net_latency` for the operations on all stripes of a directory.
+    #[serde(default)]
+    pub striped_net_latency: Latency,
     /// `latency` for operations that needed no faulted shard: directly, through lock waits or
     /// through client order.
     pub healthy_latency: Latency,

@@ -17,7 +17,12 @@ pub fn monitor_load(run: Run, loads: LoadGroup, stop: &Receiver<()>) -> anyhow::
     let core_count = options.count_local_cores();
     let read_cpu_time = || core_count.map(|_| measure_cpu_time(loads.deployment)).transpose();
     let (start_time, initial_cpu_time) = (Instant::now(), read_cpu_time()?.unwrap_or_default());
-    while stop.recv_timeout(PROGRESS_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+    let mut sample_time = start_time;
+    // A sample takes seconds on a saturated machine.
+    while stop.recv_timeout(PROGRESS_INTERVAL.saturating_sub(sample_time.elapsed()))
+        == Err(RecvTimeoutError::Timeout)
+    {
+        sample_time = Instant::now();
         let _task = progress.watchdog.watch_task("a load process");
         let status = loads.call_all(LoadRequest::GetStatus)?;
         if let Some((core_count, cpu_time)) = core_count.zip(read_cpu_time()?) {

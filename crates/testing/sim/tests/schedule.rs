@@ -299,3 +299,14 @@ fn jitter_varies_due_times_and_placement_groups_replicas() {
         report.faults.iter().all(|fault| fault.targets.len() == 2 && list_shards(fault).len() == 2)
     );
 }
+
+#[test]
+fn fault_whose_state_is_missed_is_not_injected() {
+    let campaign = parse_campaign(
+        "faults = [{ kind = 'power-loss', flush_stall_s = 0, wait_for.waiters = 60000, trigger_timeout_s = 0.05 }]",
+    );
+    let report = run_seed(&campaign, 1, &RunOptions::default()).unwrap();
+    assert_eq!(report.verdict, Verdict::Inconclusive, "{report}");
+    assert!(report.faults.len() > 1 && report.faults.iter().all(|fault| fault.is_ineffective));
+    assert_eq!((report.crashes, report.gaps), (vec![], vec![]));
+}

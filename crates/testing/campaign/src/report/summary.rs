@@ -150,10 +150,12 @@ impl Report {
         let is_inconclusive = self.verdict == Verdict::Inconclusive;
         let missed =
             self.requirements.iter().filter(move |result| is_inconclusive && !result.is_met);
+        // The reason for an early end comes first, and causes the other gaps.
+        let gap_count = if self.abort_reason.is_some() { 1 } else { self.gaps.len() };
         let errors = self.errors.iter().map(|error| ("error", error.clone()));
         errors
             .chain(violations)
-            .chain(self.gaps.iter().map(|gap| ("incomplete", gap.clone())))
+            .chain(self.gaps.iter().take(gap_count).map(|gap| ("incomplete", gap.clone())))
             .chain(missed.map(|result| ("missed", result.to_string())))
     }
 

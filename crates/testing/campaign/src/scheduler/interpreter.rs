@@ -344,7 +344,11 @@ impl RunningFault {
             Wait::Time(deadline) => now >= deadline,
             Wait::Condition { condition, deadline } => {
                 let is_met = self.is_condition_met(condition, &context.monitor);
-                self.has_missed_trigger |= !is_met && now >= deadline;
+                if !is_met && now >= deadline {
+                    let shards = self.terms.keys().map(|&shard| context.monitor.get_shard(shard));
+                    let replicas = Vec::from_iter(shards.flat_map(ShardMonitor::rank_replicas));
+                    (self.has_missed_trigger, self.steps) = (true, plan_cancellation(&replicas));
+                }
                 is_met || now >= deadline
             }
             Wait::PreferredLeaders { deadline } => {

@@ -43,7 +43,7 @@ pub(super) enum Step {
     TransferLeadership(ReplicaId),
     /// Waits until every target has exited because of its failed flush.
     WaitForFlushFailures,
-    /// At its timeout the fault continues, but is ineffective.
+    /// At its timeout the fault is cancelled, and is ineffective.
     WaitForCondition(Condition),
     /// Waits until every shard of the fault is healthy.
     WaitForRecovery,
@@ -487,7 +487,7 @@ impl Planner<'_> {
     }
 }
 
-/// The steps that replace the rest of a plan when no armed crash point was reached.
+/// The steps that replace the rest of a plan when the state for which it waits was not reached.
 pub(super) fn plan_cancellation(targets: &[ReplicaId]) -> VecDeque<Step> {
     // The thaw covers a point that is reached between the timeout and the disarming.
     let actions: [fn(ReplicaId) -> Action; 3] = [build_disarming, Action::Thaw, |replica| {

@@ -347,7 +347,7 @@ impl Lane {
         operation.provisional = Some(now);
         operation.update_exposure(session.blocked_until, faults);
         self.latency.record_result(
-            operation.invocation.scheduled,
+            &operation.invocation,
             now.time,
             !operation.is_faulted,
             |shard| session.needs_shard(&operation.invocation, shard),
@@ -413,7 +413,7 @@ impl Lane {
         }
         if operation.provisional.is_none() && completion != CompletionSummary::NotSent {
             self.latency.record_result(
-                operation.invocation.scheduled,
+                &operation.invocation,
                 now.time,
                 !operation.is_faulted,
                 |shard| session.needs_shard(&operation.invocation, shard),
@@ -475,7 +475,7 @@ impl Lane {
         session.fsyncs.check_fsync(&fsync, time, unsaved, latest_fsync, &mut self.findings);
         fsync.update_exposure(session.blocked_until, faults);
         self.latency.record_result(
-            fsync.invocation.scheduled,
+            &fsync.invocation,
             time,
             !fsync.is_faulted,
             |shard| session.needs_shard(&fsync.invocation, shard),

@@ -24,8 +24,7 @@ use flushline_protocol::{
 };
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::input::ClientInput;
-use self::input::Invocation;
+pub(crate) use self::input::{ClientInput, Invocation};
 use self::lane::{Lane, LaneEvent};
 use self::liveness::LivenessAudit;
 use self::operation::PendingOperation;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use flushline_protocol::{ShardId, Timestamp};
 use hdrhistogram::Histogram;
 
+use crate::clients::Invocation;
 use crate::faults::{AFTERMATH, FaultTimeline};
 use crate::{Latency, Measurements, TIMELINE_INTERVAL};
 
@@ -53,6 +54,7 @@ impl Distribution {
 #[derive(Default)]
 pub(crate) struct LatencyRecorder {
     net: Distribution,
+    striped_net: Distribution,
     healthy: Distribution,
     healthy_during_faults: Distribution,
     fault_free: Distribution,
@@ -64,16 +66,21 @@ pub(crate) struct LatencyRecorder {
 impl LatencyRecorder {
     pub fn record_result(
         &mut self,
-        scheduled: Timestamp,
+        invocation: &Invocation,
         now: Timestamp,
         is_healthy: bool,
         is_needed: impl Fn(ShardId) -> bool,
         faults: &FaultTimeline,
     ) {
         const INTERVAL_NS: u64 = TIMELINE_INTERVAL.as_nanos() as u64;
+        let scheduled = invocation.scheduled;
         let interval = self.intervals.entry(Timestamp(now.0 - now.0 % INTERVAL_NS)).or_default();
         interval.record_latency(now - scheduled);
-        self.net.record_latency(now - scheduled - faults.sum_outages(scheduled..now, is_needed));
+        let net_latency = now - scheduled - faults.sum_outages(scheduled..now, is_needed);
+        self.net.record_latency(net_latency);
+        if invocation.striped_directory.is_striped() {
+            self.striped_net.record_latency(net_latency);
+        }
         if is_healthy {
             self.healthy.record_latency(now - scheduled);
             match faults.get_latest_end() {
@@ -138,6 +145,7 @@ impl LatencyTimeline {
         Measurements {
             latency: self.all.to_summary(),
             net_latency: sum_parts(|recorder| &recorder.net),
+            striped_net_latency: sum_parts(|recorder| &recorder.striped_net),
             healthy_latency: sum_parts(|recorder| &recorder.healthy),
             healthy_latency_during_faults: sum_parts(|recorder| &recorder.healthy_during_faults),
             fault_free_latency: sum_parts(|recorder| &recorder.fault_free),
