@@ -1,5 +1,7 @@
 # Path walks on the mount
 
+The prefetch that this entry chose was later removed. [mount-kernel-state.md](mount-kernel-state.md) says why.
+
 ## Problem
 
 Without caching, the kernel sends a getattr and a lookup for each component, one after the other. They took three round trips,

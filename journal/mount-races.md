@@ -1,5 +1,7 @@
 # POSIX results across two mounts
 
+The second node ids and the reading of stacks were later replaced, as [mount-kernel-state.md](mount-kernel-state.md) describes.
+
 ## Problem
 
 An audit found six differences from a local filesystem, with no fault injected. The kernel turns one system call into

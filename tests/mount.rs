@@ -2,10 +2,14 @@
 //! they were skipped.
 
 mod common;
+#[path = "mount/model.rs"]
+mod model;
 #[path = "mount/paths.rs"]
 mod paths;
 #[path = "mount/races.rs"]
 mod races;
+#[path = "mount/random_calls.rs"]
+mod random_calls;
 #[path = "mount/stripes.rs"]
 mod stripes;
 #[path = "mount/two_mounts.rs"]
@@ -18,6 +22,8 @@ use std::path::Path;
 use std::process::{Child, Command};
 
 use common::{TestCluster, report_skipped_test, run_command, send_signal, wait_until};
+use rustix::fs::{SeekFrom, seek};
+use rustix::io::Errno;
 use rustix::process::{Signal, geteuid};
 use serde_json::json;
 use tempfile::TempDir;
@@ -238,9 +244,6 @@ fn path_walk_passes_a_directory_whose_attributes_are_in_doubt() {
     let Some(mounts) = Mounts::start("--shards 2 --replicas 1 --disk simulated", &[]) else {
         return;
     };
-    if fs::read("/proc/self/stack").is_err() {
-        return report_skipped_test("needs to read kernel stacks");
-    }
     mounts.cluster.run("fs mkdir -p /top/directory --shard 0");
     let mut client = mounts.cluster.start_batch_client();
     assert_eq!(client.call(json!({"op": "mkdir", "path": "/granted", "shard": 1}))["ok"], true);
@@ -250,11 +253,32 @@ fn path_walk_passes_a_directory_whose_attributes_are_in_doubt() {
     client.send_json(json!({"op": "mkdir", "path": "/top/new", "shard": 1}));
     wait_until("the second mkdir is in doubt", is_in_doubt);
 
-    std::thread::scope(|scope| {
-        let link_count = scope.spawn(|| mounts.path().join("a/top").metadata().unwrap().nlink());
-        mounts.run_script("touch a/top/directory/file; env -C b/top stat directory/file");
-        assert!(!link_count.is_finished());
-        mounts.cluster.run("fault resume-flush --shard 1 --replica all");
-        assert_eq!(link_count.join().unwrap(), 4);
-    });
+    mounts.run_script("touch a/top/directory/file; env -C b/top stat directory/file");
+    // The count is 3 without the new directory and 4 with it, and 1 means that it is unknown.
+    let read_link_count = || mounts.path().join("a/top").metadata().unwrap().nlink();
+    assert_eq!(read_link_count(), 1);
+    mounts.cluster.run("fault resume-flush --shard 1 --replica all");
+    wait_until("the link count is known", || read_link_count() != 1);
+    assert_eq!(read_link_count(), 4);
+}
+
+#[test]
+fn file_is_one_hole_up_to_its_current_size() {
+    let Some(mounts) = Mounts::start("--shards 1 --replicas 1", &[]) else { return };
+    let file = File::create_new(mounts.path().join("a/file")).unwrap();
+    mounts.run_script("truncate -s 100 b/file");
+    assert_eq!(seek(&file, SeekFrom::Hole(99)), Ok(99));
+    assert_eq!(seek(&file, SeekFrom::Hole(100)), Err(Errno::NXIO));
+    assert_eq!(seek(&file, SeekFrom::Data(0)), Err(Errno::NXIO));
+}
+
+#[test]
+fn capability_overrides_the_mode_in_an_open() {
+    let Some(mounts) = Mounts::start("--shards 1 --replicas 1", &["setpriv"]) else { return };
+    let output = mounts.run_script(
+        "mkdir -m 700 a/private; install -m 600 /dev/null a/private/file
+        setpriv --reuid 7 --inh-caps +dac_read_search --ambient-caps +dac_read_search \
+            sh -ec 'ls b/private; cat b/private/file'",
+    );
+    assert_eq!(output, "file\n");
 }

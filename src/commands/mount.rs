@@ -12,7 +12,6 @@ use crate::exit::{Exit, reject_input};
 /// Serve the namespace as a FUSE filesystem, until it is unmounted or interrupted
 ///
 /// Files hold no data: a write fails with EOPNOTSUPP. Every mutation returns once it is saved.
-/// To resolve a path in one round trip, a mount by root reads it from the memory of the calling process.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  flushline mount --cluster my-cluster /mnt/flushline")]
 pub struct Arguments {

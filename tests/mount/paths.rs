@@ -1,4 +1,4 @@
-//! Path walks whose reads the mount sends in advance.
+//! Path walks, and the reads that they take.
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
@@ -31,29 +31,11 @@ impl Mounts {
 }
 
 #[test]
-fn known_path_takes_one_read_per_component() {
-    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
-    if fs::read("/proc/self/stack").is_err() {
-        return report_skipped_test("needs to read kernel stacks");
-    }
-    let directory = ["d"; 11].join("/");
-    mounts.cluster.run(&format!("fs mkdir -p {directory}"));
-    mounts.cluster.run(&format!("fs create {directory}/f"));
-    let path = mounts.path().join(format!("a/{directory}/f"));
-    // The first call sees the directories. A caller that is preempted has no readable stack.
-    let counts = [(); 8].map(|()| mounts.count_reads(|| _ = path.metadata().unwrap()));
-    assert_eq!(counts.into_iter().min(), Some(12), "{counts:?}");
-    let create_file = |index| _ = File::create(path.with_file_name(format!("{index}"))).unwrap();
-    let counts: [_; 8] = std::array::from_fn(|index| mounts.count_reads(|| create_file(index)));
-    assert_eq!(counts.into_iter().min(), Some(12), "{counts:?}");
-}
-
-#[test]
 fn call_never_gets_what_was_read_for_an_earlier_one() {
     let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
     mounts.cluster.run("fs mkdir -p /d/d/d");
     let root = mounts.path().join("a");
-    // The mount predicts more names than these walks look up, and no getattr ends the call.
+    // No getattr ends these calls.
     for path in ["d", "d/../d", "d/d/../../d", "./d/d/../../d/d/.."] {
         let directory = open(root.join(path), OFlags::PATH, Mode::empty()).unwrap();
         mounts.cluster.run("fs mv /d/d /d/moved");

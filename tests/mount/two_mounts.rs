@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use rustix::fs::{self as system, FlockOperation, RawDir, RenameFlags, SeekFrom, XattrFlags};
 use rustix::io::Errno;
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 use serde_json::json;
 
 use crate::Mounts;
@@ -118,6 +121,75 @@ fn parent_of_the_working_directory_follows_a_move_by_the_other_mount() {
         test -e $top/b/*last/created
         test .. -ef $top/a/*last/renamed"#,
     );
+}
+
+#[test]
+fn directory_that_the_other_mount_moved_can_be_renamed_and_keeps_its_inode_number() {
+    for options in ["", "--cache-timeout 600"] {
+        let Some(mounts) = Mounts::start_with_options(CLUSTER_OPTIONS, options, &[]) else {
+            return;
+        };
+        let locate = |path| mounts.path().join(path);
+        mounts.run_script("mkdir -p a/old/moved a/new");
+        let directory = File::open(locate("a/old/moved")).unwrap();
+        fs::rename(locate("b/old/moved"), locate("b/new/moved")).unwrap();
+        fs::rename(locate("a/new/moved"), locate("a/old/renamed")).unwrap();
+        assert_eq!(
+            system::stat(locate("a/old/renamed")).unwrap().st_ino,
+            system::fstat(directory).unwrap().st_ino
+        );
+    }
+}
+
+#[test]
+fn former_ancestor_is_found_below_the_working_directory() {
+    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
+    mounts.run_script(
+        "top=$PWD; mkdir -p a/outer/middle/inner; cd a/outer/middle/inner
+        mv $top/b/outer/middle $top/b; mv $top/b/outer $top/b/middle/inner
+        test outer/.. -ef .",
+    );
+}
+
+/// Threads of low priority share a busy core, so the kernel applies their replies late.
+#[test]
+fn late_reply_to_another_thread_hides_no_change() {
+    let Some(mounts) = Mounts::start(CLUSTER_OPTIONS, &[]) else { return };
+    let changed = File::create_new(mounts.path().join("a/file")).unwrap();
+    let observed = File::open(mounts.path().join("b/file")).unwrap();
+    let mut cores = CpuSet::new();
+    cores.set(sched_getcpu());
+    let is_core_busy = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let checks = scope.spawn(|| {
+            for size in 0..1000 {
+                is_core_busy.store(true, Ordering::SeqCst);
+                std::thread::sleep(Duration::from_micros(size % 300));
+                changed.set_len(size).unwrap();
+                is_core_busy.store(false, Ordering::SeqCst);
+                assert_eq!(system::seek(&observed, SeekFrom::End(0)), Ok(size));
+            }
+        });
+        let repeat_on_core = |niceness, action: &dyn Fn()| {
+            sched_setaffinity(None, &cores).unwrap();
+            rustix::process::nice(niceness).unwrap();
+            while !checks.is_finished() {
+                action();
+            }
+        };
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| repeat_on_core(19, &|| _ = system::fstat(&observed).unwrap()));
+            }
+            scope.spawn(|| {
+                repeat_on_core(0, &|| {
+                    if !is_core_busy.load(Ordering::SeqCst) {
+                        std::thread::sleep(Duration::from_micros(50));
+                    }
+                })
+            });
+        });
+    });
 }
 
 /// Returns the names after `offset`, each with the offset after it.

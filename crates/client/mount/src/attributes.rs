@@ -14,15 +14,19 @@ use flushline_client::{
 };
 use fuser::INodeNo;
 
-use crate::convert::to_saved_attributes;
+use crate::convert::{to_inode, to_saved_attributes};
 use crate::state::{MountState, ignore_missing};
 
 impl MountState {
     pub async fn fetch_attributes(&self, node: INodeNo) -> Result<Attributes, Error> {
-        match ignore_missing(self.get_root_client().getattr(self.get_inode(node)).await)? {
-            Some(attributes) => Ok(self.record_attributes(node, attributes)),
+        match ignore_missing(self.get_root_client().getattr(to_inode(node)).await)? {
+            Some(attributes) => Ok(self.record_attributes(attributes)),
             None => self.update_deleted_inode(node, |_| {}),
         }
+    }
+
+    pub async fn fetch_size(self, node: INodeNo) -> Result<u64, Error> {
+        Ok(self.fetch_attributes(node).await?.size)
     }
 
     /// With `is_open`, a truncation needs no write permission, like `ftruncate`.
@@ -33,7 +37,7 @@ impl MountState {
         changes: AttributeChanges,
         is_open: bool,
     ) -> Result<Attributes, Error> {
-        let inode = self.get_inode(node);
+        let inode = to_inode(node);
         let result = match client.setattr(inode, changes).await {
             Err(Error::Errno(Errno::EACCES)) if is_open && changes.size.is_some() => {
                 // Setting the gid clears setuid and setgid, as a truncation by the caller would.
@@ -48,19 +52,19 @@ impl MountState {
             Err(Error::Errno(Errno::ENOENT)) if is_open || !self.is_caching() => {
                 self.update_deleted_inode(node, |attributes| apply_changes(attributes, changes))
             }
-            result => Ok(self.record_attributes(node, to_saved_attributes(result?).value)),
+            result => Ok(self.record_attributes(to_saved_attributes(result?).value)),
         }
     }
 
     pub async fn get_xattr(&self, node: INodeNo, name: Bytes) -> Result<Bytes, Error> {
-        let result = self.get_root_client().getxattr(self.get_inode(node), name.clone()).await;
+        let result = self.get_root_client().getxattr(to_inode(node), name.clone()).await;
         self.fall_back_to_local_xattrs(result, node, |xattrs| {
             xattrs.get(&name).cloned().ok_or(Errno::ENODATA)
         })
     }
 
     pub async fn list_xattrs(&self, node: INodeNo) -> Result<Vec<Bytes>, Error> {
-        let result = self.get_root_client().listxattr(self.get_inode(node)).await;
+        let result = self.get_root_client().listxattr(to_inode(node)).await;
         self.fall_back_to_local_xattrs(result, node, |xattrs| Ok(xattrs.keys().cloned().collect()))
     }
 
@@ -72,7 +76,7 @@ impl MountState {
         value: Bytes,
         mode: XattrMode,
     ) -> Result<(), Error> {
-        let result = client.setxattr(self.get_inode(node), name.clone(), value.clone(), mode).await;
+        let result = client.setxattr(to_inode(node), name.clone(), value.clone(), mode).await;
         self.fall_back_to_local_xattrs(result.map(drop), node, |xattrs| {
             match (mode, xattrs.contains_key(&name)) {
                 (XattrMode::Create, true) => return Err(Errno::EEXIST),
@@ -89,7 +93,7 @@ impl MountState {
         node: INodeNo,
         name: Bytes,
     ) -> Result<(), Error> {
-        let result = client.removexattr(self.get_inode(node), name.clone()).await;
+        let result = client.removexattr(to_inode(node), name.clone()).await;
         self.fall_back_to_local_xattrs(result.map(drop), node, |xattrs| {
             xattrs.remove(&name).map(drop).ok_or(Errno::ENODATA)
         })
@@ -108,9 +112,8 @@ impl MountState {
         Ok(result.ok_or(Errno::ENOENT)??)
     }
 
-    pub fn record_attributes(&self, node: INodeNo, attributes: Attributes) -> Attributes {
-        // The root has no node, and is never deleted.
-        _ = self.update_node(node, |node| node.last_attributes = attributes);
+    pub fn record_attributes(&self, attributes: Attributes) -> Attributes {
+        self.lock_tables().nodes.record_attributes(attributes);
         attributes
     }
 

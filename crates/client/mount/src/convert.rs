@@ -6,13 +6,13 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use flushline_client::{
-    AttributeChanges, Attributes, ChangedInode, Credentials, Errno, FileKind, FileTime, Mutation,
-    Name, TimeChange, to_file_time,
+    AttributeChanges, Attributes, ChangedInode, Credentials, Errno, FileKind, FileTime, InodeId,
+    Mutation, Name, TimeChange, to_file_time,
 };
 use fuser::{FileAttr, FileType, Generation, INodeNo, Request, SetAttr, TimeOrNow};
 
 use crate::nodes::Location;
-use crate::threads::ThreadId;
+use crate::threads::{ThreadId, ThreadStatus};
 
 pub(crate) const BLOCK_BYTES: u32 = 4096;
 /// Inode ids are never reused.
@@ -29,6 +29,14 @@ const FILE_TYPES: [(FileKind, FileType); 7] = [
     (FileKind::CharacterDevice, FileType::CharDevice),
     (FileKind::BlockDevice, FileType::BlockDevice),
 ];
+
+pub(crate) fn to_inode(node: INodeNo) -> InodeId {
+    InodeId(node.0)
+}
+
+pub(crate) fn to_node(inode: InodeId) -> INodeNo {
+    INodeNo(inode.0)
+}
 
 pub(crate) fn to_file_type(kind: FileKind) -> FileType {
     FILE_TYPES.iter().find(|pair| pair.0 == kind).expect("FILE_TYPES is complete").1
@@ -48,7 +56,7 @@ pub(crate) fn to_bytes(text: &OsStr) -> Bytes {
 
 pub(crate) fn to_file_attr(attributes: &Attributes) -> FileAttr {
     FileAttr {
-        ino: INodeNo(attributes.id.0),
+        ino: to_node(attributes.id),
         size: attributes.size,
         blocks: 0,
         atime: to_system_time(attributes.atime),
@@ -83,11 +91,21 @@ pub(crate) fn to_changes(changes: &SetAttr) -> AttributeChanges {
 
 /// FUSE does not pass supplementary groups, so they come from the status of the calling thread.
 pub(crate) fn read_credentials(request: &Request) -> Credentials {
+    read_caller(request).0
+}
+
+/// The service knows no capabilities. It treats the open of a caller that may have one to override
+/// permissions as root's, so that the kernel's check decides.
+pub(crate) fn read_open_credentials(request: &Request) -> Credentials {
+    let (credentials, status) = read_caller(request);
+    if status.lacks_permission_override() { credentials } else { Credentials::default() }
+}
+
+fn read_caller(request: &Request) -> (Credentials, ThreadStatus) {
     let (uid, gid) = (request.uid().unwrap_or(OVERFLOW_ID), request.gid().unwrap_or(OVERFLOW_ID));
-    if uid == 0 {
-        return Credentials { uid, gid, groups: Vec::new() };
-    }
-    Credentials { uid, gid, groups: ThreadId::from(request).read_status().list_groups() }
+    let status =
+        if uid == 0 { ThreadStatus::default() } else { ThreadId::from(request).read_status() };
+    (Credentials { uid, gid, groups: status.list_groups() }, status)
 }
 
 fn to_system_time(time: FileTime) -> SystemTime {

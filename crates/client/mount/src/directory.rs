@@ -13,7 +13,7 @@ use fuser::{FileHandle, INodeNo, ReplyDirectory, ReplyDirectoryPlus};
 use futures_util::future::try_join_all;
 use tokio::sync::OwnedMutexGuard;
 
-use crate::convert::{GENERATION, to_file_attr, to_file_type, to_location};
+use crate::convert::{GENERATION, to_file_attr, to_file_type, to_location, to_node};
 use crate::name_log::NameLog;
 use crate::state::{MountState, ignore_missing};
 
@@ -74,7 +74,7 @@ impl DirectoryStream {
     /// Adds the entries after `offset`, which was just passed to `seek_to_offset`, to `reply`.
     pub fn fill_reply(&self, offset: u64, reply: &mut ReplyDirectory) {
         for (next_offset, name, child) in self.iterate_entries(offset) {
-            if reply.add(INodeNo(child.id.0), next_offset, to_file_type(child.kind), name) {
+            if reply.add(to_node(child.id), next_offset, to_file_type(child.kind), name) {
                 return;
             }
         }
@@ -158,7 +158,7 @@ impl MountState {
                     reply.add(next_offset, name, &timeout, &to_file_attr(&attributes), GENERATION)
                 }
                 None => {
-                    let (node, kind) = (INodeNo(child.id.0), to_file_type(child.kind));
+                    let (node, kind) = (to_node(child.id), to_file_type(child.kind));
                     reply.add_without_attr(node, next_offset, kind, name)
                 }
             };

@@ -1,45 +1,41 @@
 //! Translates FUSE requests.
 //!
-//! The kernel checks permissions. Mutations carry the caller's credentials, so that the server
-//! checks them again atomically. Reads run as root, because a read through an open descriptor must
-//! not depend on the present mode.
+//! The kernel checks permissions. Opens and mutations carry the caller's credentials, so that the
+//! server checks them again atomically. Reads run as root, because a read through an open descriptor
+//! must not depend on the present mode.
 
 use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use flushline_client::{Attributes, Client, Error, InodeId, Mutation, Name, Operation, XattrMode};
 use fuser::{
-    FileAttr, FileHandle, FileType, FopenFlags, INodeNo, InitFlags, KernelConfig, LockOwner,
-    LockType, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData,
-    ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs,
-    ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, WriteFlags, XattrFlags,
+    FileHandle, FileType, FopenFlags, INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode,
+    OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory,
+    ReplyDirectoryPlus, ReplyEmpty, ReplyEntry, ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs,
+    ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr, Whence, WriteFlags,
+    XattrFlags,
 };
 use tokio::runtime::{self, Runtime};
 
 use crate::MountOptions;
 use crate::convert::{
-    BLOCK_BYTES, GENERATION, read_credentials, to_bytes, to_changes, to_file_attr, to_file_kind,
-    to_location, to_saved_attributes,
+    BLOCK_BYTES, GENERATION, read_credentials, read_open_credentials, to_bytes, to_changes,
+    to_file_attr, to_file_kind, to_inode, to_location, to_saved_attributes,
 };
-use crate::directory::DirectoryStream;
 use crate::requests::Target;
-use crate::state::{Entry, Handle, MountState};
+use crate::state::MountState;
 
 /// Direct I/O makes a write or a shared mapping fail at once, instead of in a later writeback.
 const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_DIRECT_IO.union(FopenFlags::FOPEN_NOFLUSH);
 /// Only for the free inode count of statfs.
 const ESTIMATED_BYTES_PER_INODE: u64 = 128;
-const MAX_PROCESS_WAIT_THREADS: usize = 16;
 
 pub struct Filesystem {
-    state: MountState,
+    pub(crate) state: MountState,
     options: MountOptions,
-    /// Sends replies under load, and runs the timers and child processes of signalled requests and moved
-    /// directories.
+    /// Sends replies under load, and runs the timers.
     runtime: Runtime,
 }
 
@@ -52,16 +48,10 @@ impl Filesystem {
     ) -> io::Result<Self> {
         let runtime = runtime::Builder::new_multi_thread()
             .worker_threads(thread_count.div_ceil(4))
-            .max_blocking_threads(MAX_PROCESS_WAIT_THREADS)
             .enable_time()
             .build()?;
-        let state = MountState::new(
-            client,
-            mountpoint,
-            options.cache_timeout,
-            runtime.handle().clone(),
-            thread_count,
-        );
+        let state =
+            MountState::new(client, mountpoint, options.cache_timeout, runtime.handle().clone());
         Ok(Self { state, options, runtime })
     }
 
@@ -83,15 +73,12 @@ impl Filesystem {
         &self,
         request: &Request,
         reply: ReplyEntry,
-        operation: impl Future<Output = Result<Entry, Error>> + Send + 'static,
+        operation: impl Future<Output = Result<Option<Attributes>, Error>> + Send + 'static,
     ) {
         let timeout = self.options.cache_timeout;
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, entry| {
-            // fuser sends `ino` as the node id too. A getattr corrects the inode number of an alias.
-            let is_alias = entry.node.0 != entry.attributes.id.0;
-            let attribute_timeout = if is_alias { Duration::ZERO } else { timeout };
-            let attributes = FileAttr { ino: entry.node, ..to_file_attr(&entry.attributes) };
-            reply.entry_with_ttls(&attribute_timeout, &timeout, &attributes, GENERATION);
+            let Some(attributes) = entry else { return reply.error(fuser::Errno::ESTALE) };
+            reply.entry(&timeout, &to_file_attr(&attributes), GENERATION);
         });
     }
 
@@ -110,9 +97,8 @@ impl Filesystem {
         let location = to_location(parent, name);
         self.spawn_entry(request, reply, async move {
             let location = location?;
-            let mutation = add_name(client, state.get_inode(parent), location.name.clone());
-            let added = state.change_entry(&location, mutation).await?;
-            Ok(state.add_entry(location, added.value))
+            let added = add_name(client, to_inode(parent), location.name.clone()).await?;
+            Ok(Some(state.add_entry(location, added.value)))
         });
     }
 
@@ -124,12 +110,9 @@ impl Filesystem {
         reply: ReplyEmpty,
         build_operation: fn(InodeId, Name) -> Operation,
     ) {
-        let (state, client) = (self.state.clone(), self.get_client(request));
-        let location = to_location(parent, name);
+        let (client, location) = (self.get_client(request), to_location(parent, name));
         self.spawn_empty(request, Target::Name, reply, async move {
-            let location = location?;
-            let operation = build_operation(state.get_inode(parent), location.name.clone());
-            state.change_entry(&location, client.execute(operation)).await
+            client.execute(build_operation(to_inode(parent), location?.name)).await
         });
     }
 
@@ -137,10 +120,11 @@ impl Filesystem {
         &self,
         request: &Request,
         reply: ReplyAttr,
-        operation: impl Future<Output = Result<Attributes, Error>> + Send + 'static,
+        operation: impl Future<Output = Result<Option<Attributes>, Error>> + Send + 'static,
     ) {
         let timeout = self.options.cache_timeout;
         self.state.spawn_request(request, Target::Inode, reply, operation, move |reply, value| {
+            let Some(value) = value else { return reply.error(fuser::Errno::ESTALE) };
             reply.attr(&timeout, &to_file_attr(&value));
         });
     }
@@ -227,7 +211,7 @@ impl fuser::Filesystem for Filesystem {
         let (state, client) = (self.state.clone(), self.get_client(request));
         let changes = to_changes(&changes);
         self.spawn_attributes(request, reply, async move {
-            state.set_attributes(&client, node, changes, handle.is_some()).await
+            state.set_attributes(&client, node, changes, handle.is_some()).await.map(Some)
         });
     }
 
@@ -235,7 +219,7 @@ impl fuser::Filesystem for Filesystem {
         if let Some(target) = self.state.get_symlink_target(node) {
             return reply.data(&target);
         }
-        let (client, inode) = (self.state.get_root_client(), self.state.get_inode(node));
+        let (client, inode) = (self.state.get_root_client(), to_inode(node));
         let operation = async move { client.readlink(inode).await };
         self.state.spawn_request(request, Target::Inode, reply, operation, |reply, target| {
             reply.data(&target)
@@ -338,9 +322,10 @@ impl fuser::Filesystem for Filesystem {
             return reply.error(fuser::Errno::EINVAL);
         }
         let (state, client) = (self.state.clone(), self.get_client(request));
+        let thread = request.into();
         let (from, to) = (to_location(parent, name), to_location(new_parent, new_name));
         self.spawn_empty(request, Target::Name, reply, async move {
-            state.rename_entry(&client, from?, to?, no_replace).await
+            state.rename_entry(&client, thread, from?, to?, no_replace).await
         });
     }
 
@@ -352,7 +337,7 @@ impl fuser::Filesystem for Filesystem {
         name: &OsStr,
         reply: ReplyEntry,
     ) {
-        let inode = self.state.get_inode(node);
+        let inode = to_inode(node);
         self.spawn_new_entry(
             request,
             parent,
@@ -383,15 +368,16 @@ impl fuser::Filesystem for Filesystem {
         let operation =
             async move { state.create_file(&client, thread, location?, mode.bits(), flags).await };
         self.state.spawn_request(request, Target::Name, reply, operation, move |reply, file| {
-            let Some((entry, handle)) = file else { return reply.error(fuser::Errno::ESTALE) };
-            let attributes = to_file_attr(&entry.attributes);
+            let Some((attributes, handle)) = file else { return reply.error(fuser::Errno::ESTALE) };
+            let attributes = to_file_attr(&attributes);
             reply.created(&timeout, &attributes, GENERATION, handle, OPEN_FLAGS);
         });
     }
 
-    fn open(&self, request: &Request, node: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+    fn open(&self, request: &Request, node: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
         let (state, thread) = (self.state.clone(), request.into());
-        let operation = async move { state.open_file(thread, node).await };
+        let client = state.get_client(read_open_credentials(request));
+        let operation = async move { state.open_file(&client, thread, node, flags).await };
         self.state.spawn_request(request, Target::Name, reply, operation, |reply, handle| {
             let Some(handle) = handle else { return reply.error(fuser::Errno::ESTALE) };
             reply.opened(handle, OPEN_FLAGS);
@@ -410,10 +396,27 @@ impl fuser::Filesystem for Filesystem {
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let state = self.state.clone();
-        let operation = async move { Ok(state.fetch_attributes(node).await?.size) };
+        let operation = self.state.clone().fetch_size(node);
         self.state.spawn_request(request, Target::Inode, reply, operation, move |reply, size| {
             reply.data(&vec![0; size.saturating_sub(offset).min(length.into()) as usize]);
+        });
+    }
+
+    fn lseek(
+        &self,
+        request: &Request,
+        node: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        whence: Whence,
+        reply: ReplyLseek,
+    ) {
+        let operation = self.state.clone().fetch_size(node);
+        self.state.spawn_request(request, Target::Inode, reply, operation, move |reply, size| {
+            match whence {
+                Whence::Hole if offset < size => reply.offset(offset),
+                _ => reply.error(fuser::Errno::ENXIO),
+            }
         });
     }
 
@@ -456,10 +459,13 @@ impl fuser::Filesystem for Filesystem {
         reply.ok();
     }
 
-    fn opendir(&self, _: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let stream = DirectoryStream::new(self.state.get_inode(node));
-        let handle = self.state.insert_handle(Handle::Directory(Arc::new(stream.into())));
-        reply.opened(handle, FopenFlags::empty());
+    fn opendir(&self, request: &Request, node: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        let state = self.state.clone();
+        let client = state.get_client(read_open_credentials(request));
+        let operation = async move { state.open_directory(&client, node).await };
+        self.state.spawn_request(request, Target::Name, reply, operation, |reply, handle| {
+            reply.opened(handle, FopenFlags::empty());
+        });
     }
 
     fn readdir(

@@ -7,17 +7,15 @@ mod attributes;
 mod convert;
 mod directory;
 mod filesystem;
+mod internal_calls;
+mod kernel_attributes;
 mod lookup;
 mod name_log;
 mod nodes;
 mod open;
-mod prediction;
-mod prefetch;
 mod relocation;
 mod requests;
 mod state;
-mod system_call;
-mod thread_files;
 mod threads;
 mod traversal;
 
@@ -51,6 +49,8 @@ pub fn mount_namespace(
     mountpoint: &Path,
     options: MountOptions,
 ) -> io::Result<Session<Filesystem>> {
+    // Its warning belongs at the start of the log.
+    std::sync::LazyLock::force(&threads::IS_PROC_USABLE);
     let mut config = fuser::Config::default();
     config.acl = if client.caller().uid == 0 { SessionACL::All } else { SessionACL::Owner };
     let core_count = std::thread::available_parallelism()?.get();
@@ -59,7 +59,7 @@ pub fn mount_namespace(
     config.n_threads = Some(thread_count);
     config.mount_options = vec![
         MountOption::FSName("flushline".to_owned()),
-        // Without it nothing would check the opening of a FIFO or a socket.
+        // Without it nothing would check the opening of a FIFO or a socket, and `..` would send no request.
         MountOption::DefaultPermissions,
         MountOption::NoAtime,
         MountOption::NoDev,
@@ -68,5 +68,8 @@ pub fn mount_namespace(
     let client = client.with_durability(flushline_client::Durability::Sync);
     client.prefetch_ids();
     let filesystem = Filesystem::new(client, mountpoint.canonicalize()?, options, thread_count)?;
-    Session::new(filesystem, mountpoint, &config)
+    let state = filesystem.state.clone();
+    let session = Session::new(filesystem, mountpoint, &config)?;
+    state.set_notifier(session.notifier());
+    Ok(session)
 }

@@ -11,24 +11,52 @@
 use flushline_client::{Attributes, Client, Errno, Error, FileKind, InodeId};
 use fuser::INodeNo;
 
+use crate::convert::{to_inode, to_node};
 use crate::nodes::Location;
-use crate::state::{Entry, MountState, ignore_missing};
+use crate::state::{MountState, Tables, ignore_missing};
 use crate::threads::ThreadId;
 
-/// The first successful lookup of a thread since its last getattr.
+/// The first successful lookup in a thread's latest sequence of lookups.
 #[derive(Clone)]
 pub(crate) struct RenameSource {
     location: Location,
     inode: InodeId,
+    has_sequence_ended: bool,
+    /// The inodes whose permissions the kernel checks before it sends the rename, the next one last.
+    expected_getattrs: Vec<INodeNo>,
+}
+
+impl Tables {
+    /// Returns whether the getattr is expected as the check of a directory that `thread` is moving.
+    pub fn record_getattr(&mut self, thread: ThreadId, node: INodeNo) -> bool {
+        let Some(mut source) = self.rename_sources.remove(&thread) else { return false };
+        let is_expected = source.expected_getattrs.pop() == Some(node);
+        source.expected_getattrs.retain(|_| is_expected);
+        let is_source = to_node(source.inode) == node;
+        self.rename_sources.insert(thread, RenameSource { has_sequence_ended: true, ..source });
+        is_expected && is_source
+    }
 }
 
 impl MountState {
-    pub async fn lookup_entry(&self, thread: ThreadId, location: Location) -> Result<Entry, Error> {
+    /// Returns `None` if the kernel must resolve the path again.
+    pub async fn lookup_entry(
+        &self,
+        thread: ThreadId,
+        location: Location,
+    ) -> Result<Option<Attributes>, Error> {
+        if let Some(attributes) = self.repeat_last_lookup(thread, &location) {
+            return Ok(Some(attributes));
+        }
+        // With caching, a repeated call may send no getattr.
+        if self.is_caching() {
+            self.run_deferred_checks(thread).await;
+        }
         let source = self.find_rename_source(thread, &location);
         let client = self.get_root_client();
         // A symlink's target is read now, because the link may be replaced before the readlink.
         let (attributes, symlink_target) = loop {
-            let attributes = self.lookup_attributes(thread, &location).await?;
+            let attributes = self.lookup_attributes(&location).await?;
             if !self.lacks_symlink_target(&attributes) {
                 break (attributes, None);
             }
@@ -37,38 +65,64 @@ impl MountState {
                 break (attributes, Some(target.to_vec().into()));
             }
         };
+        let (node, parent) = (to_node(attributes.id), location.parent);
+        let has_moved = self.lock_tables().nodes.get_parent(node).is_some_and(|old| old != parent);
+        // A rename holds the locks that the kernel would need to move the dentry of its target.
         if let Some(source) = &source
-            && (source.inode == attributes.id || !self.is_current(source).await?)
+            && (source.inode == attributes.id || has_moved || !self.is_current(source).await?)
         {
             return Err(Errno::ENOENT.into());
         }
+        if has_moved && self.is_caching() {
+            self.expire_attributes(parent);
+        }
+        self.record_attributes(attributes);
+        self.refresh_kernel_attributes(thread, node).await;
 
         let tables = &mut *self.lock_tables();
+        if attributes.kind == FileKind::Directory {
+            tables.check_location_later(thread, node, parent);
+        }
+        // The kernel would fail with `ELOOP`, which it does not retry.
+        if has_moved && tables.nodes.is_ancestor_of(node, parent) {
+            tables.relocate_before_retry(thread, node, parent);
+            return Ok(None);
+        }
         if source.is_none() && thread != ThreadId::UNKNOWN && !self.is_caching() {
-            let source = RenameSource { location: location.clone(), inode: attributes.id };
+            let (location, inode) = (location.clone(), attributes.id);
+            let source = RenameSource {
+                location,
+                inode,
+                has_sequence_ended: false,
+                expected_getattrs: Vec::new(),
+            };
             tables.rename_sources.insert(thread, source);
         }
-        let node = tables
-            .claim_relocated_node(thread, &location, attributes.id)
-            .unwrap_or_else(|| tables.nodes.add_lookup(location, attributes));
-        if let (Some(node), Some(target)) = (tables.nodes.get_node(node), symlink_target) {
-            node.symlink_target = Some(target);
-        }
-        Ok(Entry { node, attributes })
+        let node = tables.nodes.add_lookup(location, attributes);
+        node.kernel_attributes.add_reader(thread);
+        node.symlink_target = symlink_target.or(node.symlink_target.take());
+        Ok(Some(attributes))
     }
 
     pub async fn rename_entry(
         &self,
         client: &Client,
+        thread: ThreadId,
         from: Location,
         to: Location,
         no_replace: bool,
     ) -> Result<(), Error> {
-        let [parent, new_parent] = [from.parent, to.parent].map(|node| self.get_inode(node));
+        self.lock_tables().skipped_relocations.remove(&thread);
+        let [parent, new_parent] = [from.parent, to.parent].map(to_inode);
         let rename =
             client.rename(parent, from.name.clone(), new_parent, to.name.clone(), no_replace);
-        self.change_entry(&from, self.change_entry(&to, rename)).await?;
-        self.lock_tables().nodes.rename_directory(&from, to);
+        let moved_inode = rename.await?.value;
+        // The kernel moves the dentry that it looked up, even if the name has since been replaced.
+        let tables = &mut *self.lock_tables();
+        let source = tables.rename_sources.remove(&thread).filter(|source| source.location == from);
+        let inode = source.map_or(moved_inode, |source| source.inode);
+        tables.nodes.set_location(to_node(inode), to);
+        tables.yield_rename_lock(thread);
         Ok(())
     }
 
@@ -76,19 +130,25 @@ impl MountState {
     fn find_rename_source(&self, thread: ThreadId, location: &Location) -> Option<RenameSource> {
         let sources = &mut self.lock_tables().rename_sources;
         // The kernel repeats a lookup whose result differs from its dentry.
-        let source = sources.remove(&thread).filter(|source| source.location != *location)?;
-        sources.insert(thread, source.clone());
+        let mut source = sources
+            .get(&thread)
+            .filter(|source| !source.has_sequence_ended && source.location != *location)?;
+        if source.location.parent != location.parent {
+            source.expected_getattrs =
+                vec![to_node(source.inode), location.parent, source.location.parent];
+            sources.insert(thread, source.clone());
+        }
         Some(source)
     }
 
     async fn is_current(&self, source: &RenameSource) -> Result<bool, Error> {
         let Location { parent, name } = source.location.clone();
-        let child = self.get_root_client().lookup(self.get_inode(parent), name).await;
+        let child = self.get_root_client().lookup(to_inode(parent), name).await;
         Ok(ignore_missing(child)?.is_some_and(|child| child.id == source.inode))
     }
 
     fn lacks_symlink_target(&self, attributes: &Attributes) -> bool {
         attributes.kind == FileKind::Symlink
-            && self.get_symlink_target(INodeNo(attributes.id.0)).is_none()
+            && self.get_symlink_target(to_node(attributes.id)).is_none()
     }
 }

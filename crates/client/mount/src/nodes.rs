@@ -1,16 +1,16 @@
-//! The inodes that the kernel refers to, by FUSE node id. Its inode cache limits their number.
+//! The inodes that the kernel refers to. Its inode cache limits their number.
 //!
-//! A node id is normally the inode id. The exception is a directory that appears under a second
-//! parent because another client moved it. Given the same node id, the kernel would have to move
-//! its dentry during the lookup, and fails with `ESTALE` if one of the locks for that is taken. The
-//! directory therefore gets another node, with an alias id.
+//! A FUSE node id is the inode id, so the kernel has one dentry for each directory.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use flushline_client::{Attributes, FileKind, InodeId, Name};
+use flushline_client::{Attributes, FileKind, Name};
 use fuser::INodeNo;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::convert::to_node;
+use crate::kernel_attributes::KernelAttributes;
 
 /// A name in a directory node: a dentry of the kernel.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -21,29 +21,44 @@ pub(crate) struct Location {
 
 pub(crate) struct Node {
     lookup_count: u64,
-    /// Where the kernel has a directory. `None` for other kinds, which may have many dentries.
+    /// Where the kernel was last shown a directory. `None` for the root and for other kinds.
     location: Option<Location>,
+    /// Whether the kernel may have refused to move the directory's dentry to `location`.
+    pub is_location_uncertain: bool,
     pub last_attributes: Attributes,
+    pub kernel_attributes: KernelAttributes,
     pub symlink_target: Option<Bytes>,
     /// Present if the service deleted the file between this mount's create and open.
     pub local_xattrs: Option<BTreeMap<Bytes, Bytes>>,
 }
 
+impl Node {
+    fn new(attributes: Attributes) -> Self {
+        Self {
+            lookup_count: 0,
+            location: None,
+            is_location_uncertain: false,
+            last_attributes: attributes,
+            kernel_attributes: KernelAttributes::default(),
+            symlink_target: None,
+            local_xattrs: None,
+        }
+    }
+
+    fn record_attributes(&mut self, attributes: Attributes) {
+        self.kernel_attributes.record_change(&self.last_attributes, &attributes);
+        self.last_attributes = attributes;
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct NodeTable {
     nodes: FxHashMap<INodeNo, Node>,
-    /// The node that a lookup returns, by parent node and directory.
-    directories: FxHashMap<(INodeNo, InodeId), INodeNo>,
     /// The directory that the kernel was last shown at each location.
-    dentries: FxHashMap<Location, INodeNo>,
-    alias_count: u64,
+    directories: FxHashMap<Location, INodeNo>,
 }
 
 impl NodeTable {
-    pub fn get_inode(&self, id: INodeNo) -> InodeId {
-        self.nodes.get(&id).map_or(InodeId(id.0), |node| node.last_attributes.id)
-    }
-
     pub fn get_node(&mut self, id: INodeNo) -> Option<&mut Node> {
         self.nodes.get_mut(&id)
     }
@@ -53,103 +68,77 @@ impl NodeTable {
         self.nodes.get(&id)?.location.as_ref()
     }
 
-    /// Returns the node for a reply that shows the kernel `attributes` at `location`.
-    pub fn add_lookup(&mut self, location: Location, attributes: Attributes) -> INodeNo {
-        let mut id = INodeNo(attributes.id.0);
-        let is_directory = attributes.kind == FileKind::Directory;
-        if is_directory {
-            id = self.select_directory_node(location.parent, attributes.id);
-            self.detach_directory(id);
-            self.attach_directory(id, attributes.id, &location);
-        } else {
-            self.dentries.remove(&location);
-        }
-        let node = self.nodes.entry(id).or_insert(Node {
-            lookup_count: 0,
-            location: None,
-            last_attributes: attributes,
-            symlink_target: None,
-            local_xattrs: None,
-        });
-        node.lookup_count += 1;
-        node.location = is_directory.then_some(location);
-        node.last_attributes = attributes;
-        id
+    pub fn get_parent(&self, id: INodeNo) -> Option<INodeNo> {
+        Some(self.get_location(id)?.parent)
     }
 
-    /// Counts a lookup of `id` if it is an existing node of `inode`, and returns whether it is.
-    pub fn repeat_lookup(&mut self, id: INodeNo, inode: InodeId) -> bool {
-        let node = self.get_node(id).filter(|node| node.last_attributes.id == inode);
-        node.map(|node| node.lookup_count += 1).is_some()
+    /// Whether the kernel is known to resolve `..` of the directory `id` to `parent`.
+    pub fn is_child_of(&self, id: INodeNo, parent: INodeNo) -> bool {
+        self.get_parent(id) == Some(parent) && !self.nodes[&id].is_location_uncertain
+    }
+
+    pub fn is_ancestor_of(&self, id: INodeNo, descendant: INodeNo) -> bool {
+        // Locations from different times can form a cycle.
+        let mut visited = FxHashSet::default();
+        std::iter::successors(Some(descendant), |node| self.get_parent(*node))
+            .take_while(|node| visited.insert(*node))
+            .any(|node| node == id)
+    }
+
+    pub fn find_directory(&self, location: &Location) -> Option<INodeNo> {
+        self.directories.get(location).copied()
+    }
+
+    pub fn record_attributes(&mut self, attributes: Attributes) {
+        let id = to_node(attributes.id);
+        if let Some(node) = self.nodes.get_mut(&id) {
+            node.record_attributes(attributes);
+        } else if id == INodeNo::ROOT {
+            // The kernel refers to the root without a lookup.
+            self.nodes.insert(id, Node::new(attributes));
+        }
+    }
+
+    /// Counts a reply that shows the kernel `attributes` at `location`.
+    pub fn add_lookup(&mut self, location: Location, attributes: Attributes) -> &mut Node {
+        let id = to_node(attributes.id);
+        let has_moved = self.get_parent(id).is_some_and(|parent| parent != location.parent);
+        self.nodes.entry(id).or_insert_with(|| Node::new(attributes));
+        self.set_location(id, location);
+        let node = self.get_node(id).expect("the node was inserted");
+        node.lookup_count += 1;
+        node.is_location_uncertain |= has_moved;
+        node.record_attributes(attributes);
+        node
     }
 
     pub fn remove_lookups(&mut self, id: INodeNo, lookup_count: u64) {
         match self.nodes.get_mut(&id) {
             Some(node) if node.lookup_count > lookup_count => node.lookup_count -= lookup_count,
             _ => {
-                self.detach_directory(id);
+                self.clear_location(id);
                 self.nodes.remove(&id);
             }
         }
     }
 
-    pub fn find_directory(&self, location: &Location) -> Option<InodeId> {
-        self.dentries.get(location).map(|id| self.get_inode(*id))
+    /// Records that `location` refers to `id`, which may be of any kind.
+    pub fn set_location(&mut self, id: INodeNo, location: Location) {
+        self.clear_location(id);
+        match self.nodes.get_mut(&id) {
+            Some(node) if node.last_attributes.kind == FileKind::Directory => {
+                node.location = Some(location.clone());
+                self.directories.insert(location, id)
+            }
+            _ => self.directories.remove(&location),
+        };
     }
 
-    /// Records a rename by this mount. The kernel moves the dentry that it has at `from`, even if
-    /// the service has meanwhile moved another inode of that name.
-    pub fn rename_directory(&mut self, from: &Location, to: Location) {
-        if let Some(&id) = self.dentries.get(from) {
-            self.move_directory(id, to);
-        }
-    }
-
-    /// Whether a lookup in a node of `parent` leads to the directory `id`.
-    pub fn is_child_of(&self, id: INodeNo, parent: InodeId) -> bool {
-        self.get_directory_key(id).is_some_and(|(node, _)| self.get_inode(node) == parent)
-    }
-
-    /// Records that the kernel moved the dentry of the directory `id`.
-    pub fn move_directory(&mut self, id: INodeNo, location: Location) {
-        self.detach_directory(id);
-        if let Some(node) = self.nodes.get_mut(&id) {
-            node.location = Some(location.clone());
-            self.attach_directory(id, self.get_inode(id), &location);
-        }
-    }
-
-    fn select_directory_node(&mut self, parent: INodeNo, inode: InodeId) -> INodeNo {
-        if let Some(&id) = self.directories.get(&(parent, inode)) {
-            return id;
-        }
-        if !self.nodes.contains_key(&INodeNo(inode.0)) {
-            return INodeNo(inode.0);
-        }
-        // Alias ids are the last of the 2^52 inode ids of the last possible shard.
-        self.alias_count += 1;
-        INodeNo(u64::MAX - self.alias_count)
-    }
-
-    fn attach_directory(&mut self, id: INodeNo, inode: InodeId, location: &Location) {
-        self.directories.insert((location.parent, inode), id);
-        self.dentries.insert(location.clone(), id);
-    }
-
-    fn detach_directory(&mut self, id: INodeNo) {
-        if let Some(key) = self.get_directory_key(id) {
-            self.directories.remove(&key);
-        }
-        if let Some(location) = self.get_location(id).cloned()
-            && self.dentries.get(&location) == Some(&id)
+    fn clear_location(&mut self, id: INodeNo) {
+        if let Some(location) = self.get_node(id).and_then(|node| node.location.take())
+            && self.find_directory(&location) == Some(id)
         {
-            self.dentries.remove(&location);
+            self.directories.remove(&location);
         }
-    }
-
-    /// Returns `None` if another node of the same directory has replaced `id` at its location.
-    fn get_directory_key(&self, id: INodeNo) -> Option<(INodeNo, InodeId)> {
-        let key = (self.get_location(id)?.parent, self.get_inode(id));
-        (self.directories.get(&key) == Some(&id)).then_some(key)
     }
 }

@@ -4,27 +4,48 @@
 //! counts as having preceded the deletion. No other client can reach such a file, so it lives on
 //! in this mount alone.
 
-use flushline_client::{AttributeChanges, Client, Errno, Error, FileKind, OpenFile};
+use std::sync::Arc;
+
+use flushline_client::{AttributeChanges, Attributes, Client, Errno, Error, FileKind, OpenFile};
 use fuser::{FileHandle, INodeNo, OpenFlags};
 
-use crate::convert::to_saved_attributes;
+use crate::convert::{to_inode, to_node, to_saved_attributes};
+use crate::directory::DirectoryStream;
 use crate::nodes::Location;
-use crate::state::{Entry, Handle, MountState, ignore_missing};
+use crate::state::{Handle, MountState, ignore_missing};
 use crate::threads::ThreadId;
 
+/// The kernel's `__FMODE_EXEC`, which marks the open of `execve`.
+const EXECUTE_FLAG: i32 = 0x20;
+
 impl MountState {
-    /// Returns `None` if the kernel must resolve the path again. It has checked the access mode.
+    /// Returns `None` if the kernel must resolve the path again.
     pub async fn open_file(
         &self,
+        client: &Client,
         thread: ThreadId,
         node: INodeNo,
+        flags: OpenFlags,
     ) -> Result<Option<FileHandle>, Error> {
-        let file = ignore_missing(self.get_root_client().open(self.get_inode(node), 0).await)?;
+        let file = ignore_missing(client.open(to_inode(node), to_access_mask(flags)).await)?;
         // A replacement is preferable, because the deleted file's extended attributes are gone.
         if file.is_none() && self.begin_retry(thread) {
             return Ok(None);
         }
         Ok(Some(self.finish_open(thread, file.map(|file| file.value))))
+    }
+
+    /// The service has no handles of directories, so a listing checks the read permission.
+    pub async fn open_directory(
+        &self,
+        client: &Client,
+        node: INodeNo,
+    ) -> Result<FileHandle, Error> {
+        if client.caller().uid != 0 {
+            ignore_missing(client.readdir(to_inode(node), None, 1).await)?;
+        }
+        let stream = DirectoryStream::new(to_inode(node));
+        Ok(self.insert_handle(Handle::Directory(Arc::new(stream.into()))))
     }
 
     /// Creates at most one file. Returns `None` if it created none, and the kernel must resolve
@@ -36,20 +57,21 @@ impl MountState {
         location: Location,
         mode: u16,
         flags: OpenFlags,
-    ) -> Result<Option<(Entry, FileHandle)>, Error> {
-        let (parent, name) = (self.get_inode(location.parent), location.name.clone());
+    ) -> Result<Option<(Attributes, FileHandle)>, Error> {
+        let (parent, name) = (to_inode(location.parent), location.name.clone());
         loop {
-            match self.change_entry(&location, client.create(parent, name.clone(), mode)).await {
+            match client.create(parent, name.clone(), mode).await {
                 Ok(created) => {
                     // A creator may open a file of any mode.
                     let file = ignore_missing(client.open(created.value.id, 0).await)?;
-                    let (entry, file) =
+                    let (attributes, file) =
                         (self.add_entry(location, created.value), file.map(|file| file.value));
                     if file.is_none() {
-                        self.update_node(entry.node, |node| node.local_xattrs = Some([].into()))?;
+                        self.update_node(to_node(attributes.id), |node| {
+                            node.local_xattrs = Some([].into())
+                        })?;
                     }
-                    self.expect_getattr(thread, entry.attributes);
-                    return Ok(Some((entry, self.finish_open(thread, file))));
+                    return Ok(Some((attributes, self.finish_open(thread, file))));
                 }
                 Err(Error::Errno(Errno::EEXIST)) if flags.0 & libc::O_EXCL == 0 => {}
                 Err(error) => return Err(error),
@@ -87,6 +109,9 @@ impl MountState {
 }
 
 fn to_access_mask(flags: OpenFlags) -> u8 {
+    if flags.0 & EXECUTE_FLAG != 0 {
+        return libc::X_OK as u8;
+    }
     let is_read = flags.0 & libc::O_ACCMODE != libc::O_WRONLY;
     let is_write = flags.0 & (libc::O_ACCMODE | libc::O_TRUNC) != libc::O_RDONLY;
     u8::from(is_read) * libc::R_OK as u8 + u8::from(is_write) * libc::W_OK as u8

@@ -1,165 +1,260 @@
-//! Keeps `..` right in a working directory or open directory that another client has moved.
+//! Moves the kernel's dentry of a directory that another client has moved.
 //!
-//! The kernel resolves `..` from its own dentries, and moves a dentry only when a lookup returns
-//! its node at another location. Before it resolves `..` it does request the directory's
-//! attributes, to check the search permission. If the directory has moved, the mount delays that
-//! reply until a child process has looked up the new path.
+//! The kernel resolves `..` from its own dentries, and moves one only when a lookup returns the
+//! directory under another parent. That lookup fails with `ESTALE` if a lock is taken, and the
+//! kernel then repeats the system call once.
 //!
-//! A thread of the mount must not do that lookup: if the mount were killed meanwhile, the thread
-//! would wait forever for its own process.
+//! A path walk requests the attributes of each directory before it leaves it, and holds no lock
+//! meanwhile. The mount delays that reply until it has looked up the directory's new path itself.
 
 use std::ffi::OsStr;
+use std::fs::File;
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
-use flushline_client::{Client, Errno, Error, InodeId, Name};
+use flushline_client::{Attributes, Client, Errno, Error, InodeId, Name};
 use fuser::INodeNo;
+use rustix::fs::{CWD, Mode, OFlags, openat};
 
+use crate::convert::{to_inode, to_node};
+use crate::internal_calls::Purpose;
 use crate::nodes::Location;
 use crate::state::{MountState, Tables, ignore_missing};
 use crate::threads::ThreadId;
 
-/// The kernel refuses to move a dentry while its old parent is locked or another move is running.
-const MAX_ATTEMPT_COUNT: usize = 10;
-const PROCESS_POLL_INTERVAL: Duration = Duration::from_millis(1);
-/// A lookup that waits this long for a directory lock may be waiting for the delayed caller.
-const LOCK_WAIT_TIMEOUT: Duration = Duration::from_millis(50);
+/// For a request whose caller may hold the lock that the move needs.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(250);
+/// For the first request of a repeated system call, which has released its locks.
+const RETRY_LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_DEFERRED_CHECKS: usize = 4;
 
-/// The lookup that a child process makes for `node`.
+/// Where a relocation moves a dentry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Destination {
+    Current,
+    /// That of the latest lookup. Its repetition then needs no move, even if another client has moved
+    /// the directory away and back.
+    LastLookup,
+}
+
+/// The move that is needed unless the kernel has `node` under `parent`.
+#[derive(Clone, Copy)]
 pub(crate) struct Relocation {
     node: INodeNo,
-    new_location: Option<Location>,
+    parent: INodeNo,
+    destination: Destination,
 }
 
 impl Tables {
-    /// Returns the node for the reply, if `thread` looks up `inode` in order to relocate it.
-    pub fn claim_relocated_node(
-        &mut self,
-        thread: ThreadId,
-        location: &Location,
-        inode: InodeId,
-    ) -> Option<INodeNo> {
-        let relocation = self.relocations.get_mut(&thread)?;
-        self.nodes.repeat_lookup(relocation.node, inode).then(|| {
-            relocation.new_location = Some(location.clone());
-            relocation.node
-        })
+    /// Must accompany a lookup that shows `thread` the directory `node` in `parent`. The kernel may
+    /// refuse that reply, or apply it after a newer one.
+    pub fn check_location_later(&mut self, thread: ThreadId, node: INodeNo, parent: INodeNo) {
+        self.defer_check(thread, Relocation { node, parent, destination: Destination::LastLookup });
+    }
+
+    pub fn relocate_before_retry(&mut self, thread: ThreadId, node: INodeNo, parent: INodeNo) {
+        self.defer_check(thread, Relocation { node, parent, destination: Destination::Current });
+    }
+
+    /// Keeps `thread`, which has renamed an entry, from taking the kernel's rename lock again while
+    /// a move fails to get it.
+    pub fn yield_rename_lock(&mut self, thread: ThreadId) {
+        if let Some((node, parent)) = self.refused_move {
+            self.check_location_later(thread, node, parent);
+        }
+    }
+
+    /// The next getattr of `thread` runs `check`.
+    fn defer_check(&mut self, thread: ThreadId, check: Relocation) {
+        let mut checks = self.deferred_checks.remove(&thread).unwrap_or_default();
+        checks.truncate(MAX_DEFERRED_CHECKS - 1);
+        checks.insert(0, check);
+        self.deferred_checks.insert(thread, checks);
     }
 }
 
 impl MountState {
-    /// If `node` is a directory that has moved, moves the kernel's dentry too.
-    pub async fn refresh_location(&self, thread: ThreadId, node: INodeNo) -> Result<(), Error> {
-        let is_relocating = self.lock_tables().relocations.contains_key(&thread);
-        if is_relocating || !self.has_moved(node).await? {
-            return Ok(());
+    pub async fn run_deferred_checks(&self, thread: ThreadId) {
+        let checks = self.lock_tables().deferred_checks.remove(&thread);
+        if self.get_purpose(thread).is_some() {
+            return;
         }
-        let state = self.clone();
-        let task = self.get_runtime().spawn(async move { state.relocate_directory(node).await });
-        if let Ok(Err(error)) = task.await {
-            let directory = self.get_inode(node);
-            tracing::debug!(%directory, %error, "`..` of a moved directory is not updated yet");
-        }
-        Ok(())
-    }
-
-    async fn has_moved(&self, node: INodeNo) -> Result<bool, Error> {
-        if self.lock_tables().nodes.get_location(node).is_none() {
-            return Ok(false);
-        }
-        let parent = self.get_root_client().lookup_parent(self.get_inode(node)).await;
-        let is_current = |parent| self.lock_tables().nodes.is_child_of(node, parent);
-        Ok(!ignore_missing(parent)?.is_none_or(is_current))
-    }
-
-    async fn relocate_directory(&self, node: INodeNo) -> io::Result<()> {
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            let path = ignore_missing(self.find_path(node).await).map_err(io::Error::other)?;
-            if let Some(path) = path {
-                self.run_lookup_process(node, &path).await?;
+        for check @ Relocation { node, parent, destination } in checks.into_iter().flatten() {
+            if self.lock_tables().nodes.is_child_of(node, parent) {
+                continue;
             }
-            if !self.has_moved(node).await.map_err(io::Error::other)? {
-                return Ok(());
+            _ = self.update_node(node, |node| node.is_location_uncertain = true);
+            if destination == Destination::Current
+                || self.lock_tables().nodes.get_parent(node) == Some(parent)
+            {
+                // If the call needs this directory, a later request of it reports the failure.
+                _ = self.relocate_directory(check, RETRY_LOCK_TIMEOUT).await;
             }
         }
-        Err(io::ErrorKind::ResourceBusy.into())
     }
 
-    /// Returns the absolute path of the directory `node`. A concurrent move can give `ENOENT`.
-    async fn find_path(&self, mut node: INodeNo) -> Result<PathBuf, Error> {
+    /// Returns the reply if `thread` looks up `location` as a [`Destination::LastLookup`].
+    pub fn repeat_last_lookup(&self, thread: ThreadId, location: &Location) -> Option<Attributes> {
+        let Purpose::Relocate(node, Destination::LastLookup) = self.get_purpose(thread)? else {
+            return None;
+        };
+        let nodes = &mut self.lock_tables().nodes;
+        let attributes = nodes.get_node(node)?.last_attributes;
+        (nodes.get_location(node) == Some(location))
+            .then(|| nodes.add_lookup(location.clone(), attributes).last_attributes)
+    }
+
+    /// Makes `..` of the directory `node` lead to `parent` or a later parent. Returns false if the
+    /// system call must fail with `ESTALE` instead.
+    pub async fn update_parent(
+        &self,
+        thread: ThreadId,
+        node: INodeNo,
+        parent: INodeNo,
+        is_rename_source: bool,
+    ) -> bool {
+        if node == INodeNo::ROOT
+            || self.lock_tables().nodes.is_child_of(node, parent)
+            || self.get_purpose(thread).is_some()
+        {
+            return true;
+        }
+        // A rename does not resolve `..`, and holds the locks that the move needs.
+        if is_rename_source {
+            self.lock_tables().skipped_relocations.insert(thread, ());
+            return true;
+        }
+        let relocation = Relocation { node, parent, destination: Destination::Current };
+        let Err(error) = self.relocate_directory(relocation, LOCK_TIMEOUT).await else {
+            return true;
+        };
+        tracing::debug!(directory = node.0, %error, "cannot move the dentry of a directory");
+        let tables = &mut *self.lock_tables();
+        // If the mount cannot reach the new path, a caller's own lookup of it has to suffice.
+        let is_unreachable = error.kind() != io::ErrorKind::ResourceBusy;
+        if self.is_caching() || (is_unreachable && tables.nodes.get_parent(node) == Some(parent)) {
+            return true;
+        }
+        tables.relocate_before_retry(thread, node, parent);
+        false
+    }
+
+    /// Fails with `ResourceBusy` if locks or further moves prevent it for `lock_timeout`.
+    async fn relocate_directory(
+        &self,
+        Relocation { node, parent, destination }: Relocation,
+        lock_timeout: Duration,
+    ) -> io::Result<()> {
+        let mut first_failure_time = None;
+        let result = loop {
+            match self.try_relocation(node, destination, lock_timeout).await {
+                Ok(false) => self.lock_tables().refused_move = Some((node, parent)),
+                result => break result.map(drop),
+            }
+            if first_failure_time.get_or_insert_with(Instant::now).elapsed() >= lock_timeout {
+                break Err(io::ErrorKind::ResourceBusy.into());
+            }
+            self.sleep_for(RETRY_INTERVAL).await;
+        };
+        self.lock_tables().refused_move.take_if(|(refused_node, _)| *refused_node == node);
+        result
+    }
+
+    /// Returns false if a lock was taken or a directory on the path moved.
+    async fn try_relocation(
+        &self,
+        node: INodeNo,
+        destination: Destination,
+        lock_timeout: Duration,
+    ) -> io::Result<bool> {
+        let location = self.lock_tables().nodes.get_location(node).cloned();
+        let (directory, last_name) =
+            match location.filter(|_| destination == Destination::LastLookup) {
+                Some(Location { parent, name }) => (to_inode(parent), Some(name)),
+                None => (to_inode(node), None),
+            };
+        let names = ignore_missing(self.find_path(directory).await);
+        let Some(mut names) = names.map_err(io::Error::other)? else {
+            // A removed directory has no parent, so it keeps its dentry.
+            let parent = self.get_root_client().lookup_parent(directory).await;
+            return Ok(ignore_missing(parent).map_err(io::Error::other)?.is_none());
+        };
+        names.extend(last_name);
+        let purpose = Purpose::Relocate(node, destination);
+        let walk = self.run_internal_call(purpose, move |root| walk_path(root, &names));
+        let found = tokio::select! {
+            found = walk => found?,
+            () = self.wait_until_blocked(purpose, lock_timeout) => {
+                return Err(io::ErrorKind::ResourceBusy.into());
+            }
+        };
+        let nodes = &mut self.lock_tables().nodes;
+        let expected = nodes.get_parent(node).map(|parent| [parent, node]);
+        let is_moved = found.is_some() && found == expected;
+        Ok(nodes.get_node(node).is_none_or(|node| {
+            node.is_location_uncertain &= !is_moved;
+            is_moved
+        }))
+    }
+
+    /// Returns the names from the root to `directory`. A concurrent move can give `ENOENT`.
+    async fn find_path(&self, mut directory: InodeId) -> Result<Vec<Name>, Error> {
         let (client, mut names) = (self.get_root_client(), Vec::new());
-        while node != INodeNo::ROOT {
-            let parent = client.lookup_parent(self.get_inode(node)).await?;
-            names.push(self.find_name(&client, parent, node).await?);
-            node = INodeNo(parent.0);
+        while directory != InodeId::ROOT {
+            let parent = client.lookup_parent(directory).await?;
+            names.push(self.find_name(&client, parent, directory).await?);
+            directory = parent;
         }
-        let mut path = self.get_mountpoint().to_owned();
-        path.extend(names.iter().rev().map(|name| OsStr::from_bytes(name.as_bytes())));
-        Ok(path)
+        names.reverse();
+        Ok(names)
     }
 
-    /// Tries the last known name of `node` before it searches `parent`.
+    /// Tries the last known name of `directory` before it searches `parent`.
     async fn find_name(
         &self,
         client: &Client,
         parent: InodeId,
-        node: INodeNo,
+        directory: InodeId,
     ) -> Result<Name, Error> {
-        let inode = self.get_inode(node);
-        let location = self.lock_tables().nodes.get_location(node).cloned();
+        let location = self.lock_tables().nodes.get_location(to_node(directory)).cloned();
         if let Some(Location { name, .. }) = location
             && let Some(child) = ignore_missing(client.lookup(parent, name.clone()).await)?
-            && child.id == inode
+            && child.id == directory
         {
             return Ok(name);
         }
         let mut listing = client.list_directory(parent);
         while let Some(entries) = listing.read_page().await? {
-            if let Some(entry) = entries.into_iter().find(|entry| entry.child.id == inode) {
+            if let Some(entry) = entries.into_iter().find(|entry| entry.child.id == directory) {
                 return Ok(entry.name);
             }
         }
         Err(Errno::ENOENT.into())
     }
-
-    async fn run_lookup_process(&self, node: INodeNo, path: &Path) -> io::Result<()> {
-        // The process waits for the end of its input, so that it is registered before its lookup.
-        let mut command = Command::new("/bin/sh");
-        command.args(["-c", r#"read line; test -d "$0""#]).arg(path);
-        let mut process = command.env_clear().current_dir("/").stdin(Stdio::piped()).spawn()?;
-        let thread = ThreadId(process.id());
-        self.lock_tables().relocations.insert(thread, Relocation { node, new_location: None });
-        drop(process.stdin.take());
-        let finished = tokio::spawn(self.clone().finish_relocation(node, process));
-        tokio::select! {
-            result = finished => result?,
-            () = wait_until_blocked(thread) => Err(io::ErrorKind::Deadlock.into()),
-        }
-    }
-
-    async fn finish_relocation(self, node: INodeNo, mut process: Child) -> io::Result<()> {
-        let thread = ThreadId(process.id());
-        let status = tokio::task::spawn_blocking(move || process.wait()).await?;
-        let tables = &mut *self.lock_tables();
-        let relocation = tables.relocations.remove(&thread);
-        if status?.success()
-            && let Some(location) = relocation.and_then(|relocation| relocation.new_location)
-        {
-            tables.nodes.move_directory(node, location);
-        }
-        Ok(())
-    }
 }
 
-async fn wait_until_blocked(thread: ThreadId) {
-    let mut last_progress_time = Instant::now();
-    while last_progress_time.elapsed() < LOCK_WAIT_TIMEOUT {
-        tokio::time::sleep(PROCESS_POLL_INTERVAL).await;
-        if !thread.read_status().is_uninterruptible() {
-            last_progress_time = Instant::now();
+/// Returns the last two directories on the path `names`, or `None` if the walk lost a race.
+fn walk_path(mountpoint: &Path, names: &[Name]) -> io::Result<Option<[INodeNo; 2]>> {
+    use rustix::io::Errno;
+    let open_directory = |parent: BorrowedFd, path: &OsStr| {
+        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::NOFOLLOW;
+        openat(parent, path, flags, Mode::empty()).map(File::from)
+    };
+    let mut directory = open_directory(CWD, mountpoint.as_os_str())?;
+    let mut parent = directory.try_clone()?;
+    if directory.metadata()?.ino() != INodeNo::ROOT.0 {
+        return Err(io::Error::other("the mountpoint no longer leads to this mount"));
+    }
+    for name in names {
+        match open_directory(directory.as_fd(), OsStr::from_bytes(name.as_bytes())) {
+            Err(Errno::STALE | Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => return Ok(None),
+            result => parent = std::mem::replace(&mut directory, result?),
         }
     }
+    Ok(Some([INodeNo(parent.metadata()?.ino()), INodeNo(directory.metadata()?.ino())]))
 }

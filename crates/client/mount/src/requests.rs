@@ -4,16 +4,16 @@
 //! `EINTR` would tell a surviving caller that a call failed which may yet take effect.
 
 use std::cell::Cell;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use flushline_client::{Errno, Error, spawn_detached};
 use fuser::{
     ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyDirectoryPlus, ReplyEmpty, ReplyEntry,
-    ReplyOpen, ReplyStatfs, ReplyXattr, Request, RequestId,
+    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyXattr, Request, RequestId,
 };
 use futures_util::future::{AbortHandle, Aborted, abortable};
 
-use crate::state::MountState;
+use crate::state::{MountState, Tables};
 use crate::threads::ThreadId;
 
 /// The kernel reports only the first signal of a request, so a later fatal one is found by polling.
@@ -28,7 +28,7 @@ thread_local! {
 }
 
 /// Whether the current thread is one of those that read requests from the kernel.
-pub(crate) fn is_receiving_thread() -> bool {
+fn is_receiving_thread() -> bool {
     IS_RECEIVING_THREAD.get()
 }
 
@@ -68,10 +68,28 @@ implement_reply!(
     ReplyDirectoryPlus,
     ReplyEmpty,
     ReplyEntry,
+    ReplyLseek,
     ReplyOpen,
     ReplyStatfs,
     ReplyXattr
 );
+
+impl Tables {
+    fn insert_request(&mut self, id: RequestId, request: PendingRequest) {
+        self.internal_threads.entry(request.thread).and_modify(|it| it.last_reply_time = None);
+        self.requests.insert(id, request);
+    }
+
+    /// Returns the number of requests that are still pending.
+    fn remove_request(&mut self, id: RequestId) -> usize {
+        if let Some(request) = self.requests.remove(&id)
+            && let Some(thread) = self.internal_threads.get_mut(&request.thread)
+        {
+            thread.last_reply_time = Some(Instant::now());
+        }
+        self.requests.len()
+    }
+}
 
 impl MountState {
     pub fn spawn_request<R: Reply, T: Send + 'static>(
@@ -85,15 +103,11 @@ impl MountState {
         let (state, id) = (self.clone(), request.request_id());
         // Each wrapper would otherwise copy several kilobytes, and the task would hold them twice.
         let (operation, task) = abortable(Box::pin(operation));
-        self.lock_tables().requests.insert(id, PendingRequest { thread: request.into(), task });
+        self.lock_tables().insert_request(id, PendingRequest { thread: request.into(), task });
         IS_RECEIVING_THREAD.set(true);
         spawn_detached(async move {
             let result = operation.await;
-            let pending_count = {
-                let requests = &mut state.lock_tables().requests;
-                requests.remove(&id);
-                requests.len()
-            };
+            let pending_count = state.lock_tables().remove_request(id);
             let send_reply = {
                 let state = state.clone();
                 move || match (result, target) {

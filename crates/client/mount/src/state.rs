@@ -1,34 +1,27 @@
 //! What the requests of a mount share: its session, nodes and open handles.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flushline_client::{Attributes, Client, Credentials, Errno, Error, Failure, InodeId, OpenFile};
-use fuser::{FileHandle, INodeNo, RequestId};
-use rustc_hash::FxHashMap;
+use flushline_client::{Attributes, Client, Credentials, Errno, Error, Failure, OpenFile};
+use fuser::{FileHandle, INodeNo, Notifier, RequestId};
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::runtime;
-use tokio::sync::Semaphore;
 
 use crate::directory::DirectoryStream;
+use crate::internal_calls::InternalThread;
 use crate::lookup::RenameSource;
 use crate::nodes::{Location, Node, NodeTable};
-use crate::prefetch::{LocalMutations, PrefetchedWalk};
 use crate::relocation::Relocation;
 use crate::requests::PendingRequest;
-use crate::threads::{ThreadId, ThreadMap};
+use crate::threads::{ThreadId, ThreadMap, ThreadStatus};
 
 pub(crate) enum Handle {
     /// `None` if the service deleted the file before it was opened.
     File(#[expect(dead_code, reason = "dropping it closes the file")] Option<OpenFile>),
     Directory(Arc<tokio::sync::Mutex<DirectoryStream>>),
-}
-
-/// A counted reference to a node, which must be sent to the kernel.
-pub(crate) struct Entry {
-    pub node: INodeNo,
-    pub attributes: Attributes,
 }
 
 #[derive(Clone)]
@@ -38,9 +31,8 @@ struct Shared {
     mountpoint: PathBuf,
     cache_timeout: Duration,
     runtime: runtime::Handle,
-    /// A read of a caller's memory can wait for a page fault on this mount, so one of the threads that
-    /// receive requests must stay free to serve that.
-    memory_readers: Semaphore,
+    notifier: OnceLock<Notifier>,
+    can_open_nodes: bool,
     client: Mutex<Client>,
     tables: Mutex<Tables>,
 }
@@ -51,12 +43,14 @@ pub(crate) struct Tables {
     handles: FxHashMap<u64, Handle>,
     pub nodes: NodeTable,
     pub requests: FxHashMap<RequestId, PendingRequest>,
-    pub relocations: FxHashMap<ThreadId, Relocation>,
+    pub internal_threads: FxHashMap<ThreadId, InternalThread>,
+    pub in_doubt_directories: FxHashSet<INodeNo>,
+    pub deferred_checks: ThreadMap<Vec<Relocation>>,
+    /// A directory whose dentry the mount is still trying to move, and its new parent.
+    pub refused_move: Option<(INodeNo, INodeNo)>,
+    /// The threads that may have resolved a stale `..`, unless their next request is a rename.
+    pub skipped_relocations: ThreadMap<()>,
     pub rename_sources: ThreadMap<RenameSource>,
-    pub walks: ThreadMap<Box<PrefetchedWalk>>,
-    pub mutations: LocalMutations,
-    /// The two paths of each thread's latest rename or link, and the index of the one that it walks.
-    pub path_addresses: ThreadMap<([u64; 2], usize)>,
     /// The threads whose last open got `ESTALE`.
     pub retried_opens: ThreadMap<()>,
 }
@@ -67,15 +61,14 @@ impl MountState {
         mountpoint: PathBuf,
         cache_timeout: Duration,
         runtime: runtime::Handle,
-        thread_count: usize,
     ) -> Self {
-        let memory_readers = Semaphore::new(thread_count - 1);
         let (client, tables) = (Mutex::new(client), Mutex::default());
         Self(Arc::new(Shared {
             mountpoint,
             cache_timeout,
             runtime,
-            memory_readers,
+            notifier: OnceLock::new(),
+            can_open_nodes: ThreadStatus::read_own().can_open_by_handle(),
             client,
             tables,
         }))
@@ -93,8 +86,24 @@ impl MountState {
         &self.0.runtime
     }
 
-    pub fn get_memory_readers(&self) -> &Semaphore {
-        &self.0.memory_readers
+    pub fn can_open_nodes(&self) -> bool {
+        self.0.can_open_nodes
+    }
+
+    /// Works on threads outside the runtime too.
+    pub fn sleep_for(&self, duration: Duration) -> tokio::time::Sleep {
+        let _guard = self.0.runtime.enter();
+        tokio::time::sleep(duration)
+    }
+
+    pub fn set_notifier(&self, notifier: Notifier) {
+        assert!(self.0.notifier.set(notifier).is_ok(), "a mount has one FUSE session");
+    }
+
+    /// Makes a caching kernel send a getattr at its next permission check of `node`.
+    pub fn expire_attributes(&self, node: INodeNo) {
+        // It fails only if the kernel no longer has the node. A negative offset keeps the pages.
+        _ = self.0.notifier.get().map(|notifier| notifier.inval_inode(node, -1, 0));
     }
 
     pub fn get_client(&self, caller: Credentials) -> Client {
@@ -121,16 +130,14 @@ impl MountState {
         lock_mutex(&self.0.tables)
     }
 
-    pub fn get_inode(&self, node: INodeNo) -> InodeId {
-        self.lock_tables().nodes.get_inode(node)
-    }
-
     pub fn get_symlink_target(&self, node: INodeNo) -> Option<Bytes> {
         self.lock_tables().nodes.get_node(node)?.symlink_target.clone()
     }
 
-    pub fn add_entry(&self, location: Location, attributes: Attributes) -> Entry {
-        Entry { node: self.lock_tables().nodes.add_lookup(location, attributes), attributes }
+    /// Counts a reference to the node of `attributes`, which must then be sent to the kernel.
+    pub fn add_entry(&self, location: Location, attributes: Attributes) -> Attributes {
+        self.lock_tables().nodes.add_lookup(location, attributes);
+        attributes
     }
 
     /// Fails with `ENOENT` if the kernel does not refer to `node`.

@@ -10,6 +10,8 @@ use fuser::Request;
 /// A [`ThreadMap`] keeps an entry until at least this many other threads have got one.
 const MIN_RETAINED_THREADS: usize = 16_384;
 const TYPICAL_STATUS_BYTES: usize = 2048;
+const CAP_DAC_OVERRIDE: u64 = 1 << 1;
+const CAP_DAC_READ_SEARCH: u64 = 1 << 2;
 /// The signals whose default action does not end a process.
 const NONFATAL_SIGNALS: [i32; 8] = [
     libc::SIGCHLD,
@@ -24,9 +26,8 @@ const NONFATAL_SIGNALS: [i32; 8] = [
 
 /// FUSE numbers threads in the PID namespace of the mount. If `/proc` is that of an ancestor namespace,
 /// the same numbers name unrelated processes there.
-static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
-    let status = fs::read_to_string("/proc/self/status");
-    let is_usable = status.is_ok_and(|text| !ThreadStatus(text).is_in_nested_namespace());
+pub(crate) static IS_PROC_USABLE: LazyLock<bool> = LazyLock::new(|| {
+    let is_usable = ThreadStatus::read_own().is_in_namespace_of_proc();
     if !is_usable {
         tracing::warn!(
             "/proc is not that of the mount's PID namespace, so callers are not inspected"
@@ -42,6 +43,10 @@ impl ThreadId {
     /// Stands for every thread outside the PID namespace of the mount.
     pub const UNKNOWN: Self = Self(0);
 
+    pub fn get_current() -> Self {
+        Self(rustix::thread::gettid().as_raw_nonzero().get().cast_unsigned())
+    }
+
     /// The status of an unknown thread has no fields.
     pub fn read_status(self) -> ThreadStatus {
         let mut text = Vec::with_capacity(TYPICAL_STATUS_BYTES);
@@ -49,7 +54,7 @@ impl ThreadId {
         ThreadStatus(String::from_utf8_lossy(&text).into_owned())
     }
 
-    pub fn open_proc_file(self, file_name: &str) -> Option<File> {
+    fn open_proc_file(self, file_name: &str) -> Option<File> {
         IS_PROC_USABLE.then(|| File::open(format!("/proc/{}/{file_name}", self.0)))?.ok()
     }
 }
@@ -60,30 +65,44 @@ impl From<&Request> for ThreadId {
     }
 }
 
+#[derive(Default)]
 pub(crate) struct ThreadStatus(String);
 
 impl ThreadStatus {
+    pub fn read_own() -> Self {
+        Self(fs::read_to_string("/proc/self/status").unwrap_or_default())
+    }
+
     pub fn list_groups(&self) -> Vec<u32> {
         self.get_field("Groups:").split_whitespace().flat_map(str::parse).collect()
     }
 
     /// Whether a pending signal ends the process as soon as the thread's system call returns.
     pub fn has_fatal_signal(&self) -> bool {
-        let get_mask = |key| u64::from_str_radix(self.get_field(key), 16).unwrap_or(0);
+        let get_mask = |key| self.get_mask(key).unwrap_or(0);
         let pending = get_mask("SigPnd:") | get_mask("ShdPnd:");
         let handled = get_mask("SigBlk:") | get_mask("SigIgn:") | get_mask("SigCgt:");
         let nonfatal: u64 = NONFATAL_SIGNALS.iter().map(|signal| 1 << (signal - 1)).sum();
         pending & !handled & !nonfatal != 0
     }
 
-    /// True while the thread waits for a kernel lock, but not while it waits for a FUSE reply.
-    pub fn is_uninterruptible(&self) -> bool {
-        self.get_field("State:").starts_with('D')
+    /// Whether the thread is known to have no capability that overrides file permissions.
+    pub fn lacks_permission_override(&self) -> bool {
+        let mask = CAP_DAC_OVERRIDE | CAP_DAC_READ_SEARCH;
+        self.get_mask("CapEff:").is_some_and(|capabilities| capabilities & mask == 0)
     }
 
-    /// Whether the thread is in a descendant of the PID namespace of `/proc`.
-    fn is_in_nested_namespace(&self) -> bool {
-        self.get_field("NSpid:").split_whitespace().count() > 1
+    pub fn can_open_by_handle(&self) -> bool {
+        self.get_mask("CapEff:").is_none_or(|capabilities| capabilities & CAP_DAC_READ_SEARCH != 0)
+    }
+
+    fn get_mask(&self, key: &str) -> Option<u64> {
+        u64::from_str_radix(self.get_field(key), 16).ok()
+    }
+
+    /// Whether the thread is in the PID namespace of `/proc`, and not in a descendant of it.
+    fn is_in_namespace_of_proc(&self) -> bool {
+        self.get_field("NSpid:").split_whitespace().count() == 1
     }
 
     fn get_field(&self, key: &str) -> &str {
