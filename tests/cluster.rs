@@ -9,6 +9,10 @@ mod growth;
 mod machines;
 #[path = "cluster/monitoring.rs"]
 mod monitoring;
+#[path = "cluster/random_commands.rs"]
+mod random_commands;
+#[path = "cluster/restarts.rs"]
+mod restarts;
 #[path = "cluster/rollouts.rs"]
 mod rollouts;
 

@@ -96,3 +96,28 @@ fn commands_with_an_outdated_topology_see_added_shards() {
         crate::common::run_command(command.env("FLUSHLINE_CLUSTER", directory.path()), 0);
     }
 }
+
+#[test]
+fn added_shard_does_not_adopt_used_disks() {
+    for disk in ["file", "simulated"] {
+        let cluster =
+            TestCluster::start(&format!("--shards 1 --replicas 1 --capacity-gib 1 --disk {disk}"));
+        cluster.run("cluster down");
+        let copy = tempfile::TempDir::new().unwrap();
+        let copy_directory = |source: &std::path::Path, target: &std::path::Path| {
+            let mut command = std::process::Command::new("cp");
+            crate::common::run_command(command.arg("-aT").args([source, target]), 0);
+        };
+        copy_directory(cluster.path(), copy.path());
+        for arguments in
+            ["cluster up", "cluster add-shards 1", "fs mkdir /a --shard 1", "cluster down"]
+        {
+            cluster.run(arguments);
+        }
+        copy_directory(copy.path(), cluster.path());
+        for arguments in ["cluster up", "cluster add-shards 1", "fsck"] {
+            cluster.run(arguments);
+        }
+        assert!(cluster.path().join("disks/s1r0.orphan1").exists());
+    }
+}

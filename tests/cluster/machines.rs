@@ -57,7 +57,9 @@ fn lost_machines_are_replaced_without_a_command() {
         fs::read_to_string(deployment.join("topology.toml")).unwrap().contains("is_removed = true")
             && list_processes(&deployment).is_empty()
     });
-    assert_eq!(deployment.join("disks").read_dir().unwrap().count(), 1);
+    wait_until("the disk of the removed member is deleted", || {
+        deployment.join("disks").read_dir().unwrap().count() == 0
+    });
 }
 
 #[test]

@@ -71,3 +71,25 @@ fn full_filesystem_fires_an_alert() {
     cluster.run("fault free-disk --shard 0 --replica 0");
     wait_until("the alert ends", || has_sample(0));
 }
+
+#[test]
+fn exporter_answers_after_it_ran_out_of_descriptors() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let mut command = std::process::Command::new("prlimit");
+    command.args(["--nofile=24", env!("CARGO_BIN_EXE_flushline"), "cluster", "metrics"]);
+    let exporter = BackgroundProcess::spawn(
+        command.args(["--listen=127.0.0.1:0", "--cluster"]).arg(cluster.path()),
+    );
+    let url = exporter.read_line(TIMEOUT).unwrap();
+    let open_connection = || TcpStream::connect(url.split('/').nth(2).unwrap()).unwrap();
+    let idle_connections = [(); 40].map(|()| open_connection());
+    wait_until("the exporter has no free descriptor", || {
+        (0..24).all(|number| {
+            fs::read_link(format!("/proc/{}/fd/{number}", exporter.child.id())).is_ok()
+        })
+    });
+    drop(idle_connections);
+    let mut stream = open_connection();
+    write!(stream, "GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+    assert!(std::io::read_to_string(stream).unwrap().starts_with("HTTP/1.0 401"));
+}

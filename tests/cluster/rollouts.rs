@@ -9,7 +9,7 @@ use flushline_protocol::codec::WIRE_VERSION;
 use serde_json::json;
 
 use super::common::{
-    BackgroundProcess, TIMEOUT, TestAgents, TestCluster, build_command, list_processes, run_command,
+    BackgroundProcess, TestAgents, TestCluster, build_command, list_processes, run_command,
 };
 use super::run_under_load;
 
@@ -102,11 +102,7 @@ fn upgrade_crosses_a_wire_version_under_load() {
     let mut agents = TestAgents::start(3);
     for index in 0..3 {
         agents.kill_agent(index);
-        let mut command = Command::new(&path);
-        command.args(["agent", "--listen", &agents.addresses[index], "--directory"]);
-        command.env("FLUSHLINE_LOG", "warn");
-        agents.processes[index] = BackgroundProcess::spawn(command.arg(agents.agent_path(index)));
-        agents.processes[index].read_line(TIMEOUT).unwrap();
+        agents.restart_agent_with(index, Command::new(&path));
     }
     let cluster = agents.start_cluster("--shards 2");
     let run_installed = |arguments: &str| {
@@ -142,4 +138,36 @@ fn disks_grow_under_load() {
     assert!(
         (0..3).all(|index| cluster.get_replica_status(0, index)["capacity_bytes"] == 3u64 << 30)
     );
+}
+
+#[test]
+fn upgrade_follows_a_symbolic_link_and_reports_an_unchanged_executable() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let [link, new_path] = ["link", "new"].map(|name| directory.path().join(name));
+    run_command(Command::new("cp").arg(env!("CARGO_BIN_EXE_flushline")).arg(&new_path), 0);
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_flushline"), &link).unwrap();
+    let cluster = TestCluster::create();
+    run_command(
+        Command::new(&link).args(["cluster", "up", "--shards=1", "--cluster"]).arg(cluster.path()),
+        0,
+    );
+    assert!(cluster.run("cluster upgrade").contains("link has not changed"));
+    run_command(Command::new("ln").arg("-sf").args([&new_path, &link]), 0);
+    assert!(!cluster.run("cluster upgrade").contains("has not changed"));
+    let paths = list_processes(cluster.path())
+        .into_iter()
+        .map(|pid| fs::read_link(format!("/proc/{pid}/exe")).unwrap());
+    assert_eq!(Vec::from_iter(paths), vec![new_path.canonicalize().unwrap(); 4]);
+}
+
+#[test]
+fn disk_size_that_a_machine_refuses_is_not_stored() {
+    let cluster = TestCluster::create();
+    let mut command = Command::new("prlimit");
+    command.args([&format!("--fsize={}", 8u64 << 30), env!("CARGO_BIN_EXE_flushline")]);
+    command.args(["cluster", "up", "--shards=1", "--capacity-gib=1", "--cluster"]);
+    run_command(command.arg(cluster.path()), 0);
+    cluster.assert_fails("cluster grow-disks --capacity-gib 9", 4, "pass a smaller --capacity-gib");
+    cluster.run("cluster replace-replica --shard 0 --replica 1");
+    cluster.run("cluster grow-disks --capacity-gib 2");
 }

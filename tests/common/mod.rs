@@ -279,7 +279,8 @@ impl TestAgents {
         for entry in self.path().join("secrets").read_dir().unwrap().flatten() {
             fs::copy(entry.path(), self.agent_path(index).join(entry.file_name())).unwrap();
         }
-        let process = self.spawn_agent(index, &format!("{}.{}:0", self.subnet, index + 1));
+        let process =
+            self.spawn_agent(index, &format!("{}.{}:0", self.subnet, index + 1), build_command(""));
         self.addresses.push(process.read_line(TIMEOUT).unwrap());
         self.processes.push(process);
         self.addresses[index].clone()
@@ -307,12 +308,17 @@ impl TestAgents {
     }
 
     pub fn restart_agent(&mut self, index: usize) {
-        self.processes[index] = self.spawn_agent(index, &self.addresses[index]);
+        self.restart_agent_with(index, build_command(""));
+    }
+
+    /// `launcher` is a command that runs `flushline` with the arguments that are appended to it.
+    pub fn restart_agent_with(&mut self, index: usize, launcher: Command) {
+        self.processes[index] = self.spawn_agent(index, &self.addresses[index], launcher);
         self.processes[index].read_line(TIMEOUT).expect("the agent did not start");
     }
 
-    fn spawn_agent(&self, index: usize, address: &str) -> BackgroundProcess {
-        let mut command = build_command(&format!("agent --listen {address} --directory"));
+    fn spawn_agent(&self, index: usize, address: &str, mut command: Command) -> BackgroundProcess {
+        command.args(["agent", "--listen", address, "--directory"]);
         BackgroundProcess::spawn(command.arg(self.agent_path(index)).env("FLUSHLINE_LOG", "warn"))
     }
 

@@ -1,9 +1,8 @@
 //! The commands that change which machines and shards a cluster has, and when it replaces them by itself.
 
-use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
-use flushline_agent::{AgentEntry, ClusterSettings, resolve_address};
+use flushline_agent::{AgentEntry, ClusterSettings};
 use flushline_operator::Operator;
 use flushline_protocol::MAX_SHARD_COUNT;
 
@@ -29,7 +28,7 @@ pub enum Command {
         #[command(flatten)]
         machine: MachineArgument,
         #[arg(value_name = "NEW_HOST:PORT", value_parser = parse_address)]
-        new_address: SocketAddr,
+        target: AgentEntry,
     },
     /// Move replicas from the machines that have the most to those that have the fewest
     Rebalance,
@@ -47,7 +46,7 @@ pub enum Command {
 pub struct MachineArgument {
     /// The address of the machine's agent
     #[arg(value_name = "HOST:PORT", value_parser = parse_address)]
-    address: SocketAddr,
+    agent: AgentEntry,
 }
 
 #[derive(clap::Args)]
@@ -68,39 +67,32 @@ impl RebuildOptions {
     }
 }
 
-fn parse_address(text: &str) -> Result<SocketAddr, &'static str> {
-    let address = Some(resolve_address(text)?);
-    let address = address.filter(|address| !address.ip().is_unspecified() && address.port() != 0);
-    address.ok_or("expected an address at which other machines reach the agent")
+fn parse_address(text: &str) -> Result<AgentEntry, &'static str> {
+    let is_reachable =
+        |agent: &AgentEntry| !agent.address.ip().is_unspecified() && agent.address.port() != 0;
+    let agent = Some(AgentEntry::resolve(text)?).filter(is_reachable);
+    agent.ok_or("expected an address at which other machines reach the agent")
 }
 
 impl Command {
     /// Returns the message for the user.
     pub fn execute(self, operator: &Operator) -> anyhow::Result<String> {
         Ok(match self {
-            Self::AddMachine {
-                machine: MachineArgument { address },
-                domain,
-                first_server_port,
-            } => {
-                operator.add_machine(AgentEntry {
-                    domain,
-                    first_server_port,
-                    ..AgentEntry::new(address)
-                })?;
-                format!("{address} is active")
+            Self::AddMachine { machine: MachineArgument { agent }, domain, first_server_port } => {
+                operator.add_machine(AgentEntry { domain, first_server_port, ..agent })?;
+                format!("{} is active", agent.address)
             }
-            Self::DrainMachine(MachineArgument { address }) => {
-                operator.drain_machine(address)?;
-                format!("{address} is drained")
+            Self::DrainMachine(MachineArgument { agent }) => {
+                operator.drain_machine(agent.address)?;
+                format!("{} is drained", agent.address)
             }
-            Self::RemoveMachine(MachineArgument { address }) => {
-                operator.remove_machine(address)?;
-                format!("{address} is removed; its disk files were not deleted")
+            Self::RemoveMachine(MachineArgument { agent }) => {
+                operator.remove_machine(agent.address)?;
+                format!("{} is removed", agent.address)
             }
-            Self::ChangeAddress { machine: MachineArgument { address }, new_address } => {
-                operator.change_address(address, new_address)?;
-                format!("{address} is now {new_address}")
+            Self::ChangeAddress { machine: MachineArgument { agent }, target } => {
+                let message = format!("{} is now {}", agent.address, target.address);
+                operator.change_address(agent.address, target).map(|()| message)?
             }
             Self::Rebalance => format!("{} replicas were moved", operator.rebalance_replicas()?),
             Self::AddShards { count } => {

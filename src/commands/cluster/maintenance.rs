@@ -87,8 +87,14 @@ impl Command {
                 "all servers are restarted".into()
             }
             Self::Upgrade => {
-                operator.restart_agents()?;
-                "all agents and servers run the installed executable".into()
+                let unchanged = operator.restart_agents()?;
+                for (address, path) in &unchanged {
+                    println!("{address} was restarted but not upgraded: {path} has not changed");
+                }
+                match unchanged.len() {
+                    0 => "all agents and servers run the installed executable".into(),
+                    count => format!("{count} agents run the same executable as before"),
+                }
             }
             Self::GrowDisks { capacity_gib } => {
                 if TestConfig::from_deployment(operator.deployment.config())?.drive.is_some() {

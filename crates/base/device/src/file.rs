@@ -168,8 +168,15 @@ pub fn get_directory(path: &Path) -> &Path {
 
 /// Makes the file at `path` and its name durable.
 pub fn sync_with_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()?;
-    File::open(get_directory(path))?.sync_all()
+    let file = File::open(path)?;
+    file.sync_all()?;
+    match File::open(get_directory(path)) {
+        // An fsync of the directory needs read permission, which creating a file in it does not.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            Ok(rustix::fs::syncfs(file)?)
+        }
+        directory => directory?.sync_all(),
+    }
 }
 
 /// Writes a temporary file and renames it to `path`, so that readers never see a partial file.

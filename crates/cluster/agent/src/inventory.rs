@@ -21,8 +21,9 @@ pub enum AgentRole {
 #[serde(deny_unknown_fields)]
 pub struct AgentEntry {
     /// The agent's servers listen on the same IP address.
-    #[serde(deserialize_with = "deserialize_address")]
     pub address: SocketAddr,
+    /// The name from which `address` was resolved, and through which a new one is found.
+    pub host_name: Option<String>,
     #[serde(default = "list_all_roles")]
     pub roles: Vec<AgentRole>,
     /// Without one, the machine is its own failure domain.
@@ -37,11 +38,28 @@ impl AgentEntry {
     pub fn new(address: SocketAddr) -> Self {
         Self {
             address,
+            host_name: None,
             roles: list_all_roles(),
             domain: None,
             first_server_port: None,
             secrets: None,
         }
+    }
+
+    /// Parses `HOST:PORT`.
+    pub fn resolve(text: &str) -> Result<Self, &'static str> {
+        let address = text.to_socket_addrs().ok().and_then(select_address);
+        let host_name = text.rsplit_once(':').filter(|_| text.parse::<SocketAddr>().is_err());
+        Ok(Self {
+            host_name: host_name.map(|(name, _)| name.into()),
+            ..Self::new(address.ok_or("expected a resolvable HOST:PORT")?)
+        })
+    }
+
+    /// Returns the address of `host_name`, if the name no longer resolves to `address`.
+    pub(crate) fn resolve_new_address(&self) -> Option<SocketAddr> {
+        let addresses = (self.host_name.as_deref()?, self.address.port()).to_socket_addrs().ok()?;
+        select_address(addresses.clone()).filter(|_| !addresses.as_slice().contains(&self.address))
     }
 
     pub fn get_domain(&self) -> String {
@@ -53,15 +71,49 @@ fn list_all_roles() -> Vec<AgentRole> {
     vec![AgentRole::Server, AgentRole::Load]
 }
 
-pub fn resolve_address(text: &str) -> Result<SocketAddr, &'static str> {
-    text.to_socket_addrs().ok().and_then(Iterator::min).ok_or("expected a resolvable HOST:PORT")
+/// A machine often maps its own name to a loopback address as well.
+fn select_address(addresses: impl Iterator<Item = SocketAddr>) -> Option<SocketAddr> {
+    addresses.min_by_key(|&address| (address.ip().is_loopback(), address))
 }
 
-fn deserialize_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SocketAddr, D::Error> {
-    if !deserializer.is_human_readable() {
-        return SocketAddr::deserialize(deserializer);
+/// Rejects a loopback address for servers that agents on other machines must reach.
+pub(crate) fn check_reachability(agents: &[AgentEntry]) -> Result<(), String> {
+    let (local, remote): (Vec<_>, Vec<_>) =
+        agents.iter().partition(|agent| agent.address.ip().is_loopback());
+    match local.iter().find(|agent| agent.roles.contains(&AgentRole::Server)).zip(remote.first()) {
+        None => Ok(()),
+        Some((local, remote)) => Err(format!(
+            "{} has the loopback address {}, which the agent at {} cannot reach; give that machine's \
+             network address instead",
+            local.host_name.as_deref().unwrap_or("an agent"),
+            local.address,
+            remote.address
+        )),
     }
-    resolve_address(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+}
+
+fn deserialize_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<AgentEntry, D::Error> {
+    AgentEntry::resolve(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+}
+
+/// An [`AgentEntry`] as the user writes it.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct InventoryEntry {
+    #[serde(rename = "address", deserialize_with = "deserialize_address")]
+    resolved: AgentEntry,
+    #[serde(default = "list_all_roles")]
+    roles: Vec<AgentRole>,
+    domain: Option<String>,
+    first_server_port: Option<u16>,
+    secrets: Option<PathBuf>,
+}
+
+impl From<InventoryEntry> for AgentEntry {
+    fn from(entry: InventoryEntry) -> Self {
+        let InventoryEntry { resolved, roles, domain, first_server_port, secrets } = entry;
+        Self { roles, domain, first_server_port, secrets, ..resolved }
+    }
 }
 
 #[derive(Deserialize)]
@@ -71,7 +123,7 @@ struct InventoryFile {
     /// Files of release 0.1.0 may have this table.
     #[serde(default, skip_serializing, rename = "linger")]
     _linger: serde::de::IgnoredAny,
-    agents: Vec<AgentEntry>,
+    agents: Vec<InventoryEntry>,
 }
 
 /// Agents that the user has started, and the secrets that they share.
@@ -83,7 +135,9 @@ pub struct Inventory {
 
 impl Inventory {
     pub fn read_file(path: &Path) -> Result<Self, FileError> {
-        let InventoryFile { secrets, mut agents, .. } = read_toml(path)?;
+        let InventoryFile { secrets, agents, .. } = read_toml(path)?;
+        let mut agents = Vec::from_iter(agents.into_iter().map(AgentEntry::from));
+        check_reachability(&agents).map_err(|message| FileError::new(path, message))?;
         let mut addresses = BTreeSet::new();
         if let Some(agent) = agents.iter().find(|agent| !addresses.insert(agent.address)) {
             return Err(FileError::new(path, format!("`agents` lists {} twice", agent.address)));
@@ -190,6 +244,17 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn loopback_address_is_rejected_beside_a_network_address() {
+        let local = AgentEntry::resolve("localhost:1").unwrap();
+        let remote = AgentEntry::new(([192, 0, 2, 1], 1).into());
+        assert_eq!(
+            select_address([local.address, remote.address].into_iter()),
+            Some(remote.address)
+        );
+        assert!(check_reachability(&[local, remote]).unwrap_err().starts_with("localhost has"));
     }
 
     #[test]

@@ -17,7 +17,7 @@ mod state;
 pub use compatibility::format_wire_versions;
 pub use config::DeploymentConfig;
 pub use deployment::{Deployment, PendingReply};
-pub use inventory::{AgentEntry, AgentRole, Inventory, resolve_address};
+pub use inventory::{AgentEntry, AgentRole, Inventory};
 pub use message::{
     AgentError, AgentRequest, AgentStatus, Request, RestartMode, ServerObservation,
     ServerProcessStatus, ServerState,

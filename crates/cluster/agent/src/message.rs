@@ -136,7 +136,8 @@ define_requests! {
     /// Also closes the agent's other connections, which may have presented an old token.
     FinishRotation { secrets: Secrets } -> ();
     /// Replaces the agent's process and its servers by those of the installed executable.
-    RestartAgent {} -> ();
+    /// Returns the path of that executable if the agent runs it already.
+    RestartAgent {} -> Option<String>;
     /// Ends the deployment and its processes, as the close of the opening connection also does.
     Close {} -> ();
     /// Lets the deployment outlive its connection. The agent then restarts servers that exit,
@@ -145,6 +146,8 @@ define_requests! {
     /// Sends a [`ServerObservation`] on this connection for each status and exit.
     Subscribe {} -> ();
     SetPollInterval { shard: ShardId, interval: Duration } -> ();
+    /// Returns the agent's index in `state`, or `None` if it neither runs the cluster nor has its disks.
+    IdentifyMachine { state: ClusterState } -> Option<usize>;
 }
 
 define_requests! {
@@ -181,6 +184,8 @@ define_requests! {
     CommitShards { state: ClusterState, previous_shard_count: u16 } -> ();
     /// Returns once `state` is stored, its new replicas run, and every running server has its map.
     ApplyState { state: ClusterState } -> ();
+    /// Fails unless the machine can create a disk file of this size.
+    CheckDiskSize { capacity_bytes: u64 } -> ();
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,10 +4,13 @@
 //! between `fork` and `exec` would rule out `posix_spawn`, and a fork of the agent would copy the
 //! page tables of all its simulated disks. Nothing stops a child before its announcement.
 
+use std::ffi::OsStr;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
 use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -69,10 +72,24 @@ impl ProcessStatistics {
     }
 }
 
-/// Read when the agent starts: once an upgrade has replaced the file, the kernel reports the path
-/// with a suffix.
-pub(crate) static EXECUTABLE: LazyLock<PathBuf> =
-    LazyLock::new(|| std::env::current_exe().expect("/proc is mounted"));
+/// The path by which this process was started, with its symbolic links unresolved, because an
+/// upgrade may retarget one. It is read when the agent starts, while it still names the running file.
+pub(crate) static EXECUTABLE: LazyLock<PathBuf> = LazyLock::new(|| {
+    let resolved_path = std::env::current_exe().expect("/proc is mounted");
+    let path = std::path::absolute(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()));
+    let is_usable = |path: &PathBuf| {
+        !path.starts_with("/proc")
+            && !path.starts_with("/dev/fd")
+            && path.canonicalize().is_ok_and(|target| target == resolved_path)
+    };
+    path.ok().filter(is_usable).unwrap_or(resolved_path)
+});
+
+/// Whether the file at [`EXECUTABLE`] is the one that this process runs.
+pub(crate) fn is_executable_current() -> io::Result<bool> {
+    let get_file_id = |path: &Path| path.metadata().map(|file| (file.dev(), file.ino()));
+    Ok(get_file_id(&EXECUTABLE)? == get_file_id("/proc/self/exe".as_ref())?)
+}
 
 /// Returns a command that runs the file which is now at the path of the agent's executable.
 pub fn build_command(subcommand: &str) -> Command {

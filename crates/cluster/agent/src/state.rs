@@ -181,6 +181,30 @@ impl ClusterState {
         })
     }
 
+    /// Checks `address` for `machine`, or without one for a new machine.
+    pub fn check_new_address(
+        &self,
+        machine: Option<usize>,
+        address: SocketAddr,
+    ) -> Result<(), String> {
+        let others = self.list_server_machines().filter(|&other| Some(other) != machine);
+        let agents = others.map(|other| self.machines[other].agent.clone());
+        crate::inventory::check_reachability(&Vec::from_iter(
+            agents.chain([AgentEntry::new(address)]),
+        ))
+    }
+
+    /// The servers of `machine` keep their ports and move to the IP address of `address`.
+    pub fn move_machine(&mut self, machine: usize, address: SocketAddr) {
+        for replica in Vec::from_iter(self.list_hosted_replicas(machine)) {
+            if let Some(previous) = self.topology.get_address(replica) {
+                self.topology.map.set_address(replica, (address.ip(), previous.port()).into());
+            }
+        }
+        self.machines[machine].agent.address = address;
+        self.machines[machine].version += 1;
+    }
+
     /// Returns `None` if the cluster has never started, or only under release 0.1.0.
     pub(crate) fn load(directory: &ClusterDirectory) -> Result<Option<Self>, FileError> {
         let path = directory.path().join(PLACEMENT_FILE);

@@ -8,9 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_agent::{
-    AgentEntry, AgentError, AgentStatus, ClusterState, MachineStatus, RebuildBlocker,
-};
+use flushline_agent::{AgentEntry, AgentError, ClusterState, MachineStatus, RebuildBlocker};
 use flushline_transport::read_running_clock;
 
 use crate::Operator;
@@ -27,6 +25,7 @@ impl Operator<'_> {
                     "a rotation is under way; run `cluster rotate-secrets --finish` first";
                 return Err(AgentError::InvalidRequest(message.into()));
             }
+            state.check_new_address(None, entry.address).map_err(AgentError::InvalidRequest)?;
             return self.deployment.add_agent(entry);
         };
         let known = &state.machines[machine].agent;
@@ -37,6 +36,10 @@ impl Operator<'_> {
             let message =
                 format!("{} is a machine with other settings; remove it first", known.address);
             return Err(AgentError::InvalidRequest(message));
+        }
+        // An interrupted addition or removal leaves a machine whose agent does not run the cluster.
+        if state.list_hosted_replicas(machine).next().is_none() {
+            self.deployment.start_empty_machine(machine)?;
         }
         self.set_machine_status(machine, MachineStatus::Active)
     }
@@ -91,8 +94,13 @@ impl Operator<'_> {
         }
     }
 
-    /// Drains the machine first. It need not be reachable, and its disk files stay on it.
+    /// Drains the machine first. It need not be reachable, and may be removed already.
     pub fn remove_machine(&self, address: SocketAddr) -> Result<(), AgentError> {
+        let state = self.get_inventory_state()?;
+        let is_known = state.machines.iter().any(|machine| machine.agent.address == address);
+        if is_known && state.find_machine(address).is_err() {
+            return self.deployment.change_state(|_| Ok(()));
+        }
         self.drain_machine(address)?;
         let machine = self.deployment.get_state().find_machine(address)?;
         // The machine may be the only one that knows of its last removal.
@@ -101,35 +109,46 @@ impl Operator<'_> {
         self.set_machine_status(machine, MachineStatus::Removed)
     }
 
-    /// The machine's servers keep their ports and move to the IP address of `new_address`.
+    /// The machine's servers keep their ports and move to the IP address of `target`. If the cluster
+    /// has another machine at that address, the two exchange their addresses.
     pub fn change_address(
         &self,
         address: SocketAddr,
-        new_address: SocketAddr,
+        target: AgentEntry,
     ) -> Result<(), AgentError> {
-        let machine = self.get_inventory_state()?.find_machine(address)?;
-        let get_process = |status: Option<AgentStatus>| status.map(|it| (it.pid, it.start_time));
-        let new_process = get_process(self.deployment.probe_agent(new_address)?);
-        let old_process = get_process(self.deployment.probe_agent(address).unwrap_or(None));
-        if old_process.is_some() && old_process != new_process {
+        let (state, new_address) = (self.get_inventory_state()?, target.address);
+        let (found, holder) =
+            (self.deployment.identify_agent(new_address)?, state.find_machine(new_address).ok());
+        let is_repeated = found.is_some() && found == holder;
+        // After an exchange, `address` belongs to the other machine, which has then moved too.
+        let is_repeated = is_repeated
+            && state.find_machine(address).ok().is_none_or(|other| {
+                found == Some(other)
+                    || state.machines[other].version > 0
+                        && self.deployment.identify_agent(address) == Ok(Some(other))
+            });
+        let machine = state.find_machine(if is_repeated { new_address } else { address })?;
+        if found.or(holder).is_some_and(|other| other != machine) {
+            let message = format!(
+                "the agent at {new_address} is another machine of the cluster; see `cluster machines`"
+            );
+            return Err(AgentError::InvalidRequest(message));
+        }
+        if found.is_none() && self.deployment.identify_agent(address) == Ok(Some(machine)) {
             let message = format!("another agent still runs at {address}; stop it or drain it");
             return Err(AgentError::InvalidRequest(message));
         }
+        if new_address.ip().is_loopback() {
+            state
+                .check_new_address(Some(machine), new_address)
+                .map_err(AgentError::InvalidRequest)?;
+        }
         self.deployment.change_state(|state| {
-            if state.find_machine(new_address).is_ok() {
-                let message = format!("the cluster already has an agent at {new_address}");
-                return Err(AgentError::InvalidRequest(message));
+            if let Some(other) = holder.filter(|&other| other != machine) {
+                state.move_machine(other, address);
             }
-            for replica in Vec::from_iter(state.list_hosted_replicas(machine)) {
-                if let Some(previous) = state.topology.get_address(replica) {
-                    state
-                        .topology
-                        .map
-                        .set_address(replica, (new_address.ip(), previous.port()).into());
-                }
-            }
-            state.machines[machine].agent.address = new_address;
-            state.machines[machine].version += 1;
+            state.machines[machine].agent.host_name = target.host_name;
+            state.move_machine(machine, new_address);
             Ok(())
         })
     }

@@ -11,6 +11,7 @@ use crate::status::{Statuses, fetch_statuses, find_leader};
 use crate::verification::verify_replicas;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Operator<'a> {
@@ -201,6 +202,7 @@ impl Operator<'_> {
         mut condition: impl FnMut(&Statuses) -> Option<T>,
     ) -> Result<T, AgentError> {
         let start = read_running_clock();
+        let mut refresh_time = start + REFRESH_INTERVAL;
         loop {
             if let Some(value) =
                 condition(&fetch_statuses(self.deployment, self.list_replicas(shard))?)
@@ -215,6 +217,11 @@ impl Operator<'_> {
                 )));
             }
             std::thread::sleep(POLL_INTERVAL);
+            // A rebuild may have changed the members.
+            if read_running_clock() >= refresh_time {
+                self.deployment.refresh_state()?;
+                refresh_time = read_running_clock() + REFRESH_INTERVAL;
+            }
         }
     }
 }

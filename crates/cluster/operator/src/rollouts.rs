@@ -1,6 +1,8 @@
 //! Changes that every server or agent takes up when it restarts. Each can be repeated after an
 //! interruption.
 
+use std::net::SocketAddr;
+
 use flushline_agent::{AgentError, ClusterSettings};
 use flushline_transport::{Rotation, Secrets, TlsIdentity};
 
@@ -28,34 +30,44 @@ impl Operator<'_> {
     }
 
     /// Restarts one machine's agent and servers at a time, from the executable installed there.
-    pub fn restart_agents(&self) -> Result<(), AgentError> {
+    /// Returns the agents whose executable had not changed, each with its path.
+    pub fn restart_agents(&self) -> Result<Vec<(SocketAddr, String)>, AgentError> {
+        let mut unchanged = Vec::new();
         self.deployment.get_status()?;
         let state = self.deployment.get_state();
         for machine in state.list_server_machines() {
             tracing::info!("restarting {}", state.machines[machine].agent.address);
             let replicas: Vec<_> = state.list_hosted_replicas(machine).collect();
             replicas.iter().try_for_each(|&replica| self.prepare_restart(replica))?;
-            self.deployment.restart_agent(machine, self.timeout)?;
+            let path = self.deployment.restart_agent(machine, self.timeout)?;
+            unchanged.extend(path.map(|path| (state.machines[machine].agent.address, path)));
             replicas
                 .iter()
                 .try_for_each(|replica| self.wait_until_healthy(replica.shard).map(drop))?;
         }
-        Ok(())
+        Ok(unchanged)
     }
 
     pub fn grow_disks(&self, capacity_bytes: u64) -> Result<(), AgentError> {
-        let state = self.deployment.get_state();
-        if capacity_bytes < state.settings.capacity_bytes {
-            let current_gib = state.settings.capacity_bytes >> 30;
-            return Err(AgentError::InvalidRequest(format!(
-                "the disks have {current_gib} GiB and cannot shrink"
-            )));
+        let fetch_all_statuses = || {
+            let topology = &self.deployment.get_state().topology;
+            fetch_statuses(self.deployment, topology.list_replicas().map(|(replica, _)| replica))
+        };
+        // The stored size may be one that no disk has reached.
+        let stored_bytes = self.deployment.get_state().settings.capacity_bytes;
+        let sizes = fetch_all_statuses()?.into_values().map(|status| status.log.capacity_bytes);
+        let current_bytes = sizes.max().unwrap_or(stored_bytes).min(stored_bytes);
+        if capacity_bytes < current_bytes {
+            let message = format!("the disks have {} GiB and cannot shrink", current_bytes >> 30);
+            return Err(AgentError::InvalidRequest(message));
         }
+        self.deployment.check_disk_size(capacity_bytes)?;
         self.change_settings(|settings| settings.capacity_bytes = capacity_bytes)?;
         self.restart_servers()?;
-        let replicas = state.topology.list_replicas().map(|(replica, _)| replica);
-        let statuses = fetch_statuses(self.deployment, replicas)?;
-        match statuses.iter().find(|(_, status)| status.log.capacity_bytes < capacity_bytes) {
+        match fetch_all_statuses()?
+            .iter()
+            .find(|(_, status)| status.log.capacity_bytes < capacity_bytes)
+        {
             None => Ok(()),
             Some((replica, _)) => Err(AgentError::Failed(format!(
                 "the disk of {replica} did not grow. Extend it yourself if it is a block device, \

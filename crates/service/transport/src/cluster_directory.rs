@@ -17,6 +17,7 @@ use crate::Topology;
 use crate::topology::TopologyFile;
 
 const TOPOLOGY_FILE: &str = "topology.toml";
+const LOCK_FILE: &str = "topology.lock";
 
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {message}", path.display())]
@@ -71,21 +72,26 @@ impl ClusterDirectory {
 
     /// Merges `map` into the stored topology. Several processes may do so at once.
     pub fn update_topology(&self, map: &ClusterMap) -> Result<(), FileError> {
-        let path = self.0.join(TOPOLOGY_FILE);
-        let _lock = lock_replaceable_file(&path).map_err(|error| FileError::new(&path, error))?;
+        if !self.load_topology()?.map.merge(map) {
+            return Ok(());
+        }
+        let path = self.0.join(LOCK_FILE);
+        let _lock = self.lock_topology(&path).map_err(|error| FileError::new(&path, error))?;
         let mut topology = self.load_topology()?;
         if topology.map.merge(map) { self.store_topology(&topology) } else { Ok(()) }
     }
-}
 
-/// The previous holder of the lock may have replaced the file, whose successor is then locked.
-fn lock_replaceable_file(path: &Path) -> std::io::Result<File> {
-    loop {
-        let file = File::open(path)?;
-        file.lock()?;
-        if file.metadata()?.ino() == path.metadata()?.ino() {
-            return Ok(file);
+    /// Any reader could lock `topology.toml` itself, but only its owner can open the file at `path`.
+    fn lock_topology(&self, path: &Path) -> std::io::Result<File> {
+        let topology = self.0.join(TOPOLOGY_FILE).metadata()?;
+        if !path.exists() {
+            let file = NamedTempFile::new_in(&self.0)?;
+            fchown(&file, Some(topology.uid()), None)?;
+            // Another process may have created it meanwhile.
+            let _ = file.persist_noclobber(path);
         }
+        let file = File::options().write(true).open(path)?;
+        file.lock().map(|()| file)
     }
 }
 

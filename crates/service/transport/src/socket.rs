@@ -47,6 +47,15 @@ impl PortReservation {
         Ok(Self { address: net::getsockname(&socket)?.try_into()?, _socket: socket })
     }
 
+    /// Reserves the port of a server that has ended, although its connections may remain in the
+    /// state `TIME_WAIT`. Fails if another socket listens on `address`.
+    pub fn reclaim(address: SocketAddr) -> io::Result<Self> {
+        let socket = create_socket(address, UNACKNOWLEDGED_TIMEOUT)?;
+        sockopt::set_socket_reuseaddr(&socket, true)?;
+        net::bind(&socket, &address)?;
+        Ok(Self { address, _socket: socket })
+    }
+
     pub fn address(&self) -> SocketAddr {
         self.address
     }

@@ -1,6 +1,7 @@
 //! A [`ClientCore`] on sockets and the real clock, for one thread.
 
 mod datagrams;
+mod map_cache;
 mod standby;
 #[cfg(test)]
 mod tests;
@@ -88,6 +89,7 @@ pub struct Driver<T, C = ClientCore<T>> {
     routes: FxHashMap<ConnectionId, Route>,
     /// The map of the core to which `connections` correspond.
     applied_map: Arc<ClusterMap>,
+    map_cache: Option<map_cache::MapCache>,
     /// The servers whose last answer was to reject a connection.
     rejecting_replicas: BTreeSet<ReplicaId>,
 }
@@ -126,6 +128,7 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
             topology.config().list_shards().flat_map(|shard| topology.list_changes(shard));
         core.core_mut().merge_member_records(read_clock(), changes);
         Ok(Self {
+            map_cache: map_cache::MapCache::new(&cluster),
             applied_map: Arc::clone(core.core_mut().cluster_map()),
             rejecting_replicas: BTreeSet::new(),
             context: PhantomData,
@@ -250,6 +253,9 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                 }
                 Event::Closed { connection, reason, .. } => {
                     let route = self.routes[&connection];
+                    if let Some(cache) = &mut self.map_cache {
+                        cache.handle_disconnect(now, &self.cluster.topology);
+                    }
                     for route in self.close_route(route) {
                         self.core.core_mut().handle_disconnect(now, route);
                     }
@@ -262,6 +268,9 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
                 }
                 Event::Accepted { .. } => unreachable!("a client has no listener"),
             }
+        }
+        if let Some(map) = self.map_cache.as_mut().and_then(|cache| cache.poll_stored_map()) {
+            self.core.core_mut().merge_member_records(now, map.list_records());
         }
         if !Arc::ptr_eq(&self.applied_map, self.core.core_mut().cluster_map()) {
             self.apply_cluster_map();
@@ -276,10 +285,8 @@ impl<T, C: CoreHost<T>> Driver<T, C> {
         let map = &self.cluster.topology.map.clone();
         self.is_grouped |= self.endpoint.adapt_pacing(map.open_shard_count());
         self.close_routes(|it| map.get_address(it.replica) != previous.get_address(it.replica));
-        // A client's directory may be read-only.
-        if let Some(Err(error)) = self.cluster.directory.as_ref().map(|it| it.update_topology(map))
-        {
-            tracing::debug!(%error, "cannot cache the cluster map");
+        if let Some(cache) = &mut self.map_cache {
+            cache.queue_merge(map);
         }
     }
 

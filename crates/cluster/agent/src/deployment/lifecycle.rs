@@ -17,7 +17,7 @@ use crate::process::{ChildProcess, ExitWatch};
 use crate::service::lock_directory;
 use crate::{
     AgentEntry, AgentError, ClusterState, DeploymentConfig, Inventory, MachineRecord,
-    MachineStatus, build_command,
+    MachineStatus, Request, build_command,
 };
 
 impl Deployment {
@@ -75,12 +75,52 @@ impl Deployment {
         if needs_upgrade || deployment.list_agents().is_empty() {
             deployment.require_all_agents()?;
         }
-        deployment.reserve_ports()?;
-        deployment.check_disks_exist()?;
         if needs_upgrade {
+            deployment.reserve_ports()?;
+            deployment.check_disks_exist()?;
             deployment.upgrade_disks()?;
         }
-        deployment.start_servers(false).map(|()| deployment)
+        deployment.resume_servers().map(|()| deployment)
+    }
+
+    /// A machine on which a step fails keeps the servers that it could start, and counts as absent.
+    fn resume_servers(&mut self) -> Result<(), AgentError> {
+        let (mut state, mut failures) = ((*self.get_state()).clone(), BTreeMap::new());
+        for (replica, address) in self
+            .call_and_record_failures(ReservePorts { state: state.clone() }, &mut failures)?
+            .concat()
+        {
+            state.topology.map.set_address(replica, address);
+        }
+        self.merge_state(&state)?;
+        self.check_disks_exist()?;
+        self.call_and_record_failures(PrepareDisks { is_new_cluster: false }, &mut failures)?;
+        self.manifest.store(&self.directory)?;
+        state.store(&self.directory)?;
+        self.call_and_record_failures(StartServers { state }, &mut failures)?;
+        for &agent in failures.keys() {
+            // The first failure of this agent is the one to report.
+            let _ = self.call_agent(agent, Detach {});
+        }
+        self.absent_agents.extend(failures);
+        Ok(())
+    }
+
+    /// Adds the first error of each agent to `failures`, and fails only once all agents have one.
+    fn call_and_record_failures<R: Request>(
+        &self,
+        request: R,
+        failures: &mut BTreeMap<usize, AgentError>,
+    ) -> Result<Vec<R::Reply>, AgentError> {
+        let (agents, mut replies) = (self.list_agents(), Vec::new());
+        for (&agent, result) in agents.iter().zip(self.call_each(request)) {
+            match result {
+                Ok(reply) => replies.push(reply),
+                Err(error) => _ = failures.entry(agent).or_insert(error),
+            }
+        }
+        let error = failures.values().next().filter(|_| failures.len() == agents.len());
+        error.cloned().map_or(Ok(replies), Err)
     }
 
     /// Connects to the running cluster of `directory`. Calls to an unreachable agent fail.
@@ -128,6 +168,12 @@ impl Deployment {
             self.call_agent(agent, self.build_open_request(agent)?)?;
             Ok(agent)
         })?;
+        self.start_empty_machine(agent)
+    }
+
+    /// Makes `agent`, which has no replicas, run the cluster. It may do so already.
+    pub fn start_empty_machine(&self, agent: usize) -> Result<(), AgentError> {
+        self.call_agent(agent, self.build_open_request(agent)?)?;
         self.call_agent(agent, StartServers { state: (*self.get_state()).clone() })?;
         self.detach_agents([agent])
     }
@@ -208,6 +254,7 @@ impl Deployment {
         }
         let mut deployment = Self::connect(directory, manifest, state, Identity::Admin)?;
         deployment.private_agent = private_agent;
+        deployment.resolve_host_names()?;
         // An agent may know of machines that this directory does not.
         let mut opened_count = 0;
         while opened_count < deployment.get_state().machines.len() {
@@ -321,10 +368,17 @@ fn check_inventory(
     state: &ClusterState,
 ) -> Result<(), AgentError> {
     let machines = state.machines.iter().filter(|machine| machine.status != MachineStatus::Removed);
-    let current = BTreeSet::from_iter(machines.map(|machine| &machine.agent));
-    let is_known =
-        inventory.agents == manifest.agents || current == inventory.agents.iter().collect();
-    if is_known {
+    let is_listed = |known: &AgentEntry| {
+        inventory.agents.iter().any(|entry| {
+            let AgentEntry { address, host_name, .. } = known.clone();
+            (entry.address == address || host_name.is_some() && entry.host_name == host_name)
+                && AgentEntry { address, host_name, ..entry.clone() } == *known
+        })
+    };
+    let current = Vec::from_iter(machines.map(|machine| machine.agent.clone()));
+    let is_match =
+        |known: &[AgentEntry]| known.len() == inventory.agents.len() && known.iter().all(is_listed);
+    if is_match(&manifest.agents) || is_match(&current) {
         return Ok(());
     }
     let message = "the inventory differs from the one with which the cluster was created; \

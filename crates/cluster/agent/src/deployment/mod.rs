@@ -1,5 +1,6 @@
 //! The controller's handle on a cluster. It routes each request to the agents that it concerns.
 
+mod addresses;
 mod disk_upgrade;
 mod growth;
 mod lifecycle;

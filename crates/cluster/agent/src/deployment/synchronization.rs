@@ -1,21 +1,18 @@
 //! The controller's copy of the cluster state, and its connections to the agents that it names.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_protocol::ReplicaId;
-use flushline_transport::{
-    BlockingConnection, ClusterDirectory, Identity, Rotation, Secrets, read_running_clock,
-};
+use flushline_transport::{ClusterDirectory, Identity, Rotation, Secrets, read_running_clock};
 
 use super::Deployment;
 use crate::message::{
-    BRIEF_TIMEOUT, Close, FinishRotation, GetState, GetStatus, MergeState, PrepareDisks,
-    ReservePorts, ReserveReplica, RestartAgent, StoreRotation,
+    ApplyState, BRIEF_TIMEOUT, CheckDiskSize, Close, FinishRotation, GetState, GetStatus,
+    MergeState, PrepareDisks, ReservePorts, ReserveReplica, RestartAgent, StoreRotation,
 };
-use crate::{AgentError, AgentStatus, ClusterState, MachineStatus, Request, RestartMode};
+use crate::{AgentError, ClusterState, MachineStatus, Request, RestartMode};
 
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -67,36 +64,33 @@ impl Deployment {
         self.restart_server(replica, RestartMode::EraseDisk)
     }
 
-    /// Returns `None` if the agent at `address` has the cluster's secrets but does not run it.
-    pub fn probe_agent(&self, address: SocketAddr) -> Result<Option<AgentStatus>, AgentError> {
-        let mut connection =
-            BlockingConnection::new(address, &self.connector).map_err(AgentError::from_failure)?;
-        match self
-            .manifest
-            .id
-            .call_agent(&mut connection, GetStatus {})
-            .map_err(AgentError::from_failure)
-        {
-            Err(AgentError::NotRunning) => Ok(None),
-            result => result.map(Some),
-        }
+    /// Fails unless every server machine can create a disk file of `capacity_bytes`.
+    pub fn check_disk_size(&self, capacity_bytes: u64) -> Result<(), AgentError> {
+        self.call_server_machines(CheckDiskSize { capacity_bytes })
     }
 
-    /// Ends the deployment on `agent`, if it answers.
+    /// Ends the deployment on `agent`, if it answers. It first deletes the disks of removed members.
     pub fn close_agent(&self, agent: usize) {
+        let request = ApplyState { state: (*self.get_state()).clone() };
+        self.start_call(agent, request).wait_until(read_running_clock() + BRIEF_TIMEOUT);
         self.start_call(agent, Close {}).wait_until(read_running_clock() + BRIEF_TIMEOUT);
     }
 
-    /// Returns once `agent` runs the executable that is installed on its machine.
-    pub fn restart_agent(&self, agent: usize, timeout: Duration) -> Result<(), AgentError> {
+    /// Returns once `agent` runs the executable that is installed on its machine. The result is the
+    /// path of that executable, if the agent ran it before too.
+    pub fn restart_agent(
+        &self,
+        agent: usize,
+        timeout: Duration,
+    ) -> Result<Option<String>, AgentError> {
         let previous = self.call_agent(agent, GetStatus {})?.start_time;
-        self.call_agent(agent, RestartAgent {})?;
+        let unchanged_path = self.call_agent(agent, RestartAgent {})?;
         let deadline = read_running_clock() + timeout;
         loop {
             std::thread::sleep(RECONNECT_INTERVAL);
             self.connect_agent(&self.get_state(), agent)?;
             match self.call_agent(agent, GetStatus {}) {
-                Ok(status) if status.start_time != previous => return Ok(()),
+                Ok(status) if status.start_time != previous => return Ok(unchanged_path),
                 _ if read_running_clock() < deadline => {}
                 result => {
                     return result.and(Err(AgentError::Failed("the agent did not restart".into())));

@@ -19,6 +19,8 @@ pub struct MachineContext {
     pub(super) deployment: DeploymentId,
     /// In [`ClusterState::machines`].
     pub(super) machine_index: usize,
+    /// Of the agent. Its IP address may be unspecified.
+    pub(super) listen_address: SocketAddr,
     pub(super) connector: RwLock<Connector>,
     pub(super) notifier: Notifier,
     pub(super) extension: Box<dyn Extension>,
@@ -75,9 +77,45 @@ impl MachineContext {
     pub(super) fn store_state(&self) -> anyhow::Result<()> {
         let mut stores_state = self.stores_state.lock();
         *stores_state = true;
-        self.get_state().store(&self.directory)?;
-        self.has_unstored_state.store(false, Ordering::Relaxed);
-        Ok(())
+        let result = self.get_state().store(&self.directory);
+        self.has_unstored_state.store(result.is_err(), Ordering::Relaxed);
+        Ok(result?)
+    }
+
+    /// Like [`Self::store_state`], but on a full filesystem an earlier state suffices if it has the
+    /// addresses of this machine's servers. They get the current map once they run.
+    pub(super) fn store_state_for_start(&self) -> anyhow::Result<()> {
+        self.store_state().or_else(|error| {
+            let state = self.get_state();
+            let has_addresses = self.directory.load_topology().is_ok_and(|stored| {
+                let mut replicas = state.list_hosted_replicas(self.machine_index);
+                replicas.all(|id| {
+                    stored
+                        .get_address(id)
+                        .is_none_or(|address| Some(address) == state.topology.get_address(id))
+                })
+            });
+            tracing::error!("cannot store the cluster state: {error:#}");
+            if has_addresses { Ok(()) } else { Err(error) }
+        })
+    }
+
+    /// If this machine no longer has its recorded IP address, records the one of its host name.
+    pub(super) fn update_own_address(&self) {
+        let is_own = |address: SocketAddr| match self.listen_address.ip() {
+            ip if ip.is_unspecified() => PortReservation::new((address.ip(), 0).into()).is_ok(),
+            ip => ip == address.ip(),
+        };
+        let state = self.get_state();
+        let agent = &state.machines[self.machine_index].agent;
+        if agent.host_name.is_some()
+            && !is_own(agent.address)
+            && let Some(address) = agent.resolve_new_address().filter(|&address| is_own(address))
+            && state.check_new_address(Some(self.machine_index), address).is_ok()
+        {
+            tracing::info!(%address, "this machine has a new address");
+            self.update_state(|state| state.move_machine(self.machine_index, address));
+        }
     }
 
     pub(super) fn create_connection(&self, address: SocketAddr) -> io::Result<BlockingConnection> {

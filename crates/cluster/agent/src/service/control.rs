@@ -8,9 +8,11 @@ use bytes::Bytes;
 use flushline_protocol::ConnectionId;
 use flushline_transport::{ClusterDirectory, FileError, Identity, read_clock};
 
+use super::disks::identify_disk_owner;
 use super::{ActiveDeployment, Agent, Machine, MachineContext, reject_request};
 use crate::compatibility::check_installed_executable;
 use crate::message::{ControlRequest, DeploymentId, Open};
+use crate::process::{EXECUTABLE, is_executable_current};
 use crate::state::StateDigest;
 use crate::{AgentError, AgentRole, ClusterState, DeploymentConfig, Request};
 
@@ -46,8 +48,14 @@ impl Agent {
                 let active = self.get_deployment(id)?;
                 active.subscriber = active.owner.take();
                 active.machine.context.is_detached.store(true, Ordering::Relaxed);
-                self.write_resume_file()
+                self.lacks_resume_file = (self.write_resume_file())
+                    .inspect_err(|error| tracing::error!("cannot write the resume file: {error:#}"))
+                    .is_err();
+                Ok(())
             }),
+            ControlRequest::IdentifyMachine(call) => {
+                call.answer_with(|call| Ok(self.identify_machine(id, &call.state)))
+            }
             ControlRequest::Subscribe(call) => call.answer_with(|_| {
                 self.get_deployment(id).map(|active| active.subscriber = Some(connection))
             }),
@@ -78,6 +86,26 @@ impl Agent {
         request: Open,
     ) -> anyhow::Result<Option<ClusterState>> {
         let known_digest = request.state.compute_digest();
+        if let Some(index) = self.identify_machine(id, &request.state)
+            && index != request.machine_index
+        {
+            let format_address = |index: usize| match request.state.machines.get(index) {
+                Some(machine) => machine.agent.address.to_string(),
+                None => "HOST:PORT".into(),
+            };
+            let [previous, current] = [index, request.machine_index].map(format_address);
+            return Err(reject_request(format!(
+                "the agent at {current} is already another machine of this cluster; if its address \
+                 has changed, run `cluster change-address {previous} {current}`"
+            )));
+        }
+        // An interrupted `cluster down` has stopped the servers without closing the deployment.
+        if self
+            .get_deployment(id)
+            .is_ok_and(|active| active.machine.context.is_ending.load(Ordering::SeqCst))
+        {
+            self.end_deployment();
+        }
         if self.get_deployment(id).is_err() {
             if self.deployment.as_ref().is_some_and(ActiveDeployment::awaits_controller) {
                 self.end_deployment();
@@ -96,14 +124,12 @@ impl Agent {
             }
             self.deployment = Some(ActiveDeployment::new(id, machine, Some(connection)));
         }
-        if self.get_deployment(id)?.machine.context.machine_index != request.machine_index {
-            let message = format!(
-                "the agent at {} is already another machine of this cluster",
-                self.address()
-            );
-            return Err(reject_request(message));
-        }
         self.get_changed_state(id, known_digest)
+    }
+
+    fn identify_machine(&mut self, id: DeploymentId, state: &ClusterState) -> Option<usize> {
+        let index = self.get_deployment(id).ok().map(|active| active.machine.context.machine_index);
+        index.or_else(|| identify_disk_owner(&self.get_deployment_directory(id), state))
     }
 
     fn get_changed_state(
@@ -145,6 +171,7 @@ impl Agent {
             config,
             deployment,
             machine_index,
+            listen_address: self.address(),
             connector: agent_directory.load_connector(Identity::Admin)?.into(),
             notifier: self.notifier.clone(),
             state: Arc::new(state).into(),
@@ -170,7 +197,7 @@ impl Agent {
         Ok(())
     }
 
-    fn request_restart(&mut self, id: DeploymentId) -> anyhow::Result<()> {
+    fn request_restart(&mut self, id: DeploymentId) -> anyhow::Result<Option<String>> {
         if self.get_deployment(id)?.machine.context.extension.has_volatile_disks() {
             return Err(reject_request(
                 "simulated disks would end with the agent; use `cluster down`",
@@ -178,7 +205,9 @@ impl Agent {
         }
         check_installed_executable()
             .with_context(|| format!("cannot upgrade {}", self.address()))?;
+        let unchanged_path = is_executable_current()?.then(|| EXECUTABLE.display().to_string());
+        self.write_resume_file()?;
         self.is_restart_requested = true;
-        Ok(())
+        Ok(unchanged_path)
     }
 }

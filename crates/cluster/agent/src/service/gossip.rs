@@ -41,17 +41,19 @@ impl Gossip {
         peers.retain(|&peer| peer != context.machine_index);
         for _ in 0..peers.len().min(if is_changed { CHANGE_FANOUT } else { 1 }) {
             let peer = peers.swap_remove(self.random.sample_index(peers.len()));
-            context.start_exchange(state.machines[peer].agent.address);
+            context.start_exchange(state.machines[peer].agent.clone());
         }
     }
 }
 
 impl MachineContext {
     /// Uses a thread, so that an unreachable agent delays nothing else.
-    pub(super) fn start_exchange(self: &Arc<Self>, address: SocketAddr) {
+    pub(super) fn start_exchange(self: &Arc<Self>, agent: crate::AgentEntry) {
         let context = Arc::clone(self);
         let result = std::thread::Builder::new().name("gossip".into()).spawn(move || {
-            if let Err(error) = context.exchange_state(address) {
+            let address = agent.address;
+            let retry = |error| context.exchange_state(agent.resolve_new_address().ok_or(error)?);
+            if let Err(error) = context.exchange_state(address).or_else(retry) {
                 tracing::debug!(%address, "cannot exchange the cluster state: {error:#}");
             }
         });

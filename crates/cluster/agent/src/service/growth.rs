@@ -14,7 +14,6 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Machine {
-    /// A disk that an interrupted attempt has left was never used, so it is as good as a new one.
     pub(super) fn prepare_shards(
         &self,
         state: &ClusterState,
@@ -24,11 +23,14 @@ impl Machine {
         self.merge_state(state);
         // A formatted disk of an existing shard would count as a copy of its data.
         self.require_shard_count(state.topology.shard_count())?;
-        if !self.context.extension.has_volatile_disks() {
-            let missing =
-                replicas.iter().filter(|&&id| !self.context.directory.disk_path(id).exists());
-            run_in_parallel(missing, |&replica| self.create_formatted_disk(replica))?;
-        }
+        run_in_parallel(&replicas, |&replica| {
+            self.vacate_disk_path(replica)?;
+            if self.context.extension.has_volatile_disks() {
+                Ok(())
+            } else {
+                self.create_formatted_disk(replica)
+            }
+        })?;
         replicas.into_iter().map(|replica| Ok((replica, self.reserve_port(replica)?))).collect()
     }
 

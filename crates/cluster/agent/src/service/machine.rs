@@ -104,7 +104,15 @@ impl Machine {
             }),
             WorkRequest::PrepareDisks(call) => {
                 let _guard = self.change_lock.lock();
-                call.answer_with(|call| extension.prepare_disks(self, call.is_new_cluster))
+                call.answer_with(|call| {
+                    if call.is_new_cluster {
+                        self.delete_disks_of_failed_creation()?;
+                    }
+                    extension.prepare_disks(self, call.is_new_cluster)
+                })
+            }
+            WorkRequest::CheckDiskSize(call) => {
+                call.answer_with(|call| self.check_disk_size(call.capacity_bytes))
             }
             WorkRequest::InspectDisk(call) => {
                 call.answer_with(|call| self.get_server(call.replica)?.inspect_disk())
@@ -160,18 +168,24 @@ impl Machine {
     fn reserve_ports(&self, state: &ClusterState) -> anyhow::Result<ServerAddresses> {
         let _guard = self.change_lock.lock();
         self.merge_state(state);
+        // A server that moves must not take a port that another one has yet to reclaim.
+        let mut servers = Vec::new();
         for (replica, address) in self.list_placed_replicas() {
-            let can_listen = match self.get_server(replica) {
-                Ok(server) if server.is_running() || server.has_reserved_port() => true,
-                Ok(server) => server.restart_process(RestartMode::KeepDisk).is_ok(),
-                Err(_) => self.open_server(replica, address)?.has_reserved_port(),
-            };
-            if !can_listen {
-                let port = self.context.reserve_free_port()?;
-                self.context
-                    .update_state(|state| state.topology.map.set_address(replica, port.address()));
-                self.get_server(replica)?.set_port(port);
+            let server =
+                self.get_server(replica).or_else(|_| self.open_server(replica, address))?;
+            if server.address() != address || !server.is_running() && !server.has_reserved_port() {
+                server.move_to_address(address)?;
             }
+            servers.push(server);
+        }
+        for server in
+            servers.iter().filter(|server| !server.is_running() && !server.has_reserved_port())
+        {
+            let port = self.context.reserve_free_port()?;
+            self.context.update_state(|state| {
+                state.topology.map.set_address(server.replica, port.address())
+            });
+            server.set_port(port);
         }
         Ok(self.list_addresses())
     }
@@ -179,13 +193,14 @@ impl Machine {
     fn start_servers(&self, state: &ClusterState) -> anyhow::Result<()> {
         let _guard = self.change_lock.lock();
         self.merge_state(state);
-        self.context.store_state()?;
+        self.context.store_state_for_start()?;
         write_toml(
             &get_store_config_path(self.context.directory.path()),
             &self.context.config.store,
         )?;
         let mut servers = self.list_servers();
-        servers.retain(|server| !server.is_running());
+        let topology = &self.context.get_state().topology;
+        servers.retain(|server| !server.is_running() && !topology.is_removed(server.replica));
         run_in_parallel(servers, |server| server.restart_process(RestartMode::KeepDisk))?;
         Ok(())
     }

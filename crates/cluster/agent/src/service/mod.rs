@@ -117,6 +117,8 @@ pub struct Agent {
     deployment: Option<ActiveDeployment>,
     has_ended_deployment: bool,
     is_restart_requested: bool,
+    /// The deployment is detached, but a full filesystem has refused its resume file so far.
+    lacks_resume_file: bool,
 }
 
 /// Returns `None` if an agent holds the lock on `directory`.
@@ -162,6 +164,7 @@ impl Agent {
             deployment: None,
             has_ended_deployment: false,
             is_restart_requested: false,
+            lacks_resume_file: false,
         };
         agent.resume_deployment().context("cannot resume the previous deployment")?;
         Ok(agent)
@@ -189,6 +192,8 @@ impl Agent {
             if now >= heartbeat_time {
                 heartbeat_time = now + HEARTBEAT_INTERVAL;
                 self.send_heartbeats();
+                self.lacks_resume_file =
+                    self.lacks_resume_file && self.write_resume_file().is_err();
                 if self.deployment.as_ref().is_some_and(|active| {
                     active.machine.context.is_removed()
                         || active.awaits_controller()
@@ -336,7 +341,7 @@ impl Agent {
 
     fn end_deployment(&mut self) {
         let Some(active) = self.deployment.take() else { return };
-        self.has_ended_deployment = true;
+        (self.has_ended_deployment, self.lacks_resume_file) = (true, false);
         match self.remove_resume_file().and(active.machine.end_processes()) {
             Ok(()) => tracing::info!("deployment ended"),
             Err(error) => tracing::error!("cannot end the deployment's processes: {error:#}"),

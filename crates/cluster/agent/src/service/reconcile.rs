@@ -2,7 +2,6 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -25,6 +24,11 @@ impl Machine {
         })?;
         let mut rebuilder = Rebuilder::default();
         self.start_task("rebuild", move |machine, state| rebuilder.check_shards(machine, state))?;
+        self.start_task("resolve", |machine, _| {
+            machine.context.update_own_address();
+            std::thread::sleep(ERROR_DELAY);
+            Ok(())
+        })?;
         self.start_task("reconcile", |machine, _| machine.reconcile_servers())
     }
 
@@ -55,15 +59,15 @@ impl Machine {
             if state.topology.is_removed(server.replica) {
                 server.slot.lock().kill_process()?;
                 self.servers.write().remove(&server.replica);
-                let (replica, disk) = (server.replica, server.disk_path());
-                tracing::info!(%replica, disk = %disk.display(), "member removed; its disk is kept");
             }
         }
-        let mut result = Ok(());
+        let placed = state.machines[self.context.machine_index].replicas.iter();
+        let mut removed = placed.filter(|&&replica| state.topology.is_removed(replica));
+        let mut result = removed.try_for_each(|&replica| self.delete_removed_disk(replica));
         for (replica, address) in self.list_placed_replicas() {
             result = result.and(match self.get_server(replica) {
                 Ok(server) if server.address() == address => Ok(()),
-                Ok(server) => move_server(&server, address),
+                Ok(server) => server.move_to_address(address),
                 Err(_) => self.start_new_server(&*self.open_server(replica, address)?),
             });
         }
@@ -87,9 +91,4 @@ impl Machine {
             RestartMode::EraseDisk
         })
     }
-}
-
-fn move_server(server: &ManagedServer, address: SocketAddr) -> anyhow::Result<()> {
-    server.set_address(address);
-    if server.is_running() { server.restart_process(RestartMode::KeepDisk) } else { Ok(()) }
 }

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering;
 
 use anyhow::{Context, ensure};
+use flushline_device::sync_with_directory;
 use flushline_protocol::ReplicaId;
 use flushline_transport::{read_toml, write_toml};
 use serde::{Deserialize, Serialize};
@@ -41,12 +42,13 @@ impl Agent {
         if machine.context.extension.has_volatile_disks() {
             return Ok(());
         }
-        File::open(machine.context.directory.path())?.sync_all()?;
-        File::open(machine.context.directory.path().join(".."))?.sync_all()?;
+        sync_with_directory(machine.context.directory.path())?;
         // The user copied the secrets here, probably without an fsync.
         for entry in self.config.directory.read_dir()? {
-            if let Some(path) = Some(entry?.path()).filter(|path| path.is_file()) {
-                File::open(path)?.sync_all()?;
+            if let Some(Ok(file)) =
+                Some(entry?.path()).filter(|path| path.is_file()).map(File::open)
+            {
+                file.sync_all()?;
             }
         }
         let machine_index = machine.context.machine_index;
@@ -90,7 +92,7 @@ impl Agent {
         for (replica, address) in machine.list_placed_replicas() {
             machine.open_server(replica, address)?.slot.lock().set_state(ServerState::Exited);
         }
-        machine.context.store_state()?;
+        machine.context.store_state_for_start()?;
         machine.context.is_detached.store(true, Ordering::Relaxed);
         if self.config.is_private {
             // Any later start comes from `cluster up`, which may bring another configuration.
@@ -102,7 +104,6 @@ impl Agent {
 
     /// Replaces this process by the installed executable. Returns only on a failure.
     pub(super) fn restart_process(&self) -> anyhow::Result<()> {
-        self.write_resume_file()?;
         self.deployment.iter().try_for_each(|active| active.machine.end_processes())?;
         let mut command = build_command("agent");
         command.arg("--directory").arg(&self.config.directory);

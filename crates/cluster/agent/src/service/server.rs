@@ -123,8 +123,14 @@ impl ManagedServer {
 
     /// Keeps `address` even if it cannot be reserved now: clients know no other.
     pub(super) fn set_address(&self, address: SocketAddr) {
-        let reservation = (address.port() != 0).then(|| PortReservation::new(address).ok());
+        let reservation = (address.port() != 0).then(|| PortReservation::reclaim(address).ok());
         *self.port.lock() = (address, reservation.flatten());
+    }
+
+    /// Restarts the process, if one runs.
+    pub(super) fn move_to_address(&self, address: SocketAddr) -> anyhow::Result<()> {
+        self.set_address(address);
+        if self.is_running() { self.restart_process(RestartMode::KeepDisk) } else { Ok(()) }
     }
 
     pub(super) fn set_port(&self, reservation: PortReservation) {

@@ -162,7 +162,7 @@ fn start_rebuild(
     });
     let members = state.topology.list_members(replica.shard);
     for host in BTreeSet::from_iter(members.filter_map(|member| state.find_host(member))) {
-        context.start_exchange(state.machines[host].agent.address);
+        context.start_exchange(state.machines[host].agent.clone());
     }
     Ok(())
 }

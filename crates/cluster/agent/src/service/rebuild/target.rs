@@ -33,6 +33,13 @@ impl Machine {
         replica: ReplicaId,
         required_bytes: u64,
     ) -> anyhow::Result<Result<SocketAddr, RebuildBlocker>> {
+        let _guard = self.change_lock.lock();
+        // The request of a deposed leader may name a member that exists.
+        anyhow::ensure!(
+            self.context.get_state().find_host(replica).is_none(),
+            "{replica} already has a machine"
+        );
+        self.vacate_disk_path(replica)?;
         let mut reservations = self.reservations.lock();
         reservations.remove(&replica);
         let capacity = self.measure_unreserved_capacity(&mut reservations)?;
@@ -92,8 +99,10 @@ impl Machine {
         std::fs::create_dir_all(&disk_directory)?;
         let filesystem = rustix::fs::statvfs(disk_directory)?;
         let reserved_bytes = reservations.values().map(|reservation| reservation.required_bytes);
+        let size_check = self.check_disk_size(self.context.get_state().settings.capacity_bytes);
         Ok(Capacity {
-            free_bytes: (filesystem.f_bavail * filesystem.f_frsize)
+            free_bytes: size_check
+                .map_or(0, |()| filesystem.f_bavail * filesystem.f_frsize)
                 .saturating_sub(reserved_bytes.sum()),
             rebuild_count: rebuilding.len() as u32,
             replica_count: hosted.len(),
