@@ -170,3 +170,13 @@ fn exploration_refuses_a_disk_without_a_store() {
     assert_eq!(output.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&output.stderr).contains("holds no Flushline store"));
 }
+
+#[test]
+fn default_mix_repeats_no_state_of_a_large_window() {
+    let fixture = Fixture::new();
+    let format_write =
+        |id| format!(r#"{{"event":"write","id":{id},"sector":{id},"count":1}}"#) + "\n";
+    fixture.write_file("large", String::from_iter((1..=100).map(format_write)));
+    let states = fixture.run_command("disk sample large --count 300", 0);
+    assert_eq!(BTreeSet::from_iter(states.lines()).len(), 300);
+}

@@ -6,7 +6,7 @@ use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use flushline_disk::{CRASH_MAGIC, State, Strategy, Trace, read_crash};
+use flushline_disk::{CRASH_MAGIC, MixSampler, State, Strategy, Trace, read_crash};
 use flushline_random::derive_seed;
 use strum::VariantNames;
 
@@ -47,7 +47,7 @@ enum Command {
         trace: TraceArgument,
         #[arg(long, value_name = "N", default_value_t = 1)]
         seed: u64,
-        /// The number of states, which may repeat
+        /// The number of states; without --strategy, few repeat until most have been printed
         #[arg(long, value_name = "N", default_value_t = 1)]
         count: u64,
         /// Without it, each state draws one from the default mix
@@ -87,9 +87,13 @@ impl Arguments {
             }
             Command::Sample { trace, seed, count, strategy } => {
                 let trace = trace.read_trace()?;
+                let mut sampler = MixSampler::new(trace.window());
                 for seed in (0..count).map(|index| derive_seed(seed, index)) {
-                    let strategy = strategy.unwrap_or_else(|| Strategy::sample_default(seed));
-                    write_state(&mut output, &trace, &trace.window().sample_state(strategy, seed))?;
+                    let state = match strategy {
+                        Some(strategy) => trace.window().sample_state(strategy, seed),
+                        None => sampler.sample_new_state(seed),
+                    };
+                    write_state(&mut output, &trace, &state)?;
                 }
             }
             Command::Verify { trace, states } => {

@@ -9,7 +9,7 @@ use flushline_random::derive_seed;
 use crate::manifest::{Manifest, Superblock};
 use crate::space::{Allocator, Extent};
 use crate::table::{BuiltTable, Run, TableBuilder};
-use crate::{DiskIdentity, StoreConfig, StoreError};
+use crate::{BatchDigest, DiskIdentity, StoreConfig, StoreError};
 
 /// The tables of consecutive records, built in memory. Only their location is not final.
 pub struct TableBatch {
@@ -40,6 +40,14 @@ impl TableBatch {
         }
         self.builder.add_record(key, Some(value));
         Ok(())
+    }
+
+    /// Ends the last table, and returns the digest of all tables.
+    pub fn compute_digest(&mut self) -> Result<BatchDigest, StoreError> {
+        self.finish_table()?;
+        let mut digest = BatchDigest::new(self.tables.iter().map(|built| &built.table));
+        self.tables.iter().for_each(|built| digest.add_content(&built.table, &built.data));
+        Ok(digest)
     }
 
     fn finish_table(&mut self) -> Result<(), StoreError> {

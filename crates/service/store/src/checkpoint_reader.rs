@@ -4,6 +4,7 @@
 //! extent, so a scan then fails with `Corrupt`, and never returns other records.
 
 use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use flushline_device::{IoCommand, IoError};
@@ -12,8 +13,9 @@ use flushline_protocol::LogPosition;
 use crate::io::IoQueue;
 use crate::manifest::{Manifest, Superblock};
 use crate::merge::{Merge, SEQUENTIAL_READ_AHEAD_COUNT};
+use crate::table::Run;
 use crate::volume::Volume;
-use crate::{StoreError, StoreOutput};
+use crate::{BatchDigest, StoreError, StoreOutput};
 
 pub struct CheckpointReader<F> {
     execute_read: F,
@@ -47,7 +49,54 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
         keys: Range<&[u8]>,
         mut visit: impl FnMut(&[u8], &[u8]),
     ) -> Result<(), StoreError> {
-        let Manifest { runs, dropped_blocks: skipped_blocks, .. } = &self.manifest;
+        self.scan_runs(&self.manifest.runs, keys, |key, value| {
+            value.into_iter().for_each(|value| visit(key, value))
+        })
+    }
+
+    /// Whether the oldest run holds exactly the batch with the digest `expected` in `keys`. If so,
+    /// every byte of those tables has been read.
+    pub fn verify_batch(
+        &self,
+        keys: Range<&[u8]>,
+        expected: BatchDigest,
+    ) -> Result<bool, StoreError> {
+        let Manifest { runs, dropped_blocks, .. } = &self.manifest;
+        let Some(run) = runs.last().filter(|run| *run.start_key <= *keys.start) else {
+            return Ok(false);
+        };
+        let tables = run.find_tables(keys.start);
+        let tables = &tables[..tables.len() - run.find_tables(keys.end).len()];
+        let mut digest = BatchDigest::new(tables);
+        if digest.layout != expected.layout || !dropped_blocks.is_empty() {
+            return Ok(false);
+        }
+        for table in tables {
+            let (offset, length) = (table.extent.offset, table.extent.length);
+            let command =
+                IoCommand::Read { offset, length: length.next_multiple_of(self.sector_bytes) };
+            digest.add_content(table, &(self.execute_read)(command)?[..length as usize]);
+        }
+        Ok(digest == expected)
+    }
+
+    /// Visits in order what the newer runs change in `keys`. A value of `None` deletes the record.
+    pub fn scan_changes(
+        &self,
+        keys: Range<&[u8]>,
+        visit: impl FnMut(&[u8], Option<&[u8]>),
+    ) -> Result<(), StoreError> {
+        let runs = &self.manifest.runs;
+        self.scan_runs(&runs[..runs.len().saturating_sub(1)], keys, visit)
+    }
+
+    fn scan_runs(
+        &self,
+        runs: &[Arc<Run>],
+        keys: Range<&[u8]>,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>),
+    ) -> Result<(), StoreError> {
+        let skipped_blocks = &self.manifest.dropped_blocks;
         let merge = Merge {
             memtables: Vec::new(),
             runs,
@@ -63,7 +112,7 @@ impl<F: Fn(IoCommand) -> Result<Bytes, IoError>> CheckpointReader<F> {
             if key >= keys.end {
                 return ControlFlow::Break(());
             }
-            value.into_iter().for_each(|value| visit(key, value));
+            visit(key, value);
             ControlFlow::Continue(())
         };
         let mut next_key = keys.start.to_vec();

@@ -5,6 +5,7 @@
 //! an initial tree. Keys and values are opaque bytes. `docs/store.md` has the design and the format.
 
 mod batch;
+mod batch_digest;
 mod block;
 mod blocking;
 mod bulk;
@@ -43,6 +44,7 @@ pub mod upgrade;
 mod volume;
 
 pub use batch::{WriteBatch, WriteBatchBuilder};
+pub use batch_digest::BatchDigest;
 pub use blocking::BlockingStore;
 pub use bulk::{BulkLoader, TableBatch};
 pub use checkpoint_reader::CheckpointReader;

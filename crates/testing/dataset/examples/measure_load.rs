@@ -6,7 +6,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use flushline_dataset::{Dataset, NamespaceConfig, SECTION_RECORD_COUNT, ScanDiff, load_shard};
+use flushline_dataset::{Dataset, NamespaceConfig, SECTION_RECORD_COUNT, load_shard};
 use flushline_disk::{BlockDevice, Image};
 use flushline_history::InitialNamespace;
 use flushline_protocol::ShardId;
@@ -41,22 +41,21 @@ fn main() {
     });
     let config = StoreConfig::new(1 << 36, 512);
     let mut image = Image::new(config.capacity_bytes);
+    let mut digests = Vec::new();
     measure_rate("loaded files", file_count, || {
-        let byte_count =
-            load_shard(&dataset, shard, &mut image, config, Default::default()).unwrap();
-        println!("{:.1} bytes per file", byte_count as f64 / file_count as f64);
+        let loaded = load_shard(&dataset, shard, &mut image, config, Default::default()).unwrap();
+        println!("{:.1} bytes per file", loaded.written_bytes as f64 / file_count as f64);
+        digests = loaded.digests;
     });
     let reader =
         CheckpointReader::open(|command| image.clone().execute_command(command), 512).unwrap();
-    measure_rate("verified files", file_count, || {
-        dataset.list_sections(shard, SECTION_RECORD_COUNT).par_bridge().for_each(|section| {
-            let (mut diff, keys) = (ScanDiff::for_section(&section), section.get_key_range());
-            let reject_event = |event| panic!("unexpected difference {event:?}");
-            let compare_record = |key: &[u8], value: &[u8]| {
-                diff.compare_stored_record(key, value, reject_event).unwrap()
-            };
-            reader.scan_range(&keys.start..&keys.end, compare_record).unwrap();
-            diff.emit_remainder(reject_event);
-        })
-    });
+    for (unit, uses_digests) in [("decoded and verified files", false), ("digested files", true)] {
+        measure_rate(unit, file_count, || {
+            let sections = dataset.list_sections(shard, SECTION_RECORD_COUNT).zip(&digests);
+            sections.par_bridge().for_each(|(section, &digest)| {
+                let result = section.compare_checkpoint(&reader, uses_digests.then_some(digest));
+                assert_eq!(result.unwrap().0, []);
+            })
+        });
+    }
 }

@@ -12,12 +12,13 @@ mod scan_diff;
 mod section;
 mod sizes;
 mod spread;
+mod stored_section;
 mod tree;
 
 pub use attributes::Owner;
 pub use config::*;
 pub use dataset::{Dataset, LeafDirectory};
-pub use loader::load_shard;
+pub use loader::{LoadedShard, load_shard};
 pub use scan_diff::ScanDiff;
 pub use section::{SECTION_RECORD_COUNT, Section};
 

@@ -4,7 +4,7 @@ use flushline_device::BlockDevice;
 use flushline_history::InitialNamespace;
 use flushline_namespace::value::encode_counters;
 use flushline_protocol::{ClusterId, ShardId};
-use flushline_store::{BulkLoader, StoreConfig, StoreError, TableBatch};
+use flushline_store::{BatchDigest, BulkLoader, StoreConfig, StoreError, TableBatch};
 use rayon::prelude::*;
 
 use crate::{Dataset, SECTION_RECORD_COUNT, Section};
@@ -12,7 +12,13 @@ use crate::{Dataset, SECTION_RECORD_COUNT, Section};
 /// This many sections are built while as many are written, which bounds the memory of a load.
 const SECTIONS_PER_ROUND: usize = 16;
 
-/// Formats `device` with the initial records of `shard`, flushes it, and returns the bytes written.
+pub struct LoadedShard {
+    pub written_bytes: u64,
+    /// Of the tables that the generator gave for each section, before any was written.
+    pub digests: Vec<BatchDigest>,
+}
+
+/// Formats `device` with the initial records of `shard`, and flushes it.
 /// `cluster` is as for [`BulkLoader::new`]. The bytes do not depend on the number of threads.
 pub fn load_shard(
     dataset: &Dataset,
@@ -20,7 +26,7 @@ pub fn load_shard(
     device: &mut dyn BlockDevice,
     config: StoreConfig,
     cluster: ClusterId,
-) -> Result<u64, StoreError> {
+) -> Result<LoadedShard, StoreError> {
     let build_tables = |(index, section): (u64, Section)| {
         let (mut batch, mut result) = (TableBatch::new(config, cluster, index), Ok(()));
         section.visit_stored_records(|key, value| {
@@ -33,9 +39,14 @@ pub fn load_shard(
                 encode_counters(dataset.get_next_number(shard), dataset.count_inodes(shard));
             counters.iter().try_for_each(|(key, value)| batch.add_record(key, value))?;
         }
-        result.map(|()| batch)
+        result.and_then(|()| Ok((batch.compute_digest()?, batch)))
     };
     let mut loader = BulkLoader::new(device, config, cluster, shard);
+    let mut digests = Vec::new();
+    let mut write_batch = |(digest, batch)| {
+        digests.push(digest);
+        loader.write_batch(batch)
+    };
     let mut sections = (0..).zip(dataset.list_sections(shard, SECTION_RECORD_COUNT)).peekable();
     // A single section stays on this thread: a simulation must not run another seed while it waits.
     let mut batches = Vec::from_iter(sections.next().map(build_tables));
@@ -46,9 +57,9 @@ pub fn load_shard(
             scope.spawn(|_| {
                 next_sections.into_par_iter().map(build_tables).collect_into_vec(&mut batches)
             });
-            built_batches.into_iter().try_for_each(|batch| loader.write_batch(batch?))
+            built_batches.into_iter().try_for_each(|batch| write_batch(batch?))
         })?;
     }
-    batches.into_iter().try_for_each(|batch| loader.write_batch(batch?))?;
-    loader.finish()
+    batches.into_iter().try_for_each(|batch| write_batch(batch?))?;
+    Ok(LoadedShard { written_bytes: loader.finish()?, digests })
 }

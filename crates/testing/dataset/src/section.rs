@@ -31,8 +31,8 @@ type Span = (Series, Range<u64>);
 /// A key range of one shard, with its initial records.
 #[derive(Clone)]
 pub struct Section<'a> {
-    dataset: &'a Dataset,
-    shard: ShardId,
+    pub(crate) dataset: &'a Dataset,
+    pub(crate) shard: ShardId,
     spans: Vec<Span>,
     /// The last key of the previous section.
     pub after: Option<RecordKey>,
@@ -141,9 +141,12 @@ impl<'a> Section<'a> {
         })
     }
 
+    pub(crate) fn count_records(&self) -> u64 {
+        self.spans.iter().map(|(_, indexes)| indexes.end - indexes.start).sum()
+    }
+
     fn encode_records(&self) -> EncodedRecords {
-        let record_count =
-            self.spans.iter().map(|(_, indexes)| (indexes.end - indexes.start) as usize).sum();
+        let record_count = self.count_records() as usize;
         let (mut data, mut offsets) =
             (Vec::with_capacity(96 * record_count), Vec::with_capacity(record_count));
         self.visit_stored_records(|key, value| {

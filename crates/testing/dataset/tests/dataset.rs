@@ -248,3 +248,62 @@ fn sections_read_from_a_disk_give_the_differences_of_a_whole_scan() {
     image.write_at(config.log_bytes + (1 << 20), &[1; 8192]);
     assert!(matches!(compare_sections(&image, &stored), Err(StoreError::Corrupt { .. })));
 }
+
+#[test]
+fn digests_give_the_differences_of_a_decoding_scan() {
+    use flushline_disk::{BlockDevice, Image};
+    use flushline_namespace::key::Key;
+    use flushline_namespace::value::encode_record;
+    use flushline_store::{BlockingStore, CheckpointReader, StoreConfig, StoreError};
+
+    let [dataset, other] =
+        [1, 2].map(|seed| Dataset::new(&NamespaceConfig::with_files(140_000), 1, seed));
+    let (shard, config) = (ShardId(0), StoreConfig::new(1 << 30, 512));
+    let mut image = Image::new(config.capacity_bytes);
+    let loaded =
+        flushline_dataset::load_shard(&dataset, shard, &mut image, config, Default::default());
+    let digest = loaded.unwrap().digests[0];
+    let section =
+        dataset.list_sections(shard, flushline_dataset::SECTION_RECORD_COUNT).next().unwrap();
+
+    let mut writes = std::collections::BTreeMap::new();
+    let mut add_records = |dataset: &Dataset, step, is_deleted: bool| {
+        for record in dataset.stream_records(shard).step_by(step) {
+            let mut value = Vec::new();
+            encode_record(&record, &mut value);
+            writes
+                .insert(Key::for_record(&record.to_key()).to_vec(), (!is_deleted).then_some(value));
+        }
+    };
+    add_records(&dataset, 1009, false);
+    add_records(&dataset, 1013, true);
+    add_records(&other, 1019, false);
+    add_records(&other, 1021, true);
+    let mut store = BlockingStore::open(image, config).unwrap();
+    let mut batch = flushline_store::WriteBatchBuilder::default();
+    writes.iter().for_each(|(key, value)| batch.push(key, value.as_deref()));
+    let (batch, position) = (
+        batch.finish(),
+        flushline_protocol::LogPosition { term: flushline_protocol::Term(1), lsn: Lsn(1) },
+    );
+    store.store.append(flushline_store::LogEntry { position, payload: batch.as_bytes().clone() });
+    store.run_until_idle().unwrap();
+    store.store.apply(position, &batch);
+    store.store.request_checkpoint();
+    store.run_until_idle().unwrap();
+    let mut image = store.device;
+
+    let compare_section = |image: &Image, digest: Option<_>| {
+        let reader = CheckpointReader::open(|command| image.clone().execute_command(command), 512)?;
+        let keys = section.get_key_range();
+        let is_verified =
+            digest.map(|digest| reader.verify_batch(&keys.start..&keys.end, digest).unwrap());
+        Ok((is_verified, section.compare_checkpoint(&reader, digest)?))
+    };
+    let (_, expected) = compare_section(&image, None).unwrap();
+    assert!(expected.0.len() > 400);
+    assert!(compare_section(&image, Some(digest)) == Ok((Some(true), expected)));
+
+    image.write_at(config.log_bytes + (1 << 20), &[1; 512]);
+    assert!(matches!(compare_section(&image, Some(digest)), Err(StoreError::Corrupt { .. })));
+}

@@ -31,7 +31,7 @@ pub use packing::{CrashGroup, list_crash_groups};
 pub use record::{
     CRASH_MAGIC, CrashChain, CrashWriter, get_crash_path, list_crash_chains, read_crash,
 };
-pub use strategy::{SAMPLER_VERSION, Strategy};
+pub use strategy::{MixSampler, SAMPLER_VERSION, Strategy};
 pub use trace::{Trace, TraceError, TraceEvent, describe_json_error, read_lines};
 pub use tracker::CommandId;
 pub use window::{PendingWrite, State, Window};

@@ -1,6 +1,9 @@
 //! Seeded choices of one crash state. A strategy outputs only digits, so it cannot express an
 //! unreachable state.
 
+use std::collections::HashSet;
+use std::hash::BuildHasher;
+
 use flushline_random::{Random, derive_seed};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +63,50 @@ impl Strategy {
             remainder -= weight;
         }
         unreachable!("remainder is below total_weight")
+    }
+}
+
+/// Draws states of one window from the default mix, and avoids those that it has returned.
+pub struct MixSampler<'a> {
+    window: &'a Window,
+    returned_hashes: HashSet<u64>,
+    /// The number of states that it has not returned, or a large part of it.
+    remaining_count: u64,
+}
+
+impl<'a> MixSampler<'a> {
+    const MAX_DRAW_COUNT: u64 = 16;
+    /// The states that a strategy gives often are among the first.
+    const MAX_HASH_COUNT: usize = 1 << 20;
+
+    pub fn new(window: &'a Window) -> Self {
+        let remaining_count = window.count_states().try_into().unwrap_or(u64::MAX);
+        Self { window, returned_hashes: HashSet::new(), remaining_count }
+    }
+
+    pub fn sample_new_state(&mut self, mut seed: u64) -> State {
+        for draw_count in 1.. {
+            let state = self.window.sample_state(Strategy::sample_default(seed), seed);
+            if self.remaining_count == 0
+                || self.add_state(&state)
+                || draw_count == Self::MAX_DRAW_COUNT
+            {
+                return state;
+            }
+            seed = derive_seed(seed, draw_count);
+        }
+        unreachable!("the last draw is returned")
+    }
+
+    /// Returns whether `state` is new.
+    fn add_state(&mut self, state: &State) -> bool {
+        let hash = self.returned_hashes.hasher().hash_one(&state.digits);
+        if self.returned_hashes.len() == Self::MAX_HASH_COUNT {
+            return !self.returned_hashes.contains(&hash);
+        }
+        let is_new = self.returned_hashes.insert(hash);
+        self.remaining_count -= u64::from(is_new);
+        is_new
     }
 }
 

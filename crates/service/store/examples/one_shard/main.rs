@@ -95,7 +95,7 @@ fn main() -> Result<()> {
         (FileDevice::create(&path, config.capacity_bytes)?, Duration::ZERO);
     let load =
         || flushline_dataset::load_shard(&dataset, SHARD, &mut device, config, Default::default());
-    let bytes_per_file = measure_into(&mut duration, load)? as f64 / files as f64;
+    let bytes_per_file = measure_into(&mut duration, load)?.written_bytes as f64 / files as f64;
     let rate = files as f64 / duration.as_secs_f64();
     println!("bulk load: {rate:.0} files/s with generation, {bytes_per_file:.1} bytes/file");
 

@@ -11,6 +11,7 @@ use std::time::SystemTime;
 use flushline_disk::{BaseChecksum, Image};
 use flushline_history::RunDirectory;
 use flushline_protocol::ShardId;
+use flushline_store::BatchDigest;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -20,6 +21,13 @@ struct Description {
     recipe: Value,
     modified: SystemTime,
     checksum: BaseChecksum,
+    digests: Vec<BatchDigest>,
+}
+
+pub(super) struct BaseImage {
+    pub image: Image,
+    /// One for each section of the initial namespace, or none.
+    pub digests: Vec<BatchDigest>,
 }
 
 fn get_description_path(image_path: &Path) -> PathBuf {
@@ -31,31 +39,34 @@ pub(super) fn open_base_image(
     directory: &RunDirectory,
     shard: ShardId,
     recipe: Value,
-    create_image: impl FnOnce(&Path) -> anyhow::Result<Image>,
-) -> anyhow::Result<Image> {
+    create_image: impl FnOnce(&Path) -> anyhow::Result<BaseImage>,
+) -> anyhow::Result<BaseImage> {
     let path = directory.base_image_path(shard);
     fs::create_dir_all(directory.image_directory())?;
     let siblings = directory.path().join("..").read_dir().into_iter().flatten().flatten();
-    let checksum = siblings
+    let earlier = siblings
         .map(|entry| RunDirectory::new(entry.path()).base_image_path(shard))
         .find_map(|other_path| {
-            read_matching_checksum(&other_path, &recipe)
+            read_matching_description(&other_path, &recipe)
                 .filter(|_| fs::hard_link(&other_path, &path).is_ok())
         });
-    let image = match checksum {
-        Some(checksum) => Image::open_base_with_checksum(&path, checksum)?,
+    let base = match earlier {
+        Some(Description { checksum, digests, .. }) => {
+            BaseImage { image: Image::open_base_with_checksum(&path, checksum)?, digests }
+        }
         None => create_image(&path)?,
     };
     let description = Description {
         recipe,
         modified: path.metadata()?.modified()?,
-        checksum: image.base_checksum(),
+        checksum: base.image.base_checksum(),
+        digests: base.digests.clone(),
     };
     fs::write(get_description_path(&path), serde_json::to_vec(&description)?)?;
-    Ok(image)
+    Ok(base)
 }
 
-fn read_matching_checksum(image_path: &Path, recipe: &Value) -> Option<BaseChecksum> {
+fn read_matching_description(image_path: &Path, recipe: &Value) -> Option<Description> {
     let metadata = image_path
         .symlink_metadata()
         .ok()
@@ -63,7 +74,7 @@ fn read_matching_checksum(image_path: &Path, recipe: &Value) -> Option<BaseCheck
     let description: Description =
         serde_json::from_slice(&fs::read(get_description_path(image_path)).ok()?).ok()?;
     (description.recipe == *recipe && description.modified == metadata.modified().ok()?)
-        .then_some(description.checksum)
+        .then_some(description)
 }
 
 #[cfg(test)]
@@ -78,9 +89,9 @@ mod tests {
             let directory = RunDirectory::new(parent.path().join(byte.to_string()));
             let image = open_base_image(&directory, ShardId(0), recipe.into(), |path| {
                 fs::write(path, [byte; 512])?;
-                Ok(Image::open_base(path)?)
+                Ok(BaseImage { image: Image::open_base(path)?, digests: Vec::new() })
             });
-            image.unwrap().compute_digest().unwrap()
+            image.unwrap().image.compute_digest().unwrap()
         };
         let first_digest = open_image(1, "first");
         assert_eq!(open_image(2, "first"), first_digest);

@@ -8,6 +8,7 @@ use flushline_agent::{MachineContext, create_disk_file};
 use flushline_dataset::{Dataset, load_shard};
 use flushline_disk::{BlockDevice, FileDevice, IoCommand, IoError, WrittenChunks};
 use flushline_protocol::ShardId;
+use flushline_store::BatchDigest;
 
 use super::TestExtension;
 
@@ -53,10 +54,10 @@ impl TestExtension {
         dataset: &Dataset,
         shard: ShardId,
         path: &Path,
-    ) -> anyhow::Result<WrittenChunks> {
-        let mut written_chunks = WrittenChunks::default();
+    ) -> anyhow::Result<(WrittenChunks, Vec<BatchDigest>)> {
+        let (mut written_chunks, mut digests) = Default::default();
         if path.exists() {
-            return Ok(written_chunks);
+            return Ok((written_chunks, digests));
         }
         let (store, cluster) = (context.config.store, context.config.require_cluster_id()?);
         create_disk_file(path, store.capacity_bytes, |file| {
@@ -67,8 +68,9 @@ impl TestExtension {
                 has_cold_cache: self.config.has_cold_cache,
                 cached_bytes: 0,
             };
-            Ok(load_shard(dataset, shard, device, store, cluster).map(drop)?)
+            digests = load_shard(dataset, shard, device, store, cluster)?.digests;
+            Ok(())
         })?;
-        Ok(written_chunks)
+        Ok((written_chunks, digests))
     }
 }

@@ -16,7 +16,7 @@ use flushline_transport::read_clock;
 use parking_lot::{MappedRwLockReadGuard, RwLockReadGuard};
 
 use super::TestExtension;
-use super::base_image::open_base_image;
+use super::base_image::{BaseImage, open_base_image};
 
 /// The saved image of a stopped drive. A flush saves it again.
 pub(super) struct SavedDrive {
@@ -84,15 +84,26 @@ impl TestExtension {
             test.namespace,
             test.mutant,
         ]);
-        let image = open_base_image(&self.directory, shard, recipe, |path| {
-            let written_chunks = self.load_missing_file(context, dataset, shard, path)?;
-            Ok(Image::open_written_base(path, &written_chunks, || context.record_progress())?)
-        })?;
-        if test.has_cold_cache {
+        let BaseImage { image, digests } =
+            open_base_image(&self.directory, shard, recipe, |path| {
+                let (written_chunks, digests) =
+                    self.load_missing_file(context, dataset, shard, path)?;
+                let image =
+                    Image::open_written_base(path, &written_chunks, || context.record_progress())?;
+                Ok(BaseImage { image, digests })
+            })?;
+        self.section_digests.lock().insert(shard, digests);
+        self.evict_cold_image(shard)?;
+        Ok(image)
+    }
+
+    /// Removes the base image of `shard` from the page cache, if the test asks for a cold one.
+    pub(super) fn evict_cold_image(&self, shard: ShardId) -> anyhow::Result<()> {
+        if self.config.has_cold_cache && self.config.drive.is_some() {
             FileDevice::open_read_only(&self.directory.base_image_path(shard))?
                 .evict_page_cache()?;
         }
-        Ok(image)
+        Ok(())
     }
 
     pub(super) fn get_drive(

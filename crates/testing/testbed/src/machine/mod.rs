@@ -26,7 +26,8 @@ use flushline_disk::BlockDevice;
 use flushline_drive::{DriveFault, DriveHost};
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_history::{RunDirectory, Source, StreamWriter};
-use flushline_protocol::{NetworkRule, ReplicaId, ServerFault, codec};
+use flushline_protocol::{NetworkRule, ReplicaId, ServerFault, ShardId, codec};
+use flushline_store::BatchDigest;
 use parking_lot::{Mutex, RwLock};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -45,6 +46,8 @@ struct TestExtension {
     config: TestConfig,
     /// Empty with real files.
     drives: RwLock<BTreeMap<ReplicaId, DriveHost>>,
+    /// Of the sections of each base image.
+    section_digests: Mutex<BTreeMap<ShardId, Vec<BatchDigest>>>,
     network_rules: Mutex<Vec<NetworkRule>>,
     /// Armed in the next process of each replica.
     initial_crash_points: Mutex<BTreeMap<ReplicaId, Vec<CrashPoint>>>,
@@ -74,6 +77,7 @@ pub fn create_extension(
         directory: RunDirectory::new(path),
         config,
         drives: RwLock::default(),
+        section_digests: Mutex::default(),
         network_rules: Mutex::default(),
         initial_crash_points: Mutex::default(),
         load_processes: Arc::default(),

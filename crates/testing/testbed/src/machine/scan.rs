@@ -28,6 +28,8 @@ const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const PAGE_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A digest cannot show a fault of the encoder, so one section in this many is always decoded.
+const DECODED_SECTION_INTERVAL: usize = 32;
 
 impl TestExtension {
     pub fn scan_replicas(&self, machine: &Machine) -> anyhow::Result<()> {
@@ -65,10 +67,23 @@ impl TestExtension {
 
         let connection = Mutex::new(connection);
         let sections = dataset.list_sections(server.replica.shard, SECTION_RECORD_COUNT);
-        let record_counts = sections.par_bridge().map(|section| {
-            let stored = checkpoint
-                .as_ref()
-                .and_then(|checkpoint| compare_stored_section(checkpoint, &section));
+        let digests =
+            self.section_digests.lock().get(&server.replica.shard).cloned().unwrap_or_default();
+        let record_counts = sections.enumerate().par_bridge().map(|(index, section)| {
+            let is_decoded = index.is_multiple_of(DECODED_SECTION_INTERVAL);
+            if is_decoded {
+                // Reading into reused pages is faster than growing the page cache of a virtual machine.
+                self.evict_cold_image(server.replica.shard)?;
+            }
+            let digest = digests.get(index).copied().filter(|_| !is_decoded);
+            let stored = checkpoint.as_ref().and_then(|checkpoint| {
+                let result = section.compare_checkpoint(checkpoint, digest);
+                result
+                    .inspect_err(
+                        |error| tracing::info!(%error, "a section is scanned on its server"),
+                    )
+                    .ok()
+            });
             let (events, record_count) = match stored {
                 Some(difference) => difference,
                 None => compare_served_section(&mut connection.lock(), &section)?,
@@ -107,23 +122,6 @@ impl TestExtension {
         tracing::warn!(replica = %server.replica, %applied, "no checkpoint is readable, so the server is scanned");
         Ok(None)
     }
-}
-
-/// Returns the differences and the number of records, or `None` if a record is unreadable.
-fn compare_stored_section(
-    checkpoint: &CheckpointReader<DiskReader>,
-    section: &Section,
-) -> Option<(Vec<ScanEvent>, u64)> {
-    let (mut diff, mut events, mut is_decoded) = (ScanDiff::for_section(section), Vec::new(), true);
-    let keys = section.get_key_range();
-    let result = checkpoint.scan_range(&keys.start..&keys.end, |key, value| {
-        is_decoded &= diff.compare_stored_record(key, value, |event| events.push(event)).is_ok();
-    });
-    result
-        .inspect_err(|error| tracing::info!(%error, "a section is scanned on its server"))
-        .ok()?;
-    let record_count = diff.emit_remainder(|event| events.push(event));
-    is_decoded.then_some((events, record_count))
 }
 
 fn compare_served_section(
