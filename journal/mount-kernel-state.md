@@ -51,3 +51,4 @@ Ten threads of three users make calls on two mounts, in chroots and a bind mount
 | Release 0.2.0 | 1 | 8 in 21,041 calls | 45 in 18,647 |
 | Release 0.2.0 | 2 | 9 in 21,729 | 115 in 19,994 |
 | First version of this design | 1 | 0 in 75,111 | 0 in 76,192, of which 7 gave `ESTALE` |
+| Final version | 2 to 6 | 0 in 76,659 | 0 in 72,081, of which 2 gave `ESTALE` |

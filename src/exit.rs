@@ -14,6 +14,8 @@ pub enum Exit {
     Inconclusive = 3,
     /// The harness or the machine failed.
     Error = 4,
+    /// An import finished without some entries of its source.
+    Partial = 5,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use flushline_client::{Client, Config};
 use flushline_protocol::MAX_GRANT_IDS;
-use flushline_transfer::listing::write_entry;
-use flushline_transfer::{Source, TransferError, export_tree, import_tree};
+use flushline_transfer::listing::{ListingWriter, PrintfFormat};
+use flushline_transfer::{ImportEvent, Source, TransferError, export_tree, import_tree};
 
 use super::client_options::{ClientOptions, block_on};
 use crate::exit::{Exit, reject_input};
@@ -18,9 +18,12 @@ const EXAMPLES: &str = "\
 Examples:
   flushline import /scratch/climate /climate
   flushline export /climate > climate.jsonl
-  flushline import climate.jsonl /copy";
+  flushline import climate.jsonl /copy
+  find /scratch -printf '%y %m %U %G %s %T@ %P\\0' | flushline import - /scratch --format '%y %m %U %G %s %T@ %P\\0'";
 
 /// Copy the metadata of a directory tree or a listing into the cluster; repeat it to resume
+///
+/// An entry that vanishes or exceeds a limit is omitted and listed on standard error. The exit code is then 5.
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct ImportArguments {
@@ -30,7 +33,10 @@ pub struct ImportArguments {
     source: PathBuf,
     /// The directory to create in the cluster; it may exist if it is empty
     path: PathBuf,
-    /// Omit a tree's ACLs and other extended attributes outside user, trusted and security
+    /// The format of `find -printf` or `lfs find --printf` that wrote the listing
+    #[arg(long)]
+    format: Option<PrintfFormat>,
+    /// Import entries without their ACLs and other extended attributes outside user, trusted and security
     #[arg(long)]
     skip_unsupported_xattrs: bool,
 }
@@ -49,11 +55,18 @@ impl ImportArguments {
     pub fn run(self) -> anyhow::Result<Exit> {
         let mut source = Source::open(&self.source).map_err(reject_input)?;
         source.skips_unsupported_xattrs = self.skip_unsupported_xattrs;
+        if source.is_tree() && self.format.is_some() {
+            return Err(reject_input("--format: expected a listing as SOURCE, found a directory"));
+        }
+        source.format = self.format;
         let (config, cluster) = self.options.load_cluster()?;
         let client = Client::new(Config { ids_per_grant: MAX_GRANT_IDS, ..config }, cluster)?;
         let start_time = Instant::now();
-        let import = import_tree(&client, source, &self.path, |progress| {
-            eprintln!("{}", format_progress("imported", progress.saved_count, start_time));
+        let import = import_tree(&client, source, &self.path, |event| match event {
+            ImportEvent::Progress(progress) => {
+                eprintln!("{}", format_progress("imported", progress.saved_count, start_time))
+            }
+            ImportEvent::Omission { path, reason } => eprintln!("omitted {path:?}: {reason}"),
         });
         block_on(async {
             let progress = match import.await {
@@ -64,8 +77,11 @@ impl ImportArguments {
             if progress.existing_count > 0 {
                 summary += &format!(", {} of them in an earlier attempt", progress.existing_count);
             }
+            if progress.omission_count > 0 {
+                summary += &format!("; omissions: {}", progress.omission_count);
+            }
             writeln!(std::io::stdout(), "{summary}")?;
-            Ok(Exit::Success)
+            Ok(if progress.omission_count == 0 { Exit::Success } else { Exit::Partial })
         })
     }
 }
@@ -73,7 +89,8 @@ impl ImportArguments {
 impl ExportArguments {
     pub fn run(self) -> anyhow::Result<Exit> {
         let client = self.options.connect_client()?;
-        let mut output = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
+        let mut output =
+            ListingWriter::new(BufWriter::with_capacity(1 << 16, std::io::stdout().lock()));
         let (start_time, mut entry_count) = (Instant::now(), 0);
         let mut report_time = start_time;
         let export = export_tree(&client, &self.path, |entry| {
@@ -82,12 +99,12 @@ impl ExportArguments {
                 report_time = Instant::now();
                 eprintln!("{}", format_progress("exported", entry_count, start_time));
             }
-            write_entry(&mut output, entry)
+            output.write_entry(entry)
         });
         if let Err(error) = block_on(async { Ok(export.await) })? {
             return report_error(error);
         }
-        output.flush()?;
+        output.finish_listing()?;
         eprintln!("{}", format_progress("exported", entry_count, start_time));
         Ok(Exit::Success)
     }

@@ -7,14 +7,15 @@ use std::fs::{self, File, FileTimes, Permissions};
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{PermissionsExt, symlink};
-use std::process::Stdio;
+use std::path::Path;
+use std::process::{Command, Stdio};
 use std::time::{Duration, UNIX_EPOCH};
 
-use flushline_client::{Client, Credentials, FinalSymlink, XattrMode};
+use flushline_client::{Client, Credentials, FinalSymlink, InodeId, Name, XattrMode};
 use flushline_transfer::{ImportProgress, Source, TransferError, import_tree};
 use serde_json::{Value, json};
 
-use super::common::{TestCluster, wait_until};
+use super::common::{TestCluster, run_command, wait_until};
 
 const OWNER_AND_TIMES: &str = r#""uid":7,"gid":8,"atime":"1.000000002","mtime":"-3.000000004""#;
 
@@ -49,6 +50,12 @@ fn store_listing(cluster: &TestCluster, listing: &str) -> String {
     path.display().to_string()
 }
 
+/// Returns the export without the keys that mark its ends, as release 0.2.0 printed it.
+fn export_listing(cluster: &TestCluster, path: &str) -> String {
+    let export = cluster.run(&format!("export {path}")).replacen(r#","first":true"#, "", 1);
+    export.strip_suffix(",\"last\":true}\n").unwrap().to_owned() + "}\n"
+}
+
 fn import_as_user(
     cluster: &TestCluster,
     uid: u32,
@@ -80,14 +87,14 @@ fn export_gives_the_imported_listing() {
     );
     let source = store_listing(&cluster, &listing);
     cluster.run(&format!("import {source} /a"));
-    assert_eq!(cluster.run("export /a"), listing);
+    assert_eq!(export_listing(&cluster, "/a"), listing);
     cluster.run("fsck");
     cluster.assert_fails(&format!("import {source} /a"), 1, "is not empty");
 
     let file = format_record("a", "file", "644", "");
     for (index, (listing, expected)) in [
         (file.repeat(2), "this path twice"),
-        (format_record("a/b", "file", "644", ""), "its parent directory"),
+        (file.clone() + &format_record("a/b", "file", "644", ""), "\"a\": "),
         (file + r#"{"path":"b","kind":"hardlink","target":"c"}"#, "its target"),
     ]
     .iter()
@@ -118,7 +125,7 @@ fn directory_tree_keeps_its_attributes_and_links() {
     File::open(locate("d")).unwrap().set_times(times).unwrap();
 
     cluster.run(&format!("import {} /a", tree.path().display()));
-    let listing = cluster.run("export /a");
+    let listing = export_listing(&cluster, "/a");
     let records = listing.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     let records =
         BTreeMap::from_iter(records.map(|it| (it["path"].to_string().replace('"', ""), it)));
@@ -158,7 +165,7 @@ fn killed_import_resumes_after_a_power_loss() {
     cluster.run("fault power-on --shard 1 --replica all");
     import.stdin.take().unwrap().write_all(tail).unwrap();
     assert!(import.wait().unwrap().success());
-    assert!(cluster.run("export /a") == listing);
+    assert!(export_listing(&cluster, "/a") == listing);
     cluster.run("fsck");
 }
 
@@ -174,7 +181,7 @@ fn corrected_listing_resumes_although_its_lines_have_moved() {
     );
     let summary = cluster.run(&format!("import {} /a", store_listing(&cluster, &listing)));
     assert!(summary.contains("in an earlier attempt"), "{summary}");
-    assert!(cluster.run("export /a") == listing);
+    assert!(export_listing(&cluster, "/a") == listing);
 }
 
 #[test]
@@ -199,7 +206,7 @@ fn user_imports_own_read_only_directories_but_no_foreign_files() {
     let source = store_listing(&cluster, &listing);
     let import_as = |uid, path| import_as_user(&cluster, uid, &source, path);
     assert_eq!(import_as(7, "/a").unwrap().saved_count, 307);
-    assert_eq!(cluster.run("export /a"), listing);
+    assert_eq!(export_listing(&cluster, "/a"), listing);
     assert!(import_as(6, "/b").unwrap_err().to_string().contains("only root"));
 }
 
@@ -221,5 +228,189 @@ fn resumed_import_skips_exactly_the_files_below_its_checkpoint() {
         client.setxattr(id, name, marker.to_string(), XattrMode::Replace).await.unwrap();
     });
     assert_eq!(import_as_user(&cluster, 0, &source, "/a").unwrap().existing_count, 1);
-    assert_eq!(cluster.run("export /a"), format!("{root}{directory}{sent}"));
+    assert_eq!(export_listing(&cluster, "/a"), format!("{root}{directory}{sent}"));
+}
+
+#[test]
+fn truncated_export_is_refused_and_a_complete_one_resumes() {
+    let (cluster, listing) = (TestCluster::start("--shards 2 --replicas 1"), build_listing(30));
+    cluster.run(&format!("import {} /a", store_listing(&cluster, &listing)));
+    let export = cluster.run("export /a");
+    let truncated = String::from_iter(export.split_inclusive('\n').take(3000));
+    let command = format!("import {} /b", store_listing(&cluster, &truncated));
+    cluster.assert_fails(&command, 2, "the export is incomplete");
+    cluster.run(&format!("import {} /b", store_listing(&cluster, &export)));
+    assert!(export_listing(&cluster, "/b") == listing);
+}
+
+#[test]
+fn listing_may_have_any_order_and_lack_ancestors() {
+    let (cluster, listing) = (TestCluster::start("--shards 2 --replicas 1"), build_listing(30));
+    let mut lines = Vec::from_iter(listing.split_inclusive('\n'));
+    flushline_random::Random::new(1).shuffle(&mut lines);
+    cluster.run(&format!("import {} /a", store_listing(&cluster, &lines.concat())));
+    assert!(export_listing(&cluster, "/a") == listing);
+
+    let [file, directory] = [("w/x/y/z", "file"), ("w/x", "directory")]
+        .map(|(path, kind)| format_record(path, kind, "700", ""));
+    cluster.run(&format!("import {} /b", store_listing(&cluster, &format!("{file}{directory}"))));
+    let export = export_listing(&cluster, "/b");
+    assert!(
+        export.lines().count() == 5 && export.contains(&directory) && export.ends_with(&file),
+        "{export}"
+    );
+}
+
+fn run_script(directory: &Path, script: &str) {
+    run_command(Command::new("bash").args(["-ec", script]).current_dir(directory), 0);
+}
+
+/// Runs an import that must finish with omissions, and returns their sorted paths.
+fn list_omissions(command: &mut Command) -> Vec<String> {
+    let output = command.output().unwrap();
+    assert_eq!(output.status.code(), Some(5), "{output:?}");
+    let lines = str::from_utf8(&output.stderr).unwrap().lines();
+    let paths = lines.filter_map(|line| line.strip_prefix("omitted \"")?.split('"').next());
+    let mut paths = Vec::from_iter(paths.map(str::to_owned));
+    paths.sort();
+    paths
+}
+
+#[test]
+fn output_of_find_imports_like_its_tree() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1");
+    run_script(
+        cluster.path(),
+        r"mkdir -p 'tree/a b|c/d'; cd tree; truncate -s 7 f $'\xff,\t1'; ln f 'a b|c/d/link'; ln f g
+        ln -s ../t s; mkfifo p; chmod 6745 f; chmod 1770 'a b|c'; find . -exec touch -hd @5.25 {} +",
+    );
+    let export_without_atime = |path: &str| {
+        Vec::from_iter(export_listing(&cluster, path).lines().map(|line| {
+            let mut record: Value = line.parse().unwrap();
+            record["atime"].take();
+            record
+        }))
+    };
+    cluster.run(&format!("import {}/tree /tree", cluster.path().display()));
+    for (index, (format, filter)) in [
+        (r"%y %m %U %G %s %A@ %T@ %D %i %n %P\0%l\0", "cat"),
+        (r"%P|%i|%M|%U|%G|%s|%C@|%T@|%l\n", r"sed '1s/^/\xef\xbb\xbf/; s/$/\r/'"),
+        (r"%i\t%y\t%#m\t%U\t%G\t%s\t%T@\t%P\t%l\n", "head -c -1"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        run_script(
+            cluster.path(),
+            &format!("find tree -depth -printf '{format}' | {filter} > found"),
+        );
+        let mut command =
+            cluster.build_command(&format!("import {}/found /{index}", cluster.path().display()));
+        run_command(command.args(["--format", format]), 0);
+        assert_eq!(
+            export_without_atime(&format!("/{index}")),
+            export_without_atime("/tree"),
+            "{format}"
+        );
+    }
+
+    let source =
+        store_listing(&cluster, "f 9 1 old \nf 9 2 new \nl 3 1 a b c\nl 4 1 e \nc 5 0 device \n");
+    cluster.assert_fails(&format!("import {source} /reused"), 2, "--format");
+    let mut command = cluster.build_command(&format!("import {source} /reused"));
+    assert_eq!(list_omissions(command.args(["--format", "%y %i %s %p %l"])), ["a", "device", "e"]);
+    assert_eq!(export_listing(&cluster, "/reused").matches(r#""file""#).count(), 2);
+    store_listing(&cluster, "f 1 0 a \rf 2 0 b \r");
+    run_command(&mut command, 2);
+}
+
+#[test]
+fn entries_beyond_the_limits_are_omitted_but_directories_keep_their_entries() {
+    let (cluster, long_name) = (TestCluster::start("--shards 1 --replicas 1"), "z".repeat(256));
+    let listing = json!([
+        {"path": "acl", "kind": "directory", "mode": "775", "xattrs": [["system.posix_acl_access", ""]]},
+        {"path": "acl/kept", "kind": "file"},
+        {"path": "future", "kind": "file", "atime": "15032385535"},
+        {"path": "large", "kind": "file", "xattrs": [["user.a", "x".repeat(20_000)]]},
+        {"path": "link", "kind": "hardlink", "target": "future"},
+        {"path": long_name, "kind": "file"},
+    ]);
+    let source = store_listing(&cluster, &listing.to_string());
+    let omissions = list_omissions(&mut cluster.build_command(&format!("import {source} /a")));
+    assert_eq!(omissions, ["acl", "future", "large", "link", &long_name]);
+    let export = export_listing(&cluster, "/a");
+    assert_eq!(export.lines().count(), 3);
+    assert!(
+        export.contains(r#""acl","kind":"directory","mode":"700""#) && export.contains("acl/kept")
+    );
+    assert_eq!(cluster.run("fs listxattr /a"), "");
+}
+
+#[test]
+fn entry_that_changed_its_kind_between_attempts_is_omitted() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1");
+    let build_records = |records: &[(&str, &str)], target| {
+        let records = records.iter().map(|(path, kind)| format_record(path, kind, "700", ""));
+        String::from_iter(records)
+            + &json!({"path": "link", "kind": "hardlink", "target": target}).to_string()
+    };
+    let first = build_records(&[("a", "file"), ("b", "fifo")], "missing");
+    let command = format!("import {} /a", store_listing(&cluster, &first));
+    cluster.assert_fails(&command, 2, "its target");
+    let second =
+        [("a", "directory"), ("a/d", "directory"), ("a/d/f", "file"), ("b", "file"), ("c", "file")];
+    store_listing(&cluster, &build_records(&second, "b"));
+    assert_eq!(
+        list_omissions(&mut cluster.build_command(&command)),
+        ["a", "a/d", "a/d/f", "b", "link"]
+    );
+    assert_eq!(cluster.run("fs ls /a"), "a\nb\nc\n");
+}
+
+#[test]
+fn changing_tree_with_a_long_path_imports_at_the_first_attempt() {
+    let cluster = TestCluster::start("--shards 2 --replicas 1");
+    run_script(
+        cluster.path(),
+        "mkdir tree; cd tree; touch stable-{1..5000}; name=$(printf %0200d 0)
+        for _ in {1..22}; do mkdir $name; cd $name; done; touch stable-deep",
+    );
+    let mut command =
+        cluster.build_command(&format!("import {}/tree /a", cluster.path().display()));
+    let (mut import, mut index) = (command.stderr(Stdio::null()).spawn().unwrap(), 0);
+    while import.try_wait().unwrap().is_none() {
+        let path = cluster.path().join(format!("tree/changing-{}", index % 50));
+        match index / 50 % 4 {
+            0 => fs::write(path, ""),
+            1 => fs::remove_file(path),
+            2 => fs::create_dir_all(path.join("child")),
+            _ => fs::remove_dir_all(path),
+        }
+        .unwrap();
+        index += 1;
+    }
+    assert!(matches!(import.wait().unwrap().code(), Some(0 | 5)));
+    assert_eq!(export_listing(&cluster, "/a").matches("stable-").count(), 5001);
+    assert_eq!(cluster.run("fs listxattr /a"), "");
+}
+
+#[test]
+fn import_uses_a_destination_that_appears_after_its_lookup() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1");
+    let source = store_listing(&cluster, &format_record(".", "directory", "755", ""));
+    let client = Client::connect(cluster.path()).unwrap().with_caller(Credentials::default());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        for index in 0..100 {
+            let (name, source) = (index.to_string(), Source::open(source.as_ref()).unwrap());
+            let create_directory = async {
+                for _ in 0..index % 4 {
+                    client.getattr(InodeId::ROOT).await?;
+                }
+                client.mkdir(InodeId::ROOT, Name::new(name.as_bytes())?, 0o700, None).await
+            };
+            tokio::join!(import_tree(&client, source, name.as_ref(), drop), create_directory)
+                .0
+                .unwrap();
+        }
+    });
 }

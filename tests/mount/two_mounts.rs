@@ -151,6 +151,23 @@ fn former_ancestor_is_found_below_the_working_directory() {
     );
 }
 
+#[test]
+fn server_refuses_an_open_that_the_cached_mode_allows() {
+    let Some(mounts) =
+        Mounts::start_with_options(CLUSTER_OPTIONS, "--cache-timeout 600", &["setpriv"])
+    else {
+        return;
+    };
+    let output = mounts.run_script(
+        "mkdir a/directory; touch a/file
+        for mode in 755 700; do for name in directory file; do
+            chmod $mode b/$name
+            setpriv --reuid 7 sh -c \": < a/$name\" 2>/dev/null && echo opened || echo refused
+        done; done",
+    );
+    assert_eq!(output, "opened\nopened\nrefused\nrefused\n");
+}
+
 /// Threads of low priority share a busy core, so the kernel applies their replies late.
 #[test]
 fn late_reply_to_another_thread_hides_no_change() {

@@ -99,7 +99,9 @@ pub fn run_imports(environment: &Environment, mut random: Random) -> Vec<Value> 
     listing
 }
 
-pub fn export_destinations(cluster: &TestCluster, listing: Vec<Value>) -> Imports {
+pub fn export_destinations(cluster: &TestCluster, mut listing: Vec<Value>) -> Imports {
+    listing[0]["first"] = true.into();
+    listing.last_mut().unwrap()["last"] = true.into();
     let export_records = |path| {
         cluster.run(&format!("export {path}")).lines().map(|line| line.parse().unwrap()).collect()
     };

@@ -1,24 +1,38 @@
 use flushline_protocol::{Attributes, FileKind, FileTime, Inode, InodeId};
+use serde::{Deserialize, Serialize};
 
 /// One name of a tree.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// Valid names, separated by single slashes. It is empty for the root of the tree.
     pub path: Vec<u8>,
     pub content: EntryContent,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EntryContent {
     /// The id, the ctime and the counts of `inode` have no meaning.
     Inode { inode: Box<Inode>, stripe_count: u16 },
     /// Another name of the inode of the earlier entry with this path.
     HardLink(Vec<u8>),
+    /// A directory that later entries need, and that an earlier entry may have described.
+    Ancestor(Box<Inode>),
+    /// Why the entry, or a part of it, is not imported.
+    Omission(String),
 }
 
 impl Entry {
     pub(crate) fn is_directory(&self) -> bool {
-        matches!(&self.content, EntryContent::Inode { inode, .. } if inode.attributes.kind == FileKind::Directory)
+        match &self.content {
+            EntryContent::Inode { inode, .. } | EntryContent::Ancestor(inode) => {
+                inode.attributes.kind == FileKind::Directory
+            }
+            EntryContent::HardLink(_) | EntryContent::Omission(_) => false,
+        }
+    }
+
+    pub(crate) fn from_omission(path: Vec<u8>, reason: impl ToString) -> Self {
+        Self { path, content: EntryContent::Omission(reason.to_string()) }
     }
 }
 

@@ -5,11 +5,10 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use flushline_protocol::{MAX_SYMLINK_BYTES, MAX_XATTR_BYTES};
 use tokio::sync::mpsc;
 
-use crate::entry::quote_path;
-use crate::listing::{Defaults, read_entries};
+use crate::listing::order::{EntryOrder, MAX_SORT_MEMORY_BYTES};
+use crate::listing::{Defaults, ListingReader, PrintfFormat, describe_sort_error};
 use crate::tree::TreeReader;
 use crate::{Entry, EntryContent, TransferError};
 
@@ -25,9 +24,11 @@ pub struct Source {
     /// Equal for every attempt of one import.
     pub(crate) name: String,
     /// Changes with the content. Only a regular file has one.
-    pub(crate) version: Option<String>,
-    /// Omits the extended attributes of a tree that the cluster cannot store, instead of failing.
+    version: Option<String>,
+    /// Imports an entry without the extended attributes whose names the cluster does not support.
     pub skips_unsupported_xattrs: bool,
+    /// The format of a listing that is not JSON.
+    pub format: Option<PrintfFormat>,
 }
 
 enum Input {
@@ -43,6 +44,7 @@ impl Source {
             name: "-".to_owned(),
             version: None,
             skips_unsupported_xattrs: false,
+            format: None,
         };
         if path == Path::new("-") {
             return Ok(source);
@@ -64,36 +66,50 @@ impl Source {
         Ok(source)
     }
 
+    pub fn is_tree(&self) -> bool {
+        matches!(self.input, Input::Tree(_))
+    }
+
+    /// Equal versions yield the same entries in the same order.
+    pub(crate) fn get_version(&self) -> Option<String> {
+        let format = self.format.as_ref().map_or("JSON", PrintfFormat::as_pattern);
+        Some(format!("{} {format} {}", self.version.as_ref()?, self.skips_unsupported_xattrs))
+    }
+
     /// The thread ends after an error, or once the receiver is dropped. An empty chunk marks the end.
     pub(crate) fn spawn_reader(self, defaults: Defaults) -> ChunkReceiver {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
         std::thread::spawn(move || {
             let (mut chunk, mut chunk_bytes) = (Vec::new(), 0);
             let emit = |entry: Entry| {
-                match count_entry_bytes(&entry) {
-                    Ok(byte_count) => chunk_bytes += byte_count,
-                    Err(message) => {
-                        _ = sender.blocking_send(Err(TransferError::from_source(
-                            quote_path(&entry.path),
-                            message,
-                        )));
-                        return false;
-                    }
-                }
+                chunk_bytes += count_entry_bytes(&entry);
                 chunk.push(entry);
                 if chunk.len() < MAX_CHUNK_ENTRIES && chunk_bytes < MAX_CHUNK_BYTES {
-                    return true;
+                    return Ok(());
                 }
                 chunk_bytes = 0;
                 let full = std::mem::replace(&mut chunk, Vec::with_capacity(MAX_CHUNK_ENTRIES));
-                sender.blocking_send(Ok(full)).is_ok()
+                sender.blocking_send(Ok(full)).map_err(|_| io::ErrorKind::BrokenPipe.into())
             };
-            let Self { input, name, skips_unsupported_xattrs, .. } = self;
+            let Self { input, name, skips_unsupported_xattrs, format, .. } = self;
             let result = match input {
                 Input::Tree(ref root) => {
                     TreeReader { root, skips_unsupported_xattrs }.read_entries(emit)
                 }
-                Input::Listing(input) => read_entries(&name, input, defaults, emit),
+                Input::Listing(input) => {
+                    let reader = ListingReader {
+                        name: &name,
+                        format: format.as_ref(),
+                        defaults,
+                        skips_unsupported_xattrs,
+                    };
+                    let mut order = EntryOrder::new(defaults, MAX_SORT_MEMORY_BYTES, emit);
+                    let reject =
+                        |error| TransferError::from_source(&name, describe_sort_error(error));
+                    reader
+                        .read_entries(input, |entry, number| order.push_entry(entry, number))
+                        .and_then(|()| order.emit_remaining().map_err(reject))
+                }
             };
             if result.is_ok() && !chunk.is_empty() {
                 _ = sender.blocking_send(Ok(chunk));
@@ -104,17 +120,13 @@ impl Source {
     }
 }
 
-/// Fails if `entry` is larger than any that the cluster stores.
-fn count_entry_bytes(entry: &Entry) -> Result<usize, String> {
+fn count_entry_bytes(entry: &Entry) -> usize {
     let content_bytes = match &entry.content {
         EntryContent::HardLink(target) => target.len(),
-        EntryContent::Inode { inode, .. } if inode.count_xattr_bytes() > MAX_XATTR_BYTES => {
-            return Err(format!("the extended attributes exceed {MAX_XATTR_BYTES} bytes"));
+        EntryContent::Omission(reason) => reason.len(),
+        EntryContent::Inode { inode, .. } | EntryContent::Ancestor(inode) => {
+            inode.count_variable_bytes()
         }
-        EntryContent::Inode { inode, .. } if inode.symlink_target.len() > MAX_SYMLINK_BYTES => {
-            return Err(format!("the target exceeds {MAX_SYMLINK_BYTES} bytes"));
-        }
-        EntryContent::Inode { inode, .. } => inode.count_variable_bytes(),
     };
-    Ok(entry.path.len() + content_bytes)
+    entry.path.len() + content_bytes
 }

@@ -1,4 +1,4 @@
-//! Reads a local directory tree, without following symbolic links.
+//! Reads a local directory tree, without following symbolic links. The tree may change meanwhile.
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry as MapEntry;
@@ -11,14 +11,17 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use flushline_protocol::{Attributes, FileKind, FileTime, Inode};
+use flushline_protocol::{Attributes, FileKind, Inode};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
-use rustix::fs::{FileType, Mode, OFlags, lgetxattr, llistxattr};
+use rustix::fs::{FileType, Mode, OFlags, lgetxattr, llistxattr, openat};
+use rustix::io::Errno;
 
-use crate::entry::{BLANK_ATTRIBUTES, join_path, split_path};
+use crate::entry::{BLANK_ATTRIBUTES, join_path, quote_path, split_path};
+use crate::limits::SourceInode;
 use crate::{Entry, EntryContent, TransferError};
 
 /// This many names are examined in parallel, which hides the latency of a network file system.
@@ -27,7 +30,18 @@ const NAMES_PER_ROUND: usize = 4096;
 const DIRECTORIES_PER_ROUND: usize = 256;
 /// For one value, and for the list of names.
 const MAX_LINUX_XATTR_BYTES: usize = 1 << 16;
-const SUPPORTED_XATTR_PREFIXES: [&[u8]; 3] = [b"user.", b"trusted.", b"security."];
+/// Two files that are created within this time can have the same birth time.
+const MAX_CLOCK_GRANULARITY: Duration = Duration::from_secs(2);
+/// They concern the machine or the whole source, so a repetition of the import can succeed.
+const FATAL_ERRORS: [Errno; 7] = [
+    Errno::MFILE,
+    Errno::NFILE,
+    Errno::NOMEM,
+    Errno::NOTCONN,
+    Errno::SHUTDOWN,
+    Errno::HOSTDOWN,
+    Errno::TIMEDOUT,
+];
 
 pub(crate) struct TreeReader<'a> {
     pub root: &'a Path,
@@ -62,19 +76,55 @@ impl<K: std::hash::Hash + Eq> LinkTracker<K> {
     }
 }
 
+/// Distinguishes the files that have had one inode number.
+#[derive(PartialEq, Eq, Hash)]
+enum Generation {
+    BirthTime(SystemTime),
+    /// For a recent or unknown birth time. A change then separates the file's names.
+    Attributes {
+        ctime_ns: i128,
+        size: u64,
+        mode: u32,
+        uid: u32,
+        gid: u32,
+    },
+}
+
+impl Generation {
+    fn new(metadata: &Metadata, start_time: SystemTime) -> Self {
+        match metadata.created() {
+            Ok(time)
+                if SystemTime::UNIX_EPOCH < time && time < start_time - MAX_CLOCK_GRANULARITY =>
+            {
+                Self::BirthTime(time)
+            }
+            _ => Self::Attributes {
+                ctime_ns: to_nanoseconds(metadata.ctime(), metadata.ctime_nsec()),
+                size: metadata.size(),
+                mode: metadata.mode(),
+                uid: metadata.uid(),
+                gid: metadata.gid(),
+            },
+        }
+    }
+}
+
 /// Keeps a directory open, so that its entries are examined in it even if its path changes meanwhile.
 struct OpenDirectory(OwnedFd);
 
 impl OpenDirectory {
-    /// Fails if a symlink has replaced a component of `canonical_path`. Following it would copy the names
-    /// of another directory, with the owner and mode of this one.
-    fn open(canonical_path: &Path) -> io::Result<Self> {
-        let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let directory = Self(rustix::fs::open(canonical_path, flags, Mode::empty())?);
-        if directory.get_proc_path().read_link()? != canonical_path {
-            return Err(io::Error::other("it was moved during the import; repeat the command"));
+    const FLAGS: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
+
+    /// Fails if a symlink has replaced a component of `path`. Following it would copy the names of
+    /// another directory, with the owner and mode of this one.
+    fn list_descendant(&self, path: &[u8]) -> io::Result<(Arc<Self>, fs::ReadDir)> {
+        let mut directory = Self(self.0.try_clone()?);
+        for name in path.split(|&byte| byte == b'/').filter(|name| !name.is_empty()) {
+            directory.0 =
+                openat(&directory.0, name, Self::FLAGS | OFlags::NOFOLLOW, Mode::empty())?;
         }
-        Ok(directory)
+        let names = directory.get_proc_path().read_dir()?;
+        Ok((Arc::new(directory), names))
     }
 
     fn get_proc_path(&self) -> PathBuf {
@@ -83,21 +133,22 @@ impl OpenDirectory {
 }
 
 impl TreeReader<'_> {
-    /// Passes each entry to `emit`, until that returns false.
-    pub fn read_entries(&self, mut emit: impl FnMut(Entry) -> bool) -> Result<(), TransferError> {
-        let reject = |path: &[u8], error: io::Error| {
-            TransferError::from_source(
-                format!("{:?}", self.root.join(OsStr::from_bytes(path))),
-                error,
-            )
-        };
-        let root = self.root.canonicalize().map_err(|error| reject(&[], error))?;
-        let open_directory = |path: &[u8]| {
-            let directory = OpenDirectory::open(&root.join(OsStr::from_bytes(path)));
-            directory.map(Arc::new).map_err(|error| reject(path, error))
-        };
+    /// Passes each entry to `emit`, a directory before its content.
+    pub fn read_entries(
+        &self,
+        emit: impl FnMut(Entry) -> io::Result<()>,
+    ) -> Result<(), TransferError> {
+        self.walk_tree(emit).map_err(|error| TransferError::from_source(self.root.display(), error))
+    }
+
+    fn walk_tree(&self, mut emit: impl FnMut(Entry) -> io::Result<()>) -> io::Result<()> {
+        let root = Arc::new(OpenDirectory(rustix::fs::open(
+            self.root,
+            OpenDirectory::FLAGS,
+            Mode::empty(),
+        )?));
         // Each path with the directory that holds it. The root holds itself, under an empty name.
-        let mut round = vec![(Vec::new(), open_directory(&[])?)];
+        let (mut round, start_time) = (vec![(Vec::new(), Arc::clone(&root))], SystemTime::now());
         let (mut links, mut directories, mut listing) = (LinkTracker::new(), Vec::new(), None);
         while !round.is_empty() {
             let read_inode = |(path, directory): &(Vec<u8>, Arc<OpenDirectory>)| {
@@ -107,42 +158,51 @@ impl TreeReader<'_> {
             };
             let inodes: Vec<_> = round.par_iter().map(read_inode).collect();
             for ((path, _), result) in round.drain(..).zip(inodes) {
-                let (metadata, inode) = result.map_err(|error| reject(&path, error))?;
+                let (metadata, inode) = match result {
+                    Ok(found) => found,
+                    Err(error) => {
+                        emit(build_omission(path, "cannot read it", error)?)?;
+                        continue;
+                    }
+                };
                 directories.extend(metadata.is_dir().then(|| path.clone()));
-                if !emit(links.build_entry((metadata.dev(), metadata.ino()), path, inode)) {
-                    return Ok(());
-                }
+                let (inode, omission) = inode.apply_limits(&path, self.skips_unsupported_xattrs);
+                let key = (metadata.dev(), metadata.ino(), Generation::new(&metadata, start_time));
+                let entry = inode.map(|inode| links.build_entry(key, path, inode));
+                entry.into_iter().chain(omission).try_for_each(&mut emit)?;
             }
             let mut opened_count = 0;
             while round.is_empty()
                 || round.len() < NAMES_PER_ROUND && opened_count < DIRECTORIES_PER_ROUND
             {
-                let (parent, directory, names) = match &mut listing {
-                    Some(listing) => listing,
+                let (parent, opened) = match listing.take() {
+                    Some((parent, opened)) => (parent, Ok(opened)),
                     None => {
-                        let Some(path) = directories.pop() else { break };
-                        let directory = open_directory(&path)?;
+                        let Some(parent) = directories.pop() else { break };
                         opened_count += 1;
-                        let names = directory.get_proc_path().read_dir();
-                        let names = names.map_err(|error| reject(&path, error))?;
-                        listing.insert((path, directory, names))
+                        let opened = root.list_descendant(&parent);
+                        (parent, opened)
                     }
                 };
-                match names.next().transpose().map_err(|error| reject(parent, error))? {
-                    Some(entry) => {
-                        let path = join_path(parent, entry.file_name().as_bytes());
-                        round.push((path, Arc::clone(directory)));
+                match opened.and_then(|(directory, mut names)| {
+                    Ok((names.next().transpose()?, directory, names))
+                }) {
+                    Ok((Some(entry), directory, names)) => {
+                        let path = join_path(&parent, entry.file_name().as_bytes());
+                        round.push((path, Arc::clone(&directory)));
+                        listing = Some((parent, (directory, names)));
                     }
-                    None => listing = None,
+                    Ok((None, ..)) => {}
+                    Err(error) => emit(build_omission(parent, "cannot list its entries", error)?)?,
                 }
             }
         }
         Ok(())
     }
 
-    fn read_inode(&self, path: &Path) -> io::Result<(Metadata, Box<Inode>)> {
+    fn read_inode(&self, path: &Path) -> io::Result<(Metadata, SourceInode)> {
         if path.file_name().is_some_and(|name| name.len() > flushline_protocol::MAX_NAME_BYTES) {
-            return Err(rustix::io::Errno::NAMETOOLONG.into());
+            return Err(Errno::NAMETOOLONG.into());
         }
         let metadata = fs::symlink_metadata(path)?;
         let kind = match FileType::from_raw_mode(metadata.mode()) {
@@ -166,43 +226,55 @@ impl TreeReader<'_> {
                 .rdev()
                 .try_into()
                 .map_err(|_| io::Error::other("the device number exceeds 32 bits"))?,
-            atime: convert_time(metadata.atime(), metadata.atime_nsec())?,
-            mtime: convert_time(metadata.mtime(), metadata.mtime_nsec())?,
             ..BLANK_ATTRIBUTES
         }));
         if kind == FileKind::Symlink {
             inode.symlink_target = fs::read_link(path)?.into_os_string().into_vec().into();
         }
         inode.xattrs = self.read_xattrs(path)?;
-        Ok((metadata, inode))
+        let atime_ns = to_nanoseconds(metadata.atime(), metadata.atime_nsec());
+        let mtime_ns = to_nanoseconds(metadata.mtime(), metadata.mtime_nsec());
+        Ok((metadata, SourceInode { inode, atime_ns, mtime_ns }))
     }
 
     fn read_xattrs(&self, path: &Path) -> io::Result<BTreeMap<Bytes, Bytes>> {
         let mut buffer = [MaybeUninit::uninit(); MAX_LINUX_XATTR_BYTES];
         let names = match llistxattr(path, &mut buffer) {
-            Err(rustix::io::Errno::NOTSUP) => Vec::new(),
+            Err(Errno::NOTSUP) => Vec::new(),
             result => result?.0.to_vec(),
         };
         let mut xattrs = BTreeMap::new();
         for name in names.split(|&byte| byte == 0).filter(|name| !name.is_empty()) {
-            if SUPPORTED_XATTR_PREFIXES.iter().any(|prefix| name.starts_with(prefix)) {
-                let (value, _) = lgetxattr(path, name, &mut buffer)?;
-                xattrs.insert(Bytes::copy_from_slice(name), Bytes::copy_from_slice(value));
-            } else if !self.skips_unsupported_xattrs {
-                // Without its ACL, the group bits of a file may grant more than they did.
-                return Err(io::Error::other(format!(
-                    "the cluster cannot store the extended attribute {}; pass --skip-unsupported-xattrs to omit it",
-                    name.escape_ascii()
-                )));
+            match lgetxattr(path, name, &mut buffer) {
+                // It was removed after the listing.
+                Err(Errno::NODATA) => {}
+                result => {
+                    _ = xattrs
+                        .insert(Bytes::copy_from_slice(name), Bytes::copy_from_slice(result?.0))
+                }
             }
         }
         Ok(xattrs)
     }
 }
 
-fn convert_time(seconds: i64, nanoseconds: i64) -> io::Result<FileTime> {
-    let time = i64::try_from(i128::from(seconds) * 1_000_000_000 + i128::from(nanoseconds));
-    time.map(FileTime).map_err(|_| io::Error::other("a time is outside the years 1678 to 2262"))
+fn to_nanoseconds(seconds: i64, nanoseconds: i64) -> i128 {
+    i128::from(seconds) * 1_000_000_000 + i128::from(nanoseconds)
+}
+
+/// Fails if `error` must end the import.
+fn build_omission(path: Vec<u8>, context: &str, error: io::Error) -> io::Result<Entry> {
+    let is_fatal = Errno::from_io_error(&error).is_some_and(|errno| FATAL_ERRORS.contains(&errno));
+    if is_fatal || path.is_empty() {
+        return Err(io::Error::other(format!("{}: {context}: {error}", quote_path(&path))));
+    }
+    Ok(match error.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::NotADirectory => Entry::from_omission(
+            path,
+            format!("{context}: it was removed or moved during the import"),
+        ),
+        _ => Entry::from_omission(path, format!("{context}: {error}")),
+    })
 }
 
 #[cfg(test)]
@@ -218,15 +290,48 @@ mod tests {
         fs::create_dir_all(private.join("secret")).unwrap();
         let mut paths = Vec::new();
         let reader = TreeReader { root: &root, skips_unsupported_xattrs: true };
+        let mut omissions = Vec::new();
         let result = reader.read_entries(|entry| {
-            if entry.path == b"listed" {
-                fs::remove_dir(&listed).unwrap();
-                std::os::unix::fs::symlink(&private, &listed).unwrap();
+            if let EntryContent::Omission(reason) = entry.content {
+                omissions.push((entry.path, reason.contains("moved during the import")));
+                return Ok(());
+            } else if entry.path == b"listed" {
+                fs::remove_dir(&listed)?;
+                std::os::unix::fs::symlink(&private, &listed)?;
             }
             paths.push(String::from_utf8(entry.path).unwrap());
-            true
+            Ok(())
         });
+        result.unwrap();
         assert_eq!(paths, ["", "listed"]);
-        assert!(result.unwrap_err().to_string().contains("moved during the import"));
+        assert_eq!(omissions, [(b"listed".to_vec(), true)]);
+    }
+
+    /// ext4 and XFS give the new file the number of the old one.
+    #[test]
+    fn new_file_is_not_linked_to_a_deleted_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let [first, second, third] =
+            ["first", "late/second", "late/third"].map(|path| directory.path().join(path));
+        fs::create_dir(directory.path().join("late")).unwrap();
+        fs::write(&first, "1").and_then(|()| fs::hard_link(&first, &second)).unwrap();
+        let mut sizes = Vec::new();
+        let reader = TreeReader { root: directory.path(), skips_unsupported_xattrs: true };
+        let result = reader.read_entries(|entry| {
+            if entry.path == b"first" {
+                [&first, &second].into_iter().try_for_each(fs::remove_file)?;
+                fs::write(&second, "22").and_then(|()| fs::hard_link(&second, &third))?;
+            }
+            match &entry.content {
+                EntryContent::HardLink(target) => assert!(target.starts_with(b"late/")),
+                EntryContent::Inode { inode, .. } if !entry.is_directory() => {
+                    sizes.push(inode.attributes.size)
+                }
+                _ => {}
+            }
+            Ok(())
+        });
+        result.unwrap();
+        assert_eq!(sizes, [1, 2]);
     }
 }

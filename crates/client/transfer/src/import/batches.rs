@@ -14,6 +14,8 @@ const MAX_PENDING_TRANSACTIONS: usize = 16;
 pub(super) struct Item {
     pub chunk_number: u64,
     pub path: Vec<u8>,
+    /// Whether the entry is a directory that the source only implies.
+    pub is_ancestor: bool,
     pub entry: ImportedEntry,
 }
 

@@ -127,5 +127,11 @@ async fn create_root(client: &Client, path: &Path, first_entry: &Entry) -> Resul
     };
     let (parent, name) = client.resolve_parent(path).await?;
     let layout = Layout { stripe_count, first_shard: None };
-    Ok(client.mkdir_with_layout(parent, name, mode, layout).await?.value.id)
+    match client.mkdir_with_layout(parent, name, mode, layout).await {
+        // The mkdir of an interrupted attempt can commit after the lookup.
+        Err(Error::Errno(Errno::EEXIST)) => {
+            Ok(client.resolve_path(path, FinalSymlink::Follow).await?.id)
+        }
+        result => Ok(result?.value.id),
+    }
 }

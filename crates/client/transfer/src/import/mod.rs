@@ -4,7 +4,7 @@ mod batches;
 mod destination;
 mod pipeline;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use flushline_client::{Client, to_file_time};
@@ -22,21 +22,33 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ImportProgress {
-    /// The length of the prefix of the source whose entries are all saved.
+    /// The saved entries in the prefix of the source that is finished.
     pub saved_count: u64,
     /// The entries that an earlier attempt had imported.
     pub existing_count: u64,
+    pub omission_count: u64,
 }
 
-/// Creates `path` with the entries of `source`, and returns once all are saved. `path` may also be an
-/// empty directory, or the result of an interrupted import of `source`. It needs a Tokio runtime.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ImportEvent {
+    Progress(ImportProgress),
+    /// The entry `path` of the source, or a part of it, is not imported.
+    Omission {
+        path: PathBuf,
+        reason: String,
+    },
+}
+
+/// Creates `path` with the entries of `source`, and returns once all are saved or omitted. `path` may
+/// also be an empty directory, or the result of an interrupted import of `source`.
+/// It needs a Tokio runtime.
 pub async fn import_tree(
     client: &Client,
     source: Source,
     path: &Path,
-    mut report_progress: impl FnMut(ImportProgress),
+    mut report_event: impl FnMut(ImportEvent),
 ) -> Result<ImportProgress, TransferError> {
-    let (name, version) = (source.name.clone(), source.version.clone());
+    let (name, version, is_tree) = (source.name.clone(), source.get_version(), source.is_tree());
     let (caller, time) = (client.caller(), to_file_time(SystemTime::now()));
     let mut chunks = source.spawn_reader(Defaults { uid: caller.uid, gid: caller.gid, time });
     // A source whose start is invalid changes nothing.
@@ -44,18 +56,19 @@ pub async fn import_tree(
     let destination = Destination::open(client, path, name, version, &first_chunk[0]).await?;
     client.prefetch_ids();
 
-    let mut pipeline = Pipeline::new(client, destination.id, destination.resumed_count);
+    let mut pipeline = Pipeline::new(client, destination.id, destination.resumed_count, is_tree);
     pipeline.add_chunk(first_chunk)?;
     let mut timer = tokio::time::interval(CHECKPOINT_INTERVAL);
     timer.reset();
     let (mut checkpoints, mut is_source_read) = (FuturesUnordered::new(), false);
     while !(is_source_read && pipeline.is_empty() && checkpoints.is_empty()) {
+        pipeline.omissions.drain(..).for_each(&mut report_event);
         tokio::select! {
             biased;
             _ = timer.tick() => {
-                report_progress(pipeline.progress);
+                report_event(ImportEvent::Progress(pipeline.progress));
                 if checkpoints.is_empty() {
-                    checkpoints.push(destination.store_checkpoint(pipeline.progress.saved_count));
+                    checkpoints.push(destination.store_checkpoint(pipeline.checkpoint_count));
                 }
             }
             Some(result) = checkpoints.next() => result?,
@@ -67,6 +80,7 @@ pub async fn import_tree(
             result = pipeline.wait_for_results(), if !pipeline.is_empty() => result?,
         }
     }
+    pipeline.omissions.drain(..).for_each(report_event);
     destination.finish_import(pipeline.root.as_deref()).await?;
     Ok(pipeline.progress)
 }

@@ -5,6 +5,8 @@
 //! by a cache of directories, whose misses are looked up in the cluster.
 
 use std::collections::VecDeque;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 
 use flushline_client::{Client, Error};
 use flushline_client_core::{place_directory, select_shard};
@@ -15,10 +17,10 @@ use flushline_protocol::{
 use futures_util::future::LocalBoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::ImportProgress;
 use super::batches::{Batcher, Item, LaneKey};
+use super::{ImportEvent, ImportProgress};
 use crate::entry::{quote_path, split_path};
 use crate::{Entry, EntryContent, TransferError};
 
@@ -34,6 +36,8 @@ type NumberedEntry = (u64, Entry);
 
 enum Directory {
     Saved(InodeId),
+    /// The destination has another kind of inode at its path.
+    Omitted,
     /// It is being created or looked up, and these entries wait for it.
     Pending(Vec<NumberedEntry>),
 }
@@ -41,6 +45,7 @@ enum Directory {
 #[derive(Default)]
 struct Chunk {
     entry_count: u64,
+    saved_count: u64,
     unsaved_count: usize,
     held_links: Vec<Entry>,
 }
@@ -52,8 +57,13 @@ struct SavedBatch {
     directories: Vec<InodeId>,
 }
 
+enum BatchResult {
+    Saved(SavedBatch),
+    TooManyLinks(Item),
+}
+
 enum Completion {
-    Batch(LaneKey, Vec<SavedBatch>),
+    Batch(LaneKey, Vec<BatchResult>),
     DirectoryLookup(Vec<u8>, InodeId),
     TargetLookup(Item),
 }
@@ -62,7 +72,13 @@ pub(super) struct Pipeline<'a> {
     client: &'a Client,
     root_id: InodeId,
     resumed_count: Option<u64>,
+    /// A directory that changes can return a name twice.
+    allows_duplicates: bool,
     read_count: u64,
+    /// Hard links to these are omitted too.
+    omitted_paths: FxHashSet<Vec<u8>>,
+    /// Whether the destination's state caused an omission, which a repetition must find again.
+    has_conflict: bool,
     directories: FxHashMap<Vec<u8>, Directory>,
     window: VecDeque<Chunk>,
     first_chunk_number: u64,
@@ -73,17 +89,31 @@ pub(super) struct Pipeline<'a> {
     pending_lookup_count: usize,
     requests: FuturesUnordered<LocalBoxFuture<'a, Result<Completion>>>,
     pub progress: ImportProgress,
+    /// The length of the prefix of the source that a repetition need not send.
+    pub checkpoint_count: u64,
+    /// Those that are not reported yet.
+    pub omissions: Vec<ImportEvent>,
     /// The attributes that the source gives to the destination itself.
     pub root: Option<Box<Inode>>,
 }
 
 impl<'a> Pipeline<'a> {
-    pub fn new(client: &'a Client, root_id: InodeId, resumed_count: Option<u64>) -> Self {
+    pub fn new(
+        client: &'a Client,
+        root_id: InodeId,
+        resumed_count: Option<u64>,
+        allows_duplicates: bool,
+    ) -> Self {
         Self {
             client,
             root_id,
             resumed_count,
+            allows_duplicates,
             read_count: 0,
+            omitted_paths: FxHashSet::default(),
+            has_conflict: false,
+            checkpoint_count: 0,
+            omissions: Vec::new(),
             directories: FxHashMap::default(),
             window: VecDeque::new(),
             first_chunk_number: 0,
@@ -107,11 +137,12 @@ impl<'a> Pipeline<'a> {
 
     pub fn add_chunk(&mut self, entries: Vec<Entry>) -> Result {
         if self.directories.len() >= MAX_CACHED_DIRECTORIES {
-            self.directories.retain(|_, directory| matches!(directory, Directory::Pending(_)));
+            self.directories.retain(|_, directory| !matches!(directory, Directory::Saved(_)));
         }
         let chunk_number = self.first_chunk_number + self.window.len() as u64;
-        let mut chunk = Chunk { entry_count: entries.len() as u64, ..Chunk::default() };
+        self.window.push_back(Chunk { entry_count: entries.len() as u64, ..Chunk::default() });
         for entry in entries {
+            let chunk = self.window.back_mut().expect("the chunk was added");
             self.read_count += 1;
             let is_directory = entry.is_directory();
             match entry.content {
@@ -123,13 +154,22 @@ impl<'a> Pipeline<'a> {
                         return Err(TransferError::from_source(quote_path(&[]), message));
                     }
                     self.root = Some(inode);
+                    chunk.saved_count += 1;
                 }
+                EntryContent::Omission(reason) => self.report_omission(entry.path, reason),
+                EntryContent::Ancestor(_) if self.directories.contains_key(&entry.path) => {}
                 // A saved directory is sent again, because the reply has its id.
-                _ if !is_directory && Some(self.read_count) <= self.resumed_count => {
-                    self.progress.existing_count += 1
+                EntryContent::Inode { .. }
+                    if !is_directory && Some(self.read_count) <= self.resumed_count =>
+                {
+                    self.progress.existing_count += 1;
+                    chunk.saved_count += 1;
                 }
-                EntryContent::HardLink(_) => chunk.held_links.push(entry),
-                EntryContent::Inode { .. } => {
+                EntryContent::HardLink(_) => {
+                    chunk.unsaved_count += 1;
+                    chunk.held_links.push(entry);
+                }
+                EntryContent::Inode { .. } | EntryContent::Ancestor(_) => {
                     if is_directory {
                         self.directories
                             .entry(entry.path.clone())
@@ -140,8 +180,6 @@ impl<'a> Pipeline<'a> {
                 }
             }
         }
-        chunk.unsaved_count += chunk.held_links.len();
-        self.window.push_back(chunk);
         self.advance_window()
     }
 
@@ -167,8 +205,11 @@ impl<'a> Pipeline<'a> {
             }
             self.released_chunk_number += 1;
         }
-        while let Some(Chunk { unsaved_count: 0, entry_count, .. }) = self.window.front() {
-            self.progress.saved_count += entry_count;
+        while let Some(Chunk { unsaved_count: 0, entry_count, saved_count, .. }) =
+            self.window.front()
+        {
+            self.progress.saved_count += saved_count;
+            self.checkpoint_count += if self.has_conflict { 0 } else { *entry_count };
             self.first_chunk_number += 1;
             self.window.pop_front();
         }
@@ -184,11 +225,48 @@ impl<'a> Pipeline<'a> {
         Ok(())
     }
 
+    fn get_chunk(&mut self, chunk_number: u64) -> &mut Chunk {
+        &mut self.window[(chunk_number - self.first_chunk_number) as usize]
+    }
+
+    fn report_omission(&mut self, path: Vec<u8>, reason: String) {
+        self.progress.omission_count += 1;
+        let reported_path = OsStr::from_bytes(if path.is_empty() { b"." } else { &path });
+        self.omissions.push(ImportEvent::Omission { path: reported_path.into(), reason });
+        self.omitted_paths.insert(path);
+    }
+
+    fn omit_unsaved_entry(&mut self, chunk_number: u64, path: Vec<u8>, reason: &str) {
+        self.has_conflict = true;
+        self.get_chunk(chunk_number).unsaved_count -= 1;
+        self.report_omission(path, reason.to_owned());
+    }
+
+    /// Omits the entries below the directory `path`, also those of later chunks.
+    fn omit_descendants(&mut self, path: Vec<u8>) {
+        let mut paths = vec![path];
+        while let Some(path) = paths.pop() {
+            if let Some(Directory::Pending(waiters)) =
+                self.directories.insert(path, Directory::Omitted)
+            {
+                for (chunk_number, entry) in waiters {
+                    paths.extend(entry.is_directory().then(|| entry.path.clone()));
+                    self.omit_unsaved_entry(chunk_number, entry.path, "its directory is omitted");
+                }
+            }
+        }
+    }
+
     fn route_entry(&mut self, entry: NumberedEntry) {
         let (parent_path, _) = split_path(&entry.1.path);
         match self.directories.get_mut(parent_path) {
             Some(&mut Directory::Saved(parent)) => self.queue_entry(parent, entry),
             Some(Directory::Pending(waiters)) => waiters.push(entry),
+            Some(directory @ Directory::Omitted) => {
+                let parent_path = parent_path.to_vec();
+                *directory = Directory::Pending(vec![entry]);
+                self.omit_descendants(parent_path);
+            }
             None => {
                 let (path, parent_path) = (entry.1.path.clone(), parent_path.to_vec());
                 let lookup = self.look_up_path(&parent_path);
@@ -211,9 +289,21 @@ impl<'a> Pipeline<'a> {
         let build_item = move |path, name, inode| Item {
             chunk_number,
             path,
+            is_ancestor: false,
             entry: ImportedEntry { parent, name, inode },
         };
         match content {
+            EntryContent::Omission(_) => unreachable!("add_chunk routes no omission"),
+            EntryContent::Ancestor(mut inode) => {
+                inode.attributes.id = place_directory(parent, &name, 1, self.client.shard_count());
+                self.batcher.push_item(Item {
+                    is_ancestor: true,
+                    ..build_item(path, name, ImportedInode::New(inode))
+                });
+            }
+            EntryContent::HardLink(target) if self.omitted_paths.contains(&target) => {
+                self.omit_unsaved_entry(chunk_number, path, "its target is omitted");
+            }
             EntryContent::Inode { mut inode, stripe_count } => {
                 inode.attributes.id = match inode.attributes.kind {
                     FileKind::Directory => {
@@ -256,7 +346,17 @@ impl<'a> Pipeline<'a> {
         match completion {
             Completion::Batch(key, batches) => {
                 self.batcher.finish_batch(key);
-                return batches.into_iter().try_for_each(|batch| self.handle_saved_batch(batch));
+                return batches.into_iter().try_for_each(|result| match result {
+                    BatchResult::Saved(batch) => self.handle_saved_batch(batch),
+                    BatchResult::TooManyLinks(Item { chunk_number, path, .. }) => {
+                        self.omit_unsaved_entry(
+                            chunk_number,
+                            path,
+                            "its target has too many links",
+                        );
+                        Ok(())
+                    }
+                });
             }
             Completion::DirectoryLookup(path, id) => self.release_directory(path, id),
             Completion::TargetLookup(item) => self.batcher.push_item(item),
@@ -268,19 +368,34 @@ impl<'a> Pipeline<'a> {
     fn handle_saved_batch(&mut self, batch: SavedBatch) -> Result {
         let mut existing = batch.existing.into_iter().peekable();
         let mut new_directories = batch.directories.into_iter();
-        for (index, Item { chunk_number, path, entry }) in (0..).zip(batch.items) {
+        for (index, Item { chunk_number, path, is_ancestor, entry }) in (0..).zip(batch.items) {
             let found = existing.next_if(|&(other, _)| other == index).map(|(_, child)| child);
             let kind = entry.inode.as_new().map(|inode| inode.attributes.kind);
             if let Some(child) = found {
                 let is_equal = kind.map_or(child.id == entry.inode.id(), |kind| child.kind == kind);
-                if !is_equal || self.resumed_count.is_none() {
-                    let message =
-                        "the source has this path twice, or another client has created it";
+                let may_exist = self.resumed_count.is_some()
+                    || self.allows_duplicates
+                    || (is_ancestor && is_equal);
+                if !may_exist {
+                    let message = match is_ancestor {
+                        true => "expected a directory, because the listing has entries below it",
+                        false => "the source has this path twice, or another client has created it",
+                    };
                     return Err(TransferError::from_source(quote_path(&path), message));
+                } else if !is_equal {
+                    if kind == Some(FileKind::Directory) {
+                        self.omit_descendants(path.clone());
+                    }
+                    let reason = "another file was imported at this path before the source changed";
+                    self.omit_unsaved_entry(chunk_number, path, reason);
+                    continue;
                 }
-                self.progress.existing_count += 1;
+                self.progress.existing_count += u64::from(self.resumed_count.is_some());
             }
-            self.window[(chunk_number - self.first_chunk_number) as usize].unsaved_count -= 1;
+            let is_duplicate = found.is_some() && self.resumed_count.is_none();
+            let chunk = self.get_chunk(chunk_number);
+            chunk.unsaved_count -= 1;
+            chunk.saved_count += u64::from(!is_duplicate);
             if kind == Some(FileKind::Directory) {
                 let Some(id) = found.map(|child| child.id).or_else(|| new_directories.next())
                 else {
@@ -305,7 +420,7 @@ impl<'a> Pipeline<'a> {
 }
 
 /// A call fails as a whole, so a failed one is halved until it fits or one entry is to blame.
-async fn send_batch(client: &Client, items: Vec<Item>) -> Result<Vec<SavedBatch>> {
+async fn send_batch(client: &Client, items: Vec<Item>) -> Result<Vec<BatchResult>> {
     let (mut parts, mut saved) = (vec![items], Vec::new());
     while let Some(mut items) = parts.pop() {
         let entries = Vec::from_iter(items.iter().map(|item| item.entry.clone()));
@@ -313,13 +428,16 @@ async fn send_batch(client: &Client, items: Vec<Item>) -> Result<Vec<SavedBatch>
         let result = client.execute(Operation::Import { shard, entries }).await;
         match result.map(|response| response.success) {
             Ok(Success::Imported { existing, directories }) => {
-                saved.push(SavedBatch { items, existing, directories })
+                saved.push(BatchResult::Saved(SavedBatch { items, existing, directories }))
             }
             Err(Error::Errno(_) | Error::Failed(flushline_client::Failure::NoSuchShard))
                 if items.len() > 1 =>
             {
                 let second_half = items.split_off(items.len() / 2);
                 parts.extend([second_half, items]);
+            }
+            Err(Error::Errno(Errno::EMLINK)) => {
+                saved.extend(items.pop().map(BatchResult::TooManyLinks))
             }
             result => {
                 let error = result.err().unwrap_or(Error::UnexpectedReply(OperationKind::Import));
@@ -350,9 +468,9 @@ fn require_earlier_entry(
         Ok(child) if (child.kind == FileKind::Directory) == is_parent => Ok(child.id),
         Ok(_) | Err(Error::Errno(Errno::ENOENT | Errno::ENOTDIR)) => {
             let message = match is_parent {
-                true => "expected its parent directory earlier in the listing",
+                true => "its parent directory was removed from the destination",
                 false => {
-                    "expected its target earlier in the listing, as neither a directory nor a hardlink"
+                    "expected its target in the listing, as neither a directory nor a hardlink"
                 }
             };
             Err(TransferError::from_source(quote_path(path), message))

@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use flushline_protocol::{FileKind, FileTime, parse_mode};
+use flushline_protocol::{FileKind, parse_mode};
 use serde::de::value::{SeqAccessDeserializer, StrDeserializer};
 use serde::de::{Error, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
+const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
 
 /// A string, or an array of bytes if they are not UTF-8.
 #[derive(Default)]
@@ -23,8 +23,8 @@ pub enum Kind {
 /// An octal string. A number would be ambiguous.
 pub struct Mode(pub u16);
 
-/// A decimal string, because jq and JavaScript round numbers with 19 digits.
-pub struct Seconds(pub FileTime);
+/// Holds nanoseconds. It is a decimal string, because jq and JavaScript round numbers with 19 digits.
+pub struct Seconds(pub i128);
 
 /// Also accepts a string, and a zero fraction, which data frame libraries add.
 #[derive(Serialize)]
@@ -63,7 +63,7 @@ impl Serialize for Mode {
 
 impl Serialize for Seconds {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (sign, magnitude) = (if self.0.0 < 0 { "-" } else { "" }, self.0.0.unsigned_abs());
+        let (sign, magnitude) = (if self.0 < 0 { "-" } else { "" }, self.0.abs());
         let (seconds, fraction) =
             (magnitude / NANOSECONDS_PER_SECOND, magnitude % NANOSECONDS_PER_SECOND);
         serializer.collect_str(&format_args!("{sign}{seconds}.{fraction:09}"))
@@ -171,23 +171,22 @@ impl<'de> Deserialize<'de> for Mode {
 impl<'de> Deserialize<'de> for Seconds {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_any(ParsingVisitor {
-            expected: "a time in seconds since 1970, within the years 1678 to 2262",
+            expected: "a time in seconds since 1970",
             takes_numbers: true,
             parse: |text| parse_seconds(text).map(Self),
         })
     }
 }
 
-/// Ignores the digits after the ninth decimal, of which `find -printf %T@` prints one.
-fn parse_seconds(text: &str) -> Option<FileTime> {
+/// Returns nanoseconds. It ignores the digits after the ninth decimal, of which `find -printf %T@` prints one.
+pub fn parse_seconds(text: &str) -> Option<i128> {
     let (sign, magnitude) = text.strip_prefix('-').map_or((1, text), |rest| (-1, rest));
     let (seconds, fraction) = magnitude.split_once('.').unwrap_or((magnitude, ""));
     if !fraction.bytes().all(|byte| byte.is_ascii_digit()) {
         return None;
     }
     let digits = fraction.bytes().chain(std::iter::repeat(b'0')).take(9);
-    let fraction = digits.fold(0, |value, digit| 10 * value + u64::from(digit - b'0'));
+    let fraction = digits.fold(0, |value, digit| 10 * value + i128::from(digit - b'0'));
     let seconds = i128::from(seconds.parse::<u64>().ok()?);
-    let nanoseconds = seconds * i128::from(NANOSECONDS_PER_SECOND) + i128::from(fraction);
-    (sign * nanoseconds).try_into().ok().map(FileTime)
+    Some(sign * (seconds * NANOSECONDS_PER_SECOND + fraction))
 }

@@ -1,6 +1,9 @@
-//! The listing format: one JSON object per line.
+//! Listings. The native format has one JSON object per line.
 
 mod fields;
+pub(crate) mod order;
+mod printf;
+mod sorter;
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 
@@ -9,7 +12,9 @@ use flushline_protocol::{Attributes, FileKind, FileTime, Inode, MAX_NAME_BYTES, 
 use serde::{Deserialize, Serialize};
 
 use self::fields::{Integer, Kind, Mode, Seconds, Text, reject_null};
+pub use self::printf::PrintfFormat;
 use crate::entry::{BLANK_ATTRIBUTES, quote_path};
+use crate::limits::SourceInode;
 use crate::{Entry, EntryContent, TransferError};
 
 const MAX_RECORD_BYTES: usize = 1 << 20;
@@ -18,10 +23,25 @@ const MAX_RECORD_LINES: u64 = 1000;
 
 /// The values of the keys that a record omits.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Defaults {
+pub(crate) struct Defaults {
     pub uid: u32,
     pub gid: u32,
     pub time: FileTime,
+}
+
+impl Defaults {
+    fn build_attributes(self, kind: FileKind) -> Attributes {
+        let Self { uid, gid, time } = self;
+        let mode = if kind == FileKind::Directory { 0o755 } else { 0o644 };
+        Attributes { kind, mode, uid, gid, atime: time, mtime: time, ..BLANK_ATTRIBUTES }
+    }
+}
+
+/// Identifies an inode of the source that may have several names.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) struct InodeNumber {
+    filesystem: u64,
+    inode: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -49,23 +69,97 @@ struct Record {
     stripes: Option<Integer<u16>>,
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "reject_null")]
     xattrs: Option<Vec<(Text, Text)>>,
+    /// Promises that the listing has a record with `last`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    first: Option<bool>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last: Option<bool>,
+    #[serde(skip)]
+    inode_number: Option<InodeNumber>,
+    /// Why the record does not suffice to import the entry.
+    #[serde(skip)]
+    omission: Option<&'static str>,
 }
 
-pub fn write_entry(output: &mut impl Write, entry: Entry) -> io::Result<()> {
-    serde_json::to_writer(&mut *output, &Record::from_entry(entry))?;
-    output.write_all(b"\n")
+/// Writes a listing that an import refuses unless [`finish_listing`](Self::finish_listing) ended it.
+pub struct ListingWriter<W> {
+    output: W,
+    pending_record: Option<Record>,
 }
 
-/// Passes each entry of `input` to `emit`, until that returns false. `name` is for errors.
-pub fn read_entries(
+impl<W: Write> ListingWriter<W> {
+    pub fn new(output: W) -> Self {
+        Self { output, pending_record: None }
+    }
+
+    pub fn write_entry(&mut self, entry: Entry) -> io::Result<()> {
+        let Some(record) = Record::from_entry(entry) else { return Ok(()) };
+        let first = self.pending_record.is_none().then_some(true);
+        self.write_pending_record(None)?;
+        self.pending_record = Some(Record { first, ..record });
+        Ok(())
+    }
+
+    pub fn finish_listing(mut self) -> io::Result<()> {
+        self.write_pending_record(Some(true))?;
+        self.output.flush()
+    }
+
+    fn write_pending_record(&mut self, last: Option<bool>) -> io::Result<()> {
+        let Some(record) = self.pending_record.take() else { return Ok(()) };
+        serde_json::to_writer(&mut self.output, &Record { last, ..record })?;
+        self.output.write_all(b"\n")
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ListingReader<'a> {
+    /// For errors.
+    pub name: &'a str,
+    /// `None` for JSON.
+    pub format: Option<&'a PrintfFormat>,
+    pub defaults: Defaults,
+    pub skips_unsupported_xattrs: bool,
+}
+
+impl ListingReader<'_> {
+    /// Passes each entry of `input` to `emit`, in the order of the listing.
+    pub fn read_entries(
+        self,
+        input: impl Read,
+        mut emit: impl FnMut(Entry, Option<InodeNumber>) -> io::Result<()>,
+    ) -> Result<(), TransferError> {
+        let decoder =
+            DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+        let (reader, mut is_empty) = (BufReader::with_capacity(1 << 16, decoder), true);
+        let emit_record = |record: Record| {
+            is_empty = false;
+            let number = record.inode_number;
+            let mut entries = record.into_entries(self)?.into_iter().flatten();
+            entries.try_for_each(|entry| emit(entry, number)).map_err(describe_sort_error)
+        };
+        match self.format {
+            Some(format) => format.read_records(self.name, reader, emit_record)?,
+            None => read_json_records(self.name, reader, emit_record)?,
+        }
+        if is_empty {
+            Err(TransferError::from_source(self.name, "the listing is empty"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+pub(crate) fn describe_sort_error(error: io::Error) -> String {
+    format!("cannot sort the listing in {} (TMPDIR): {error}", std::env::temp_dir().display())
+}
+
+fn read_json_records(
     name: &str,
-    input: impl Read,
-    defaults: Defaults,
-    mut emit: impl FnMut(Entry) -> bool,
+    mut reader: impl BufRead,
+    mut emit: impl FnMut(Record) -> Result<(), String>,
 ) -> Result<(), TransferError> {
-    let decoder = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
-    let mut reader = BufReader::with_capacity(1 << 16, decoder);
-    let (mut text, mut first_line, mut is_empty) = (String::new(), 1, true);
+    let (mut text, mut first_line, mut unfinished_export_count) = (String::new(), 1, 0);
     for line in 1.. {
         let reject =
             |message: String| TransferError::from_source(format!("{name}:{first_line}"), message);
@@ -81,19 +175,28 @@ pub fn read_entries(
             let mut records = serde_json::Deserializer::from_str(remainder).into_iter::<Record>();
             match records.next().expect("the text is not blank") {
                 Ok(record) => {
-                    is_empty = false;
-                    if !emit(record.into_entry(defaults).map_err(reject)?) {
-                        return Ok(());
-                    }
+                    unfinished_export_count += i64::from(record.first == Some(true))
+                        - i64::from(record.last == Some(true));
+                    emit(record).map_err(reject)?;
                 }
                 // jq spreads a record over several lines.
                 Err(error) if error.is_eof() && !is_end => break,
+                Err(_) if !remainder.starts_with('{') => {
+                    return Err(reject(
+                        "expected a JSON object; for the output of `find -printf`, pass --format"
+                            .into(),
+                    ));
+                }
                 Err(error) => return Err(reject(describe_error(&error))),
             }
             remainder = skip_separators(&remainder[records.byte_offset()..]);
         }
-        if is_end {
-            return if is_empty { Err(reject("the listing is empty".into())) } else { Ok(()) };
+        if is_end && unfinished_export_count > 0 {
+            let message = "the export is incomplete, because no record has the key `last`; repeat the command with a \
+                complete export, or remove the key `first` if you dropped records on purpose";
+            return Err(reject(message.into()));
+        } else if is_end {
+            return Ok(());
         }
         text.drain(..text.len() - remainder.len());
         if text.is_empty() {
@@ -122,40 +225,45 @@ fn describe_error(error: &serde_json::Error) -> String {
 }
 
 impl Record {
-    fn from_entry(Entry { path, content }: Entry) -> Self {
+    fn from_entry(Entry { path, content }: Entry) -> Option<Self> {
         let path = Text(if path.is_empty() { b".".into() } else { path });
         let (inode, stripe_count) = match content {
             EntryContent::Inode { inode, stripe_count } => (inode, stripe_count),
             EntryContent::HardLink(target) => {
-                return Self {
-                    path,
-                    kind: Kind::HardLink,
-                    target: Some(Text(target)),
-                    ..Self::default()
-                };
+                let (kind, target) = (Kind::HardLink, Some(Text(target)));
+                return Some(Self { path, kind, target, ..Self::default() });
             }
+            EntryContent::Ancestor(_) | EntryContent::Omission(_) => return None,
         };
         let Attributes { kind, mode, uid, gid, size, device, atime, mtime, .. } = inode.attributes;
         let xattrs =
             inode.xattrs.iter().map(|(name, value)| (Text(name.to_vec()), Text(value.to_vec())));
-        Self {
+        Some(Self {
             path,
             kind: Kind::Inode(kind),
             mode: Some(Mode(mode)),
             uid: Some(Integer(uid)),
             gid: Some(Integer(gid)),
             size: (kind == FileKind::File).then_some(Integer(size)),
-            atime: Some(Seconds(atime)),
-            mtime: Some(Seconds(mtime)),
+            atime: Some(Seconds(atime.0.into())),
+            mtime: Some(Seconds(mtime.0.into())),
             target: (kind == FileKind::Symlink).then(|| Text(inode.symlink_target.to_vec())),
             device: is_device(kind).then_some(Integer(device)),
             stripes: (stripe_count > 1).then_some(Integer(stripe_count)),
             xattrs: (!inode.xattrs.is_empty()).then(|| xattrs.collect()),
-        }
+            ..Self::default()
+        })
     }
 
-    fn into_entry(self, defaults: Defaults) -> Result<Entry, String> {
+    /// Returns the entry and its omission, or one of them.
+    fn into_entries(self, reader: ListingReader) -> Result<[Option<Entry>; 2], String> {
         let path = normalize_path("path", self.path.0)?;
+        let has_long_name = path.len() > MAX_NAME_BYTES
+            && path.split(|&byte| byte == b'/').any(|name| name.len() > MAX_NAME_BYTES);
+        if let Some(reason) = self.omission.or(has_long_name.then_some("a name exceeds 255 bytes"))
+        {
+            return Ok([None, Some(Entry::from_omission(path, reason))]);
+        }
         let target = self.target.unwrap_or_default().0;
         let needs_target = matches!(self.kind, Kind::HardLink | Kind::Inode(FileKind::Symlink));
         let is_directory = self.kind == Kind::Inode(FileKind::Directory);
@@ -170,22 +278,17 @@ impl Record {
             ));
         }
         let Kind::Inode(kind) = self.kind else {
-            return Ok(Entry {
-                path,
-                content: EntryContent::HardLink(normalize_path("target", target)?),
-            });
+            let content = EntryContent::HardLink(normalize_path("target", target)?);
+            return Ok([Some(Entry { path, content }), None]);
         };
-        let mtime = self.mtime.map_or(defaults.time, |time| time.0);
+        let defaults = reader.defaults.build_attributes(kind);
         let mut inode = Box::new(Inode::from(Attributes {
-            kind,
-            mode: self.mode.map_or(if is_directory { 0o755 } else { 0o644 }, |mode| mode.0),
+            mode: self.mode.map_or(defaults.mode, |mode| mode.0),
             uid: self.uid.map_or(defaults.uid, |uid| uid.0),
             gid: self.gid.map_or(defaults.gid, |gid| gid.0),
             size: self.size.map_or(0, |size| size.0),
             device: self.device.map_or(0, |device| device.0),
-            atime: self.atime.map_or(mtime, |time| time.0),
-            mtime,
-            ..BLANK_ATTRIBUTES
+            ..defaults
         }));
         inode.symlink_target = target.into();
         for (Text(name), Text(value)) in self.xattrs.unwrap_or_default() {
@@ -193,7 +296,14 @@ impl Record {
                 return Err("`xattrs`: expected each name once".into());
             }
         }
-        Ok(Entry { path, content: EntryContent::Inode { inode, stripe_count } })
+        let mtime_ns = self.mtime.map_or(defaults.mtime.0.into(), |time| time.0);
+        let atime_ns = self.atime.map_or(mtime_ns, |time| time.0);
+        let (inode, omission) = SourceInode { inode, atime_ns, mtime_ns }
+            .apply_limits(&path, reader.skips_unsupported_xattrs);
+        Ok([
+            inode.map(|inode| Entry { path, content: EntryContent::Inode { inode, stripe_count } }),
+            omission,
+        ])
     }
 }
 
@@ -206,12 +316,12 @@ fn normalize_path(key: &str, path: Vec<u8>) -> Result<Vec<u8>, String> {
     let is_redundant = |name: &[u8]| matches!(name, b"" | b".");
     let (mut is_valid, mut is_normal) = (!path.contains(&0), true);
     for name in path.split(|&byte| byte == b'/') {
-        is_valid &= name != b".." && name.len() <= MAX_NAME_BYTES;
+        is_valid &= name != b"..";
         is_normal &= !is_redundant(name);
     }
     if !is_valid {
         return Err(format!(
-            "`{key}`: expected names of at most {MAX_NAME_BYTES} bytes, without `..` or NUL, found {}",
+            "`{key}`: expected names without `..` or NUL, found {}",
             quote_path(&path)
         ));
     } else if is_normal {
@@ -225,16 +335,17 @@ fn normalize_path(key: &str, path: Vec<u8>) -> Result<Vec<u8>, String> {
 mod tests {
     use super::*;
 
-    const LISTING: &str = r#"{"path":".","kind":"directory","mode":"1777","uid":1,"gid":2,"atime":"-0.000000001","mtime":"9223372036.854775807","stripes":4}
+    const LISTING: &str = r#"{"path":".","kind":"directory","mode":"1777","uid":1,"gid":2,"atime":"-0.000000001","mtime":"9223372036.854775807","stripes":4,"first":true}
 {"path":"é\n","kind":"file","mode":"644","uid":0,"gid":0,"size":7,"atime":"1.500000000","mtime":"0.000000000","xattrs":[["user.a",[255,0]]]}
-{"path":[255],"kind":"hardlink","target":"é\n"}
+{"path":[255],"kind":"hardlink","target":"é\n","last":true}
 "#;
 
     fn rewrite_listing(input: &[u8]) -> Result<String, String> {
         let mut output = Vec::new();
-        let result = read_entries("list", input, Defaults::default(), |entry| {
-            write_entry(&mut output, entry).is_ok()
-        });
+        let mut writer = ListingWriter::new(&mut output);
+        let reader = ListingReader { name: "list", ..ListingReader::default() };
+        let result = reader.read_entries(input, |entry, _| writer.write_entry(entry));
+        writer.finish_listing().unwrap();
         result.map(|()| String::from_utf8(output).unwrap()).map_err(|error| error.to_string())
     }
 
@@ -258,11 +369,18 @@ mod tests {
     }
 
     #[test]
+    fn every_truncation_of_an_export_is_refused() {
+        for length in 0..LISTING.trim_end().len() {
+            assert!(rewrite_listing(&LISTING.as_bytes()[..length]).is_err(), "{length} bytes");
+        }
+    }
+
+    #[test]
     fn error_names_the_line_and_the_cause() {
         for (line, expected) in [
             (&br#"{"path":"a/../b","kind":"file"}"#[..], "without `..`"),
             (br#"{"path":"a","kind":"file","mode":644}"#, "octal"),
-            (br#"{"path":"a","kind":"file","mtime":"9223372037"}"#, "seconds since 1970"),
+            (br#"{"path":"a","kind":"file","mtime":"yesterday"}"#, "seconds since 1970"),
             (br#"{"path":"a","kind":"file","owner":1}"#, "unknown field `owner`"),
             (br#"{"path":"a","kind":"file","uid":null}"#, "null"),
             (br#"{"path":"a","kind":"dir"}"#, "hardlink"),
