@@ -83,3 +83,19 @@ expected records about 30%, and no other function more than 7%. The slowest of 4
 On one 32-core machine, the nightly with 300 million files takes 115 s, or 30 s more than with 10 million; the target was 20. The load
 takes 12 s and the scan 15 s. The scan verifies 900 million files, which at 2.4 million a second on each core needs 12 s. The three
 replicas of a shard could share their expected records there; that was not built.
+
+## Digests of the generator's tables
+
+After a nightly on 3 billion files, nearly every record is still in a table of the bulk load. The changes are spread over all keys,
+which had ruled out digests of key ranges, but they are in newer runs. So the oldest run can be verified apart from them.
+
+| Option | Assessment |
+|---|---|
+| Digest the decoded records of each section | It saves only the generation, about 30% of the profile. Not built. |
+| Digest the encoded tables of each section as the generator builds them; look up the newer runs' records one by one | Chosen. |
+
+`RAYON_NUM_THREADS=1 measure_load 8000000`, in memory, on a busy machine and without link-time optimization, one run: 2.9 million
+files/s decoded, 53 million by digest. That is 3.3 GB/s on one core, which exceeds the disks.
+
+A digest of encoded bytes cannot show that the encoder wrote the wrong bytes. One section in 32 is therefore still decoded, and so is
+every section that has been compacted, copied by a snapshot or loaded by another process without a description.
