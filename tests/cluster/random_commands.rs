@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use flushline_random::Random;
+use flushline_transport::ClusterDirectory;
 use serde_json::json;
 
 use super::common::{TestAgents, TestCluster};
@@ -44,6 +45,8 @@ impl CommandSequence {
     }
 
     fn add_machine(&mut self) {
+        let secrets = ClusterDirectory::new(self.agents.path().join("secrets"));
+        ClusterDirectory::new(self.cluster.path()).copy_secrets_to(&secrets).unwrap();
         self.machines.push(self.agents.addresses.len());
         let address = self.agents.start_agent();
         self.complete_command(&format!("add-machine {address}"));

@@ -70,7 +70,7 @@ impl RebuildOptions {
 fn parse_address(text: &str) -> Result<AgentEntry, &'static str> {
     let is_reachable =
         |agent: &AgentEntry| !agent.address.ip().is_unspecified() && agent.address.port() != 0;
-    let agent = Some(AgentEntry::resolve(text)?).filter(is_reachable);
+    let agent = Some(flushline_agent::resolve_agent(text)?).filter(is_reachable);
     agent.ok_or("expected an address at which other machines reach the agent")
 }
 

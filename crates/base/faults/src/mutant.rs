@@ -166,6 +166,8 @@ pub enum Mutant {
     UnconfirmedProvisionalTraverse,
     /// A backup covers only the shards of a stale cluster map.
     BackupOmitsAddedShard,
+    /// An added shard starts on a used disk that is at its path.
+    UsedDiskAdopted,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -251,7 +253,9 @@ impl Mutant {
             Self::BackupSplitsTransaction | Self::RestoreKeepsOrphans | Self::RestoreReusesIds => {
                 Promise::Durability
             }
-            Self::NoCycleCheck | Self::RmdirIgnoresStripes => Promise::Namespace,
+            Self::UsedDiskAdopted | Self::NoCycleCheck | Self::RmdirIgnoresStripes => {
+                Promise::Namespace
+            }
             Self::StaleRead
             | Self::SearchOutlivesCheckpoint
             | Self::PathVersionIgnoresTerm

@@ -65,6 +65,15 @@ pub struct ClusterMap {
     records: BTreeMap<ReplicaId, MemberRecord>,
 }
 
+/// Dereferences to its map.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::Deref)]
+pub struct Topology {
+    /// `None` in a file of release 0.1.0.
+    pub cluster_id: Option<crate::ClusterId>,
+    #[deref]
+    pub map: ClusterMap,
+}
+
 impl ClusterMap {
     /// Returns the map of a new cluster.
     pub fn new(

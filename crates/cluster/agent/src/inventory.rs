@@ -4,71 +4,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
+use flushline_control::{AgentEntry, AgentRole, check_reachability, list_all_roles};
 use flushline_protocol::ClusterConfig;
 use flushline_transport::{ClusterDirectory, FileError, Secrets, read_toml};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer};
 
 use crate::AgentError;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum AgentRole {
-    Server,
-    Load,
+/// Parses `HOST:PORT`.
+pub fn resolve_agent(text: &str) -> Result<AgentEntry, &'static str> {
+    let address = text.to_socket_addrs().ok().and_then(select_address);
+    let host_name = text.rsplit_once(':').filter(|_| text.parse::<SocketAddr>().is_err());
+    Ok(AgentEntry {
+        host_name: host_name.map(|(name, _)| name.into()),
+        ..AgentEntry::new(address.ok_or("expected a resolvable HOST:PORT")?)
+    })
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct AgentEntry {
-    /// The agent's servers listen on the same IP address.
-    pub address: SocketAddr,
-    /// The name from which `address` was resolved, and through which a new one is found.
-    pub host_name: Option<String>,
-    #[serde(default = "list_all_roles")]
-    pub roles: Vec<AgentRole>,
-    /// Without one, the machine is its own failure domain.
-    pub domain: Option<String>,
-    /// For firewalls: the servers take consecutive ports from here, instead of any free ones.
-    pub first_server_port: Option<u16>,
-    /// The secrets of an agent without the role `server`, if it does not share the cluster's.
-    pub secrets: Option<PathBuf>,
-}
-
-impl AgentEntry {
-    pub fn new(address: SocketAddr) -> Self {
-        Self {
-            address,
-            host_name: None,
-            roles: list_all_roles(),
-            domain: None,
-            first_server_port: None,
-            secrets: None,
-        }
-    }
-
-    /// Parses `HOST:PORT`.
-    pub fn resolve(text: &str) -> Result<Self, &'static str> {
-        let address = text.to_socket_addrs().ok().and_then(select_address);
-        let host_name = text.rsplit_once(':').filter(|_| text.parse::<SocketAddr>().is_err());
-        Ok(Self {
-            host_name: host_name.map(|(name, _)| name.into()),
-            ..Self::new(address.ok_or("expected a resolvable HOST:PORT")?)
-        })
-    }
-
-    /// Returns the address of `host_name`, if the name no longer resolves to `address`.
-    pub(crate) fn resolve_new_address(&self) -> Option<SocketAddr> {
-        let addresses = (self.host_name.as_deref()?, self.address.port()).to_socket_addrs().ok()?;
-        select_address(addresses.clone()).filter(|_| !addresses.as_slice().contains(&self.address))
-    }
-
-    pub fn get_domain(&self) -> String {
-        self.domain.clone().unwrap_or_else(|| self.address.to_string())
-    }
-}
-
-fn list_all_roles() -> Vec<AgentRole> {
-    vec![AgentRole::Server, AgentRole::Load]
+/// Returns the address of `host_name`, if the name no longer resolves to `address`.
+pub(crate) fn resolve_new_address(agent: &AgentEntry) -> Option<SocketAddr> {
+    let addresses = (agent.host_name.as_deref()?, agent.address.port()).to_socket_addrs().ok()?;
+    select_address(addresses.clone()).filter(|_| !addresses.as_slice().contains(&agent.address))
 }
 
 /// A machine often maps its own name to a loopback address as well.
@@ -76,24 +32,8 @@ fn select_address(addresses: impl Iterator<Item = SocketAddr>) -> Option<SocketA
     addresses.min_by_key(|&address| (address.ip().is_loopback(), address))
 }
 
-/// Rejects a loopback address for servers that agents on other machines must reach.
-pub(crate) fn check_reachability(agents: &[AgentEntry]) -> Result<(), String> {
-    let (local, remote): (Vec<_>, Vec<_>) =
-        agents.iter().partition(|agent| agent.address.ip().is_loopback());
-    match local.iter().find(|agent| agent.roles.contains(&AgentRole::Server)).zip(remote.first()) {
-        None => Ok(()),
-        Some((local, remote)) => Err(format!(
-            "{} has the loopback address {}, which the agent at {} cannot reach; give that machine's \
-             network address instead",
-            local.host_name.as_deref().unwrap_or("an agent"),
-            local.address,
-            remote.address
-        )),
-    }
-}
-
 fn deserialize_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<AgentEntry, D::Error> {
-    AgentEntry::resolve(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    resolve_agent(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
 }
 
 /// An [`AgentEntry`] as the user writes it.
@@ -248,7 +188,7 @@ mod tests {
 
     #[test]
     fn loopback_address_is_rejected_beside_a_network_address() {
-        let local = AgentEntry::resolve("localhost:1").unwrap();
+        let local = resolve_agent("localhost:1").unwrap();
         let remote = AgentEntry::new(([192, 0, 2, 1], 1).into());
         assert_eq!(
             select_address([local.address, remote.address].into_iter()),

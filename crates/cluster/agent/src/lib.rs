@@ -12,12 +12,16 @@ mod inventory;
 mod message;
 mod process;
 mod service;
-mod state;
+mod state_files;
 
 pub use compatibility::format_wire_versions;
 pub use config::DeploymentConfig;
 pub use deployment::{Deployment, PendingReply};
-pub use inventory::{AgentEntry, AgentRole, Inventory};
+pub use flushline_control::{
+    AgentEntry, AgentRole, ClusterSettings, ClusterState, MachineRecord, MachineStatus,
+    RebuildBlocker,
+};
+pub use inventory::{Inventory, resolve_agent};
 pub use message::{
     AgentError, AgentRequest, AgentStatus, Request, RestartMode, ServerObservation,
     ServerProcessStatus, ServerState,
@@ -25,7 +29,5 @@ pub use message::{
 pub use process::{ProcessStatistics, announce_ready, build_command, exit_with_parent};
 pub use service::{
     Agent, AgentConfig, Extension, ExtensionFactory, Machine, MachineContext, ManagedServer,
-    NoExtension, ProcessSlot, RebuildBlocker, create_disk_file, fetch_status, reject_request,
-    run_in_parallel,
+    NoExtension, ProcessSlot, create_disk_file, fetch_status, reject_request, run_in_parallel,
 };
-pub use state::{ClusterSettings, ClusterState, MachineRecord, MachineStatus};

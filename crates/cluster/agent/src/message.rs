@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flushline_control::{Capacity, StateDigest};
 use flushline_faults::ProcessExit;
 use flushline_protocol::{ReplicaId, ReplicaStatus, ShardId, Timestamp, codec};
 use flushline_store::upgrade::DiskSummary;
@@ -13,8 +14,6 @@ use flushline_transport::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::service::Capacity;
-use crate::state::StateDigest;
 use crate::{ClusterState, ProcessStatistics, RebuildBlocker};
 
 /// A machine that is lost must not delay a command, a scrape or a rebuild for long.
@@ -240,6 +239,12 @@ pub enum AgentError {
 impl From<FileError> for AgentError {
     fn from(error: FileError) -> Self {
         Self::InvalidRequest(error.to_string())
+    }
+}
+
+impl From<flushline_control::InvalidRequest> for AgentError {
+    fn from(error: flushline_control::InvalidRequest) -> Self {
+        Self::InvalidRequest(error.0)
     }
 }
 

@@ -1,5 +1,6 @@
 //! What every process needs to know to reach a cluster, and its stored form, `topology.toml`.
 
+pub use flushline_protocol::Topology;
 use std::net::SocketAddr;
 
 use flushline_protocol::{
@@ -11,15 +12,6 @@ use serde::{Deserialize, Serialize};
 /// The error for a directory that has no cluster id.
 pub const UPGRADE_REQUIRED: &str =
     "this cluster was created by release 0.1.0; run `flushline cluster up` once to upgrade it";
-
-/// Dereferences to its map.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::Deref)]
-pub struct Topology {
-    /// `None` in a file of release 0.1.0.
-    pub cluster_id: Option<ClusterId>,
-    #[deref]
-    pub map: ClusterMap,
-}
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

@@ -29,7 +29,6 @@ use crate::load_group::LoadGroup;
 use crate::load_monitor::monitor_load;
 use crate::observer::Observer;
 use crate::recorder::Recorder;
-use crate::replacement::{drive_replacement, start_successor};
 use crate::resources::ResourceSample;
 use crate::run::{Run, join_thread};
 use crate::scripted_clients::ScriptedClients;
@@ -59,7 +58,6 @@ pub struct ProcessDriver<'scope, 'run> {
     clients: Option<ScriptedClients>,
     /// Prints the progress of the load.
     load_monitor: Option<StoppableThread<'scope>>,
-    replacements: Vec<StoppableThread<'scope>>,
     removed_members: BTreeSet<ReplicaId>,
     /// Present if the campaign limits their growth.
     idle_resources: Option<ResourceSample>,
@@ -106,7 +104,6 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
             observer: (run.campaign.schedule.external_faults)
                 .then(|| Observer::start(scope, run.campaign, deployment, directory)),
             load_monitor: None,
-            replacements: Vec::new(),
             removed_members: BTreeSet::new(),
             idle_resources: None,
             starvation_monitor: StarvationMonitor::start("the controller", Vec::new)?,
@@ -175,9 +172,6 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
         if self.load_monitor.as_ref().is_some_and(|(_, thread)| thread.is_finished()) {
             self.stop_load_monitor()?;
         }
-        self.replacements
-            .extract_if(.., |(_, thread)| thread.is_finished())
-            .try_for_each(|(_, thread)| join_thread(thread))?;
         if let Some(clients) = &mut self.clients {
             clients.poll_events(&mut self.events)?;
             timeout = timeout.min(SCRIPTED_STEP_INTERVAL * u32::from(self.events.is_empty()));
@@ -228,12 +222,6 @@ impl<'scope, 'run> ProcessDriver<'scope, 'run> {
         }
         action.replicas().iter().for_each(|replica| _ = self.statuses.remove(replica));
         self.results.crashes.extend(crashes);
-        if let Action::ReplaceMember(replaced) = action {
-            let (deployment, (sender, end)) = (self.deployment, mpsc::channel());
-            let thread =
-                self.scope.spawn(move || Ok(drive_replacement(deployment, replaced, &end)?));
-            self.replacements.push((sender, thread));
-        }
         self.add_observation(Observation::ActionFinished { id, result });
         Ok(())
     }
@@ -424,7 +412,7 @@ fn apply_action(loads: LoadGroup, action: &Action) -> Result<ActionOutcome, Agen
     let time = read_clock();
     match *action {
         Action::Load(request) => _ = loads.call_all(request)?,
-        Action::ReplaceMember(replaced) => start_successor(loads.deployment, replaced)?,
+        Action::ReplaceMember(replaced) => loads.deployment.start_replacement(replaced)?,
         _ => return loads.deployment.apply_action(action),
     }
     Ok(ActionOutcome { result: ActionResult::Applied, time, crashes: Vec::new() })

@@ -15,7 +15,6 @@ mod packing;
 mod preflight;
 mod progress;
 mod recorder;
-mod replacement;
 mod resources;
 mod run;
 mod saturation;

@@ -6,6 +6,7 @@ use flushline_transport::BlockingConnection;
 
 use super::Deployment;
 use crate::AgentError;
+use crate::inventory::resolve_new_address;
 use crate::message::IdentifyMachine;
 
 impl Deployment {
@@ -23,7 +24,7 @@ impl Deployment {
         let mut state = (*previous).clone();
         for machine in previous.list_server_machines() {
             let agent = &previous.machines[machine].agent;
-            if let Some(address) = agent.resolve_new_address()
+            if let Some(address) = resolve_new_address(agent)
                 && previous.check_new_address(Some(machine), address).is_ok()
                 && self
                     .identify_agent(address)

@@ -17,7 +17,7 @@ use crate::process::{ChildProcess, ExitWatch};
 use crate::service::lock_directory;
 use crate::{
     AgentEntry, AgentError, ClusterState, DeploymentConfig, Inventory, MachineRecord,
-    MachineStatus, Request, build_command,
+    MachineStatus, Request, build_command, state_files,
 };
 
 impl Deployment {
@@ -96,7 +96,7 @@ impl Deployment {
         self.check_disks_exist()?;
         self.call_and_record_failures(PrepareDisks { is_new_cluster: false }, &mut failures)?;
         self.manifest.store(&self.directory)?;
-        state.store(&self.directory)?;
+        state_files::store_state(&state, &self.directory)?;
         self.call_and_record_failures(StartServers { state }, &mut failures)?;
         for &agent in failures.keys() {
             // The first failure of this agent is the one to report.
@@ -294,7 +294,7 @@ impl Deployment {
     pub fn start_servers(&self, is_new_cluster: bool) -> Result<(), AgentError> {
         self.call_all(PrepareDisks { is_new_cluster })?;
         self.manifest.store(&self.directory)?;
-        self.get_state().store(&self.directory)?;
+        state_files::store_state(&self.get_state(), &self.directory)?;
         self.call_all(StartServers { state: (*self.get_state()).clone() }).map(drop)
     }
 

@@ -7,10 +7,11 @@ use flushline_protocol::ClusterMap;
 use flushline_transport::{ClusterDirectory, FileError, Topology, read_toml, write_toml};
 use serde::{Deserialize, Serialize};
 
-use crate::inventory::{AgentEntry, assign_replicas};
+use crate::inventory::assign_replicas;
 use crate::message::DeploymentId;
 use crate::{
-    AgentError, ClusterSettings, ClusterState, DeploymentConfig, Inventory, MachineRecord,
+    AgentEntry, AgentError, ClusterSettings, ClusterState, DeploymentConfig, Inventory,
+    MachineRecord, state_files,
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -81,7 +82,7 @@ impl Manifest {
     /// Returns the stored state, or else that with which the cluster was created.
     pub fn load_state(&self, directory: &ClusterDirectory) -> Result<ClusterState, FileError> {
         let cluster = self.config.cluster;
-        let mut state = ClusterState::load(directory)?.unwrap_or_else(|| {
+        let mut state = state_files::load_state(directory)?.unwrap_or_else(|| {
             let mut machines: Vec<_> =
                 self.agents.iter().cloned().map(MachineRecord::new).collect();
             for (replica, &agent) in cluster.list_replicas().zip(&self.assignment) {

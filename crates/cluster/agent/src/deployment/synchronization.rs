@@ -10,10 +10,12 @@ use flushline_transport::{ClusterDirectory, Identity, Rotation, Secrets, read_ru
 use super::Deployment;
 use crate::message::{
     ApplyState, BRIEF_TIMEOUT, CheckDiskSize, Close, FinishRotation, GetState, GetStatus,
-    MergeState, PrepareDisks, ReservePorts, ReserveReplica, RestartAgent, StoreRotation,
+    MergeState, RestartAgent, StoreRotation,
 };
-use crate::{AgentError, ClusterState, MachineStatus, Request, RestartMode};
+use crate::{AgentError, ClusterState, MachineStatus, Request, state_files};
 
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
+const REPLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Deployment {
@@ -30,7 +32,7 @@ impl Deployment {
         }
         // The directory of a monitor may be read-only, and one of release 0.1.0 awaits its upgrade.
         if self.config().cluster_id.is_some()
-            && let Err(error) = self.get_state().store(&self.directory)
+            && let Err(error) = state_files::store_state(&self.get_state(), &self.directory)
         {
             tracing::debug!(%error, "cannot cache the cluster state");
         }
@@ -43,25 +45,33 @@ impl Deployment {
         &self,
         change: impl FnOnce(&mut ClusterState) -> Result<T, AgentError>,
     ) -> Result<T, AgentError> {
-        let (state, output) = self.refresh_state()?.store_change(&self.directory, change)?;
+        let (state, output) =
+            state_files::store_change(&*self.refresh_state()?, &self.directory, change)?;
         self.merge_state(&state)?;
         self.call_briefly(MergeState { state });
         Ok(output)
     }
 
-    /// Places the new member `replica` on `agent`, and starts it with a blank disk. The agents of a
-    /// detached deployment do this by themselves.
-    pub fn start_member(&self, replica: ReplicaId, agent: usize) -> Result<(), AgentError> {
-        let address = self.call_agent(agent, ReserveReplica { replica, required_bytes: 0 })?;
-        let address = address.map_err(AgentError::from_failure)?;
-        let state = self.change_state(|state| {
-            state.machines[agent].replicas.insert(replica);
-            state.topology.map.set_address(replica, address);
-            Ok(state.clone())
+    /// Makes the agents of a campaign replace `replaced` on its machine. Returns once the successor runs.
+    pub fn start_replacement(&self, replaced: ReplicaId) -> Result<(), AgentError> {
+        let (agent, deadline) =
+            (self.find_agent(replaced)?, read_running_clock() + REPLACEMENT_TIMEOUT);
+        let newest_member = self.change_state(|state| {
+            state.request_in_place_rebuild(replaced);
+            Ok(state.topology.list_members(replaced.shard).last())
         })?;
-        self.call_agent(agent, ReservePorts { state })?;
-        self.call_agent(agent, PrepareDisks { is_new_cluster: false })?;
-        self.restart_server(replica, RestartMode::EraseDisk)
+        while read_running_clock() < deadline {
+            let mut servers = self.call_agent(agent, GetStatus {})?.servers;
+            servers
+                .retain(|server| server.replica.shard == replaced.shard && server.start_count > 0);
+            if servers.iter().any(|server| Some(server.replica) > newest_member) {
+                return self.refresh_state().map(drop);
+            }
+            std::thread::sleep(REPLACEMENT_POLL_INTERVAL);
+        }
+        Err(AgentError::Failed(format!(
+            "{replaced} has no successor after {REPLACEMENT_TIMEOUT:?}"
+        )))
     }
 
     /// Fails unless every server machine can create a disk file of `capacity_bytes`.

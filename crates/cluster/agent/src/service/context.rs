@@ -10,8 +10,9 @@ use flushline_transport::{BlockingConnection, ClusterDirectory, Connector, PortR
 use parking_lot::{Mutex, RwLock};
 
 use super::{Extension, Notifier};
+use crate::inventory::resolve_new_address;
 use crate::message::DeploymentId;
-use crate::{ClusterState, DeploymentConfig, MachineStatus};
+use crate::{ClusterState, DeploymentConfig, MachineStatus, state_files};
 
 pub struct MachineContext {
     pub directory: ClusterDirectory,
@@ -53,6 +54,16 @@ impl MachineContext {
             && self.get_state().machines[self.machine_index].is_server()
     }
 
+    /// Whether a campaign has asked the agents to replace a member.
+    pub(super) fn rebuilds_for_campaign(&self) -> bool {
+        let machines = &self.get_state().machines;
+        !self.is_detached.load(Ordering::Relaxed)
+            && !self.is_ending.load(Ordering::Relaxed)
+            && machines
+                .iter()
+                .any(|machine| !machine.requested_replicas.is_disjoint(&machine.replicas))
+    }
+
     pub(super) fn is_removed(&self) -> bool {
         self.get_state().machines[self.machine_index].status == MachineStatus::Removed
     }
@@ -64,7 +75,7 @@ impl MachineContext {
         let mut state = (*self.get_state()).clone();
         update(&mut state);
         if state != *self.get_state() {
-            if *stores_state && let Err(error) = state.store(&self.directory) {
+            if *stores_state && let Err(error) = state_files::store_state(&state, &self.directory) {
                 tracing::error!(%error, "cannot store the cluster state");
                 self.has_unstored_state.store(true, Ordering::Relaxed);
             }
@@ -77,7 +88,7 @@ impl MachineContext {
     pub(super) fn store_state(&self) -> anyhow::Result<()> {
         let mut stores_state = self.stores_state.lock();
         *stores_state = true;
-        let result = self.get_state().store(&self.directory);
+        let result = state_files::store_state(&self.get_state(), &self.directory);
         self.has_unstored_state.store(result.is_err(), Ordering::Relaxed);
         Ok(result?)
     }
@@ -110,7 +121,7 @@ impl MachineContext {
         let agent = &state.machines[self.machine_index].agent;
         if agent.host_name.is_some()
             && !is_own(agent.address)
-            && let Some(address) = agent.resolve_new_address().filter(|&address| is_own(address))
+            && let Some(address) = resolve_new_address(agent).filter(|&address| is_own(address))
             && state.check_new_address(Some(self.machine_index), address).is_ok()
         {
             tracing::info!(%address, "this machine has a new address");

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
+use flushline_control::StateDigest;
 use flushline_protocol::ConnectionId;
 use flushline_transport::{ClusterDirectory, FileError, Identity, read_clock};
 
@@ -13,8 +14,7 @@ use super::{ActiveDeployment, Agent, Machine, MachineContext, reject_request};
 use crate::compatibility::check_installed_executable;
 use crate::message::{ControlRequest, DeploymentId, Open};
 use crate::process::{EXECUTABLE, is_executable_current};
-use crate::state::StateDigest;
-use crate::{AgentError, AgentRole, ClusterState, DeploymentConfig, Request};
+use crate::{AgentError, AgentRole, ClusterState, DeploymentConfig, Request, state_files};
 
 impl Agent {
     pub(super) fn execute_control_request(
@@ -117,7 +117,7 @@ impl Agent {
                 self.address()
             );
             let (directory, mut state) = (self.get_deployment_directory(id), request.state);
-            ClusterState::load(&directory)?.inspect(|stored| _ = state.merge(stored));
+            state_files::load_state(&directory)?.inspect(|stored| _ = state.merge(stored));
             let machine = self.open_machine(id, config, request.machine_index, state)?;
             if !directory.has_secrets() {
                 directory.store_credentials(Identity::Client, &request.client)?;

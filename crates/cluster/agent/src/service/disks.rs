@@ -5,6 +5,7 @@ use std::io::{self, Read};
 use std::path::Path;
 
 use anyhow::Context;
+use flushline_control::{DiskDisposal, select_disk_disposal};
 use flushline_device::FileDevice;
 use flushline_namespace::value::{encode_counters, encode_record};
 use flushline_protocol::{
@@ -63,8 +64,11 @@ impl Machine {
         if path.symlink_metadata().is_err() {
             return Ok(());
         }
-        if read_identity(&path).is_some_and(|identity| identity.member.is_none()) {
-            return Ok(fs::remove_file(path)?);
+        match select_disk_disposal(read_identity(&path).is_none_or(|found| found.member.is_some()))
+        {
+            DiskDisposal::Delete => return Ok(fs::remove_file(path)?),
+            DiskDisposal::Adopt => return Ok(()),
+            DiskDisposal::Rename => {}
         }
         let mut paths = (1u32..).map(|number| path.with_extension(format!("orphan{number}")));
         let orphan_path = paths.find(|path| !path.exists()).expect("the range has no end");

@@ -9,6 +9,7 @@ use flushline_transport::read_running_clock;
 use super::{Machine, ManagedServer, run_in_parallel};
 use crate::ClusterState;
 use crate::message::{BRIEF_TIMEOUT, ServerAddresses};
+use crate::state_files;
 
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -25,7 +26,9 @@ impl Machine {
         self.require_shard_count(state.topology.shard_count())?;
         run_in_parallel(&replicas, |&replica| {
             self.vacate_disk_path(replica)?;
-            if self.context.extension.has_volatile_disks() {
+            if self.context.extension.has_volatile_disks()
+                || self.context.directory.disk_path(replica).exists()
+            {
                 Ok(())
             } else {
                 self.create_formatted_disk(replica)
@@ -41,7 +44,7 @@ impl Machine {
     ) -> anyhow::Result<()> {
         let _guard = self.change_lock.lock();
         self.require_shard_count(previous_shard_count)?;
-        state.store(&self.context.directory)?;
+        state_files::store_state(state, &self.context.directory)?;
         self.merge_state(state);
         Ok(())
     }

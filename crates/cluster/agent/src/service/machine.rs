@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use flushline_protocol::{ReplicaId, ShardId, Timestamp};
+use flushline_protocol::{ReplicaId, Timestamp};
 use flushline_server::get_store_config_path;
 use flushline_transport::{read_clock, write_toml};
 use parking_lot::{Mutex, RwLock};
 
-use super::rebuild::Reservations;
+use super::reservations::Reservations;
 use super::{MachineContext, ManagedServer, reject_request, run_in_parallel};
 use crate::message::{ServerAddresses, WorkRequest};
 use crate::{
@@ -25,7 +25,7 @@ pub struct Machine {
     /// Held while servers are added, moved or removed.
     pub(super) change_lock: Mutex<()>,
     pub(super) reservations: Mutex<Reservations>,
-    pub(super) blocked_rebuilds: Mutex<BTreeMap<ShardId, (ReplicaId, RebuildBlocker)>>,
+    pub(super) blocked_rebuilds: Mutex<Vec<(ReplicaId, RebuildBlocker)>>,
     pub(super) restores: Mutex<super::restore::Restores>,
     start_time: Timestamp,
 }
@@ -206,7 +206,7 @@ impl Machine {
     }
 
     fn get_status(&self) -> anyhow::Result<AgentStatus> {
-        let blocked_rebuilds = self.blocked_rebuilds.lock().values().cloned().collect();
+        let blocked_rebuilds = self.blocked_rebuilds.lock().clone();
         Ok(AgentStatus {
             pid: std::process::id(),
             start_time: self.start_time,

@@ -1,17 +1,16 @@
 //! The agent's event loop. It never blocks on a request, so it always notices a lost controller.
 
-mod balance;
 mod context;
 mod control;
+mod control_driver;
 mod disks;
 mod extension;
-mod gossip;
 mod growth;
 mod logs;
 mod machine;
 mod monitor;
-mod rebuild;
 mod reconcile;
+mod reservations;
 mod restore;
 mod resume;
 mod server;
@@ -39,7 +38,6 @@ pub use self::disks::create_disk_file;
 pub use self::extension::{Extension, ExtensionFactory, NoExtension};
 pub use self::machine::Machine;
 pub use self::monitor::fetch_status;
-pub use self::rebuild::{Capacity, RebuildBlocker};
 pub use self::server::{ManagedServer, ProcessSlot};
 use crate::message::{
     AgentCall, AgentMessage, AgentRequest, DeploymentId, HEARTBEAT_INTERVAL, SILENCE_TIMEOUT,

@@ -9,7 +9,6 @@ use flushline_protocol::{AdminReply, AdminRequest, ReplicaStatus, Role, Timestam
 use flushline_transport::{BlockingConnection, read_clock};
 
 use super::Notification;
-use super::balance::LeaderBalancer;
 use super::server::{ManagedServer, ProcessSlot};
 use crate::{ClusterState, RestartMode, ServerObservation, ServerState};
 
@@ -24,7 +23,6 @@ pub fn start_monitor(server: &Arc<ManagedServer>) -> io::Result<()> {
     let mut monitor = Monitor {
         connection: server.create_connection()?,
         start_count: 0,
-        balancer: LeaderBalancer::default(),
         sample_time: Timestamp(0),
         restart_time: Timestamp(0),
         restart_delay: Duration::ZERO,
@@ -53,7 +51,6 @@ struct Monitor {
     connection: BlockingConnection,
     /// Of the process for which `connection` was created.
     start_count: u32,
-    balancer: LeaderBalancer,
     sample_time: Timestamp,
     restart_time: Timestamp,
     restart_delay: Duration,
@@ -103,7 +100,9 @@ impl Monitor {
             ServerState::Running if !is_detached => {
                 let epoch = slot.epoch;
                 let status = parking_lot::MutexGuard::unlocked(&mut slot, || {
-                    if context.get_state().topology.has_added_shards() {
+                    if context.rebuilds_for_campaign() {
+                        self.manage_server(now, server);
+                    } else if context.get_state().topology.has_added_shards() {
                         self.deliver_map(server);
                     }
                     fetch_status(&mut self.connection)
@@ -141,7 +140,6 @@ impl Monitor {
         if matches!(log.role, Role::Follower | Role::Leader) {
             self.restart_delay = Duration::ZERO;
         }
-        self.balancer.poll_server(now, server, log);
     }
 
     fn record_exit(&mut self, slot: &mut ProcessSlot, reason: String) {

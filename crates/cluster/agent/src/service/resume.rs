@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{ActiveDeployment, Agent};
 use crate::message::DeploymentId;
-use crate::{ClusterState, DeploymentConfig, ServerState, build_command};
+use crate::{DeploymentConfig, ServerState, build_command, state_files};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -85,7 +85,7 @@ impl Agent {
             tracing::warn!("not resuming the deployment: {error}");
             return Ok(());
         }
-        let state = ClusterState::load(&self.get_deployment_directory(id))?;
+        let state = state_files::load_state(&self.get_deployment_directory(id))?;
         let state = state.context("the deployment has no placement.toml")?;
         let machine = self.open_machine(id, config, machine_index, state)?;
         // Each monitor starts its server, and retries with a delay if that fails.

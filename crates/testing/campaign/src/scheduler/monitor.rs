@@ -6,7 +6,7 @@ use std::time::Duration;
 use flushline_faults::CrashPoint;
 use flushline_protocol::{ReplicaId, ReplicaIndex, ReplicaStatus, ShardId, Term, Timestamp};
 
-use crate::{Action, CatchUpTarget, Replacement, rank_replicas};
+use crate::{Action, CatchUpTarget, rank_replicas};
 
 /// A crash point is frequent if two separate statuses within this window showed it advancing.
 const FREQUENT_POINT_WINDOW: Duration = Duration::from_secs(1);
@@ -103,8 +103,8 @@ impl ShardMonitor {
     }
 
     pub fn add_successor(&mut self, replaced: ReplicaId) {
-        let id =
-            Replacement::new(replaced, self.replicas.len() + self.removed_replicas.len()).successor;
+        let index = ReplicaIndex((self.replicas.len() + self.removed_replicas.len()) as u8);
+        let id = ReplicaId { index, ..replaced };
         self.get_replica_mut(replaced.index).successor = Some(id);
         self.replicas.push(ReplicaMonitor { id, ..Default::default() });
     }

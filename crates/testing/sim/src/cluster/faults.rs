@@ -11,7 +11,6 @@ use flushline_protocol::{AdminRequest, ReplicaId, ServerFault};
 use flushline_random::derive_seed;
 use flushline_replica::{Input, ServerInput};
 
-use super::growth::Growth;
 use super::machine::{Machine, Process};
 use super::network::Packet;
 use super::{Cluster, ClusterEvent, Event};
@@ -132,7 +131,7 @@ impl<T> Cluster<T> {
             }
             Action::ReplaceMember(replica) => self.start_replacement(replica),
             Action::AddShards { first, count } => {
-                return self.start_growth(Growth { action: id, shard_count: first.0 + count });
+                return self.start_growth(id, first.0 + count);
             }
             Action::Kill(replica) => self.kill_process(replica),
             Action::Pause(replica) => self.change_process(replica, |it| it.is_paused = true),
@@ -159,6 +158,7 @@ impl<T> Cluster<T> {
             machine.process = None;
             let crash = machine.drive.power_off(crash_id, seed, strategy).expect(IN_MEMORY);
             self.recorder.record_crash(replica, crash);
+            self.restart_agent_of(replica);
             self.record_disk_events(replica);
         }
     }

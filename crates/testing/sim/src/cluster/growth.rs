@@ -1,60 +1,87 @@
-//! Adds shards as the agents would, while each server learns each version of the map at its own time.
-//!
-//! Unlike a real cluster, it opens a shard without waiting until all servers know it. Some servers are
-//! then stale, as one is whose machine has returned with an old copy of the map.
+//! Executes the steps of a [`Growth`] on the simulated agents.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_campaign::ActionId;
+use flushline_control::{DiskDisposal, Growth, GrowthStep, select_disk_disposal};
+use flushline_dataset::{Dataset, NamespaceConfig};
 use flushline_protocol::ShardId;
 
+use super::agents::{MAX_DELIVERY_DELAY, NO_ADDRESS};
 use super::{Cluster, Event};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_DELIVERY_DELAY: Duration = Duration::from_millis(500);
+/// This share of the added shards finds the disks of an earlier shard with the same number.
+const USED_DISK_PROBABILITY: f64 = 0.5;
+const USED_DISK_FILE_COUNT: u64 = 2000;
 
-#[derive(Clone, Copy)]
-pub struct Growth {
-    pub action: ActionId,
-    pub shard_count: u16,
+pub struct RunningGrowth {
+    action: ActionId,
+    growth: Growth,
+    step: GrowthStep,
 }
 
 impl<T> Cluster<T> {
-    pub(super) fn start_growth(&mut self, growth: Growth) {
-        let shards = (self.config.shards..growth.shard_count).map(ShardId);
-        Arc::make_mut(&mut self.map).add_shards(growth.shard_count, |_| ([0; 4], 0).into());
-        self.config = self.map.config();
+    pub(super) fn start_growth(&mut self, action: ActionId, shard_count: u16) {
+        let (growth, step) = Growth::start(&self.fetch_cluster_state(), shard_count, true)
+            .expect("the campaign is valid");
+        self.advance_growth(RunningGrowth { action, growth, step });
+    }
+
+    pub(super) fn advance_growth(&mut self, mut running: RunningGrowth) {
+        while self.execute_growth_step(&mut running.growth, &running.step) {
+            let Some(step) =
+                running.growth.plan_next_step(running.step, self.fetch_cluster_state())
+            else {
+                return self
+                    .queue
+                    .push_event(self.now() + MAX_DELIVERY_DELAY, Event::GrowthEnd(running.action));
+            };
+            running.step = step;
+        }
+        self.queue.push_event(self.now() + POLL_INTERVAL, Event::GrowthTimer(Box::new(running)));
+    }
+
+    /// Returns whether `step` is complete.
+    fn execute_growth_step(&mut self, growth: &mut Growth, step: &GrowthStep) -> bool {
+        match step {
+            GrowthStep::Prepare { hosts } => {
+                let shards =
+                    self.config.shards..hosts.keys().last().expect("a shard is added").shard.0 + 1;
+                self.config.shards = shards.end;
+                shards.for_each(|shard| self.prepare_shard(ShardId(shard)));
+                growth.addresses.extend(hosts.keys().map(|&replica| (replica, NO_ADDRESS)));
+            }
+            GrowthStep::Commit { arbiter, state, .. } => self.merge_agent_state(*arbiter, state),
+            GrowthStep::Distribute => {
+                let state = self.fetch_cluster_state();
+                self.distribute_state(&state);
+            }
+            GrowthStep::AwaitLeaders { shards } => {
+                return shards.clone().all(|shard| {
+                    let members = self.map.list_members(ShardId(shard));
+                    members
+                        .flat_map(|id| self.get_status(id, false))
+                        .any(|status| status.is_serving)
+                });
+            }
+            GrowthStep::Open { state } => {
+                self.distribute_state(state);
+                self.network.set_shard_count(self.map.open_shard_count());
+            }
+        }
+        true
+    }
+
+    fn prepare_shard(&mut self, shard: ShardId) {
+        let mut dataset = self.dataset.clone();
+        if select_disk_disposal(self.random.sample_bool(USED_DISK_PROBABILITY))
+            == DiskDisposal::Adopt
+        {
+            let namespace = NamespaceConfig { files: USED_DISK_FILE_COUNT, ..Default::default() };
+            dataset = Dataset::new(&namespace, self.config.shards, self.random.next_u64()).into();
+        }
         let store = self.machines[0][0].config.node.store;
-        for shard in shards {
-            self.add_shard_machines(shard, store).expect("an empty shard fits its disk");
-            self.config
-                .list_shard_replicas(shard)
-                .for_each(|id| self.start_process(id, Vec::new()));
-        }
-        self.schedule_map_deliveries();
-        self.advance_growth(growth);
-    }
-
-    pub(super) fn advance_growth(&mut self, growth: Growth) {
-        let is_serving = |shard| {
-            let mut statuses =
-                self.map.list_members(shard).flat_map(|id| self.get_status(id, false));
-            statuses.any(|status| status.is_serving)
-        };
-        if !(self.map.open_shard_count()..growth.shard_count).map(ShardId).all(is_serving) {
-            return self.queue.push_event(self.now() + POLL_INTERVAL, Event::GrowthTimer(growth));
-        }
-        Arc::make_mut(&mut self.map).open_shards(growth.shard_count);
-        self.network.set_shard_count(self.map.open_shard_count());
-        self.schedule_map_deliveries();
-        self.queue.push_event(self.now() + MAX_DELIVERY_DELAY, Event::GrowthEnd(growth.action));
-    }
-
-    fn schedule_map_deliveries(&mut self) {
-        for replica in self.list_replicas() {
-            let delay = MAX_DELIVERY_DELAY.mul_f64(self.random.sample_fraction().powi(2));
-            self.queue.push_event(self.now() + delay, Event::MapDelivery(replica));
-        }
+        self.add_shard_machines(&dataset, shard, store).expect("a new shard fits its disk");
     }
 }

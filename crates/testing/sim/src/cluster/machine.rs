@@ -197,6 +197,9 @@ impl<T> Cluster<T> {
                 Some(Output::Peer { to, message }) => {
                     self.send_packet(Packet::Peer { from: replica, to, message });
                 }
+                Some(Output::Admin { connection, reply }) if self.is_agent_call(connection) => {
+                    self.answer_agent_call(connection, reply)
+                }
                 Some(Output::Admin { connection, reply }) => {
                     self.route_admin_reply(replica, connection, reply)
                 }

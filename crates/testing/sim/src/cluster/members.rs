@@ -1,19 +1,16 @@
-//! Replaces members as an agent would: a blank machine, a request to the leader, and then the map.
+//! The members of the shards, and the request to replace one.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use flushline_campaign::Replacement;
 use flushline_disk::Image;
 use flushline_drive::{Drive, DriveConfig};
-use flushline_protocol::{AdminRequest, ReplicaId, ShardId};
+use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId};
 use flushline_replica::ReplicaConfig;
 
+use super::Cluster;
+use super::agents::NO_ADDRESS;
 use super::machine::Machine;
-use super::{Cluster, Event};
 use crate::queue::Timer;
-
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl<T> Cluster<T> {
     /// Lists the members of all shards according to the latest map.
@@ -34,43 +31,18 @@ impl<T> Cluster<T> {
         self.machines[usize::from(config.shard.0)].push(machine);
     }
 
+    /// Provides a blank drive, on which the agents then start the successor. The process of `replaced`
+    /// keeps running, so it must be harmless.
     pub(super) fn start_replacement(&mut self, replaced: ReplicaId) {
-        let replacement =
-            Replacement::new(replaced, self.machines[usize::from(replaced.shard.0)].len());
-        let replica = replacement.successor;
+        let mut state = self.fetch_cluster_state();
+        let index = ReplicaIndex(self.machines[usize::from(replaced.shard.0)].len() as u8);
+        let replica = ReplicaId { index, ..replaced };
         let mut config = self.get_machine(replaced).config;
         config.node.index = replica.index;
         self.add_machine(config, Image::new(config.node.store.capacity_bytes));
         self.network.fabric.replace_member(replaced, replica);
-        Arc::make_mut(&mut self.map).set_address(replica, ([0; 4], 0).into());
-        self.start_process(replica, Vec::new());
-        self.distribute_map();
-        self.advance_replacement(replacement);
-    }
-
-    /// The process of the replaced member keeps running, so it must be harmless.
-    pub(super) fn advance_replacement(&mut self, replacement: Replacement) {
-        let replaced = replacement.replaced;
-        for replica in self.list_members(replaced.shard) {
-            let Some(status) = self.get_status(replica, false) else { continue };
-            if replacement.is_complete(&status) {
-                Arc::make_mut(&mut self.map).remove_member(replaced);
-                return self.distribute_map();
-            }
-            if let Some(request) = replacement.build_request(&status) {
-                self.send_admin_request(replica, request);
-            }
-        }
-        self.queue.push_event(self.now() + POLL_INTERVAL, Event::ReplacementTimer(replacement));
-    }
-
-    fn distribute_map(&mut self) {
-        self.list_replicas().into_iter().for_each(|replica| self.deliver_map(replica));
-    }
-
-    pub(super) fn deliver_map(&mut self, replica: ReplicaId) {
-        if self.get_process_mut(replica).is_some() {
-            self.send_admin_request(replica, AdminRequest::MergeClusterMap((*self.map).clone()));
-        }
+        Arc::make_mut(&mut self.map).set_address(replica, NO_ADDRESS);
+        state.request_in_place_rebuild(replaced);
+        self.distribute_state(&state);
     }
 }

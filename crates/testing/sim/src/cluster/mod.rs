@@ -3,6 +3,7 @@
 //! Everything that happens is a function of the campaign, its seed and the calls made. The cluster
 //! knows nothing of workloads or fault schedules.
 
+mod agents;
 mod backup;
 mod clients;
 mod cpu;
@@ -63,10 +64,9 @@ enum Event {
     ClientTimer(usize),
     Backup(backup::BackupEvent),
     TriggerTimeout(ActionId),
-    ReplacementTimer(flushline_campaign::Replacement),
-    GrowthTimer(growth::Growth),
+    Agent(agents::AgentEvent),
+    GrowthTimer(Box<growth::RunningGrowth>),
     GrowthEnd(ActionId),
-    MapDelivery(ReplicaId),
 }
 
 /// `T` is the context that the caller attaches to each operation.
@@ -79,6 +79,7 @@ pub struct Cluster<T> {
     network: Network,
     /// By shard and member index, including removed members.
     machines: Vec<Vec<Machine>>,
+    agents: agents::Agents,
     drive_config: DriveConfig,
     cpu: Cpu,
     clients: Vec<ClientProcess<T>>,
@@ -110,6 +111,7 @@ impl<T> Cluster<T> {
             queue: EventQueue::new(),
             network: Network::new(campaign, &mut random),
             machines: Vec::new(),
+            agents: Default::default(),
             drive_config: build_drive_config(campaign),
             random,
             cpu: Cpu::new(campaign.cpu),
@@ -124,7 +126,11 @@ impl<T> Cluster<T> {
             events: VecDeque::new(),
         };
         for shard in campaign.cluster.list_shards() {
-            cluster.add_shard_machines(shard, campaign.build_store_config())?;
+            cluster.add_shard_machines(
+                &cluster.dataset.clone(),
+                shard,
+                campaign.build_store_config(),
+            )?;
         }
         campaign.cluster.list_replicas().for_each(|id| cluster.start_process(id, Vec::new()));
         Ok(cluster)
@@ -230,10 +236,9 @@ impl<T> Cluster<T> {
                 }
             }
             Event::ClientTimer(core_index) => self.handle_client_timer(core_index),
-            Event::ReplacementTimer(replacement) => self.advance_replacement(replacement),
-            Event::GrowthTimer(growth) => self.advance_growth(growth),
+            Event::Agent(event) => self.handle_agent_event(event),
+            Event::GrowthTimer(growth) => self.advance_growth(*growth),
             Event::GrowthEnd(id) => self.finish_action(id, ActionResult::Applied),
-            Event::MapDelivery(replica) => self.deliver_map(replica),
             Event::Backup(event) => self.handle_backup_event(event),
             Event::TriggerTimeout(id) => self.handle_trigger_timeout(id),
         }
@@ -287,13 +292,14 @@ impl<T> Cluster<T> {
     /// `shard` must follow the last one that has machines.
     fn add_shard_machines(
         &mut self,
+        dataset: &Dataset,
         shard: ShardId,
         store: StoreConfig,
     ) -> Result<(), SimulationError> {
         let ClusterConfig { shards: shard_count, replicas: replica_count } = self.config;
         self.machines.push(Vec::new());
         let mut image = Image::new(store.capacity_bytes);
-        load_shard(&self.dataset, shard, &mut image, store, Default::default())?;
+        load_shard(dataset, shard, &mut image, store, Default::default())?;
         for replica in self.config.list_shard_replicas(shard) {
             let node = NodeConfig {
                 preferred_leader: shard.get_preferred_leader(replica_count),

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use flushline_protocol::{
-    AdminReply, AdminRequest, LogStatus, Lsn, ReplicaId, ReplicaIndex, Role, Term, Timestamp,
+    AdminRequest, LogStatus, Lsn, ReplicaId, ReplicaIndex, Role, Term, Timestamp,
 };
 
-use super::server::ManagedServer;
+use crate::ControlCall;
+use crate::control_core::Context;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Limits how often an unstable machine can interrupt its shards.
 const REQUIRED_CHECK_COUNT: u32 = 30;
-const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct LeaderBalancer {
@@ -23,17 +23,18 @@ pub struct LeaderBalancer {
 }
 
 impl LeaderBalancer {
-    pub fn poll_server(&mut self, now: Timestamp, server: &ManagedServer, log: &LogStatus) {
-        let shard = server.replica.shard;
-        let preferred = server.context.get_state().topology.get_preferred_leader(shard);
-        if now < self.check_time || server.replica != preferred {
+    pub fn advance(&mut self, context: &mut Context, replica: ReplicaId, log: &LogStatus) {
+        if context.now < self.check_time
+            || replica != context.state.topology.get_preferred_leader(replica.shard)
+        {
             return;
         }
-        self.check_time = now + CHECK_INTERVAL;
-        if let Some(index) = self.check_status(log)
-            && let Err(error) = request_leadership(server, ReplicaId { shard, index })
-        {
-            tracing::warn!(replica = %server.replica, "cannot request the leadership: {error:#}");
+        self.check_time = context.now + CHECK_INTERVAL;
+        if let Some(index) = self.check_status(log) {
+            let request = AdminRequest::TransferLeadership { to: replica.index };
+            context
+                .calls
+                .push(ControlCall::Admin { replica: ReplicaId { index, ..replica }, request });
         }
     }
 
@@ -51,17 +52,6 @@ impl LeaderBalancer {
         self.passed_check_count = 0;
         log.leader
     }
-}
-
-fn request_leadership(server: &ManagedServer, leader: ReplicaId) -> anyhow::Result<()> {
-    let Some(address) = server.context.get_state().topology.get_address(leader) else {
-        anyhow::bail!("the topology has no replica {leader}")
-    };
-    let request = AdminRequest::TransferLeadership { to: server.replica.index };
-    let mut connection = server.context.create_connection(address)?;
-    let reply: AdminReply = connection.call(&request, CALL_TIMEOUT)?;
-    anyhow::ensure!(reply == AdminReply::Done, "{leader} answered {reply:?}");
-    Ok(())
 }
 
 #[cfg(test)]

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use flushline_control::{Capacity, RebuildBlocker};
 use flushline_protocol::{ReplicaId, Role, Timestamp};
 use flushline_transport::{PortReservation, read_running_clock};
 
-use super::{Capacity, RebuildBlocker};
 use crate::Machine;
 
 /// A reservation ends if the cluster state has not placed its member here by then.
@@ -23,12 +23,12 @@ pub struct Reservation {
 }
 
 impl Machine {
-    pub(in crate::service) fn measure_capacity(&self) -> anyhow::Result<Capacity> {
+    pub(super) fn measure_capacity(&self) -> anyhow::Result<Capacity> {
         self.measure_unreserved_capacity(&mut self.reservations.lock())
     }
 
     /// The check and the reservation are atomic, so concurrent senders cannot exceed a limit.
-    pub(in crate::service) fn reserve_replica(
+    pub(super) fn reserve_replica(
         &self,
         replica: ReplicaId,
         required_bytes: u64,
@@ -50,10 +50,7 @@ impl Machine {
     }
 
     /// For a member of a new shard, which needs no rebuild.
-    pub(in crate::service) fn reserve_port(
-        &self,
-        replica: ReplicaId,
-    ) -> anyhow::Result<SocketAddr> {
+    pub(super) fn reserve_port(&self, replica: ReplicaId) -> anyhow::Result<SocketAddr> {
         let mut reservations = self.reservations.lock();
         reservations.remove(&replica);
         self.insert_reservation(&mut reservations, replica, 0)

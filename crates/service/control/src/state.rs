@@ -5,20 +5,14 @@
 //! copies merge.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use flushline_protocol::{ReplicaId, codec};
-use flushline_transport::{ClusterDirectory, FileError, Topology, read_toml, write_toml};
+use flushline_protocol::{ReplicaId, Topology, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::{AgentEntry, AgentError, AgentRole};
-
-const PLACEMENT_FILE: &str = "placement.toml";
-const LOCK_FILE: &str = "placement.lock";
-const FORMAT_VERSION: u32 = 1;
+use crate::{AgentEntry, AgentRole, InvalidRequest};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateDigest(u64);
@@ -68,14 +62,6 @@ pub struct ClusterSettings {
     pub max_concurrent_rebuilds: NonZeroU32,
     /// A smaller disk file is extended before its server starts.
     pub capacity_bytes: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct PlacementFile {
-    format_version: u32,
-    settings: ClusterSettings,
-    machines: Vec<MachineRecord>,
 }
 
 impl ClusterSettings {
@@ -171,13 +157,30 @@ impl ClusterState {
         })
     }
 
-    pub fn find_machine(&self, address: SocketAddr) -> Result<usize, AgentError> {
+    /// Returns the machine of `replica`, if that machine is to hold its successor too. A campaign asks
+    /// for this, because it has no spare machine.
+    pub fn find_in_place_host(&self, replica: ReplicaId) -> Option<usize> {
+        self.find_host(replica)
+            .filter(|&host| self.machines[host].requested_replicas.contains(&replica))
+    }
+
+    /// Asks for a successor of `replica` on the same machine. From then on, no rebuild waits for another,
+    /// and none starts or is cancelled because of a silent member.
+    pub fn request_in_place_rebuild(&mut self, replica: ReplicaId) {
+        let host = self.find_host(replica).expect("every member has a host");
+        self.machines[host].requested_replicas.insert(replica);
+        self.settings.version += 1;
+        self.settings.rebuild_delay_s = NonZeroU32::MAX;
+        self.settings.max_concurrent_rebuilds = NonZeroU32::MAX;
+    }
+
+    pub fn find_machine(&self, address: SocketAddr) -> Result<usize, InvalidRequest> {
         let is_match = |machine: &MachineRecord| {
             machine.agent.address == address && machine.status != MachineStatus::Removed
         };
         self.machines.iter().position(is_match).ok_or_else(|| {
             let message = format!("the cluster has no agent at {address}; see `cluster machines`");
-            AgentError::InvalidRequest(message)
+            InvalidRequest(message)
         })
     }
 
@@ -189,9 +192,7 @@ impl ClusterState {
     ) -> Result<(), String> {
         let others = self.list_server_machines().filter(|&other| Some(other) != machine);
         let agents = others.map(|other| self.machines[other].agent.clone());
-        crate::inventory::check_reachability(&Vec::from_iter(
-            agents.chain([AgentEntry::new(address)]),
-        ))
+        crate::check_reachability(&Vec::from_iter(agents.chain([AgentEntry::new(address)])))
     }
 
     /// The servers of `machine` keep their ports and move to the IP address of `address`.
@@ -203,60 +204,5 @@ impl ClusterState {
         }
         self.machines[machine].agent.address = address;
         self.machines[machine].version += 1;
-    }
-
-    /// Returns `None` if the cluster has never started, or only under release 0.1.0.
-    pub(crate) fn load(directory: &ClusterDirectory) -> Result<Option<Self>, FileError> {
-        let path = directory.path().join(PLACEMENT_FILE);
-        if !path.exists() {
-            return Ok(None);
-        }
-        let topology = directory.load_topology()?;
-        let PlacementFile { format_version, settings, mut machines } = read_toml(&path)?;
-        if format_version != FORMAT_VERSION {
-            return Err(FileError::new(
-                &path,
-                format!("`format_version` must be {FORMAT_VERSION}"),
-            ));
-        }
-        // A power loss between the two files leaves hosts of shards that were never added.
-        for machine in &mut machines {
-            machine.replicas.retain(|replica| replica.shard.0 < topology.shard_count());
-        }
-        Ok(Some(Self { topology, machines, settings }))
-    }
-
-    /// Merges this state into that of `directory`. Several processes may do so at once.
-    pub(crate) fn store(&self, directory: &ClusterDirectory) -> Result<(), FileError> {
-        self.store_change(directory, |_| Ok::<_, FileError>(())).map(drop)
-    }
-
-    /// Like [`Self::store`], and applies `change` to the merged state under the same lock.
-    pub(crate) fn store_change<T, E: From<FileError>>(
-        &self,
-        directory: &ClusterDirectory,
-        change: impl FnOnce(&mut Self) -> Result<T, E>,
-    ) -> Result<(Self, T), E> {
-        let lock_path = directory.path().join(LOCK_FILE);
-        let lock = File::create(&lock_path).and_then(|file| file.lock().map(|()| file));
-        let _lock = lock.map_err(|error| FileError::new(&lock_path, error))?;
-        let (mut merged, stored) = (self.clone(), Self::load(directory)?);
-        match &stored {
-            Some(stored) => _ = merged.merge(stored),
-            None => directory.store_topology(&self.topology)?,
-        }
-        let output = change(&mut merged)?;
-        if stored.as_ref() != Some(&merged) {
-            merged.clone().write_files(directory)?;
-        }
-        Ok((merged, output))
-    }
-
-    fn write_files(self, directory: &ClusterDirectory) -> Result<(), FileError> {
-        // In this order, every member of the stored map has a host.
-        let Self { topology, machines, settings } = self;
-        let file = PlacementFile { format_version: FORMAT_VERSION, settings, machines };
-        write_toml(&directory.path().join(PLACEMENT_FILE), &file)?;
-        directory.update_topology(&topology)
     }
 }

@@ -6,15 +6,16 @@ use std::time::Duration;
 use flushline_protocol::{LogStatus, ReplicaId, ReplicaIndex, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterState, MachineRecord, MachineStatus};
+use crate::{ClusterState, MachineStatus};
 
 /// A member that its leader has heard within this time is present.
 const PRESENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The least time that a new member gets for its first answer.
 const LEARNER_START_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_CANCELLATIONS_PER_MACHINE: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum RebuildStep {
     Replace { member: ReplicaIndex, is_requested: bool },
     Cancel { learner: ReplicaIndex },
 }
@@ -64,7 +65,7 @@ impl Capacity {
 }
 
 /// `log` is the status of the shard's leader. A shard has one learner at a time.
-pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Option<Step> {
+pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Option<RebuildStep> {
     let get_silence = |index| {
         let follower = log.followers.iter().find(|follower| follower.index == index);
         Duration::from_millis(follower.map_or(0, |follower| follower.silence_ms))
@@ -74,22 +75,53 @@ pub fn plan_step(state: &ClusterState, shard: ShardId, log: &LogStatus) -> Optio
     if let Some((&learner, &replaced)) = membership.learners.first_key_value() {
         // The agent that added a learner may have failed before it could publish its address.
         let is_placed = state.topology.get_address(ReplicaId { shard, index: learner }).is_some();
+        // Only on a predetermined machine can a second placement not conflict with the first.
+        let is_in_place =
+            |&index: &_| state.find_in_place_host(ReplicaId { shard, index }).is_some();
+        if let Some(member) = replaced.filter(is_in_place) {
+            return (!is_placed).then_some(RebuildStep::Replace { member, is_requested: true });
+        }
         let timeout = LEARNER_START_TIMEOUT.max(if is_placed { delay } else { Duration::ZERO });
         let has_returned = |member| {
             membership.voters.contains(&member)
                 && get_silence(member) < PRESENCE_TIMEOUT
                 && !is_leaving(member)
         };
-        let is_obsolete = get_silence(learner) >= timeout
-            || is_leaving(learner)
-            || replaced.is_some_and(has_returned);
-        return is_obsolete.then_some(Step::Cancel { learner });
+        // Each cancellation uses up a member index, so none may repeat without end.
+        let is_first_attempt = membership.contains(ReplicaIndex(learner.0 - 1));
+        let host = state.find_host(ReplicaId { shard, index: learner });
+        let has_alternative = |index| {
+            state.list_eligible_machines(ReplicaId { shard, index }).any(|machine| {
+                Some(machine) != host
+                    && count_cancellations(state, machine, shard, membership.voters.last().copied())
+                        < MAX_CANCELLATIONS_PER_MACHINE
+            })
+        };
+        let is_obsolete = is_leaving(learner)
+            || if get_silence(learner) >= timeout {
+                !is_placed
+                    || replaced.is_none_or(|member| has_returned(member) || has_alternative(member))
+            } else {
+                is_first_attempt && replaced.is_some_and(has_returned)
+            };
+        return is_obsolete.then_some(RebuildStep::Cancel { learner });
     }
     // The most silent member is first, because replacing it restores a copy.
     let members = membership.iter_members();
     let members = members.filter(|&member| get_silence(member) >= delay || is_leaving(member));
     let member = members.max_by_key(|&member| get_silence(member))?;
-    Some(Step::Replace { member, is_requested: is_leaving(member) })
+    Some(RebuildStep::Replace { member, is_requested: is_leaving(member) })
+}
+
+/// Counts the rebuilds of `shard` on `machine` that were cancelled after `newest_member` joined.
+fn count_cancellations(
+    state: &ClusterState,
+    machine: usize,
+    shard: ShardId,
+    newest_member: Option<ReplicaIndex>,
+) -> usize {
+    let replicas = state.machines[machine].replicas.iter();
+    replicas.filter(|id| id.shard == shard && Some(id.index) > newest_member).count()
 }
 
 /// Many machines rarely fail together for good, and rebuilding them all would overload the rest. A
@@ -124,13 +156,11 @@ pub fn select_machine(
     // Rotating by shard spreads the rebuilds that several agents plan at the same moment.
     let offset = usize::from(replaced.shard.0) % candidates.len().max(1);
     candidates.rotate_left(offset);
-    let newest_member = state.topology.list_members(replaced.shard).last();
+    let newest_member = state.topology.list_members(replaced.shard).last().map(|id| id.index);
     candidates.sort_by_key(|&(&machine, capacity)| {
-        let MachineRecord { replicas, requested_replicas, .. } = &state.machines[machine];
+        let requested_replicas = &state.machines[machine].requested_replicas;
         // A machine on which a rebuild of this shard was cancelled may be unable to run servers.
-        let is_cancelled =
-            |&&id: &&ReplicaId| id.shard == replaced.shard && Some(id) > newest_member;
-        let cancelled_count = replicas.iter().filter(is_cancelled).count();
+        let cancelled_count = count_cancellations(state, machine, replaced.shard, newest_member);
         (!requested_replicas.contains(&replaced), cancelled_count, capacity.replica_count)
     });
     let results = candidates
@@ -141,11 +171,11 @@ pub fn select_machine(
 
 #[cfg(test)]
 mod tests {
+    use flushline_protocol::Topology;
     use flushline_protocol::{ClusterConfig, ClusterMap, FollowerStatus, Membership};
-    use flushline_transport::Topology;
 
     use super::*;
-    use crate::{AgentEntry, ClusterSettings};
+    use crate::{AgentEntry, ClusterSettings, MachineRecord};
 
     const SHARD: ShardId = ShardId(0);
 
@@ -176,7 +206,7 @@ mod tests {
     }
 
     /// `silences_s` starts at member 1. A third element adds learner 3, which replaces member 2.
-    fn plan_for_silences(state: &ClusterState, silences_s: &[u64]) -> Option<Step> {
+    fn plan_for_silences(state: &ClusterState, silences_s: &[u64]) -> Option<RebuildStep> {
         let mut log = LogStatus { membership: Membership::new(3), ..Default::default() };
         for (silence_s, index) in silences_s.iter().zip((1..).map(ReplicaIndex)) {
             log.followers.push(FollowerStatus {
@@ -194,8 +224,9 @@ mod tests {
     #[test]
     fn member_is_replaced_after_the_delay_or_when_its_machine_drains() {
         let mut state = create_state("abcd");
-        let replace =
-            |index, is_requested| Some(Step::Replace { member: ReplicaIndex(index), is_requested });
+        let replace = |index, is_requested| {
+            Some(RebuildStep::Replace { member: ReplicaIndex(index), is_requested })
+        };
         assert_eq!(plan_for_silences(&state, &[0, 299]), None);
         assert_eq!(plan_for_silences(&state, &[0, 300]), replace(2, false));
         state.machines[0].status = MachineStatus::Draining;
@@ -206,7 +237,7 @@ mod tests {
     #[test]
     fn rebuild_is_cancelled_when_its_member_returns_or_its_learner_is_lost() {
         let mut state = create_state("abcd");
-        let cancel = Some(Step::Cancel { learner: ReplicaIndex(3) });
+        let cancel = Some(RebuildStep::Cancel { learner: ReplicaIndex(3) });
         assert_eq!(plan_for_silences(&state, &[0, 400, 19]), None);
         assert_eq!(plan_for_silences(&state, &[0, 400, 20]), cancel);
         state.topology.map.set_address(get_replica(3), state.machines[3].agent.address);
@@ -215,6 +246,33 @@ mod tests {
         assert_eq!(plan_for_silences(&state, &[0, 0, 0]), cancel);
         state.machines[2].status = MachineStatus::Draining;
         assert_eq!(plan_for_silences(&state, &[0, 0, 0]), None);
+    }
+
+    #[test]
+    fn cancellations_cannot_use_up_the_member_indexes() {
+        let count_attempts = |member_silence_ms, learner_silence_ms| {
+            let mut state = create_state("abcde");
+            let is_kept = |index| {
+                let learner = get_replica(index);
+                let machine =
+                    select_machine(&state, get_replica(2), &create_capacities(0..5), 0).unwrap();
+                state.machines[machine].replicas.insert(learner);
+                state.topology.map.set_address(learner, state.machines[machine].agent.address);
+                let mut log = LogStatus { membership: Membership::new(3), ..Default::default() };
+                log.membership.learners.insert(learner.index, Some(ReplicaIndex(2)));
+                for (index, silence_ms) in
+                    [(ReplicaIndex(2), member_silence_ms), (learner.index, learner_silence_ms)]
+                {
+                    log.followers.push(FollowerStatus { index, silence_ms, ..Default::default() });
+                }
+                let step = plan_step(&state, SHARD, &log);
+                state.topology.map.remove_member(learner);
+                step.is_none()
+            };
+            (3..=u8::MAX).position(is_kept).map(|index| index + 1)
+        };
+        assert_eq!(count_attempts(0, 0), Some(2));
+        assert_eq!(count_attempts(400_000, 400_000), Some(4));
     }
 
     #[test]

@@ -1,0 +1,74 @@
+//! The stored form of the cluster state: `placement.toml` and `topology.toml`.
+
+use std::fs::File;
+
+use flushline_control::{ClusterSettings, ClusterState, MachineRecord};
+use flushline_transport::{ClusterDirectory, FileError, read_toml, write_toml};
+use serde::{Deserialize, Serialize};
+
+const PLACEMENT_FILE: &str = "placement.toml";
+const LOCK_FILE: &str = "placement.lock";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PlacementFile {
+    format_version: u32,
+    settings: ClusterSettings,
+    machines: Vec<MachineRecord>,
+}
+
+/// Returns `None` if the cluster has never started, or only under release 0.1.0.
+pub(crate) fn load_state(directory: &ClusterDirectory) -> Result<Option<ClusterState>, FileError> {
+    let path = directory.path().join(PLACEMENT_FILE);
+    if !path.exists() {
+        return Ok(None);
+    }
+    let topology = directory.load_topology()?;
+    let PlacementFile { format_version, settings, mut machines } = read_toml(&path)?;
+    if format_version != FORMAT_VERSION {
+        return Err(FileError::new(&path, format!("`format_version` must be {FORMAT_VERSION}")));
+    }
+    // A power loss between the two files leaves hosts of shards that were never added.
+    for machine in &mut machines {
+        machine.replicas.retain(|replica| replica.shard.0 < topology.shard_count());
+    }
+    Ok(Some(ClusterState { topology, machines, settings }))
+}
+
+/// Merges this state into that of `directory`. Several processes may do so at once.
+pub(crate) fn store_state(
+    state: &ClusterState,
+    directory: &ClusterDirectory,
+) -> Result<(), FileError> {
+    store_change(state, directory, |_| Ok::<_, FileError>(())).map(drop)
+}
+
+/// Like [`store_state`], and applies `change` to the merged state under the same lock.
+pub(crate) fn store_change<T, E: From<FileError>>(
+    state: &ClusterState,
+    directory: &ClusterDirectory,
+    change: impl FnOnce(&mut ClusterState) -> Result<T, E>,
+) -> Result<(ClusterState, T), E> {
+    let lock_path = directory.path().join(LOCK_FILE);
+    let lock = File::create(&lock_path).and_then(|file| file.lock().map(|()| file));
+    let _lock = lock.map_err(|error| FileError::new(&lock_path, error))?;
+    let (mut merged, stored) = (state.clone(), load_state(directory)?);
+    match &stored {
+        Some(stored) => _ = merged.merge(stored),
+        None => directory.store_topology(&state.topology)?,
+    }
+    let output = change(&mut merged)?;
+    if stored.as_ref() != Some(&merged) {
+        write_files(merged.clone(), directory)?;
+    }
+    Ok((merged, output))
+}
+
+fn write_files(state: ClusterState, directory: &ClusterDirectory) -> Result<(), FileError> {
+    // In this order, every member of the stored map has a host.
+    let ClusterState { topology, machines, settings } = state;
+    let file = PlacementFile { format_version: FORMAT_VERSION, settings, machines };
+    write_toml(&directory.path().join(PLACEMENT_FILE), &file)?;
+    directory.update_topology(&topology)
+}

@@ -1,0 +1,23 @@
+//! The decisions that change a cluster's members, shards and leaders, as state machines.
+//!
+//! Each machine has a [`ControlCore`], which spreads the [`ClusterState`], rebuilds members and
+//! balances leaders. An operator's command has a [`Growth`]. The agents and the simulator drive both.
+
+mod agent_entry;
+mod balance;
+mod control_core;
+mod gossip;
+mod growth;
+mod rebuild;
+mod state;
+
+pub use agent_entry::{AgentEntry, AgentRole, check_reachability, list_all_roles};
+pub use control_core::{ControlCall, ControlConfig, ControlCore, ControlReply, LocalStatuses};
+pub use growth::{DiskDisposal, Growth, GrowthStep, select_disk_disposal};
+pub use rebuild::{Capacity, RebuildBlocker};
+pub use state::{ClusterSettings, ClusterState, MachineRecord, MachineStatus, StateDigest};
+
+/// An operator asked for something that the cluster cannot do.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InvalidRequest(pub String);

@@ -1,0 +1,271 @@
+//! Replaces the absent and the drained members of the shards that this machine leads.
+//!
+//! 1. The agent asks every machine for its capacity, and reserves room on one.
+//! 2. The leader commits a learner with the next unused index. This needs its quorum, and succeeds
+//!    for one request only, so no two machines ever get the same member.
+//! 3. The agent publishes the member's machine and address. That machine starts it on a blank disk.
+//! 4. When the learner has caught up, the leader promotes it and removes the replaced member in one
+//!    change. Whichever agent then hosts the leader publishes the removal.
+//!
+//! All progress is in the shard's log and the cluster state, so any agent can continue a rebuild.
+
+mod plan;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use flushline_protocol::{
+    AdminReply, AdminRequest, MembershipChange, ReplicaId, ShardId, Timestamp,
+};
+
+pub use self::plan::{Capacity, RebuildBlocker};
+use self::plan::{RebuildStep, check_silent_machines, plan_step, select_machine};
+use crate::control_core::Context;
+use crate::{ControlCall, ControlReply, LocalStatuses};
+
+/// A step must be planned for this long before it is taken. After an election every member
+/// appears to be present at first.
+const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
+/// Each attempt asks every machine, so a larger cluster retries less often.
+const RETRY_DELAY_PER_MACHINE: Duration = Duration::from_millis(30);
+/// Each rebuild uses up a member index, so the delay before it grows with each cancelled one.
+const MAX_REPEAT_DELAY: Duration = Duration::from_secs(6 * 3600);
+
+#[derive(Clone, Copy)]
+struct Attempt {
+    leader: ReplicaId,
+    replaced: ReplicaId,
+    successor: ReplicaId,
+    is_requested: bool,
+    required_bytes: u64,
+    /// An earlier attempt has added the successor, but has not placed it.
+    has_learner: bool,
+}
+
+/// What an attempt waits for. `target` is the machine of the successor.
+#[derive(Clone, Copy)]
+enum Phase {
+    Survey,
+    Delay { target: usize, deadline: Timestamp },
+    Confirmation { target: usize },
+    Reservation { target: usize },
+    Commit { target: usize, address: SocketAddr },
+}
+
+enum Activity {
+    Starting(Attempt, Phase),
+    Cancelling(ShardId),
+}
+
+#[derive(Default)]
+pub struct Rebuilder {
+    /// At most one step runs at a time, because each outdates the statuses.
+    activity: Option<Activity>,
+    /// The step that each shard needs, and when to attempt it.
+    pending_steps: BTreeMap<ShardId, (RebuildStep, Timestamp)>,
+    /// The rebuilds that were cancelled since each shard last needed none.
+    cancellation_counts: BTreeMap<ShardId, u32>,
+    pub blockers: BTreeMap<ShardId, (ReplicaId, RebuildBlocker)>,
+}
+
+impl Rebuilder {
+    pub fn advance(&mut self, context: &mut Context, statuses: &LocalStatuses) {
+        let mut leaders = statuses.clone();
+        leaders.retain(|_, status| status.is_serving);
+        self.plan_steps(context, &leaders);
+        match self.activity {
+            None => self.start_due_step(context, &leaders),
+            Some(Activity::Starting(attempt, Phase::Delay { target, deadline }))
+                if context.now >= deadline =>
+            {
+                self.set_phase(attempt, Ok(Some(attempt.request_confirmation(context, target))));
+            }
+            Some(_) => {}
+        }
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, reply: Option<ControlReply>) {
+        match self.activity.take().zip(reply) {
+            Some((Activity::Cancelling(shard), ControlReply::Admin(AdminReply::Done))) => {
+                tracing::info!(%shard, "rebuild cancelled");
+                *self.cancellation_counts.entry(shard).or_default() += 1;
+            }
+            Some((Activity::Starting(attempt, phase), reply)) => {
+                self.set_phase(attempt, attempt.handle_reply(context, phase, reply));
+            }
+            _ => {}
+        }
+    }
+
+    fn set_phase(&mut self, attempt: Attempt, result: Result<Option<Phase>, RebuildBlocker>) {
+        match result {
+            Ok(phase) => self.activity = phase.map(|phase| Activity::Starting(attempt, phase)),
+            Err(blocker) => {
+                _ = self.blockers.insert(attempt.leader.shard, (attempt.replaced, blocker))
+            }
+        }
+    }
+
+    fn plan_steps(&mut self, context: &mut Context, leaders: &LocalStatuses) {
+        let (state, previous_steps) =
+            (&mut *context.state, std::mem::take(&mut self.pending_steps));
+        for (&ReplicaId { shard, .. }, status) in leaders {
+            for member in Vec::from_iter(state.topology.list_members(shard)) {
+                if context.config.publishes_removals
+                    && status.log.membership.is_removed(member.index)
+                {
+                    state.topology.map.remove_member(member);
+                }
+            }
+            if let Some(step) = plan_step(state, shard, &status.log) {
+                let cancellation_count = *self.cancellation_counts.get(&shard).unwrap_or(&0);
+                let delay = match step {
+                    RebuildStep::Cancel { .. } => CONFIRMATION_DELAY,
+                    RebuildStep::Replace { member: index, .. }
+                        if state.find_in_place_host(ReplicaId { shard, index }).is_some() =>
+                    {
+                        Duration::ZERO
+                    }
+                    RebuildStep::Replace { .. } => MAX_REPEAT_DELAY
+                        .min(CONFIRMATION_DELAY * 4u32.saturating_pow(cancellation_count)),
+                };
+                let previous = previous_steps.get(&shard).filter(|previous| previous.0 == step);
+                self.pending_steps.insert(shard, *previous.unwrap_or(&(step, context.now + delay)));
+            } else if status.log.membership.learners.is_empty() {
+                self.cancellation_counts.remove(&shard);
+            }
+        }
+        self.blockers.retain(|shard, _| self.pending_steps.contains_key(shard));
+    }
+
+    fn start_due_step(&mut self, context: &mut Context, leaders: &LocalStatuses) {
+        let steps = leaders
+            .keys()
+            .filter_map(|&leader| Some((leader, *self.pending_steps.get(&leader.shard)?)));
+        let due_steps = steps.filter(|(_, (_, time))| *time <= context.now);
+        let Some((leader, (step, _))) = due_steps.min_by_key(|(_, (_, time))| *time) else {
+            return;
+        };
+        let retry_delay =
+            CONFIRMATION_DELAY + RETRY_DELAY_PER_MACHINE * context.state.machines.len() as u32;
+        self.pending_steps.insert(leader.shard, (step, context.now + retry_delay));
+        let (replaced, is_requested) = match step {
+            RebuildStep::Replace { member, is_requested } => {
+                (ReplicaId { index: member, ..leader }, is_requested)
+            }
+            RebuildStep::Cancel { learner } => {
+                self.activity = Some(Activity::Cancelling(leader.shard));
+                return change_membership(context, leader, MembershipChange::Remove(learner));
+            }
+        };
+        let log = &leaders[&leader].log;
+        let learner = log.membership.learners.keys().next().copied();
+        let Some(index) = learner.or(log.membership.next_index()) else {
+            self.blockers.insert(leader.shard, (replaced, RebuildBlocker::NoMemberIndex));
+            return;
+        };
+        let attempt = Attempt {
+            leader,
+            replaced,
+            successor: ReplicaId { index, ..leader },
+            is_requested,
+            // The margin is for compactions, and for what the shard gains during the transfer.
+            required_bytes: log.used_bytes + log.used_bytes / 4 + context.config.log_bytes,
+            has_learner: learner.is_some(),
+        };
+        let learners = leaders.values().flat_map(|status| &status.log.membership.learners);
+        let result =
+            if learners.count() >= context.state.settings.max_concurrent_rebuilds.get() as usize {
+                Err(RebuildBlocker::ConcurrencyLimit)
+            } else if let Some(target) = context.state.find_in_place_host(replaced) {
+                Ok(attempt.request_confirmation(context, target))
+            } else {
+                context.calls.push(ControlCall::SurveyMachines);
+                Ok(Phase::Survey)
+            };
+        self.set_phase(attempt, result.map(Some));
+    }
+}
+
+impl Attempt {
+    /// Returns the next phase, or `None` if the attempt has ended.
+    fn handle_reply(
+        self,
+        context: &mut Context,
+        phase: Phase,
+        reply: ControlReply,
+    ) -> Result<Option<Phase>, RebuildBlocker> {
+        let Self { leader, replaced, successor, is_requested, required_bytes, .. } = self;
+        Ok(match (phase, reply) {
+            (Phase::Survey, ControlReply::Capacities(capacities)) => {
+                if !is_requested {
+                    check_silent_machines(context.state, &capacities)?;
+                }
+                let target = select_machine(context.state, replaced, &capacities, required_bytes)?;
+                // A survey that succeeds because a partition has just healed precedes the member's first answer.
+                let host = context.state.find_host(replaced);
+                Some(if !is_requested && host.is_some_and(|host| capacities.contains_key(&host)) {
+                    Phase::Delay { target, deadline: context.now + CONFIRMATION_DELAY }
+                } else {
+                    self.request_confirmation(context, target)
+                })
+            }
+            (Phase::Confirmation { target }, ControlReply::Admin(AdminReply::Status(status))) => {
+                let expected = RebuildStep::Replace { member: replaced.index, is_requested };
+                (plan_step(context.state, leader.shard, &status.log) == Some(expected)).then(|| {
+                    context.calls.push(ControlCall::ReserveReplica {
+                        machine: target,
+                        replica: successor,
+                        required_bytes,
+                    });
+                    Phase::Reservation { target }
+                })
+            }
+            (Phase::Reservation { target }, ControlReply::Reservation(result))
+                if self.has_learner =>
+            {
+                self.publish_successor(context, target, result?);
+                None
+            }
+            (Phase::Reservation { target }, ControlReply::Reservation(result)) => {
+                let (address, member, replaces) = (result?, successor.index, Some(replaced.index));
+                change_membership(
+                    context,
+                    leader,
+                    MembershipChange::AddLearner { member, replaces },
+                );
+                Some(Phase::Commit { target, address })
+            }
+            (Phase::Commit { target, address }, ControlReply::Admin(AdminReply::Done)) => {
+                self.publish_successor(context, target, address);
+                None
+            }
+            _ => None,
+        })
+    }
+
+    fn request_confirmation(self, context: &mut Context, target: usize) -> Phase {
+        let request = AdminRequest::GetStatus { with_details: false };
+        context.calls.push(ControlCall::Admin { replica: self.leader, request });
+        Phase::Confirmation { target }
+    }
+
+    fn publish_successor(self, context: &mut Context, target: usize, address: SocketAddr) {
+        tracing::info!(successor = %self.successor, replaced = %self.replaced, %address, "rebuild started");
+        let state = &mut *context.state;
+        state.machines[target].replicas.insert(self.successor);
+        state.topology.map.set_address(self.successor, address);
+        let members = state.topology.list_members(self.leader.shard);
+        let mut hosts = BTreeSet::from_iter(members.filter_map(|member| state.find_host(member)));
+        hosts.remove(&context.config.machine_index);
+        context.calls.extend(hosts.into_iter().map(|machine| ControlCall::PushState { machine }));
+    }
+}
+
+fn change_membership(context: &mut Context, leader: ReplicaId, change: MembershipChange) {
+    context.calls.push(ControlCall::Admin {
+        replica: leader,
+        request: AdminRequest::ChangeMembership(change),
+    });
+}
