@@ -12,4 +12,6 @@ A review found nine ways in which a command reported a false success or left a c
 | The exporter lost its listener. | Restart `tiny_http`, or accept connections ourselves. | A fixed pool of threads with `httparse`, which also bounds the descriptors. |
 | Cancelled rebuilds used up member indexes. | Reuse indexes, or bound the cancellations. | Bound them. Fencing, the map and the checker all rely on an index being final. With two spare machines that never start a server, a rebuild now takes 4 indexes, and one for a member that keeps returning takes 2. Both were unbounded. |
 
-`tests/cluster/random_commands.rs` kills random commands and repeats them.
+`tests/cluster/random_commands.rs` kills random commands and repeats them. It found two races that reading had missed. A
+repeated `upgrade` met an agent that was still restarting, and now waits for it. An agent saw a killed `up` disconnect only
+after its repetition had connected, and ended the deployment; the newest connection now owns it.

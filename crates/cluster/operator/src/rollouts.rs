@@ -2,12 +2,16 @@
 //! interruption.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use flushline_agent::{AgentError, ClusterSettings};
 use flushline_transport::{Rotation, Secrets, TlsIdentity};
 
 use crate::Operator;
 use crate::status::fetch_statuses;
+
+/// An interrupted upgrade may have left an agent in its restart.
+const PENDING_RESTART_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Operator<'_> {
     pub fn change_settings(
@@ -33,8 +37,10 @@ impl Operator<'_> {
     /// Returns the agents whose executable had not changed, each with its path.
     pub fn restart_agents(&self) -> Result<Vec<(SocketAddr, String)>, AgentError> {
         let mut unchanged = Vec::new();
-        self.deployment.get_status()?;
         let state = self.deployment.get_state();
+        for machine in state.list_server_machines() {
+            self.deployment.wait_for_agent(machine, None, PENDING_RESTART_TIMEOUT)?;
+        }
         for machine in state.list_server_machines() {
             tracing::info!("restarting {}", state.machines[machine].agent.address);
             let replicas: Vec<_> = state.list_hosted_replicas(machine).collect();

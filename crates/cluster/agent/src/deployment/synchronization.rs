@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flushline_protocol::ReplicaId;
+use flushline_protocol::{ReplicaId, Timestamp};
 use flushline_transport::{ClusterDirectory, Identity, Rotation, Secrets, read_running_clock};
 
 use super::Deployment;
@@ -95,17 +95,27 @@ impl Deployment {
     ) -> Result<Option<String>, AgentError> {
         let previous = self.call_agent(agent, GetStatus {})?.start_time;
         let unchanged_path = self.call_agent(agent, RestartAgent {})?;
+        self.wait_for_agent(agent, Some(previous), timeout).map(|()| unchanged_path)
+    }
+
+    /// Reconnects until `agent` answers with a start time other than `previous_start_time`.
+    pub fn wait_for_agent(
+        &self,
+        agent: usize,
+        previous_start_time: Option<Timestamp>,
+        timeout: Duration,
+    ) -> Result<(), AgentError> {
         let deadline = read_running_clock() + timeout;
         loop {
-            std::thread::sleep(RECONNECT_INTERVAL);
-            self.connect_agent(&self.get_state(), agent)?;
             match self.call_agent(agent, GetStatus {}) {
-                Ok(status) if status.start_time != previous => return Ok(unchanged_path),
+                Ok(status) if Some(status.start_time) != previous_start_time => return Ok(()),
                 _ if read_running_clock() < deadline => {}
                 result => {
                     return result.and(Err(AgentError::Failed("the agent did not restart".into())));
                 }
             }
+            std::thread::sleep(RECONNECT_INTERVAL);
+            self.connect_agent(&self.get_state(), agent)?;
         }
     }
 

@@ -124,6 +124,9 @@ impl Agent {
             }
             self.deployment = Some(ActiveDeployment::new(id, machine, Some(connection)));
         }
+        // The close of a killed command's connection may be seen after the request of its repetition.
+        let active = self.get_deployment(id)?;
+        active.owner = active.owner.map(|owner| owner.max(connection));
         self.get_changed_state(id, known_digest)
     }
 
