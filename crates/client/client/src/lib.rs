@@ -60,5 +60,4 @@ pub use flushline_protocol::{
 pub use handles::{MAX_QUEUED_WATCH_EVENTS, OpenFile, Watcher};
 pub use operations::{ChangedInode, Listing, Mutation, Page, Usage};
 pub use paths::FinalSymlink;
-pub use resolution::PathSteps;
 pub use stripes::Layout;

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard};
 
 use flushline_client_core::{
-    Config, Failure, PathCache, PathResolver, Progress, Resolution, Response, StepId,
+    Config, Failure, PathCache, PathResolver, Progress, Resolution, Response,
 };
-use flushline_protocol::{InodeId, Name, Operation, PathCall, Success};
+use flushline_protocol::{Operation, PathCall};
 use futures_util::future::BoxFuture;
 
 use crate::executor::spawn_inline;
@@ -47,82 +47,24 @@ impl PathState {
 /// The outer error means that the client has stopped.
 type StepResult = Result<Result<Response, Failure>>;
 
-/// A resolution in progress, from [`Client::traverse_names`].
-pub struct PathSteps {
-    client: Client,
-    resolver: PathResolver,
-    round: VecDeque<(StepId, BoxFuture<'static, StepResult>)>,
-    resolution: Option<Resolution>,
-    has_failed: bool,
-}
-
-impl PathSteps {
-    fn new(client: Client, call: PathCall) -> Self {
-        let (resolver, round) = (PathResolver::new(call), VecDeque::new());
-        let mut steps = Self { client, resolver, round, resolution: None, has_failed: false };
-        steps.poll_resolver();
-        steps
-    }
-
-    /// Returns the result of the walk's next step, and waits for no later one. Returns `None` after the
-    /// last step, and after an error.
-    pub async fn receive_step(&mut self) -> Result<Option<Success>> {
-        while self.resolution.is_none() && !self.has_failed {
-            let (id, result) = self.receive_result().await?;
-            // A step that fails because its inode was deleted makes the resolver start again.
-            if self.resolver.accepted_steps().last().is_none_or(|last| *last == id) {
-                self.has_failed = result.is_err();
-                return Ok(Some(result?.success));
-            }
-        }
-        Ok(None)
-    }
-
-    async fn receive_result(&mut self) -> Result<(StepId, Result<Response, Failure>)> {
-        let (id, result) = self.round.front_mut().expect("a pending round lacks a result");
-        let (id, result) = (*id, result.await.inspect_err(|_| self.has_failed = true)?);
-        self.round.pop_front();
-        self.resolver.handle_result(id, result.clone());
-        self.poll_resolver();
-        Ok((id, result))
-    }
-
-    fn poll_resolver(&mut self) {
-        match self.client.path_state().poll_resolver(&mut self.resolver) {
-            Progress::Round(requests) => {
-                let start_step = |(id, operation)| (id, self.client.start_step(operation));
-                self.round = requests.into_iter().map(start_step).collect();
-            }
-            Progress::Pending => {}
-            Progress::Finished(resolution) => self.resolution = Some(resolution),
-        }
-    }
-}
-
 impl Client {
-    /// Starts to resolve `names` from the directory `start`, for a caller that needs the result of each
-    /// step, such as a filesystem driver. A final symlink is not followed.
-    pub fn traverse_names(
-        &self,
-        start: InodeId,
-        names: &[Name],
-        needs_attributes: bool,
-    ) -> PathSteps {
-        let path = Vec::from_iter(names.iter().map(Name::as_bytes)).join(&b'/').into();
-        let caller = self.caller().clone();
-        let call = PathCall { caller, start, path, follows_final_symlink: false, needs_attributes };
-        PathSteps::new(self.clone(), call)
-    }
-
     /// Continues on the I/O thread, which saves two wakeups for each step.
     pub(crate) async fn resolve_call(&self, call: PathCall) -> Result<Resolution> {
-        let mut steps = PathSteps::new(self.clone(), call);
+        let client = self.clone();
+        let mut resolver = PathResolver::new(call);
         spawn_inline(async move {
+            let mut round = VecDeque::new();
             loop {
-                if let Some(resolution) = steps.resolution.take() {
-                    return Ok(resolution);
+                match client.path_state().poll_resolver(&mut resolver) {
+                    Progress::Round(requests) => {
+                        let start_step = |(id, operation)| (id, client.start_step(operation));
+                        round = requests.into_iter().map(start_step).collect();
+                    }
+                    Progress::Pending => {}
+                    Progress::Finished(resolution) => return Ok(resolution),
                 }
-                _ = steps.receive_result().await?;
+                let (id, result) = round.pop_front().expect("a pending round lacks a result");
+                resolver.handle_result(id, result.await?);
             }
         })
         .await
