@@ -20,7 +20,7 @@ model, so they must share a process.
 
 ## Measurements
 
-Both inputs are those of `docs/performance.md`. Old (4fa8b89) and new ran alternately with `--jobs 8`, on 32 shared cores at a load
+Both inputs are those of `journal/release-measurements.md`. Old (4fa8b89) and new ran alternately with `--jobs 8`, on 32 shared cores at a load
 average of 55 to 60.
 
 | Input | Build | Wall time | CPU time | Peak resident memory |

@@ -95,7 +95,7 @@ one entry per tick instead. Locks would need no plan, but a failing history coul
 | Windows of 8 ms, to stay in the cache | 3.7 and 3.9 s against the same |
 | A plan in which busier shards advance faster | 3.9, 3.3, 3.6 s against 4.2, 3.7, 3.5 s |
 
-The last three rows, and these alternating runs, use the inputs of `docs/performance.md`:
+The last three rows, and these alternating runs, use the inputs of `journal/release-measurements.md`:
 
 | Input | Before | After |
 |---|---|---|

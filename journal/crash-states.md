@@ -52,7 +52,7 @@ Neither does.
    would not have lived to see that result. The workload now confirms that the power is still on after
    each fsync. If it is not, the file must be intact under one of its two names.
 
-`docs/performance.md` has the final run.
+`journal/release-measurements.md` has the final run.
 
 ## Write calls that the kernel splits
 

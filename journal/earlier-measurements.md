@@ -1,7 +1,7 @@
 # Earlier measurements
 
 These runs of release 0.1.0 describe settings that no longer exist, or repeat a figure of
-[the performance page](../docs/performance.md) under other conditions.
+[that release](release-measurements.md) under other conditions.
 
 ## The nightly on busy machines
 

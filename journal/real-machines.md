@@ -42,7 +42,7 @@ the gain of each alone is not measured. Session resumption and connecting to fol
 
 Serial cold reads were a wrong guess. With 3 billion files a server averaged 22 device reads per second, and its drive
 thread 1% of a core, because an 11 GB image fits in the page cache. A later run on 2 shards with a dropped
-page cache was inconclusive (docs/performance.md). It had no warm control, and one of its two shards was nearly always
+page cache was inconclusive (journal/release-measurements.md). It had no warm control, and one of its two shards was nearly always
 faulted, so it does not show that the reads were the cause.
 
 The last run is slower than the seventh because of one machine, which lost 1.7 of its 4 cores to its host. The verdict

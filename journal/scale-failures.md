@@ -90,7 +90,7 @@ so each stall ran into its 10 s timeout; 9,818 operations timed out. A longer st
 This serves only the size of the window. It costs wakeups during a stall, which were not measured separately.
 
 mixed-faults passed at 40443bb with 2,492 refused operations, and at 48472ba with none; maintenance and fsync-freeze
-passed at 48472ba. At 7ece7d4 all three were inconclusive, with no idle CPU for most of each run (docs/performance.md).
+passed at 48472ba. At 7ece7d4 all three were inconclusive, with no idle CPU for most of each run (journal/release-measurements.md).
 They were not repeated at that commit. No run of this section broke a safety promise.
 
 ## Results by commit
