@@ -42,6 +42,8 @@ pub struct Context {
     pub has_data: bool,
     /// What this process erased for space as a voter, until it rejoins.
     pub erased_state: Option<ErasedState>,
+    /// See [`crate::Node::set_batching`].
+    pub is_batching: bool,
     pub health: Health,
     pub processes: ProcessTable,
     /// A vote or an acknowledgement counts only if it echoes this.
@@ -66,6 +68,7 @@ impl Context {
             read_rounds: ReadRounds::new(&config),
             outputs: VecDeque::new(),
             has_data: false,
+            is_batching: false,
             erased_state: None,
             held_messages: Vec::new(),
         }

@@ -155,6 +155,12 @@ impl Node {
         }
     }
 
+    /// While `is_batching`, a leader saves CPU time at the cost of latency: the followers that its
+    /// quorum does not need get their entries up to one heartbeat interval later.
+    pub fn set_batching(&mut self, is_batching: bool) {
+        self.context.is_batching = is_batching;
+    }
+
     /// Runs the timers and applies committed entries. Everything proposed since the last call
     /// becomes one log write and, up to 64 KiB, one append per follower.
     pub fn advance(&mut self, now: Timestamp) {

@@ -62,6 +62,17 @@ impl ReadRounds {
         self.followers[&peer].assigned
     }
 
+    pub fn is_preferred(&self, peer: ReplicaIndex) -> bool {
+        self.followers[&peer].is_preferred
+    }
+
+    /// Sends the next rounds to the followers for which `is_in_quorum` holds.
+    pub fn prefer_quorum(&mut self, is_in_quorum: impl Fn(ReplicaIndex) -> bool) {
+        for (&index, follower) in &mut self.followers {
+            follower.is_preferred = is_in_quorum(index);
+        }
+    }
+
     pub fn next_deadline(&self) -> Option<Timestamp> {
         if self.requested <= self.confirmed {
             None

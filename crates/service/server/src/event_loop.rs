@@ -33,6 +33,7 @@ pub struct Server {
     /// Present while the I/O threads run.
     search_threads: SearchThreads,
     is_offloading_searches: bool,
+    is_batching: bool,
     network: Network,
     disk: Box<dyn AsyncDevice>,
     disk_requests: Vec<IoRequest>,
@@ -87,6 +88,7 @@ impl Server {
             merge_thread: MergeThread::start(network.endpoint.waker())?,
             search_threads: SearchThreads::start(),
             is_offloading_searches: false,
+            is_batching: false,
             network,
             disk,
             disk_requests: Vec::new(),
@@ -141,6 +143,10 @@ impl Server {
             let batch_size =
                 self.search_threads.batch_size().filter(|_| self.is_offloading_searches);
             self.deliver_input(ServerInput::OffloadSearches { batch_size })?;
+        }
+        if self.network.endpoint.is_batching() != self.is_batching {
+            self.is_batching = !self.is_batching;
+            self.deliver_input(ServerInput::SetBatching(self.is_batching))?;
         }
         if self.merge_thread.poll_completion() {
             self.deliver_input(ServerInput::MergeCompleted)?;

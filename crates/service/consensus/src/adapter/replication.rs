@@ -52,6 +52,13 @@ impl RaftAdapter {
         self.write_changes();
     }
 
+    /// Returns `None` while the end of the log of `peer` is unknown.
+    pub fn count_unsent_entries(&self, peer: ReplicaIndex) -> Option<u64> {
+        let progress = self.get_progress(peer);
+        let is_matched = progress.state == ProgressState::Replicate;
+        is_matched.then(|| self.last_position().lsn.0 + 1 - progress.next_idx)
+    }
+
     /// Returns the entries that `peer` lacks, as far as flow control allows.
     pub fn take_appends(&mut self, peer: ReplicaIndex) -> Vec<LogSlice> {
         let id = to_raft_id(peer);

@@ -1,5 +1,6 @@
 //! The state of a replica that leads one term.
 
+mod deferral;
 mod flush_stall;
 mod handover;
 mod peer;
@@ -12,6 +13,7 @@ use flushline_protocol::{
 };
 use flushline_store::ReadToken;
 
+use self::deferral::AppendDeferral;
 use self::flush_stall::{FlushStallDetector, StallAction};
 use self::peer::Peer;
 use self::reconfiguration::Reconfiguration;
@@ -39,6 +41,7 @@ pub struct Leader {
     proposals: Vec<Bytes>,
     pub payload_buffer: BytesMut,
     heartbeat_deadline: Timestamp,
+    deferral: AppendDeferral,
     stall_detector: FlushStallDetector,
     snapshot_count: u64,
 }
@@ -77,6 +80,7 @@ impl Leader {
             proposals: Vec::new(),
             payload_buffer: BytesMut::new(),
             heartbeat_deadline: context.now(),
+            deferral: AppendDeferral::default(),
             stall_detector: FlushStallDetector::default(),
             snapshot_count: 0,
         };
@@ -126,9 +130,9 @@ impl Leader {
         if !self.proposals.is_empty() || snapshots.any(SnapshotSender::can_read_chunk) {
             return context.now();
         }
-        let read_deadline = context.read_rounds.next_deadline();
-        read_deadline
-            .map_or(self.heartbeat_deadline, |deadline| deadline.min(self.heartbeat_deadline))
+        let fallback_deadlines =
+            [context.read_rounds.next_deadline(), self.deferral.next_deadline()];
+        fallback_deadlines.into_iter().flatten().fold(self.heartbeat_deadline, Ord::min)
     }
 
     fn find_peer(&self, index: ReplicaIndex) -> Option<&Peer> {
@@ -174,6 +178,10 @@ impl Leader {
         if let Some(lsn) = candidates.filter(is_saved).max() {
             for peer in self.peers.iter().filter(|peer| peer.counted >= lsn) {
                 context.processes.assert_response_is_current(peer.index);
+            }
+            let has_flushed = |index| self.find_peer(index).is_some_and(|it| it.counted >= lsn);
+            if context.is_batching {
+                context.read_rounds.prefer_quorum(has_flushed);
             }
             context.raft.commit_up_to(lsn);
             let is_own_entry = context.raft.store().log().get_term(lsn) == Some(self.term);
@@ -260,13 +268,23 @@ impl Leader {
         let (configuration, now) = (context.raft.configurations().latest(), context.now());
         let confirmed = context.read_rounds.start_due_round(configuration, now, is_heartbeat);
         context.outputs.extend(confirmed.map(NodeOutput::ReadRoundConfirmed));
+        let may_defer = self.may_defer_appends(context);
         for peer in &mut self.peers {
             if is_heartbeat && peer.is_responsive(context) {
                 context.raft.resume_probing(peer.index);
             }
-            peer.send_appends(context);
+            peer.send_appends(context, may_defer);
         }
         self.advance_phase(context)
+    }
+
+    fn may_defer_appends(&mut self, context: &Context) -> bool {
+        if !context.is_batching || !self.is_serving() {
+            self.deferral = AppendDeferral::default();
+            return false;
+        }
+        let (committed, last) = (context.raft.committed_lsn(), context.raft.last_position().lsn);
+        self.deferral.track_commits(context.now(), committed, last)
     }
 
     pub fn append_proposals(&mut self, context: &mut Context) {

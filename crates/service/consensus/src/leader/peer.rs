@@ -7,6 +7,9 @@ use flushline_protocol::{Append, ConsensusMessage, Lsn, ReadRound, ReplicaIndex,
 use crate::context::Context;
 use crate::snapshot::SnapshotSender;
 
+/// A larger batch would save nothing.
+const MAX_DEFERRED_ENTRIES: u64 = 512;
+
 pub struct Peer {
     pub index: ReplicaIndex,
     pub last_response_time: Timestamp,
@@ -48,9 +51,20 @@ impl Peer {
         context.raft.get_acknowledged_lsn(self.index) >= base.max(Lsn(1))
     }
 
-    /// Sends the new entries, or an empty append if only the read round is new.
-    pub fn send_appends(&mut self, context: &mut Context) {
+    /// Sends the new entries, or an empty append if only the read round is new. With `may_defer`, the
+    /// entries of a follower that is current but not preferred wait for its next round.
+    pub fn send_appends(&mut self, context: &mut Context, may_defer: bool) {
         let read_round = context.read_rounds.get_assigned_round(self.index);
+        if may_defer
+            && read_round == self.sent_round
+            && !context.read_rounds.is_preferred(self.index)
+            && context
+                .raft
+                .count_unsent_entries(self.index)
+                .is_some_and(|it| it < MAX_DEFERRED_ENTRIES)
+        {
+            return;
+        }
         let slices = context.raft.take_appends(self.index);
         let needs_heartbeat = slices.is_empty() && read_round > self.sent_round;
         let heartbeat = needs_heartbeat.then(|| context.raft.build_heartbeat(self.index));

@@ -342,12 +342,17 @@ impl Cluster {
     }
 
     fn submit_load(&mut self, index: usize) {
-        let node = self.replicas[index].node.as_mut();
-        let Some(node) = node.filter(|node| node.has_capacity()) else { return };
+        if self.replicas[index].node.as_ref().is_some_and(Node::has_capacity) {
+            self.submit_write(index);
+            self.submit_read(index);
+        }
+    }
+
+    pub fn submit_write(&mut self, index: usize) {
+        let node = self.replicas[index].node.as_mut().unwrap();
         self.proposal_count += 1;
         let (number, expected) = (self.proposal_count, node.next_position());
         assert_eq!(*node.propose(&number.to_le_bytes(), &build_batch(number)).0, expected);
-        self.submit_read(index);
     }
 
     pub fn submit_read(&mut self, index: usize) {

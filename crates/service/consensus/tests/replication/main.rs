@@ -1,6 +1,7 @@
 //! Runs whole shards of nodes on simulated disks and a simulated network, in virtual time.
 
 mod cluster;
+mod deferral;
 mod failover;
 mod health;
 mod integrity;

@@ -26,6 +26,9 @@ impl FaultInjector {
         let [index, peer] = [(); 2].map(|()| cluster.random.sample_index(cluster.replicas.len()));
         let targets_leader = cluster.random.sample_bool(0.4);
         let index = cluster.find_leader().filter(|_| targets_leader).unwrap_or(index);
+        for node in cluster.replicas.iter_mut().filter_map(|replica| replica.node.as_mut()) {
+            node.set_batching(peer % 2 == 0);
+        }
         match cluster.random.sample_below(29) {
             0..=2 => cluster.power_off(index),
             3 => cluster.kill_process(index),

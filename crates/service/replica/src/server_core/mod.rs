@@ -58,6 +58,8 @@ pub enum ServerInput {
     OffloadSearches {
         batch_size: Option<NonZeroU8>,
     },
+    /// Whether the driver delays client input to form batches, so that CPU time counts more than latency.
+    SetBatching(bool),
 }
 
 impl From<Input> for ServerInput {
@@ -137,6 +139,9 @@ impl ServerCore {
                 self.replica.host.node.store_mut().handle_merge_completion()
             }
             ServerInput::OffloadSearches { batch_size } => self.searches.batch_size = batch_size,
+            ServerInput::SetBatching(is_batching) => {
+                self.replica.host.node.set_batching(is_batching)
+            }
             ServerInput::Advance => {
                 self.relay.advance(now);
                 self.run_relay_actions(now, InputDelay::default());

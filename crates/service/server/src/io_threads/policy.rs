@@ -10,6 +10,10 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const START_BUSY_FRACTION: f64 = 0.6;
 /// Far lower, because the threads take most of the work with them.
 const STOP_BUSY_FRACTION: f64 = 0.15;
+/// Under sparse traffic the threads take only the sending of datagrams, so they stop earlier. They
+/// also start only after this many consecutive samples, which the backlog of a failover does not fill.
+const SPARSE_STOP_BUSY_FRACTION: f64 = 0.4;
+const SPARSE_START_SAMPLE_COUNT: u32 = 6;
 /// The fractions of a sample for which the core thread may wait for a core.
 const START_RUN_QUEUE_FRACTION: f64 = 0.1;
 const STOP_RUN_QUEUE_FRACTION: f64 = 0.25;
@@ -31,7 +35,9 @@ struct Sample {
 #[derive(Default)]
 pub(super) struct OffloadPolicy {
     sample: Sample,
-    /// Present while the threads are wanted.
+    /// The consecutive samples that spoke for the threads.
+    busy_sample_count: u32,
+    /// Present while the threads should run.
     stop_time: Option<Timestamp>,
 }
 
@@ -45,12 +51,19 @@ impl OffloadPolicy {
         &mut self,
         now: Timestamp,
         busy_time: Duration,
+        is_sparse: bool,
         read_run_queue_time: impl FnOnce() -> Duration,
     ) -> bool {
         self.sample.busy_time += busy_time;
         self.sample.iteration_count += 1;
         if now - self.sample.start >= SAMPLE_INTERVAL {
-            if self.finish_sample(now, read_run_queue_time) {
+            let is_busy = self.finish_sample(now, is_sparse, read_run_queue_time);
+            self.busy_sample_count =
+                if is_busy { self.busy_sample_count.saturating_add(1) } else { 0 };
+            let is_start_delayed = is_sparse && self.stop_time.is_none();
+            if self.busy_sample_count
+                >= if is_start_delayed { SPARSE_START_SAMPLE_COUNT } else { 1 }
+            {
                 self.stop_time = Some(now + STOP_DELAY);
             }
             self.stop_time.take_if(|time| *time <= now);
@@ -62,13 +75,15 @@ impl OffloadPolicy {
     fn finish_sample(
         &mut self,
         now: Timestamp,
+        is_sparse: bool,
         read_run_queue_time: impl FnOnce() -> Duration,
     ) -> bool {
         let sample =
             std::mem::replace(&mut self.sample, Sample { start: now, ..Sample::default() });
         let elapsed = now - sample.start;
         let busy_fraction = sample.busy_time.div_duration_f64(elapsed);
-        if busy_fraction < STOP_BUSY_FRACTION || sample.request_count == 0 {
+        let stop_fraction = if is_sparse { SPARSE_STOP_BUSY_FRACTION } else { STOP_BUSY_FRACTION };
+        if busy_fraction < stop_fraction || sample.request_count == 0 {
             return false;
         }
         let total = *self.sample.run_queue_time.insert(read_run_queue_time());
@@ -89,25 +104,48 @@ mod tests {
 
     #[test]
     fn threads_run_only_for_a_busy_thread_with_batches_and_spare_cores() {
+        check_phases(
+            false,
+            1200,
+            &[
+                (0.4, 0.0, 20, false),
+                (0.7, 0.3, 20, false),
+                (0.9, 0.0, 1, false),
+                (0.9, 0.0, 20, true),
+                (0.3, 0.2, 1, true),
+                (0.1, 0.0, 20, false),
+                (0.9, 0.0, 20, true),
+                (0.6, 0.4, 20, false),
+            ],
+        );
+    }
+
+    #[test]
+    fn sparse_traffic_gets_threads_only_while_it_keeps_the_thread_busy() {
+        check_phases(
+            true,
+            200,
+            &[(0.9, 0.0, 20, false), (0.2, 0.0, 20, false), (0.9, 0.0, 20, false)],
+        );
+        check_phases(
+            true,
+            1200,
+            &[(0.9, 0.0, 20, true), (0.5, 0.0, 20, true), (0.3, 0.0, 20, false)],
+        );
+    }
+
+    fn check_phases(is_sparse: bool, iteration_count: u32, phases: &[(f64, f64, u32, bool)]) {
         const ITERATION_TIME: Duration = Duration::from_millis(1);
         let (mut policy, mut now) = (OffloadPolicy::default(), Timestamp(0));
         let (mut run_queue_time, mut uses_threads) = (Duration::ZERO, false);
-        for phase @ (busy_fraction, run_queue_fraction, request_count, expected) in [
-            (0.4, 0.0, 20, false),
-            (0.7, 0.3, 20, false),
-            (0.9, 0.0, 1, false),
-            (0.9, 0.0, 20, true),
-            (0.3, 0.2, 1, true),
-            (0.1, 0.0, 20, false),
-            (0.9, 0.0, 20, true),
-            (0.6, 0.4, 20, false),
-        ] {
-            for _ in 0..1200 {
+        for phase @ &(busy_fraction, run_queue_fraction, request_count, expected) in phases {
+            for _ in 0..iteration_count {
                 now = now + ITERATION_TIME;
                 run_queue_time += ITERATION_TIME.mul_f64(run_queue_fraction);
                 (0..request_count).for_each(|_| policy.count_request());
                 let busy_time = ITERATION_TIME.mul_f64(busy_fraction);
-                uses_threads = policy.record_iteration(now, busy_time, || run_queue_time);
+                uses_threads =
+                    policy.record_iteration(now, busy_time, is_sparse, || run_queue_time);
             }
             assert_eq!(uses_threads, expected, "phase {phase:?}");
         }

@@ -12,14 +12,16 @@ use flushline_protocol::Timestamp;
 use rustc_hash::FxBuildHasher;
 
 /// The bounds of the interval at which a server reads its clients. Each batch of requests costs a read
-/// round, an append and three flushes.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// round, an append and two flushes.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(32);
 /// Peers and the disk are polled more often, because a transaction waits for a poll at each hop.
-const MIN_PEER_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MIN_PEER_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_PEER_POLLS_PER_BATCH: u32 = 8;
 /// For an endpoint without a listener, where an operation waits for two polls. Each costs only a wakeup.
-const CLIENT_POLLS_PER_BATCH: u32 = 5;
+const CLIENT_POLLS_PER_BATCH: u32 = 10;
+/// With fewer sessions than one per this time, batches would save too little to be worth their delay.
+const MAX_SESSION_GAP: Duration = Duration::from_millis(1);
 /// Batches grow while the thread waits for a core for more than this fraction of the time.
 const MAX_RUN_QUEUE_FRACTION: f64 = 0.2;
 /// The factors by which one sample changes the batch interval.
@@ -71,10 +73,9 @@ impl Coalescer {
         if elapsed < SAMPLE_INTERVAL {
             return;
         }
-        // Below one message per interval, a delay would form no batch.
         let session_count = self.sessions.take_count();
-        self.is_active = MIN_PEER_POLL_INTERVAL * session_count >= elapsed
-            && 2 * session_count > self.input_count;
+        self.is_active =
+            MAX_SESSION_GAP * session_count >= elapsed && 2 * session_count > self.input_count;
         (self.sample_start, self.input_count) = (now, 0);
 
         let total = self.is_active.then(read_run_queue_time);

@@ -264,6 +264,11 @@ impl Endpoint {
         self.coalescer.record_input(session);
     }
 
+    /// Whether [`Self::wait`] delays input, because the traffic is sparse.
+    pub fn is_batching(&self) -> bool {
+        self.coalescer.is_active()
+    }
+
     /// Discards the connection's unsent output and unread input. It produces no further event.
     pub fn close(&mut self, id: ConnectionId) {
         if self.remove_connection(id).is_none() {

@@ -26,8 +26,8 @@ const MAX_BUSY_TIME: Duration = Duration::from_millis(1);
 const MAX_MERGE_TIME: Duration = Duration::from_micros(300);
 const STARVED_MERGE_PROBABILITY: f64 = 0.005;
 const MAX_STARVED_MERGE_TIME: Duration = Duration::from_millis(30);
-/// After this share of its iterations, a process starts or stops its search threads.
-const SEARCH_CHANGE_PROBABILITY: f64 = 0.01;
+/// After this share of its iterations, a process chooses again whether to use search threads and batches.
+const MODE_CHANGE_PROBABILITY: f64 = 0.01;
 /// More consecutive iterations whose deadline had already passed are a busy loop.
 const MAX_OVERDUE_ITERATIONS: u32 = 1_000_000;
 /// What a real server reads in one iteration.
@@ -173,10 +173,12 @@ impl<T> Cluster<T> {
         let now = self.now();
         let is_busy = self.random.sample_bool(BUSY_PROBABILITY);
         let busy_fraction = if is_busy { self.random.sample_fraction() } else { 0.0 };
-        if self.random.sample_bool(SEARCH_CHANGE_PROBABILITY) {
+        if self.random.sample_bool(MODE_CHANGE_PROBABILITY) {
             let batch_size = NonZeroU8::new(self.random.sample_below(3) as u8);
+            let is_batching = self.random.sample_bool(0.5);
             let process = self.get_process_mut(replica).expect("the process runs");
             process.core.handle_input(now, ServerInput::OffloadSearches { batch_size });
+            process.core.handle_input(now, ServerInput::SetBatching(is_batching));
         }
         loop {
             let process = self.get_process_mut(replica).expect("the process runs");
