@@ -168,6 +168,8 @@ pub enum Mutant {
     BackupOmitsAddedShard,
     /// An added shard starts on a used disk that is at its path.
     UsedDiskAdopted,
+    /// In a large cluster, a sender keeps a relay that has failed.
+    DeadRelayKept,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -278,6 +280,7 @@ impl Mutant {
             Self::WaiterLeaksLock
             | Self::TimeoutCountsPause
             | Self::NoDetour
+            | Self::DeadRelayKept
             | Self::ServerIgnoresAddedShards
             | Self::ClientIgnoresAddedMembers => Promise::Liveness,
             Self::ReorderedOverwrite | Self::CacheSurvivesPowerLoss => Promise::Reachability,

@@ -37,6 +37,27 @@ pub struct InputDelay {
     pub frame_number: u32,
 }
 
+/// The longest recent duration. It halves at a fixed interval.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DecayingMaximum {
+    sample: Duration,
+    sample_time: Timestamp,
+}
+
+impl DecayingMaximum {
+    const HALF_LIFE_S: u64 = 5;
+
+    pub fn add_sample(&mut self, now: Timestamp, sample: Duration) {
+        if sample >= self.get_value(now) {
+            *self = Self { sample, sample_time: now };
+        }
+    }
+
+    pub fn get_value(&self, now: Timestamp) -> Duration {
+        self.sample / (1 << ((now - self.sample_time).as_secs() / Self::HALF_LIFE_S).min(31))
+    }
+}
+
 /// Nanoseconds since the Unix epoch, as stored in an inode.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

@@ -5,10 +5,8 @@
 
 use std::time::Duration;
 
-use flushline_protocol::Timestamp;
+use flushline_protocol::{DecayingMaximum, Timestamp};
 
-/// A recorded maximum halves at this interval.
-const GAP_HALF_LIFE: Duration = Duration::from_secs(5);
 /// Bounds how long a single pause affects the timeouts.
 const MAX_RECORDED_GAP: Duration = Duration::from_millis(300);
 
@@ -18,24 +16,6 @@ pub struct Clock {
     running_time: Timestamp,
     longest_gap: DecayingMaximum,
     jitter: DecayingMaximum,
-}
-
-#[derive(Default)]
-struct DecayingMaximum {
-    value: Duration,
-    expiry_time: Timestamp,
-}
-
-impl DecayingMaximum {
-    fn add_sample(&mut self, now: Timestamp, sample: Duration) {
-        if now >= self.expiry_time {
-            self.value /= 2;
-        } else if sample < self.value {
-            return;
-        }
-        self.value = self.value.max(sample.min(MAX_RECORDED_GAP));
-        self.expiry_time = now + GAP_HALF_LIFE;
-    }
 }
 
 impl Clock {
@@ -58,21 +38,21 @@ impl Clock {
 
     /// Records the time between two runs of this process, or two messages from its leader.
     pub fn record_gap(&mut self, gap: Duration) {
-        self.longest_gap.add_sample(self.running_time, gap);
+        self.longest_gap.add_sample(self.running_time, gap.min(MAX_RECORDED_GAP));
         self.record_jitter(gap.saturating_sub(self.max_step));
     }
 
     /// Records by how much a timer or a message was later than expected.
     pub fn record_jitter(&mut self, delay: Duration) {
-        self.jitter.add_sample(self.running_time, delay);
+        self.jitter.add_sample(self.running_time, delay.min(MAX_RECORDED_GAP));
     }
 
     pub fn longest_recent_gap(&self) -> Duration {
-        self.longest_gap.value
+        self.longest_gap.get_value(self.running_time)
     }
 
     pub fn recent_jitter(&self) -> Duration {
-        self.jitter.value
+        self.jitter.get_value(self.running_time)
     }
 
     /// Includes pauses, so it serves to measure latencies.

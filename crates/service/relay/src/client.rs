@@ -32,7 +32,7 @@ impl ClientRelay {
     }
 
     pub fn set_cluster_map(&mut self, map: Arc<ClusterMap>) {
-        self.selector.layout.set_map(map);
+        self.selector.set_cluster_map(map);
     }
 
     /// Returns the first relay and the envelope, or `None` if `message` goes directly to `server`.
@@ -44,6 +44,7 @@ impl ClientRelay {
     ) -> Option<(ReplicaId, ClientMessage)> {
         match message {
             ClientMessage::FindLeader => self.selector.expect_answer(now, server),
+            ClientMessage::Request(_) => self.selector.monitor_relay(now, server),
             ClientMessage::Relay(_) | ClientMessage::ReportLink(_) => return None,
             _ => {}
         }
@@ -69,15 +70,15 @@ impl ClientRelay {
                 if let RelayPayload::Pong(time) = payload {
                     self.selector.handle_pong(now, server, path, time);
                 }
-                self.selector.layout.map().get_address(server)?;
+                self.selector.layout().map().get_address(server)?;
                 (server, path, payload.decode_message()?)
             }
             message => (first_hop, RelayPath::Direct, message),
         };
         // A notice is no answer, and a late answer on an abandoned path must not restore that path.
         if !matches!(message, ServerMessage::Notice(_)) {
-            self.selector.record_answer(now, server, path);
-            self.selector.confirm_if_current(server, path);
+            self.selector.record_answer(server, path);
+            self.selector.confirm_if_current(now, server, path);
         }
         if matches!(message, ServerMessage::Leader(hint) if hint.leader == Some(server.index)) {
             self.selector.handle_leader(now, server);

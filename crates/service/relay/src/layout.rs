@@ -8,13 +8,16 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flushline_faults::Mutant;
 use flushline_protocol::{ClusterMap, RelayPath, ReplicaId, ShardId};
 use flushline_random::derive_seed;
 
-/// How many other relays of a group a sender ever tries, each for two rounds of a search.
-const BACKUP_RELAY_COUNT: u32 = 3;
-/// A search with more rounds has outlasted the restart of a relay.
-const OUTAGE_ROUND_COUNT: u32 = 4;
+use crate::group_relay::GroupRelay;
+
+/// A search with this many rounds has outlasted an ordinary outage of its destination.
+const OUTAGE_ROUND_COUNT: u32 = 5;
+/// Bounds the links that a sender opens for a destination that stays down.
+const BACKUP_ROUND_COUNT: u32 = 3;
 /// How many random servers each round but the first tries.
 const RANDOM_RELAY_COUNT: u64 = 3;
 /// Covers the time that aggregation adds to nearly all round trips through a relay.
@@ -50,8 +53,8 @@ pub struct Layout {
     sender: Option<ReplicaId>,
     /// Spreads the senders over the shards of each group.
     slot: u64,
-    /// Indexed by group. Empty in a full mesh.
-    relays: Vec<ReplicaId>,
+    /// Zero in a full mesh.
+    group_count: usize,
 }
 
 impl Layout {
@@ -61,8 +64,8 @@ impl Layout {
         sender: Option<ReplicaId>,
         slot: u16,
     ) -> Self {
-        let (slot, relays) = (slot.into(), Vec::new());
-        let mut layout = Self { map: map.clone(), config, sender, slot, relays };
+        let mut layout =
+            Self { map: map.clone(), config, sender, slot: slot.into(), group_count: 0 };
         layout.set_map(map);
         layout
     }
@@ -71,72 +74,45 @@ impl Layout {
         &self.map
     }
 
-    /// Keeps each relay that is still a member of its group.
     pub fn set_map(&mut self, map: Arc<ClusterMap>) {
         let shard_count = map.open_shard_count();
         let group_count = if self.config.is_grouped(shard_count) { shard_count.isqrt() } else { 0 };
-        let relays = vec![ReplicaId::default(); group_count.into()];
-        let previous_relays = std::mem::replace(&mut self.relays, relays);
-        self.map = map;
-        for group in 0..self.relays.len() {
-            let previous = previous_relays.get(group).copied().filter(|&relay| {
-                !self.map.is_removed(relay) && self.get_group(relay.shard) == group
-            });
-            self.relays[group] = previous.unwrap_or_else(|| self.select_relay(group, 0));
-        }
+        (self.map, self.group_count) = (map, group_count.into());
     }
 
     pub fn get_relay_delay(&self) -> Duration {
         self.config.get_relay_delay(self.map.open_shard_count())
     }
 
-    pub fn is_mesh(&self) -> bool {
-        self.relays.is_empty()
+    pub fn is_sender(&self, server: ReplicaId) -> bool {
+        self.sender == Some(server)
     }
 
-    pub fn get_preferred_path(&self, destination: ReplicaId) -> RelayPath {
-        let relay = self.relays.get(self.get_group(destination.shard));
-        relay.map_or(RelayPath::Direct, |&relay| self.build_path(&[relay], destination))
+    /// Returns the sender's home relay of each group.
+    pub fn iter_home_relays(&self) -> impl Iterator<Item = ReplicaId> {
+        (0..self.group_count).map(|group| self.select_relay(group, 0, 0))
     }
 
-    /// A leader has enough packets of its own, so a relay that was elected is replaced.
-    /// Returns whether `leader` was one.
-    pub fn replace_relay(&mut self, leader: ReplicaId) -> bool {
-        let group = self.get_group(leader.shard);
-        let Some(relay) = self.relays.get_mut(group).filter(|relay| **relay == leader) else {
-            return false;
-        };
-        *relay = self.map.get_next_member(leader);
-        *relay != leader
+    /// Lists the servers in the group of `shard` that round `round` tries as relays: none in round 0,
+    /// and every server in some round.
+    pub fn list_backup_relays(&self, shard: ShardId, round: u32) -> Vec<ReplicaId> {
+        let (group, step) = (self.get_group(shard), u64::from(round));
+        let cycle_count = step / self.list_group_shards(group).count() as u64;
+        // One step from a home relay is the preferred leader, and two steps are another follower.
+        let member_steps = [0, 2 + cycle_count].into_iter().filter(|_| round > 0);
+        let relays =
+            member_steps.map(|member_step| self.select_relay(group, step, member_step as u8));
+        relays.filter(|&relay| !self.is_sender(relay)).collect()
     }
 
-    /// Lists the paths that round `round` of a search tries. Round 0 has few, because most searches
-    /// are for a destination that is down. `live_relay` is the current path's first relay, if it answers.
-    pub fn list_candidates(
-        &self,
-        destination: ReplicaId,
-        round: u32,
-        live_relay: Option<ReplicaId>,
-    ) -> Vec<RelayPath> {
-        let mut paths = vec![self.get_preferred_path(destination)];
-        if self.is_mesh() {
-            self.append_mesh_candidates(&mut paths, destination, round);
-        } else {
-            self.append_group_candidates(&mut paths, destination, round, live_relay);
-        }
-        paths
-    }
-
-    fn append_mesh_candidates(
-        &self,
-        paths: &mut Vec<RelayPath>,
-        destination: ReplicaId,
-        round: u32,
-    ) {
+    /// Lists the paths that round `round` of a search tries in a full mesh. Round 0 has few, because
+    /// most searches are for a destination that is down.
+    pub fn list_mesh_candidates(&self, destination: ReplicaId, round: u32) -> Vec<RelayPath> {
         let siblings = self.iter_siblings(Some(destination));
+        let mut paths = vec![RelayPath::Direct];
         paths.extend(siblings.clone().map(RelayPath::One));
         if round == 0 && siblings.clone().next().is_some() {
-            return;
+            return paths;
         }
         let random_relays = (0..RANDOM_RELAY_COUNT).filter_map(|index| {
             let seed = derive_seed(self.slot, u64::from(round) * RANDOM_RELAY_COUNT + index);
@@ -150,42 +126,35 @@ impl Layout {
             let second = seconds.cycle().nth(usize::from(round as u8));
             paths.extend(second.map(|second| RelayPath::Two(first, second)));
         }
+        paths
     }
 
-    /// A sender opens a link to another relay only if its own is silent. If all senders opened links
-    /// for a destination that is down or congested, their packets would congest the whole group.
-    fn append_group_candidates(
+    /// The same in a large cluster, in which the sender uses `relay` for the group of `destination`.
+    /// While that relay answers, the first rounds open no link. If all senders opened links for a
+    /// destination that is down or congested, their packets would congest the whole group.
+    pub fn list_group_candidates(
         &self,
-        paths: &mut Vec<RelayPath>,
         destination: ReplicaId,
         round: u32,
-        live_relay: Option<ReplicaId>,
-    ) {
-        let group = self.get_group(destination.shard);
-        if let Some(relay) = live_relay {
-            let siblings = self.iter_siblings(Some(destination));
-            paths.push(self.build_path(&[relay], destination));
-            paths.extend(
-                siblings.clone().map(|sibling| self.build_path(&[relay, sibling], destination)),
-            );
-            if siblings.count() > 0 {
-                return;
-            }
+        relay: &GroupRelay,
+    ) -> Vec<RelayPath> {
+        let siblings = self.iter_siblings(Some(destination));
+        let mut first_relays = vec![relay.active()];
+        let is_exhausted = round >= OUTAGE_ROUND_COUNT || siblings.clone().next().is_none();
+        if is_exhausted && !Mutant::DeadRelayKept.is_active() {
+            first_relays
+                .extend(self.list_backup_relays(destination.shard, 1 + round % BACKUP_ROUND_COUNT));
         }
-        let step = 1 + round / 2 % BACKUP_RELAY_COUNT;
-        let backup = self.select_relay(group, step.into());
-        paths.push(self.build_path(&[backup], destination));
-        if round > 0 {
-            let entries = self.iter_siblings(Some(destination)).map(|sibling| [backup, sibling]);
-            paths.extend(entries.map(|relays| self.build_path(&relays, destination)));
+        let mut paths = Vec::new();
+        for first in first_relays {
+            let seconds = siblings.clone().chain([destination]);
+            paths.extend(seconds.map(|second| self.build_path(&[first, second], destination)));
         }
-        if round >= OUTAGE_ROUND_COUNT {
-            let substitutes = self.iter_siblings(Some(self.relays[group]));
-            paths.extend(substitutes.map(|relay| self.build_path(&[relay], destination)));
-            let exits =
-                self.iter_siblings(self.sender).map(|sibling| [sibling, self.relays[group]]);
+        if round > 0 && relay.is_silent() {
+            let exits = self.iter_siblings(self.sender).map(|sibling| [sibling, relay.active()]);
             paths.extend(exits.map(|relays| self.build_path(&relays, destination)));
         }
+        paths
     }
 
     fn iter_siblings(&self, server: Option<ReplicaId>) -> impl Iterator<Item = ReplicaId> + Clone {
@@ -194,7 +163,7 @@ impl Layout {
     }
 
     /// Omits a relay that is an end of the path.
-    fn build_path(&self, relays: &[ReplicaId], destination: ReplicaId) -> RelayPath {
+    pub fn build_path(&self, relays: &[ReplicaId], destination: ReplicaId) -> RelayPath {
         let mut relays =
             relays.iter().copied().filter(|&it| it != destination && Some(it) != self.sender);
         match (relays.next(), relays.next()) {
@@ -204,28 +173,28 @@ impl Layout {
     }
 
     /// A shard that is not open yet belongs to the last group, and relays for nobody.
-    fn get_group(&self, shard: ShardId) -> usize {
+    pub fn get_group(&self, shard: ShardId) -> usize {
         let shard_count = self.map.open_shard_count();
-        usize::from(shard.0.min(shard_count - 1)) * self.relays.len() / usize::from(shard_count)
+        usize::from(shard.0.min(shard_count - 1)) * self.group_count / usize::from(shard_count)
     }
 
     fn list_group_shards(&self, group: usize) -> Range<u64> {
         let get_start = |group: usize| {
-            (group * usize::from(self.map.open_shard_count())).div_ceil(self.relays.len()) as u64
+            (group * usize::from(self.map.open_shard_count())).div_ceil(self.group_count) as u64
         };
         get_start(group)..get_start(group + 1)
     }
 
-    /// Returns the sender's relay for `step` 0, and the rest of the group for later steps. Within a
-    /// shard it starts with the member that campaigns last: the one before the preferred leader.
-    fn select_relay(&self, group: usize, step: u64) -> ReplicaId {
+    /// Without steps, returns the home relay: the member that campaigns last in the sender's shard of
+    /// `group`, which is the one before the preferred leader.
+    fn select_relay(&self, group: usize, shard_step: u64, member_step: u8) -> ReplicaId {
         let shards = self.list_group_shards(group);
         let shard_count = shards.end - shards.start;
-        let shard = ShardId((shards.start + (self.slot + step) % shard_count) as u16);
+        let shard = ShardId((shards.start + (self.slot + shard_step) % shard_count) as u16);
         let leader = self.map.get_preferred_leader(shard);
         let members = self.map.list_members(shard);
         let first = members.max_by_key(|&member| (member < leader, member)).unwrap_or(leader);
-        (0..(step / shard_count) as u8).fold(first, |member, _| self.map.get_next_member(member))
+        (0..member_step).fold(first, |member, _| self.map.get_next_member(member))
     }
 }
 
@@ -248,7 +217,8 @@ mod tests {
             let layout =
                 Layout::new(map.clone(), RelayConfig::default(), Some(sender), sender.shard.0);
             for destination in config.list_shards().map(get_leader).filter(|&it| it != sender) {
-                let relays = layout.get_preferred_path(destination).iter_relays();
+                let home = layout.iter_home_relays().nth(layout.get_group(destination.shard));
+                let relays = layout.build_path(home.as_slice(), destination).iter_relays();
                 assert!(relays.clone().all(|relay| relay != get_leader(relay.shard)));
                 let hops: Vec<_> =
                     [sender].into_iter().chain(relays).chain([destination]).collect();

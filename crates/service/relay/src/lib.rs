@@ -11,7 +11,9 @@
 //! - A path is adopted only after a ping has returned on it. The failure of a relay is no evidence
 //!   about a destination.
 
+mod answer_timeout;
 mod client;
+mod group_relay;
 mod layout;
 mod link_status;
 mod pacer;

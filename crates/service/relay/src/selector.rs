@@ -4,28 +4,27 @@
 //! query unanswered too, a search pings it on the current path and on some others. Another path is
 //! adopted only if it answers and the current one still does not, so a destination that is down or
 //! slow changes nothing. While a detour is in use, the preferred path is pinged in the background.
+//! In a large cluster, the preferred path leads through the [`GroupRelay`] of the destination's group.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_faults::Mutant;
-use flushline_protocol::{BadLink, RelayPath, RelayPayload, ReplicaId, Timestamp};
+use flushline_protocol::{BadLink, ClusterMap, RelayPath, RelayPayload, ReplicaId, Timestamp};
 
+use crate::answer_timeout::AnswerTimeout;
+use crate::group_relay::GroupRelay;
 use crate::layout::Layout;
 
-/// For the answer to a query, and for the first round of pings. Each later round waits twice as long.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(80);
-const MAX_ROUND_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long the current path may answer after another one has.
-const SWITCH_DELAY: Duration = Duration::from_millis(40);
+/// After another path has answered, the current one may take that round trip again, and at least this.
+const MIN_SWITCH_DELAY: Duration = Duration::from_millis(40);
 /// A search ends once the sender has stopped querying for this long.
 const QUERY_LIFETIME: Duration = Duration::from_millis(500);
-/// A relay counts as silent after this long without an answer. Queries are repeated more often.
-const RELAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// How often the preferred path is pinged during a detour.
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+pub const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A detour without traffic is forgotten after this long, which ends its pings.
-const DETOUR_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+pub const DETOUR_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const NEVER: Timestamp = Timestamp(u64::MAX);
 
 #[derive(Debug, PartialEq, Eq)]
@@ -59,113 +58,143 @@ struct Entry {
     state: State,
     last_use: Timestamp,
     last_query: Option<Timestamp>,
-    /// Whether a search chose `path`. Otherwise it is, or was, the preferred one.
-    is_detour: bool,
+    timeout: AnswerTimeout,
+    /// The consecutive searches on the destination's behalf that found no path.
+    failed_search_count: u32,
     /// Of the ping that found the detour, or else the expected one.
     round_trip: Duration,
 }
 
-#[derive(Default)]
-struct RelayTimes {
-    next_ping: Timestamp,
-    /// Of an answer from the relay or through it.
-    last_answer: Option<Timestamp>,
-}
-
 pub struct PathSelector {
-    pub layout: Layout,
+    layout: Layout,
+    /// Indexed by group. Empty in a full mesh.
+    relays: Vec<GroupRelay>,
     /// At most one for each server.
     entries: BTreeMap<ReplicaId, Entry>,
-    /// No entry has an earlier deadline.
+    /// No entry and no relay has an earlier deadline.
     next_deadline: Timestamp,
     retry_time: Timestamp,
     may_be_searching: bool,
-    /// In a large cluster, for each first relay of a path.
-    relays: BTreeMap<ReplicaId, RelayTimes>,
     actions: VecDeque<SelectorAction>,
+}
+
+fn get_preferred_path(layout: &Layout, relays: &[GroupRelay], destination: ReplicaId) -> RelayPath {
+    let relay = relays.get(layout.get_group(destination.shard));
+    relay.map_or(RelayPath::Direct, |relay| layout.build_path(&[relay.active()], destination))
 }
 
 impl PathSelector {
     pub fn new(layout: Layout) -> Self {
         let (entries, actions) = Default::default();
         Self {
+            relays: layout.iter_home_relays().map(GroupRelay::new).collect(),
             layout,
             entries,
             next_deadline: NEVER,
             retry_time: Timestamp(0),
             may_be_searching: false,
-            relays: BTreeMap::new(),
             actions,
         }
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Keeps each relay that is still a member of its group.
+    pub fn set_cluster_map(&mut self, map: Arc<ClusterMap>) {
+        self.layout.set_map(map);
+        let mut previous_relays = std::mem::take(&mut self.relays).into_iter();
+        let mut changed_groups = Vec::new();
+        for (group, home) in self.layout.iter_home_relays().enumerate() {
+            let is_member = |server: &ReplicaId| {
+                !self.layout.map().is_removed(*server)
+                    && self.layout.get_group(server.shard) == group
+            };
+            let kept =
+                previous_relays.next().filter(|relay| relay.list_servers().iter().all(is_member));
+            changed_groups.extend(kept.is_none().then_some(group));
+            self.relays.push(kept.unwrap_or_else(|| GroupRelay::new(home)));
+        }
+        changed_groups.into_iter().for_each(|group| self.reset_group_paths(group));
     }
 
     /// Returns the path for a message that is sent now.
     pub fn select_path(&mut self, now: Timestamp, destination: ReplicaId) -> RelayPath {
         // Every detour has a deadline.
-        if self.next_deadline == NEVER && self.layout.is_mesh() {
+        if self.next_deadline == NEVER && self.relays.is_empty() {
             return RelayPath::Direct;
         }
+        self.update_relay(destination, |relay, _| relay.record_use(now));
         let entry = self.get_entry(now, destination);
         entry.last_use = now;
-        let path = entry.path;
-        if path != self.layout.get_preferred_path(destination) {
-            self.next_deadline = self.next_deadline.min(self.retry_time.max(now));
-        }
-        path
+        entry.path
     }
 
     pub fn get_path(&self, destination: ReplicaId) -> RelayPath {
         let entry = self.entries.get(&destination);
-        entry.map_or_else(|| self.layout.get_preferred_path(destination), |entry| entry.path)
+        entry.map_or_else(
+            || get_preferred_path(&self.layout, &self.relays, destination),
+            |entry| entry.path,
+        )
     }
 
     pub fn iter_paths(&self) -> impl Iterator<Item = (ReplicaId, RelayPath)> {
         self.entries.iter().map(|(&destination, entry)| (destination, entry.path))
     }
 
+    /// The relay for the group of `destination` is tested unless it delivers an answer soon.
+    pub fn monitor_relay(&mut self, now: Timestamp, destination: ReplicaId) {
+        self.may_be_searching |= !self.relays.is_empty();
+        self.update_relay(destination, |relay, layout| {
+            if !layout.is_sender(relay.active()) {
+                relay.expect_answer(now);
+            }
+        });
+    }
+
     /// A query was sent, which `destination` answers at once if it is up.
     pub fn expect_answer(&mut self, now: Timestamp, destination: ReplicaId) {
-        self.get_entry(now, destination).last_query = Some(now);
-        self.schedule_search(now, destination, ANSWER_TIMEOUT);
+        let relay_delay = self.layout.get_relay_delay();
+        let entry = self.get_entry(now, destination);
+        entry.last_query = Some(now);
+        let deadline = entry.timeout.compute_deadline(now, 0, relay_delay);
+        self.schedule_search(now, destination, deadline);
+    }
+
+    pub fn schedule_search(&mut self, now: Timestamp, destination: ReplicaId, deadline: Timestamp) {
+        self.monitor_relay(now, destination);
+        let entry = self.get_entry(now, destination);
+        if matches!(entry.state, State::Idle) && !Mutant::NoDetour.is_active() {
+            entry.state = State::Searching { round: 0, deadline };
+            self.may_be_searching = true;
+            self.next_deadline = self.next_deadline.min(deadline);
+        }
     }
 
     /// An answer has arrived on `path` from `destination`.
-    pub fn record_answer(&mut self, now: Timestamp, destination: ReplicaId, path: RelayPath) {
-        if !self.layout.is_mesh() {
-            let times = RelayTimes { next_ping: now + ANSWER_TIMEOUT, last_answer: Some(now) };
-            self.relays.insert(path.iter_relays().next().unwrap_or(destination), times);
-        }
-    }
-
-    /// In a large cluster it first pings the path's relay, whose answer restricts the search.
-    pub fn schedule_search(&mut self, now: Timestamp, destination: ReplicaId, delay: Duration) {
-        let delay = delay + self.layout.get_relay_delay();
-        if let Some(relay) =
-            self.get_path(destination).iter_relays().next().filter(|_| !self.layout.is_mesh())
-            && let times = self.relays.entry(relay).or_default()
-            && now >= times.next_ping
-        {
-            times.next_ping = now + ANSWER_TIMEOUT;
-            let (path, ping) =
-                (RelayPath::Direct, RelayPayload::Ping { is_search: false, time: now });
-            self.actions.push_back(SelectorAction::Ping { destination: relay, path, ping });
-            self.next_deadline = now;
-        }
-        let entry = self.get_entry(now, destination);
-        if matches!(entry.state, State::Idle) && !Mutant::NoDetour.is_active() {
-            entry.state = State::Searching { round: 0, deadline: now + delay };
-            self.may_be_searching = true;
-            self.next_deadline = self.next_deadline.min(now + delay);
-        }
+    pub fn record_answer(&mut self, destination: ReplicaId, path: RelayPath) {
+        let first_hop = path.iter_relays().next().unwrap_or(destination);
+        self.update_relay(destination, |relay, _| {
+            if relay.active() == first_hop {
+                relay.end_probe();
+            }
+        });
     }
 
     /// `destination` has answered a message that was sent on `path`.
-    pub fn confirm_if_current(&mut self, destination: ReplicaId, path: RelayPath) {
+    pub fn confirm_if_current(&mut self, now: Timestamp, destination: ReplicaId, path: RelayPath) {
         // Without a deadline no search is in progress.
         if self.next_deadline != NEVER
             && let Some(entry) = self.entries.get_mut(&destination)
             && entry.path == path
         {
+            // Later rounds measure the round trip with their pings.
+            if let (State::Searching { round: 0, .. }, Some(time)) = (entry.state, entry.last_query)
+                && now - time < QUERY_LIFETIME
+            {
+                entry.timeout.add_round_trip(now, now - time);
+            }
             entry.state = State::Idle;
         }
     }
@@ -177,21 +206,30 @@ impl PathSelector {
         path: RelayPath,
         ping_time: Timestamp,
     ) {
-        self.record_answer(now, destination, path);
+        self.record_answer(destination, path);
+        let mut has_relay_changed = false;
+        self.update_relay(destination, |relay, layout| {
+            has_relay_changed = relay.handle_pong(now, layout, (destination, path), ping_time);
+        });
+        if has_relay_changed {
+            self.reset_group_paths(self.layout.get_group(destination.shard));
+        }
         let Some(entry) = self.entries.get_mut(&destination) else { return };
-        let switch_delay = SWITCH_DELAY + self.layout.get_relay_delay() / 2;
-        // Traffic does not return to a path that is still congested.
-        let is_prompt = now - ping_time <= entry.round_trip + switch_delay;
-        if path == self.layout.get_preferred_path(destination) && is_prompt {
-            (entry.state, entry.is_detour) = (State::Idle, false);
-            if std::mem::replace(&mut entry.path, path) != path {
-                self.actions.push_back(SelectorAction::PathChanged(destination));
-            }
-        } else if path == entry.path {
+        let round_trip = now - ping_time;
+        let switch_delay = MIN_SWITCH_DELAY + self.layout.get_relay_delay() / 2;
+        entry.failed_search_count = 0;
+        if path == entry.path {
+            entry.timeout.add_round_trip(now, round_trip);
             entry.state = State::Idle;
+        } else if path == get_preferred_path(&self.layout, &self.relays, destination)
+            // Traffic does not return to a path that is still congested.
+            && round_trip <= entry.round_trip + switch_delay
+        {
+            (entry.path, entry.state) = (path, State::Idle);
+            self.actions.push_back(SelectorAction::PathChanged(destination));
         } else if matches!(entry.state, State::Searching { round: 1.., .. }) {
-            let deadline = now + switch_delay;
-            entry.round_trip = now - ping_time;
+            let deadline = now + switch_delay.max(round_trip);
+            entry.round_trip = round_trip;
             entry.state = State::Switching { path, deadline };
             self.next_deadline = self.next_deadline.min(deadline);
         }
@@ -201,6 +239,7 @@ impl PathSelector {
     pub fn end_searches(&mut self, now: Timestamp) {
         if std::mem::take(&mut self.may_be_searching) {
             self.entries.values_mut().for_each(|entry| entry.state = State::Idle);
+            self.relays.iter_mut().for_each(GroupRelay::end_probe);
             self.next_deadline = now;
             self.advance(now);
         }
@@ -208,9 +247,7 @@ impl PathSelector {
 
     /// If `leader` was a relay, its traffic moves as soon as its replacement answers.
     pub fn handle_leader(&mut self, now: Timestamp, leader: ReplicaId) {
-        if self.layout.replace_relay(leader) {
-            (self.retry_time, self.next_deadline) = (now, now);
-        }
+        self.update_relay(leader, |relay, layout| relay.handle_leader(now, layout, leader));
     }
 
     pub fn next_deadline(&self) -> Option<Timestamp> {
@@ -225,17 +262,17 @@ impl PathSelector {
         if is_retry_due {
             self.retry_time = now + RETRY_INTERVAL;
         }
-        self.next_deadline = NEVER;
+        self.relays
+            .iter_mut()
+            .for_each(|relay| relay.advance(now, &self.layout, &mut self.actions));
+        self.next_deadline =
+            self.relays.iter().filter_map(GroupRelay::next_deadline).min().unwrap_or(NEVER);
         for (&destination, entry) in &mut self.entries {
-            let preferred = self.layout.get_preferred_path(destination);
+            let preferred = get_preferred_path(&self.layout, &self.relays, destination);
             if is_retry_due && entry.path != preferred {
                 entry.retry_preferred_path(now, destination, preferred, &mut self.actions);
             }
-            let live_relay = entry.path.iter_relays().next().filter(|relay| {
-                let last_answer = self.relays.get(relay).and_then(|times| times.last_answer);
-                last_answer.is_some_and(|time| now - time < RELAY_SILENCE_TIMEOUT)
-            });
-            entry.advance_search(now, destination, live_relay, &self.layout, &mut self.actions);
+            entry.advance_search(now, destination, &self.layout, &self.relays, &mut self.actions);
             if let State::Searching { deadline, .. } | State::Switching { deadline, .. } =
                 entry.state
             {
@@ -252,18 +289,46 @@ impl PathSelector {
     }
 
     pub fn iter_bad_links(&self) -> impl Iterator<Item = BadLink> {
-        self.entries.iter().filter_map(move |(&destination, entry)| {
-            entry.describe_failure(destination, self.layout.get_preferred_path(destination))
-        })
+        let links = self.entries.iter().filter_map(move |(&destination, entry)| {
+            entry.describe_failure(
+                destination,
+                get_preferred_path(&self.layout, &self.relays, destination),
+            )
+        });
+        links.chain(self.relays.iter().filter_map(GroupRelay::describe_failure))
+    }
+
+    /// Applies `update` to the relay for the group of `server`, unless the cluster is a full mesh.
+    fn update_relay(&mut self, server: ReplicaId, update: impl FnOnce(&mut GroupRelay, &Layout)) {
+        if !self.relays.is_empty() {
+            let relay = &mut self.relays[self.layout.get_group(server.shard)];
+            update(relay, &self.layout);
+            self.next_deadline = self.next_deadline.min(relay.next_deadline().unwrap_or(NEVER));
+        }
+    }
+
+    /// Routes all destinations of `group` through its new relay.
+    fn reset_group_paths(&mut self, group: usize) {
+        let is_in_group =
+            |(server, _): &(&ReplicaId, _)| self.layout.get_group(server.shard) == group;
+        for (&destination, entry) in self.entries.iter_mut().filter(is_in_group) {
+            let preferred = get_preferred_path(&self.layout, &self.relays, destination);
+            if std::mem::replace(&mut entry.path, preferred) != preferred {
+                entry.state = State::Idle;
+                self.actions.push_back(SelectorAction::PathChanged(destination));
+                self.next_deadline = Timestamp(0);
+            }
+        }
     }
 
     fn get_entry(&mut self, now: Timestamp, destination: ReplicaId) -> &mut Entry {
         self.entries.entry(destination).or_insert_with(|| Entry {
-            path: self.layout.get_preferred_path(destination),
+            path: get_preferred_path(&self.layout, &self.relays, destination),
             state: State::Idle,
             last_use: now,
             last_query: None,
-            is_detour: false,
+            timeout: AnswerTimeout::default(),
+            failed_search_count: 0,
             round_trip: self.layout.get_relay_delay(),
         })
     }
@@ -274,16 +339,15 @@ impl Entry {
         &mut self,
         now: Timestamp,
         destination: ReplicaId,
-        live_relay: Option<ReplicaId>,
         layout: &Layout,
+        relays: &[GroupRelay],
         actions: &mut VecDeque<SelectorAction>,
     ) {
         match self.state {
             State::Switching { path, deadline } if now >= deadline => {
-                (self.path, self.state) = (path, State::Idle);
-                (self.last_use, self.is_detour) = (now, true);
+                (self.path, self.state, self.last_use) = (path, State::Idle, now);
                 actions.push_back(SelectorAction::PathChanged(destination));
-                let preferred = layout.get_preferred_path(destination);
+                let preferred = get_preferred_path(layout, relays, destination);
                 let link = self.describe_failure(destination, preferred);
                 actions.extend(link.map(SelectorAction::Report));
             }
@@ -294,13 +358,17 @@ impl Entry {
                     self.last_query.is_some_and(|time| now - time < QUERY_LIFETIME + delay);
                 if round > 0 && !is_search {
                     self.state = State::Idle;
+                    self.failed_search_count = self.failed_search_count.saturating_add(1);
                     return;
                 }
-                let mut paths = layout.list_candidates(
-                    destination,
-                    round.max(u32::from(!is_search)),
-                    live_relay,
-                );
+                let candidate_round =
+                    if is_search { round } else { self.failed_search_count.saturating_add(1) };
+                let mut paths = match relays.get(layout.get_group(destination.shard)) {
+                    Some(relay) => {
+                        layout.list_group_candidates(destination, candidate_round, relay)
+                    }
+                    None => layout.list_mesh_candidates(destination, candidate_round),
+                };
                 paths.push(self.path);
                 paths.sort_unstable();
                 paths.dedup();
@@ -310,9 +378,8 @@ impl Entry {
                     ping: RelayPayload::Ping { is_search, time: now },
                 };
                 actions.extend(paths.into_iter().map(build_ping));
-                let timeout = (ANSWER_TIMEOUT * (1 << round.min(8))).min(MAX_ROUND_TIMEOUT);
-                let round = round.saturating_add(1);
-                self.state = State::Searching { round, deadline: now + timeout + delay };
+                let deadline = self.timeout.compute_deadline(now, round, delay);
+                self.state = State::Searching { round: round.saturating_add(1), deadline };
             }
             _ => {}
         }
@@ -326,7 +393,7 @@ impl Entry {
         actions: &mut VecDeque<SelectorAction>,
     ) {
         if now - self.last_use >= DETOUR_IDLE_TIMEOUT {
-            (self.path, self.is_detour) = (preferred, false);
+            self.path = preferred;
             return actions.push_back(SelectorAction::PathChanged(destination));
         }
         actions.extend(self.describe_failure(destination, preferred).map(SelectorAction::Report));
@@ -340,7 +407,7 @@ impl Entry {
     /// Without a detour, only a search that has outlasted an election counts as a failure.
     fn describe_failure(&self, destination: ReplicaId, preferred: RelayPath) -> Option<BadLink> {
         let is_unreachable = matches!(self.state, State::Searching { round: 5.., .. });
-        let has_detour = self.path != preferred && self.is_detour;
+        let has_detour = self.path != preferred;
         let detour = Some(self.path).filter(|_| !is_unreachable);
         (is_unreachable || has_detour).then_some(BadLink {
             client: None,

@@ -64,11 +64,11 @@ impl ServerRelay {
     }
 
     pub fn set_cluster_map(&mut self, map: Arc<ClusterMap>) {
-        self.selector.layout.set_map(map);
+        self.selector.set_cluster_map(map);
     }
 
     pub fn get_relay_delay(&self) -> Duration {
-        self.selector.layout.get_relay_delay()
+        self.selector.layout().get_relay_delay()
     }
 
     /// Whether a message for `connection` needs [`Self::wrap_client_message`].
@@ -115,7 +115,7 @@ impl ServerRelay {
         match message {
             // Other messages are no answers, so they say nothing about the way to `from`.
             PeerMessage::Leader(hint) => {
-                self.selector.confirm_if_current(from, self.selector.get_path(from));
+                self.selector.confirm_if_current(now, from, self.selector.get_path(from));
                 if hint.leader == Some(from.index) {
                     self.selector.handle_leader(now, from);
                 }
@@ -166,7 +166,7 @@ impl ServerRelay {
             (EnvelopeKind::ToClient(token), _) => self.forward_to_client(token, *envelope),
             (kind, &RelayPayload::Ping { is_search, time }) => {
                 if is_search && kind == EnvelopeKind::Peer {
-                    self.selector.schedule_search(now, envelope.source, Duration::ZERO);
+                    self.selector.schedule_search(now, envelope.source, now);
                 }
                 self.send_envelope(envelope.build_answer(RelayPayload::Pong(time)).into());
             }
@@ -179,7 +179,7 @@ impl ServerRelay {
         if now >= self.tick_time {
             self.tick_time = now + TICK_INTERVAL;
             self.close_stale_connections(now, None);
-            let members = self.selector.layout.map().list_members(self.own_id.shard);
+            let members = self.selector.layout().map().list_members(self.own_id.shard);
             let peers: Vec<_> = members.filter(|&member| member != self.own_id).collect();
             self.link_status.start_round(now, &peers);
             peers.into_iter().for_each(|peer| {
@@ -212,7 +212,7 @@ impl ServerRelay {
 
     /// A member that the map does not list yet is accepted, because the map may be stale.
     fn is_peer(&self, server: ReplicaId) -> bool {
-        server != self.own_id && server.shard.0 < self.selector.layout.map().shard_count()
+        server != self.own_id && server.shard.0 < self.selector.layout().map().shard_count()
     }
 
     fn close_stale_connections(&mut self, now: Timestamp, lost_relay: Option<ReplicaId>) {

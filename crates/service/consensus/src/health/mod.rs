@@ -43,12 +43,14 @@ const MAX_HOLD_DOWN: Duration = Duration::from_secs(3600);
 const FLUSH: usize = 0;
 const READ: usize = 1;
 
+type Estimator = fn(&LatencyWindow) -> Option<Duration>;
+
 #[derive(Default)]
 pub struct Health {
     peers: BTreeMap<ReplicaIndex, PeerHealth>,
     scheduling_delays: LatencyWindow,
     disk_latencies: [DiskLatency; 2],
-    /// The medians, as of the last report.
+    /// The medians as of the last report, with the jitter of round trips discounted.
     latencies: Latencies,
     report_deadline: Timestamp,
     slow_since: Option<Timestamp>,
@@ -170,6 +172,8 @@ impl Health {
         self.disk_latencies.iter_mut().for_each(|disk| disk.window.expire_samples(now));
         self.latencies =
             self.estimate_latencies(membership, |window| window.compute_percentile(50));
+        self.latencies.quorum =
+            self.estimate_quorum_latency(membership, LatencyWindow::compute_without_jitter);
         let mut voters = membership.voters.iter().filter_map(|voter| self.peers.get(voter));
         let is_slow = voters.any(|peer| is_much_slower(self.latencies, peer.report.latencies));
         self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
@@ -182,16 +186,20 @@ impl Health {
         }
     }
 
-    fn estimate_latencies(
+    fn estimate_quorum_latency(
         &self,
         membership: &Membership,
-        estimate: fn(&LatencyWindow) -> Option<Duration>,
-    ) -> Latencies {
+        estimate: Estimator,
+    ) -> Option<Duration> {
         let voters = membership.voters.iter().filter_map(|voter| self.peers.get(voter));
         let mut round_trips: Vec<_> =
             voters.filter_map(|peer| estimate(&peer.round_trips)).collect();
         round_trips.sort_unstable();
-        let quorum = round_trips.get(membership.quorum_size().saturating_sub(2)).copied();
+        round_trips.get(membership.quorum_size().saturating_sub(2)).copied()
+    }
+
+    fn estimate_latencies(&self, membership: &Membership, estimate: Estimator) -> Latencies {
+        let quorum = self.estimate_quorum_latency(membership, estimate);
         let [flush, read] = [FLUSH, READ].map(|kind| estimate(&self.disk_latencies[kind].window));
         Latencies { quorum, scheduling: estimate(&self.scheduling_delays), flush, read }
     }

@@ -38,6 +38,11 @@ impl LatencyWindow {
             .then(|| latencies[(latencies.len() - 1) * percent / 100])
     }
 
+    /// Returns the delay that all samples share, or half of the median if that is more.
+    pub fn compute_without_jitter(&self) -> Option<Duration> {
+        Some(self.compute_percentile(0)?.max(self.compute_percentile(50)? / 2))
+    }
+
     pub fn get_latest(&self) -> Option<Duration> {
         self.0.back().map(|(_, latency)| *latency)
     }
