@@ -1,5 +1,6 @@
 //! The machines of a deployment, and the assignment of replicas to them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
@@ -108,10 +109,23 @@ impl Inventory {
 struct Domain {
     agent_indexes: Vec<usize>,
     replica_count: usize,
+    leader_count: usize,
+}
+
+/// Loads are per agent, in fixed point.
+impl Domain {
+    fn get_replica_load(&self) -> usize {
+        (self.replica_count << 16) / self.agent_indexes.len()
+    }
+
+    fn get_leader_load(&self) -> usize {
+        (self.leader_count << 16) / self.agent_indexes.len()
+    }
 }
 
 /// Returns the index in `agents` of each replica of `cluster`, in its flat order. The replicas of a
 /// shard go to the least loaded domains, and its preferred leader to the agent with the fewest.
+/// Among equal agents, the leader goes to the domain with the fewest leaders per agent.
 pub(crate) fn assign_replicas(
     agents: &[AgentEntry],
     cluster: ClusterConfig,
@@ -134,13 +148,23 @@ pub(crate) fn assign_replicas(
     let mut leader_counts = vec![0; agents.len()];
     let mut assignment = Vec::new();
     for shard in cluster.list_shards() {
-        domains.sort_by_key(|domain| (domain.replica_count << 16) / domain.agent_indexes.len());
+        // Of equally loaded domains, the one that most needs a leader joins those that least need one.
+        domains
+            .sort_by_key(|domain| (domain.get_replica_load(), Reverse(domain.get_leader_load())));
+        let min_load = domains[0].get_replica_load();
+        let tied_count = domains.partition_point(|domain| domain.get_replica_load() == min_load);
+        domains[..tied_count].rotate_right(1);
         let take_agent = |domain: &mut Domain| {
             domain.replica_count += 1;
             domain.agent_indexes[(domain.replica_count - 1) % domain.agent_indexes.len()]
         };
         let mut selected: Vec<_> = domains[..replica_count].iter_mut().map(take_agent).collect();
-        selected.sort_by_key(|&agent| leader_counts[agent]);
+        let get_leader_load =
+            |&index: &usize| (leader_counts[selected[index]], domains[index].get_leader_load());
+        let leader_index =
+            (0..replica_count).min_by_key(get_leader_load).expect("a shard has replicas");
+        domains[leader_index].leader_count += 1;
+        selected.swap(0, leader_index);
         leader_counts[selected[0]] += 1;
         selected.rotate_right(shard.get_preferred_leader(cluster.replicas).0.into());
         assignment.extend(selected);
@@ -195,6 +219,23 @@ mod tests {
             Some(remote.address)
         );
         assert!(check_reachability(&[local, remote]).unwrap_err().starts_with("localhost has"));
+    }
+
+    #[test]
+    fn preferred_leaders_are_balanced_over_domains() {
+        for (agent_count, domain_count, shards) in
+            [(12, 4, 4), (8, 4, 16), (192, 16, 64), (768, 12, 256), (768, 16, 256)]
+        {
+            let agents = create_agents(agent_count, domain_count);
+            let assignment =
+                assign_replicas(&agents, ClusterConfig { shards, replicas: 3 }).unwrap();
+            let mut leader_counts = vec![0; domain_count.into()];
+            for (shard, indexes) in assignment.chunks(3).enumerate() {
+                leader_counts[indexes[shard % 3] % usize::from(domain_count)] += 1;
+            }
+            let max_count = leader_counts.iter().max();
+            assert_eq!(max_count, Some(&shards.div_ceil(domain_count)), "{leader_counts:?}");
+        }
     }
 
     #[test]

@@ -138,6 +138,11 @@ impl GroupRelay {
         }
     }
 
+    /// An unused group gets no pings.
+    fn is_idle(&self, time: Timestamp) -> bool {
+        time - self.last_use >= DETOUR_IDLE_TIMEOUT
+    }
+
     pub fn describe_failure(&self) -> Option<BadLink> {
         (self.is_backup && self.active != self.home).then_some(BadLink {
             client: None,
