@@ -170,6 +170,8 @@ pub enum Mutant {
     UsedDiskAdopted,
     /// In a large cluster, a sender keeps a relay that has failed.
     DeadRelayKept,
+    /// A client repeats a lost request as a datagram for as long as other datagrams are answered.
+    LostDatagramNeverUsesTcp,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -280,6 +282,7 @@ impl Mutant {
             Self::WaiterLeaksLock
             | Self::TimeoutCountsPause
             | Self::NoDetour
+            | Self::LostDatagramNeverUsesTcp
             | Self::DeadRelayKept
             | Self::ServerIgnoresAddedShards
             | Self::ClientIgnoresAddedMembers => Promise::Liveness,

@@ -16,9 +16,11 @@ mod retry_budget;
 mod session;
 mod shared;
 mod subscription;
+mod transport_selector;
 
 pub use api::*;
 pub use client_core::{ClientCore, CoreHost};
 pub use id_pool::place_directory;
 pub use path::{MissingComponent, PathCache, PathResolver, Progress, Resolution, StepId};
 pub use recent_map::RecentMap;
+pub use transport_selector::{Transport, TransportSelector};

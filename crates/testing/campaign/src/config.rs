@@ -134,6 +134,8 @@ pub struct NetworkConfig {
     pub dead_links_percent: f64,
     /// The consensus messages that a copy of the same type from an earlier term precedes.
     pub stale_copies_percent: f64,
+    /// Larger datagrams are lost, for the whole run. It excuses no timeout.
+    pub max_datagram_bytes: Option<u16>,
     /// What a machine can send and receive together.
     pub packets_per_s: Option<NonZeroU32>,
     /// These machines handle half as many packets.

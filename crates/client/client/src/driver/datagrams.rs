@@ -1,62 +1,26 @@
-//! Chooses the requests that travel as datagrams, and keeps one UDP socket per connection group.
+//! Sends the requests for which a [`TransportSelector`] chooses datagrams, on one socket per group.
 //!
 //! The default group's connection to a server holds the session of all groups. TCP still carries
 //! whatever needs flow control, and everything where UDP does not pass.
 
 use std::collections::hash_map::Entry;
 use std::net::IpAddr;
-use std::time::Duration;
 
-use flushline_client_core::{ConnectionGroup, Route};
+use flushline_client_core::{ConnectionGroup, Route, Transport, TransportSelector};
 use flushline_protocol::{
-    ClientMessage, ConnectionId, DatagramOffer, DatagramSessionId, Operation, ReplicaId, Timestamp,
+    ClientMessage, ConnectionId, DatagramOffer, DatagramSessionId, ReplicaId, Timestamp,
 };
 use flushline_transport::{
     DatagramKind, DatagramSession, DatagramSocket, Endpoint, MAX_DATAGRAM_BYTES, Payload,
 };
 use rustc_hash::FxHashMap;
 
-/// Datagrams have no congestion control, so a route with more requests per interval uses TCP.
-const MAX_REQUESTS_PER_INTERVAL: u32 = 32;
-const RATE_INTERVAL: Duration = Duration::from_millis(100);
-/// A route whose datagrams are unanswered for this long uses TCP until a ping gets through. This is
-/// longer than a failover, and leaves two retransmissions to UDP.
-const MAX_SILENCE: Duration = Duration::from_secs(2);
-const PING_INTERVAL: Duration = Duration::from_millis(200);
-
-/// One group's use of a session.
-#[derive(Default)]
-struct Channel {
-    interval_start: Timestamp,
-    /// The requests of this interval and of the one before it.
-    request_counts: [u32; 2],
-    /// When the first datagram after the last received one was sent.
-    unanswered_since: Option<Timestamp>,
-    next_ping_time: Timestamp,
-}
-
-impl Channel {
-    fn count_request(&mut self, now: Timestamp) {
-        let elapsed = now - self.interval_start;
-        if elapsed >= RATE_INTERVAL {
-            let previous_count =
-                if elapsed < 2 * RATE_INTERVAL { self.request_counts[0] } else { 0 };
-            (self.interval_start, self.request_counts) = (now, [0, previous_count]);
-        }
-        self.request_counts[0] += 1;
-    }
-
-    fn is_dense(&self) -> bool {
-        self.request_counts.iter().any(|&count| count > MAX_REQUESTS_PER_INTERVAL)
-    }
-}
-
 struct Server {
     session: DatagramSession,
     port: u16,
     /// Whether any datagram of the session has arrived.
     is_confirmed: bool,
-    channels: FxHashMap<ConnectionGroup, Channel>,
+    channels: FxHashMap<ConnectionGroup, TransportSelector>,
 }
 
 /// The sockets of each group: one, unless this machine reaches the servers from several addresses.
@@ -150,14 +114,7 @@ impl Datagrams {
         else {
             return Some(message);
         };
-        // Notices take the path of their subscription, and nothing limits their rate.
-        if matches!(request.call.operation, Operation::Watch { .. } | Operation::Unwatch { .. }) {
-            return Some(message);
-        }
-        let channel = server.channels.entry(route.group).or_default();
-        channel.count_request(now);
-        // This count was final before the first request of this flush, so none of the route is queued.
-        if channel.request_counts[1] > MAX_REQUESTS_PER_INTERVAL {
+        if !server.channels.entry(route.group).or_default().queue_request(now, request) {
             return Some(message);
         }
         self.queued_requests.push((route, message));
@@ -175,20 +132,18 @@ impl Datagrams {
                 self.servers.get_mut(&route.replica).expect("no session closes before a flush");
             let channel = channels.get_mut(&route.group).expect("its requests were counted");
             let socket = self.sockets.open_socket(endpoint, route.group, session.local_ip());
-            let Some(socket) = socket.filter(|_| !channel.is_dense()) else {
+            let transport = channel.select_transport(now, *is_confirmed);
+            let Some(socket) = socket else {
                 stream_requests.extend(messages.map(|message| (route, message)));
                 continue;
             };
             let payload = &mut self.payload;
-            let is_silent = now - *channel.unanswered_since.get_or_insert(now) > MAX_SILENCE;
-            if !*is_confirmed || is_silent {
-                if now >= channel.next_ping_time {
-                    channel.next_ping_time = now + PING_INTERVAL;
-                    socket.send_datagram(session, *port, DatagramKind::Ping, payload);
-                }
-                // A server that is new or has fallen silent may be busy, and gets no handshakes.
-                let is_blocked = is_silent && !*is_confirmed;
-                let group = if is_blocked { route.group } else { ConnectionGroup::default() };
+            if channel.poll_ping() {
+                socket.send_datagram(session, *port, DatagramKind::Ping, payload);
+            }
+            if transport != Transport::Datagram {
+                let is_own = transport == Transport::OwnConnection;
+                let group = if is_own { route.group } else { ConnectionGroup::default() };
                 stream_requests.extend(messages.map(|message| (Route { group, ..route }, message)));
                 continue;
             }
@@ -224,7 +179,7 @@ impl Datagrams {
                         server.session.open_datagram(datagram)
                 {
                     server.is_confirmed = true;
-                    server.channels.entry(group).and_modify(|it| it.unanswered_since = None);
+                    server.channels.entry(group).and_modify(TransportSelector::handle_datagram);
                     frames.try_for_each(|payload| handler(Route { group, replica }, payload))?;
                 }
             }

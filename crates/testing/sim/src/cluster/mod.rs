@@ -7,6 +7,7 @@ mod agents;
 mod backup;
 mod clients;
 mod cpu;
+mod datagrams;
 mod fabric;
 mod faults;
 mod final_state;

@@ -19,6 +19,7 @@ use flushline_relay::{Pacer, RelayConfig};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
+use super::datagrams::DatagramFilter;
 use super::fabric::Fabric;
 use super::stale_copies::StaleCopies;
 use super::{Event, to_latency};
@@ -106,6 +107,7 @@ pub struct Network {
     pub has_disturbed_envelope: bool,
     latency: Latency,
     stale_copies: StaleCopies,
+    datagram_filter: Option<DatagramFilter>,
     pub(super) fabric: Fabric,
     pub relay_config: RelayConfig,
     /// Present if the cluster is large enough for its machines to be paced.
@@ -138,6 +140,7 @@ impl Network {
             has_disturbed_envelope: false,
             latency: to_latency(campaign.network.latency_ms),
             stale_copies: StaleCopies::new(campaign.network.stale_copies_percent),
+            datagram_filter: campaign.network.max_datagram_bytes.map(DatagramFilter::new),
             fabric: Fabric::new(campaign, random.next_u64()),
             random: Random::new(random.next_u64()),
             link_arrivals: FxHashMap::default(),
@@ -203,6 +206,9 @@ impl Network {
     }
 
     pub(super) fn send_packet(&mut self, queue: &mut EventQueue<Event>, packet: Packet) {
+        if let Some(filter) = &mut self.datagram_filter && !filter.admit_packet(queue.now(), &packet) {
+            return;
+        }
         if let Some(copy) = self.stale_copies.sample_copy(&packet, &mut self.random) {
             self.transmit_packet(queue, copy);
         }
