@@ -47,6 +47,9 @@ other commits lie between the two builds. [nightly-cost.md](nightly-cost.md#shor
   and all would have connected to the dead leader. It was rejected on paper.
 - The size limit was first the kernel's path MTU. A tunnel that clamps the MSS and drops ICMP would pass pings and small replies, and lose
   a large reply at every attempt. The limit is now the connection's segment size. We did not test that on a real tunnel.
+- The fallback to TCP had one timer for each route, which every small reply reset. After the path's MTU fell, a listing failed
+  after 30 s. The age of the request now decides too. It needs no state, and it uses the shared connection, so an outage causes no
+  handshakes. Each large reply on such a path still waits about 2 s; probing the path's size limit would avoid that, and was not built.
 
 ## What remains
 

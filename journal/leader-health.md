@@ -30,3 +30,13 @@ just busy, and is fit as soon as it is fast.
 In a test where the delay follows the leadership, there are 2 handovers in the first 50 s, 6 in the next 400 s and 3 in
 the 400 s after that. A first version cleared the hold-down whenever the replica was slow later, also as the next leader,
 so it never doubled: 2, 14 and 12.
+
+## Jitter
+
+A uniform delay of up to 40 ms on half of the servers caused four elections in six shards. We expected timeouts, but all four
+were handovers: median round trips of 37 to 46 ms had passed the threshold. A larger margin was rejected, because a constant
+delay of 40 ms should still move the leader. A replica now counts its shortest recent round trip, or half of its median if
+that is more. Seeds 0 to 23 of that simulation then had no election.
+
+This does not distinguish a leader that is busy from one that is starved of CPU time. Both can still hand over, and only the
+hold-down limits how often.

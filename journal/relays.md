@@ -52,3 +52,17 @@ failure still counted. Now the confirmation must follow the first losses, and no
 We guessed that this explained the 36 false handovers of the first pass on 1,000 machines. It does not: the rehearsal
 went only from 5 to 4. Their cause is not shown. The log does not say which of the two rules fired, and the rule for
 replies has not been examined.
+
+## Replacing a relay
+
+With 36 shards, two dead followers blocked renames between two healthy shards for as long as they were down. A leader that
+only answers searched for one round, which always tried the same backup. Each destination also searched separately, and the
+dead relay stayed the preferred one.
+
+A sender now monitors the relay of each group, and replaces it for all destinations at once. It counts silence and not
+latency, because searches under congestion had caused the collapse on 1,000 machines. On processes, the first such rename takes 1.7 s
+and the next one under 0.1 s (one run). The scenario with the same link dead on all six relays meets its original 1.5 s again.
+
+Constant pings from every leader to its relays would find a failure sooner. They were rejected on paper: at 256 shards the
+answers would take about a tenth of a relay's writes. Search timeouts now follow the longest recent round trip; the gain of
+that change alone was not measured.

@@ -44,7 +44,8 @@ impl TransportSelector {
         }
         let elapsed = now - self.interval_start;
         if elapsed >= RATE_INTERVAL {
-            let previous_count = if elapsed < 2 * RATE_INTERVAL { self.request_counts[0] } else { 0 };
+            let previous_count =
+                if elapsed < 2 * RATE_INTERVAL { self.request_counts[0] } else { 0 };
             (self.interval_start, self.request_counts) = (now, [0, previous_count]);
         }
         self.request_counts[0] += 1;
@@ -69,7 +70,11 @@ impl TransportSelector {
             (self.next_ping_time, self.is_ping_due) = (now + PING_INTERVAL, true);
         }
         // A server that is new or has stopped answering may be busy, and gets no handshakes.
-        if is_silent && !is_confirmed { Transport::OwnConnection } else { Transport::SharedConnection }
+        if is_silent && !is_confirmed {
+            Transport::OwnConnection
+        } else {
+            Transport::SharedConnection
+        }
     }
 
     /// Returns whether the driver has to send a ping, which tests if datagrams pass again.

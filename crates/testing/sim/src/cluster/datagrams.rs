@@ -30,7 +30,8 @@ impl DatagramFilter {
     pub fn admit_packet(&mut self, now: Timestamp, packet: &Packet) -> bool {
         match packet {
             Packet::ToServer { connection, message: ClientMessage::Request(request) } => {
-                let Channel { selector, is_confirmed, datagram_requests } = self.channels.entry(*connection).or_default();
+                let Channel { selector, is_confirmed, datagram_requests } =
+                    self.channels.entry(*connection).or_default();
                 let is_datagram = selector.queue_request(now, request)
                     && selector.select_transport(now, *is_confirmed) == Transport::Datagram;
                 if selector.poll_ping() && self.max_bytes > 0 {

@@ -206,7 +206,9 @@ impl Network {
     }
 
     pub(super) fn send_packet(&mut self, queue: &mut EventQueue<Event>, packet: Packet) {
-        if let Some(filter) = &mut self.datagram_filter && !filter.admit_packet(queue.now(), &packet) {
+        if let Some(filter) = &mut self.datagram_filter
+            && !filter.admit_packet(queue.now(), &packet)
+        {
             return;
         }
         if let Some(copy) = self.stale_copies.sample_copy(&packet, &mut self.random) {
