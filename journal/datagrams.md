@@ -49,7 +49,8 @@ other commits lie between the two builds. [nightly-cost.md](nightly-cost.md#shor
   a large reply at every attempt. The limit is now the connection's segment size. We did not test that on a real tunnel.
 - The fallback to TCP had one timer for each route, which every small reply reset. After the path's MTU fell, a listing failed
   after 30 s. The age of the request now decides too. It needs no state, and it uses the shared connection, so an outage causes no
-  handshakes. Each large reply on such a path still waits about 2 s; probing the path's size limit would avoid that, and was not built.
+  handshakes. With a limit of 2 s, an idle leader took the repeated listings for lost replies and handed over, so the limit is 1 s,
+  and only an older request can cause that handover. Each large reply on such a path still waits about 1.2 s; probing the path's size limit would avoid that, and was not built.
 
 ## What remains
 

@@ -8,8 +8,10 @@ use flushline_protocol::{Operation, Request, Timestamp};
 /// Datagrams have no congestion control, so a route with more requests per interval uses TCP.
 const MAX_REQUESTS_PER_INTERVAL: u32 = 32;
 const RATE_INTERVAL: Duration = Duration::from_millis(100);
-/// A request or a route that is unanswered for this long uses TCP. This is longer than a failover.
-const DATAGRAM_TIMEOUT: Duration = Duration::from_secs(2);
+/// A route that is unanswered for this long uses TCP. This is longer than a failover.
+const ROUTE_TIMEOUT: Duration = Duration::from_secs(2);
+/// An older request uses TCP, one attempt before its leader could conclude that replies are lost.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const PING_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +52,7 @@ impl TransportSelector {
         }
         self.request_counts[0] += 1;
         // Other answers prove nothing about this request: a path may lose only large datagrams.
-        self.has_overdue_request |= Duration::from_millis(request.age_ms) > DATAGRAM_TIMEOUT
+        self.has_overdue_request |= Duration::from_millis(request.age_ms) > REQUEST_TIMEOUT
             && !Mutant::LostDatagramNeverUsesTcp.is_active();
         // This count was final before the first request of the batch.
         self.request_counts[1] <= MAX_REQUESTS_PER_INTERVAL
@@ -62,7 +64,7 @@ impl TransportSelector {
         if self.request_counts.iter().any(|&count| count > MAX_REQUESTS_PER_INTERVAL) {
             return Transport::OwnConnection;
         }
-        let is_silent = now - *self.unanswered_since.get_or_insert(now) > DATAGRAM_TIMEOUT;
+        let is_silent = now - *self.unanswered_since.get_or_insert(now) > ROUTE_TIMEOUT;
         if is_confirmed && !is_silent && !has_overdue_request {
             return Transport::Datagram;
         }

@@ -12,6 +12,8 @@ use flushline_protocol::{Operation, Outcome, ReplicaId, Reply, Request, RequestI
 const MIN_LOST_MESSAGES: u64 = 2;
 /// For how long everything must be lost. It lets the other side find a detour first.
 const MIN_LOSS_TIME: Duration = Duration::from_millis(1500);
+/// A younger request may have had only datagrams as replies, and a path can lose just the large ones.
+const MIN_LOST_REQUEST_AGE: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A message that was sent more recently may still be in flight.
 const TRANSIT_TIME: Duration = Duration::from_millis(200);
@@ -91,7 +93,8 @@ impl DeliveryMonitor {
             }
             (sample.is_answered, sample.is_retransmitted) = (false, true);
             self.lost_replies.add_loss(now);
-            return self.lost_replies.is_persistent();
+            return self.lost_replies.is_persistent()
+                && Duration::from_millis(request.age_ms) >= MIN_LOST_REQUEST_AGE;
         }
         let is_first_attempt = Duration::from_millis(request.age_ms) < TRANSIT_TIME;
         let is_fsync = matches!(request.call.operation, Operation::Fsync { .. });
