@@ -35,7 +35,12 @@ fn build_page() -> Success {
 fn server_and_admin_messages_survive_mutations() {
     let id = RequestId { client: ClientId(1), sequence: Sequence(2) };
     let outcome = Outcome::Succeeded(build_page());
-    fuzz_message(ServerMessage::Reply(Reply { id, position: LogPosition::default(), outcome }));
+    fuzz_message(ServerMessage::Reply(Reply {
+        id,
+        position: LogPosition::default(),
+        outcome,
+        grant: Default::default(),
+    }));
     let after = Some(RecordKey::Entry(InodeId::ROOT, Name::new("name").unwrap()));
     fuzz_message(AdminRequest::Scan { after, limit: 5 });
     let rules = vec![NetworkRule::default(); 2];

@@ -5,8 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BadLink, Call, Child, ClientEnvelope, ClientId, ClusterMap, Errno, InodeId, LogPosition, Lsn,
-    MemberRecord, Name, ReplicaId, ReplicaIndex, RequestId, Sequence, ShardId, Success, Term,
+    BadLink, Call, Child, ClientEnvelope, ClientId, ClusterMap, CreditGrant, Errno, InodeId,
+    LogPosition, Lsn, MemberRecord, Name, ReplicaId, ReplicaIndex, RequestId, Sequence, ShardId,
+    Success, Term,
 };
 
 /// The most mutations of one client whose reply records a shard keeps unacknowledged.
@@ -88,6 +89,7 @@ pub enum ServerMessage {
     Refusal {
         id: RequestId,
         reason: Refusal,
+        grant: CreditGrant,
     },
     Notice(Notice),
     Leader(LeaderHint),
@@ -102,6 +104,8 @@ pub enum ServerMessage {
         query_number: u64,
         map: Box<ClusterMap>,
     },
+    /// Precedes a leader's claim: the credits with which the client starts in that leader's term.
+    InitialCredits(u32),
 }
 
 /// Lets the client of a connection send datagrams until that connection closes.
@@ -123,6 +127,7 @@ pub struct Reply {
     /// the state after this entry. For fsync, the entry of the request that it waited for.
     pub position: LogPosition,
     pub outcome: Outcome,
+    pub grant: CreditGrant,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -166,6 +171,8 @@ pub enum Refusal {
     PositionRequired(Lsn),
     /// Not executed: the request needs this shard, which the replica's map lacks.
     UnknownShard(ShardId),
+    /// No result yet: the replica holds the request, and will answer it.
+    Parked,
 }
 
 /// What a replica knows of its shard's leader.

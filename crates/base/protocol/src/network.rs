@@ -35,7 +35,7 @@ struct Content {
 impl MessageRef<'_> {
     /// Returns the accepted values of [`NetworkRule::message_type`].
     pub fn list_type_names() -> Vec<String> {
-        let fixed_names = ["reply", "refusal", "notice", "find-leader", "leader"];
+        let fixed_names = ["reply", "refusal", "notice", "find-leader", "leader", "credits"];
         let fixed_names =
             [&fixed_names, ConsensusMessage::TYPE_NAMES, TransactionMessage::VARIANTS];
         OperationKind::iter()
@@ -83,6 +83,7 @@ impl MessageRef<'_> {
             Self::Client(ClientMessage::Request(request)) => request.call.operation.kind().into(),
             Self::Server(ServerMessage::Reply(_)) => "reply",
             Self::Server(ServerMessage::Refusal { .. }) => "refusal",
+            Self::Server(ServerMessage::InitialCredits(_)) => "credits",
             Self::Server(ServerMessage::Notice(_)) => "notice",
             Self::Peer(PeerMessage::Consensus(message, _)) => message.type_name(),
             Self::Peer(PeerMessage::Transaction(message)) => message.as_ref().into(),
@@ -379,8 +380,12 @@ mod tests {
                 call: Call { caller: Credentials::default(), time: FileTime(0), operation },
             });
             let outcome = Outcome::Failed(Errno::EINVAL);
-            let reply =
-                ServerMessage::Reply(Reply { id, position: LogPosition::default(), outcome });
+            let reply = ServerMessage::Reply(Reply {
+                id,
+                position: LogPosition::default(),
+                outcome,
+                grant: Default::default(),
+            });
             let delivery = filter.filter_message(CLIENT, server, MessageRef::Client(&request));
             assert_eq!(delivery, Delivery::Immediate);
             let delivery = filter.filter_message(server, CLIENT, MessageRef::Server(&reply));

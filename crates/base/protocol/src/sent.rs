@@ -138,6 +138,7 @@ impl Sent {
                 Self::Notice { client: notice.client, position: notice.position }
             }
             ServerMessage::Leader(_)
+            | ServerMessage::InitialCredits(_)
             | ServerMessage::Members(_)
             | ServerMessage::Datagrams(_)
             | ServerMessage::OpenShardCount(_)

@@ -28,13 +28,19 @@ impl Sub for Timestamp {
     }
 }
 
-/// How long a message has waited for its server. The server sheds load by it.
+/// How long a message has waited for its server. The server grants credits by it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputDelay {
     /// For how long the connection has had unread input without a pause.
     pub duration: Duration,
-    /// Counts the frames of one read of the connection from 1.
-    pub frame_number: u32,
+    /// Unused, but part of the format of recorded inputs.
+    reserved: u32,
+}
+
+impl From<Duration> for InputDelay {
+    fn from(duration: Duration) -> Self {
+        Self { duration, reserved: 0 }
+    }
 }
 
 /// The longest recent duration. It halves at a fixed interval.

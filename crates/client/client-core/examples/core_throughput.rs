@@ -60,7 +60,12 @@ fn run_mutations(session_count: u64, durability: Durability) {
                     {
                         messages.push_back((
                             route,
-                            ServerMessage::Reply(Reply { id: request.id, position, outcome }),
+                            ServerMessage::Reply(Reply {
+                                id: request.id,
+                                position,
+                                outcome,
+                                grant: Default::default(),
+                            }),
                         ));
                     }
                 }

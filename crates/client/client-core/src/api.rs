@@ -52,10 +52,6 @@ pub struct Config {
     pub relay: RelayConfig,
     /// The limit on unresolved operations of all sessions; see [`Failure::QueueFull`].
     pub max_pending_operations: usize,
-    /// Fail new operations with [`Failure::QueueFull`] while their shard is overloaded, instead of
-    /// retrying them. This keeps throughput near its peak when arrivals do not wait for results. It
-    /// is off because a caller that does wait would only get errors. See `journal/overload.md`.
-    pub sheds_load: bool,
     /// The number of inode ids per grant, unless more operations wait for one. The next grant is
     /// requested when half are left.
     pub ids_per_grant: u32,
@@ -75,7 +71,6 @@ impl Config {
             relay_delay: RelayConfig::default().get_relay_delay(shard_count),
             relay: RelayConfig::default(),
             max_pending_operations: 1 << 17,
-            sheds_load: false,
             ids_per_grant: 1 << 14,
             is_recording: false,
         }

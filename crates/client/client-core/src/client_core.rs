@@ -103,7 +103,7 @@ impl<T> ClientCore<T> {
         for shard in (0..self.shared.config.shard_count).map(ShardId) {
             self.shared.refill_id_pool(shard);
         }
-        self.process_grant_events();
+        self.run_shared_work();
     }
 
     /// Sets the age with which the following submissions start: how far an
@@ -127,7 +127,7 @@ impl<T> ClientCore<T> {
         self.shared.advance_clock(now);
         let session = self.sessions.get_mut(&client).expect("the session must be open");
         let id = session.submit_call(&mut self.shared, call, durability, Some(context));
-        self.process_grant_events();
+        self.run_shared_work();
         id
     }
 
@@ -156,17 +156,13 @@ impl<T> ClientCore<T> {
                 if let Some(session) = self.sessions.get_mut(&client) {
                     session.handle_reply(&mut self.shared, reply);
                 }
-                self.send_waiting_requests(sender.shard, client);
             }
-            ServerMessage::Refusal { id, reason: Refusal::NotLeader(hint) } => {
+            ServerMessage::Refusal { id, reason: Refusal::NotLeader(hint), .. } => {
                 self.handle_not_leader(sender, id.client, hint);
             }
-            ServerMessage::Refusal { id, reason } => {
-                if reason == Refusal::Overloaded {
-                    self.shared.leader_mut(sender.shard).handle_overload(now);
-                }
+            ServerMessage::Refusal { id, reason, grant } => {
                 if let Some(session) = self.sessions.get_mut(&id.client) {
-                    session.handle_refusal(&mut self.shared, id.sequence, reason);
+                    session.handle_refusal(&mut self.shared, id.sequence, reason, grant);
                 }
             }
             ServerMessage::Notice(notice) => {
@@ -175,6 +171,9 @@ impl<T> ClientCore<T> {
                 {
                     session.handle_notice(&mut self.shared, notice);
                 }
+            }
+            ServerMessage::InitialCredits(count) => {
+                self.shared.leader_mut(sender.shard).credits.initial_count = count;
             }
             ServerMessage::Leader(hint) => self.handle_hint(sender, hint),
             ServerMessage::Members(records) => self.merge_member_records(now, records),
@@ -185,7 +184,7 @@ impl<T> ClientCore<T> {
             // No server nests envelopes, and the driver takes offers.
             ServerMessage::Relay(_) | ServerMessage::Datagrams(_) => {}
         }
-        self.process_grant_events();
+        self.run_shared_work();
     }
 
     /// The core replaces the `Arc` when it learns of a change.
@@ -264,10 +263,6 @@ impl<T> ClientCore<T> {
             match self.shared.timers.pop_first().expect("a timer is due").1 {
                 Timer::Probe(shard) => self.shared.handle_probe_timer(shard),
                 Timer::MapQuery => self.handle_map_query_timer(),
-                Timer::Backlog(shard) => {
-                    self.shared.leader_mut(shard).backlog.timer = None;
-                    self.resume_sessions(shard);
-                }
                 Timer::Session(client) => {
                     if let Some(session) = self.sessions.get_mut(&client) {
                         session.handle_timer(&mut self.shared);
@@ -279,7 +274,7 @@ impl<T> ClientCore<T> {
                     }
                 }
             }
-            self.process_grant_events();
+            self.run_shared_work();
         }
         if self.shared.pending_count == 0 {
             self.relay.end_searches(self.shared.now);
@@ -327,7 +322,7 @@ impl<T> ClientCore<T> {
         // Whatever went to an earlier leader was sent again when the latest one was adopted.
         if leader.is_latest_leader(sender.index) {
             leader.suspect_leader(sender.index);
-            leader.backlog.defer_session(client);
+            leader.deferred_sessions.insert(client);
         }
         // Within a term only a probe confirms the leader, which limits the rate of retries.
         if hint.term > leader.term() {
@@ -337,10 +332,9 @@ impl<T> ClientCore<T> {
     }
 
     fn handle_hint(&mut self, sender: ReplicaId, hint: LeaderHint) {
-        let now = self.shared.now;
         let leader = self.shared.leader_mut(sender.shard);
-        let Some(confirmation) = leader.handle_hint(now, sender.index, hint) else { return };
-        let deferred_sessions = leader.backlog.take_sessions(now);
+        let Some(confirmation) = leader.handle_hint(sender.index, hint) else { return };
+        let deferred_sessions = std::mem::take(&mut leader.deferred_sessions);
         match confirmation {
             Confirmation::NewTerm => {
                 for (_, client) in &self.group_members {
@@ -351,39 +345,25 @@ impl<T> ClientCore<T> {
             Confirmation::SameTerm => {
                 for client in deferred_sessions {
                     if let Some(session) = self.sessions.get_mut(&client) {
-                        session.replay_or_defer(&mut self.shared, sender.shard);
+                        session.resend_requests(&mut self.shared, sender.shard);
                     }
                 }
             }
         }
-        self.resume_sessions(sender.shard);
+        self.shared.sendable_shards.push(sender.shard);
     }
 
-    /// Uses the capacity of `shard` that its reply to `client` has freed.
-    fn send_waiting_requests(&mut self, shard: ShardId, client: ClientId) {
-        while let Some(id) = self.shared.leader_mut(shard).retry_budget.pop_waiter() {
-            let session = self.sessions.get_mut(&id.client).expect("a waiter is pending");
-            session.retry_if_due(&mut self.shared, id.sequence);
-        }
-        if self.shared.leader_mut(shard).backlog.handle_answer(client) {
-            self.resume_sessions(shard);
-        }
-    }
-
-    fn resume_sessions(&mut self, shard: ShardId) {
-        if !self.shared.leader_mut(shard).is_confirmed() {
-            return;
-        }
-        let now = self.shared.now;
-        while let Some(client) = self.shared.leader_mut(shard).backlog.admit_session(now) {
-            if let Some(session) = self.sessions.get_mut(&client) {
-                session.resend_requests(&mut self.shared, shard);
+    /// Runs the work that one session has caused for others.
+    fn run_shared_work(&mut self) {
+        self.process_grant_events();
+        while let Some(shard) = self.shared.sendable_shards.pop() {
+            while self.shared.leader_mut(shard).is_confirmed()
+                && let Some(id) = self.shared.leader_mut(shard).credits.pop_request()
+            {
+                let session =
+                    self.sessions.get_mut(&id.client).expect("a queued request is pending");
+                session.handle_credit(&mut self.shared, id.sequence);
             }
-        }
-        let backlog = &self.shared.leader_mut(shard).backlog;
-        if let (Some(time), queued_time) = (backlog.next_deadline(), backlog.timer) {
-            let time = self.shared.schedule_timer(Timer::Backlog(shard), queued_time, time);
-            self.shared.leader_mut(shard).backlog.timer = Some(time);
         }
     }
 

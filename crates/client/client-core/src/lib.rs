@@ -4,15 +4,13 @@
 //! Applications use `flushline-client` instead. `docs/protocol.md` gives the rules.
 
 mod api;
-mod backlog;
 mod client_core;
-mod congestion;
+mod credits;
 mod id_pool;
 mod leader;
 mod mutation_window;
 mod path;
 mod recent_map;
-mod retry_budget;
 mod session;
 mod shared;
 mod subscription;

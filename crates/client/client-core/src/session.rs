@@ -32,6 +32,7 @@ use rustc_hash::FxHashMap;
 use self::fsync::Fsyncs;
 use self::leases::Leases;
 use self::transmit::RETRANSMIT_CHECK_INTERVAL;
+use crate::credits::CreditState;
 use crate::id_pool::choose_shard;
 use crate::mutation_window::MutationWindow;
 use crate::shared::{Shared, Timer};
@@ -86,6 +87,9 @@ struct PendingOperation<T> {
     /// Attempts in the current term.
     attempt_count: u32,
     retry_time: Timestamp,
+    credit: CreditState,
+    /// The time of the only attempt, until that is answered or repeated.
+    send_time: Option<Timestamp>,
     provisional: Option<Box<ProvisionalReply>>,
 }
 
@@ -224,6 +228,8 @@ impl<T> Session<T> {
             pinned: is_mutation.then_some(id.sequence),
             attempt_count: 0,
             retry_time: Timestamp(u64::MAX),
+            credit: CreditState::None,
+            send_time: None,
             provisional: None,
         });
         if let Some(failure) = rejection {
@@ -291,7 +297,10 @@ impl<T> Session<T> {
     }
 
     pub(crate) fn handle_reply(&mut self, shared: &mut Shared<T>, reply: Reply) {
-        let Reply { id, position, outcome } = reply;
+        let Reply { id, position, outcome, grant } = reply;
+        if let Some(operation) = self.operations.get_mut(&id.sequence) {
+            operation.handle_answer(shared, grant);
+        }
         let resolution = match outcome {
             Outcome::Provisional(success) => {
                 return self.handle_provisional_reply(shared, id, position, success);
@@ -308,18 +317,16 @@ impl<T> Session<T> {
             }
         };
         if let Some(operation) = self.operations.get(&id.sequence) {
-            let now = shared.now;
-            let leader = shared.leader_mut(operation.shard);
-            leader.record_saved_lsn(position.lsn, operation.submission_time);
-            leader.record_latency(now, now - operation.scheduled_time);
-            leader.backlog.record_latency(now, operation.scheduled_time);
+            shared
+                .leader_mut(operation.shard)
+                .record_saved_lsn(position.lsn, operation.submission_time);
         }
         self.resolve_operation(shared, id.sequence, resolution);
     }
 
     /// The connection to the leader of `shard` broke, or the shard has a new term.
     pub(crate) fn handle_interruption(&mut self, shared: &mut Shared<T>, shard: ShardId) {
-        self.replay_or_defer(shared, shard);
+        self.resend_requests(shared, shard);
         self.restart_subscriptions(shared, shard);
     }
 
@@ -359,10 +366,9 @@ impl<T> Session<T> {
         shared: &mut Shared<T>,
         sequence: Sequence,
     ) -> Option<Box<PendingOperation<T>>> {
-        let operation = self.operations.remove(&sequence)?;
-        let (shard, id) = (operation.shard, RequestId { client: self.client, sequence });
-        shared.leader_mut(shard).retry_budget.remove_waiter(operation.scheduled_time, id);
-        shared.remove_operation(shard);
+        let mut operation = self.operations.remove(&sequence)?;
+        operation.release_credit(shared, RequestId { client: self.client, sequence });
+        shared.remove_operation(operation.shard);
         Some(operation)
     }
 
@@ -403,7 +409,7 @@ impl<T> Session<T> {
             Some(Failure::NoSuchShard)
         } else {
             shared.track_shard(operation.origin_shard());
-            let is_full = !shared.can_admit_operation(operation.origin_shard());
+            let is_full = !shared.admit_operation(operation.origin_shard());
             (is_full && is_from_application).then_some(Failure::QueueFull)
         }
     }
@@ -494,6 +500,7 @@ impl<T> Session<T> {
             return self.resolve_operation(shared, id.sequence, resolution);
         }
         let Some(context) = operation.context.take() else { return };
+        operation.release_credit(shared, id);
         let ordinal = allocate_ordinal(&mut self.next_ordinal);
         self.unsettled_ordinals.insert(ordinal);
         let window = self.windows.get_mut(&operation.shard).expect("a mutation pins its window");

@@ -12,6 +12,7 @@ use flushline_protocol::{
 use flushline_random::Random;
 
 use crate::client_core::MapQueries;
+use crate::credits::Credits;
 use crate::id_pool::IdPool;
 use crate::leader::LeaderTracker;
 use crate::{Config, ConnectionGroup, Failure, Output, Route};
@@ -19,7 +20,6 @@ use crate::{Config, ConnectionGroup, Failure, Output, Route};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Timer {
     Probe(ShardId),
-    Backlog(ShardId),
     /// Timeouts, retransmissions, watch renewals and keepalives.
     Session(ClientId),
     /// The backoff after a refusal.
@@ -45,6 +45,8 @@ pub(crate) struct Shared<T> {
     pub(crate) timers: BTreeSet<(Timestamp, Timer)>,
     pub(crate) outputs: VecDeque<Output<T>>,
     pub(crate) grant_events: VecDeque<GrantEvent>,
+    /// The core sends their queued requests before it returns to the driver.
+    pub(crate) sendable_shards: Vec<ShardId>,
     pub(crate) random: Random,
     pub(crate) map_queries: MapQueries,
     leaders: Vec<LeaderTracker>,
@@ -64,6 +66,7 @@ impl<T> Shared<T> {
             map_queries: MapQueries::default(),
             outputs: VecDeque::new(),
             grant_events: VecDeque::new(),
+            sendable_shards: Vec::new(),
             random: Random::new(config.grant_client.0),
             leaders: (0..config.shard_count).map(|_| LeaderTracker::new(&config)).collect(),
             id_pools: (0..config.shard_count).map(|_| IdPool::default()).collect(),
@@ -131,10 +134,19 @@ impl<T> Shared<T> {
         }
     }
 
-    pub(crate) fn can_admit_operation(&self, shard: ShardId) -> bool {
+    pub(crate) fn admit_operation(&mut self, shard: ShardId) -> bool {
+        let now = self.now;
         self.pending_count < self.config.max_pending_operations
-            && (!self.config.sheds_load
-                || self.leaders[usize::from(shard.0)].can_admit_operation(self.now))
+            && self.leader_mut(shard).admit_operation(now)
+    }
+
+    /// Applies `change`, and notes `shard` if one of its queued requests can then be sent.
+    pub(crate) fn update_credits(&mut self, shard: ShardId, change: impl FnOnce(&mut Credits)) {
+        let credits = &mut self.leader_mut(shard).credits;
+        change(credits);
+        if credits.can_pop_request() && self.sendable_shards.last() != Some(&shard) {
+            self.sendable_shards.push(shard);
+        }
     }
 
     pub(crate) fn add_operation(&mut self, shard: ShardId) {

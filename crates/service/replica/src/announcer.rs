@@ -11,6 +11,9 @@ use flushline_protocol::{ClusterMap, ConnectionId, LeaderHint, ReplicaId};
 
 use crate::host::Host;
 
+/// A leader divides these credits among the client processes that have asked for it.
+const INITIAL_CREDIT_COUNT: usize = 1024;
+
 #[derive(Default)]
 pub struct Announcer {
     /// At most the open connections. They get every announcement.
@@ -25,7 +28,16 @@ impl Announcer {
         self.clients.insert(connection);
         host.gate.send_members(connection, &host.cluster_map, host.config.shard);
         host.gate.send_shard_count(connection, &host.cluster_map);
-        host.gate.send_hint_to_client(connection, host.leader_hint());
+        self.send_hint(host, connection);
+    }
+
+    fn send_hint(&self, host: &mut Host, connection: ConnectionId) {
+        let hint = host.leader_hint();
+        if hint.leader == Some(host.config.node.index) {
+            let credit_count = (INITIAL_CREDIT_COUNT / self.clients.len()).max(1);
+            host.gate.send_initial_credits(connection, credit_count as u32);
+        }
+        host.gate.send_hint_to_client(connection, hint);
     }
 
     pub fn replace_cluster_map(&self, host: &mut Host, map: Arc<ClusterMap>) {
@@ -50,7 +62,7 @@ impl Announcer {
             host.gate.send_hint_to_peer(peer, hint);
         }
         for &connection in &self.clients {
-            host.gate.send_hint_to_client(connection, hint);
+            self.send_hint(host, connection);
         }
     }
 }

@@ -8,7 +8,7 @@ use flushline_faults::Mutant;
 use flushline_namespace::key::Key;
 use flushline_protocol::{
     AdminReply, ClientMessage, ClusterConfig, ClusterMap, ConnectionId, EntryLabel, PeerMessage,
-    Refusal, ReplicaId, ReplicaStatus, RequestId, RunningClock, ServerEvent, Timestamp,
+    Refusal, ReplicaId, ReplicaStatus, RunningClock, ServerEvent, Timestamp,
 };
 use rustc_hash::FxHashSet;
 
@@ -100,11 +100,22 @@ impl Replica {
         self.announcer.replace_cluster_map(&mut self.host, map);
     }
 
-    pub(crate) fn refuse_as_overloaded(&mut self, connection: ConnectionId, id: RequestId) {
-        self.host.gate.send_refusal(Requester { connection, id }, Refusal::Overloaded);
+    /// A refused request also shows that its client is alive.
+    pub(crate) fn refuse_request(
+        &mut self,
+        requester @ Requester { id, .. }: Requester,
+        reason: Refusal,
+    ) {
+        self.host.gate.send_refusal(requester, reason);
         if let Some(leader) = &mut self.leader {
             leader.record_activity(id.client, self.host.now);
         }
+    }
+
+    pub(crate) fn count_waiters(&self) -> usize {
+        let leader_count =
+            self.leader.as_ref().map_or(0, |leader| leader.count_waiters(&self.host));
+        leader_count + self.deferred.count_requests()
     }
 
     /// This replica's replies or transaction messages do not arrive.

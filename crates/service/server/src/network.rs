@@ -19,7 +19,7 @@ use flushline_transport::{
 use rustc_hash::FxHashMap;
 
 use crate::ServerError;
-use crate::datagram_queue::DatagramQueue;
+use crate::datagram_reader::DatagramReader;
 use crate::io_threads::{ClientInput, IoThreads};
 
 /// After a connection to a peer fails, messages to it are dropped for this long. A peer that
@@ -50,9 +50,9 @@ pub(crate) struct Network {
     pub endpoint: Endpoint,
     io_threads: IoThreads,
     datagrams: DatagramListener,
-    datagram_queue: DatagramQueue,
-    /// What `io_threads` and `datagram_queue` may still deliver in this iteration.
-    budgets: [ClientBudget; 2],
+    datagram_reader: DatagramReader,
+    /// What `io_threads` may still deliver in this iteration.
+    thread_budget: ClientBudget,
     filter: NetworkFilter,
     replica: ReplicaId,
     topology: Topology,
@@ -91,8 +91,8 @@ impl Network {
             datagrams: DatagramListener::open(&endpoint, address)?,
             endpoint,
             io_threads: IoThreads::new(std::thread::available_parallelism().map_or(1, usize::from)),
-            datagram_queue: DatagramQueue::default(),
-            budgets: Default::default(),
+            datagram_reader: DatagramReader::default(),
+            thread_budget: ClientBudget::default(),
             filter: NetworkFilter::new(seed),
             replica,
             topology,
@@ -164,13 +164,14 @@ impl Network {
     /// Blocks until the next iteration is due, for at most `timeout`.
     pub fn wait_for_input(&mut self, timeout: Duration) -> io::Result<()> {
         self.endpoint
-            .set_external_input(self.io_threads.has_input() || self.datagram_queue.has_input());
+            .set_external_input(self.io_threads.has_input() || self.datagram_reader.has_input());
         self.endpoint.wait(Some(timeout))?;
-        self.budgets = [self.endpoint.get_client_budget(); 2];
-        let [thread_budget, _] = &mut self.budgets;
-        thread_budget.extend_for_backlog(self.io_threads.count_queued_inputs());
-        let is_ready = self.endpoint.list_ready_sockets().next().is_some();
-        self.datagram_queue.read_socket(&mut self.datagrams, is_ready);
+        self.thread_budget = self.endpoint.get_client_budget();
+        self.thread_budget.extend_for_backlog(self.io_threads.count_queued_inputs());
+        self.datagram_reader.is_readable |= self.endpoint.list_ready_sockets().next().is_some();
+        if !self.endpoint.get_client_budget().is_exhausted() {
+            self.datagram_reader.read_socket(&mut self.datagrams);
+        }
         Ok(())
     }
 
@@ -244,9 +245,8 @@ impl Network {
     }
 
     fn poll_queued_input(&mut self) -> Option<ClientInput> {
-        let [thread_budget, datagram_budget] = &mut self.budgets;
-        let input = self.io_threads.poll_input(thread_budget);
-        input.or_else(|| self.datagram_queue.poll_input(datagram_budget))
+        let input = self.io_threads.poll_input(&mut self.thread_budget);
+        input.or_else(|| self.datagram_reader.poll_input())
     }
 
     fn apply_delivery(
@@ -403,7 +403,7 @@ impl Network {
         let Identity::Peer(peer) = identity else {
             self.client_processes.remove(&connection);
             for channel in self.datagrams.close_session(connection) {
-                self.datagram_queue.push_event(read_clock(), DatagramEvent::Closed { channel });
+                self.datagram_reader.push_event(DatagramEvent::Closed { channel });
             }
             return Some(ServerInput::Local(Input::ConnectionClosed(connection)));
         };

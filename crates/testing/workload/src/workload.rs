@@ -174,7 +174,6 @@ impl Workload {
             operation_timeout: Duration::from_secs_f64(self.config().operation_deadline_s),
             // The margin is for the core's own id grants.
             max_pending_operations: 2 * MAX_PENDING_OPERATIONS,
-            sheds_load: true,
             ..Config::new(shard_count, replica_count, self.get_client_id(0))
         }
     }

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use flushline_protocol::{
-    Call, ClientMessage, Credentials, Durability, FileTime, Operation, Refusal, ReplicaId,
-    ReplyMode, Request, RequestId, Sequence, ShardId, Term, Timestamp,
+    Call, ClientMessage, Credentials, CreditGrant, Durability, FileTime, Operation, Refusal,
+    ReplicaId, ReplyMode, Request, RequestId, Sequence, ShardId, Term, Timestamp,
 };
 
 use super::{PendingOperation, Resolution, Session, Stage};
+use crate::credits::CreditState;
+use crate::leader::MIN_RETRANSMIT_TIMEOUT;
 use crate::mutation_window::MutationWindow;
 use crate::shared::{Shared, Timer};
 use crate::{Failure, Output, Route};
@@ -19,11 +21,14 @@ pub(super) const RETRANSMIT_CHECK_INTERVAL: Duration = Duration::from_millis(200
 /// also fires at each deadline, and a scan per deadline would take quadratic time.
 const MAX_EAGERLY_SCANNED_OPERATIONS: usize = 256;
 
-/// Retransmission only repairs a dropped message. Probes detect a failover much earlier.
 const RETRANSMIT_BACKOFF: Backoff =
-    Backoff { initial: Duration::from_millis(400), max: Duration::from_secs(2) };
+    Backoff { initial: MIN_RETRANSMIT_TIMEOUT, max: Duration::from_secs(2) };
 const REFUSAL_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(10), max: Duration::from_secs(1) };
+
+/// An operation that has queued for this fraction of its timeout is not sent, because it might time out
+/// with an unknown outcome after the leader has paid for it.
+const QUEUE_TIMEOUT_DIVISOR: u32 = 3;
 
 struct Backoff {
     initial: Duration,
@@ -38,6 +43,37 @@ impl Backoff {
 }
 
 impl<T> PendingOperation<T> {
+    fn is_sendable(&self) -> bool {
+        !matches!(self.stage, Stage::Incomplete | Stage::AwaitingOtherShards)
+    }
+
+    /// Other requests wait for replays and id grants, and open handles depend on keepalives.
+    fn needs_credit(&self) -> bool {
+        self.provisional.is_none() && (self.context.is_some() || self.deadline.is_none())
+    }
+
+    pub(super) fn release_credit(&mut self, shared: &mut Shared<T>, id: RequestId) {
+        let entry = (self.scheduled_time, id);
+        shared
+            .update_credits(self.shard, |credits| credits.release_credit(&mut self.credit, entry));
+    }
+
+    /// After a retransmission, an answer may be to either attempt. The queue delay is then the sample.
+    pub(super) fn handle_answer(&mut self, shared: &mut Shared<T>, grant: CreditGrant) {
+        if self.credit == CreditState::Held {
+            let queue_delay = Duration::from_millis(grant.queue_delay_ms.into());
+            let latency = self.send_time.take().map_or(queue_delay, |time| shared.now - time);
+            shared.leader_mut(self.shard).record_latency(latency);
+            shared.update_credits(self.shard, |credits| credits.apply_grant(grant));
+        }
+    }
+
+    fn schedule_retransmission(&mut self, shared: &mut Shared<T>) {
+        self.retry_time = shared.now
+            + shared.leader_mut(self.shard).get_answer_delay()
+            + RETRANSMIT_BACKOFF.compute_delay(self.attempt_count);
+    }
+
     fn is_sent_as_cancellation(&self) -> bool {
         self.is_cancelled || self.timeout_ordinal.is_some()
     }
@@ -77,19 +113,27 @@ impl<T> Session<T> {
     /// Sends an attempt, unless the operation still waits for something.
     pub(super) fn send_request(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
         let Some(operation) = self.operations.get_mut(&sequence) else { return };
-        if matches!(operation.stage, Stage::Incomplete | Stage::AwaitingOtherShards) {
+        if !operation.is_sendable() {
             return;
         }
+        let id = RequestId { client: self.client, sequence };
         let (shard, driver_time) = (operation.shard, shared.clock.driver_time());
         let leader = shared.leader_mut(shard);
         let Some(index) = leader.get_leader_or_defer(self.client) else { return };
         let (term, recent_lsn) = (leader.term(), leader.get_recent_lsn(driver_time));
-        if let Some(window) = self.windows.get_mut(&shard) {
-            if operation.call.operation.is_mutation() && !window.is_within_limit(sequence)
-                || window.cancelled_count > 0 && !operation.is_cancelled
-            {
-                return;
-            }
+        let window = self.windows.get_mut(&shard);
+        if let Some(window) = &window
+            && (operation.call.operation.is_mutation() && !window.is_within_limit(sequence)
+                || window.cancelled_count > 0 && !operation.is_cancelled)
+        {
+            return operation.release_credit(shared, id);
+        }
+        let entry = (operation.scheduled_time, id);
+        if operation.needs_credit() && !leader.credits.acquire_credit(&mut operation.credit, entry)
+        {
+            return;
+        }
+        if let Some(window) = window {
             operation.update_predecessor(sequence, window);
         }
         if operation.is_long_transaction_likely(term) {
@@ -101,9 +145,8 @@ impl<T> Session<T> {
         if operation.call.operation.is_mutation() {
             operation.sent_after = operation.sent_after.or(recent_lsn);
         }
-        operation.retry_time = shared.now
-            + shared.config.relay_delay
-            + RETRANSMIT_BACKOFF.compute_delay(operation.attempt_count);
+        operation.send_time = (operation.attempt_count == 1).then_some(shared.now);
+        operation.schedule_retransmission(shared);
         let mode = match (&operation.provisional, operation.durability) {
             _ if operation.is_sent_as_cancellation() => ReplyMode::Cancel,
             (Some(reply), _) => ReplyMode::Replay { expected: Box::new(reply.success.clone()) },
@@ -144,26 +187,39 @@ impl<T> Session<T> {
         }
     }
 
-    /// Joins the backlog of `shard`. Replays bypass it: new requests depend on them, and a delay
-    /// lets other clients invalidate their results.
-    pub(crate) fn replay_or_defer(&mut self, shared: &mut Shared<T>, shard: ShardId) {
-        if self.windows.get(&shard).is_some_and(|window| !window.replay_order.is_empty()) {
-            self.resend_requests(shared, shard);
-        } else if let Some(oldest) = self.operations.values().find(|other| other.shard == shard) {
-            shared.leader_mut(shard).backlog.queue_session(self.client, oldest.scheduled_time);
-        }
-    }
-
-    /// Replays the provisional mutations of `shard`, then sends its other requests again.
+    /// Replays the provisional mutations of `shard`, and queues its other requests for credits.
     pub(crate) fn resend_requests(&mut self, shared: &mut Shared<T>, shard: ShardId) {
         if shared.leader_mut(shard).get_leader_or_defer(self.client).is_none() {
             return;
         }
         self.replay_mutations(shared, shard);
-        let sequences = self.find_operations(|operation| {
+        for sequence in self.find_operations(|operation| {
             operation.shard == shard && operation.provisional.is_none()
-        });
-        for sequence in sequences {
+        }) {
+            let operation = self.operations.get_mut(&sequence).expect("it was just found");
+            if operation.needs_credit() && operation.is_sendable() {
+                let entry = (operation.scheduled_time, RequestId { client: self.client, sequence });
+                shared.update_credits(shard, |credits| {
+                    credits.queue_request(&mut operation.credit, entry)
+                });
+            } else {
+                self.send_request(shared, sequence);
+            }
+        }
+    }
+
+    /// Sends the queued operation `sequence`, which has got a credit.
+    pub(crate) fn handle_credit(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+        let operation = self.operations.get_mut(&sequence).expect("a queued request is pending");
+        operation.credit = CreditState::Held;
+        let (now, max_wait_time) =
+            (shared.now, shared.config.operation_timeout / QUEUE_TIMEOUT_DIVISOR);
+        let credits = &shared.leader_mut(operation.shard).credits;
+        if !operation.is_sent()
+            && credits.get_wait_time(now, operation.scheduled_time) > max_wait_time
+        {
+            self.resolve_operation(shared, sequence, Resolution::Failed(Failure::QueueFull));
+        } else {
             self.send_request(shared, sequence);
         }
     }
@@ -180,17 +236,13 @@ impl<T> Session<T> {
     }
 
     pub(crate) fn retry_if_due(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
-        let (now, id) = (shared.now, RequestId { client: self.client, sequence });
         let Some(operation) = self.operations.get(&sequence) else { return };
-        if operation.retry_time > now {
+        if operation.retry_time > shared.now {
             return;
         }
-        let leader = shared.leader_mut(operation.shard);
         if operation.provisional.is_some() {
             self.replay_mutations(shared, operation.shard);
-        } else if !leader.backlog.is_deferred(self.client)
-            && leader.retry_budget.admit_retry(now, operation.scheduled_time, id)
-        {
+        } else {
             self.send_request(shared, sequence);
         }
     }
@@ -200,9 +252,19 @@ impl<T> Session<T> {
         shared: &mut Shared<T>,
         sequence: Sequence,
         reason: Refusal,
+        grant: CreditGrant,
     ) {
         let Some(operation) = self.operations.get_mut(&sequence) else { return };
+        if reason == Refusal::Parked {
+            // The leader delays an acknowledgement on purpose.
+            operation.send_time = None;
+        }
+        operation.handle_answer(shared, grant);
         match reason {
+            Refusal::Parked => {
+                operation.attempt_count += 1;
+                operation.schedule_retransmission(shared);
+            }
             Refusal::PositionRequired(lsn) => {
                 shared.leader_mut(operation.shard).record_saved_lsn(lsn, operation.submission_time);
                 if operation.sent_after.is_none() {

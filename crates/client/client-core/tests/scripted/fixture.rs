@@ -5,9 +5,9 @@ use flushline_client_core::{
     ClientCore, Config, ConnectionGroup, Failure, Output, Route, WatchEvent,
 };
 use flushline_protocol::{
-    Call, ClientEvent, ClientId, ClientMessage, Credentials, Durability, FileTime, InodeId,
-    LeaderHint, LogPosition, Lsn, Name, Operation, Outcome, Refusal, ReplicaId, ReplicaIndex,
-    Reply, Request, Sequence, ServerMessage, ShardId, Success, Term, Timestamp,
+    Call, ClientEvent, ClientId, ClientMessage, Credentials, CreditGrant, Durability, FileTime,
+    InodeId, LeaderHint, LogPosition, Lsn, Name, Operation, Outcome, Refusal, ReplicaId,
+    ReplicaIndex, Reply, Request, Sequence, ServerMessage, ShardId, Success, Term, Timestamp,
 };
 
 pub const CLIENT: ClientId = ClientId(1);
@@ -33,6 +33,10 @@ pub struct Fixture {
     pub now: Timestamp,
     /// What every replica of each shard answers to a probe; `None` for silence.
     pub hints: [Option<LeaderHint>; 2],
+    /// What precedes each hint; `None` if that message is lost.
+    pub initial_credit_count: Option<u32>,
+    /// Of every answer.
+    pub grant: CreditGrant,
     pub probe_count: usize,
     /// Which replica was asked for the members of which shard.
     pub member_queries: Vec<(ReplicaId, ShardId)>,
@@ -68,7 +72,7 @@ impl Fixture {
     }
 
     pub fn with_config(edit_config: impl FnOnce(&mut Config)) -> Self {
-        let mut config = Config { sheds_load: true, ..Config::new(2, 3, GRANT_CLIENT) };
+        let mut config = Config::new(2, 3, GRANT_CLIENT);
         config.operation_timeout = Duration::from_millis(TIMEOUT_MS);
         config.is_recording = true;
         edit_config(&mut config);
@@ -78,6 +82,8 @@ impl Fixture {
             core,
             now: Timestamp(0),
             hints: [build_hint(1, 0); 2],
+            initial_credit_count: Some(u32::MAX),
+            grant: CreditGrant::default(),
             probe_count: 0,
             member_queries: Vec::new(),
             history: Vec::new(),
@@ -139,7 +145,10 @@ impl Fixture {
             term: self.hints[usize::from(shard.0)].unwrap().term,
             lsn: self.last_lsn,
         };
-        self.send_message(shard, ServerMessage::Reply(Reply { id: request.id, position, outcome }));
+        self.send_message(
+            shard,
+            ServerMessage::Reply(Reply { id: request.id, position, outcome, grant: self.grant }),
+        );
     }
 
     pub fn send_success(&mut self, request: &Request) {
@@ -149,7 +158,7 @@ impl Fixture {
     pub fn send_refusal(&mut self, request: &Request, reason: Refusal) {
         self.send_message(
             request.call.operation.origin_shard(),
-            ServerMessage::Refusal { id: request.id, reason },
+            ServerMessage::Refusal { id: request.id, reason, grant: self.grant },
         );
     }
 
@@ -199,6 +208,13 @@ impl Fixture {
                 Output::Send { route, message: ClientMessage::FindLeader } => {
                     self.probe_count += 1;
                     if let Some(hint) = self.hints[usize::from(route.replica.shard.0)] {
+                        if let Some(count) = self.initial_credit_count {
+                            self.core.handle_message(
+                                self.now,
+                                route,
+                                ServerMessage::InitialCredits(count),
+                            );
+                        }
                         self.core.handle_message(self.now, route, ServerMessage::Leader(hint));
                     }
                 }

@@ -1,5 +1,6 @@
 //! The core against servers whose every message the test scripts.
 
+mod credits;
 mod fixture;
 mod leases;
 mod members;

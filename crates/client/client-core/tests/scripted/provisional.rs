@@ -53,7 +53,12 @@ fn provisional_reply_of_an_earlier_term_is_ignored() {
     fixture.fail_over(0);
     let [request, _] = fixture.take_requests();
     let position = LogPosition { term: Term(1), lsn: Lsn(1) };
-    let reply = Reply { id: request.id, position, outcome: Outcome::Provisional(REMOVED) };
+    let reply = Reply {
+        id: request.id,
+        position,
+        outcome: Outcome::Provisional(REMOVED),
+        grant: Default::default(),
+    };
     fixture.send_message(ShardId(0), ServerMessage::Reply(reply));
     assert_eq!(fixture.take_observed(), []);
 }

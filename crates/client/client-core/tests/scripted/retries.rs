@@ -5,7 +5,7 @@ use std::time::Duration;
 use flushline_client_core::{AUTOMATIC_ID, ConnectionGroup, Failure, Route, select_shard};
 use flushline_protocol::{
     ClientEvent, ClientId, Durability, Errno, InodeId, Lsn, MAX_UNACKNOWLEDGED_MUTATIONS,
-    Operation, Outcome, Refusal, ReplyMode, Request, ShardId, Success,
+    Operation, Outcome, Refusal, ReplyMode, Request, ServerMessage, ShardId, Success,
 };
 
 use crate::fixture::*;
@@ -31,13 +31,7 @@ fn silent_failover_costs_the_same_probes_for_any_session_count() {
         fixture.announce_leader(0, build_hint(2, 1));
         let resumed = fixture.take_all_requests();
         assert!(resumed.iter().all(|request| request.age_ms == 300));
-        let mut second_attempts: Vec<_> = resumed.into_iter().map(clear_age).collect();
-        let window_size = first_attempts.len().div_ceil(16);
-        for (index, request) in first_attempts.iter().enumerate() {
-            assert_eq!(second_attempts.len(), first_attempts.len().min(window_size + index));
-            fixture.send_success(request);
-            second_attempts.extend(fixture.take_all_requests().into_iter().map(clear_age));
-        }
+        let second_attempts: Vec<_> = resumed.into_iter().map(clear_age).collect();
         assert_eq!(second_attempts, first_attempts);
         fixture.probe_count
     });
@@ -82,17 +76,16 @@ fn broken_connection_to_a_follower_is_subscribed_again() {
 }
 
 #[test]
-fn deferred_session_sends_new_requests_and_ignores_provisional_replies_of_the_old_term() {
+fn queued_request_ignores_provisional_replies_of_the_old_term() {
     let mut fixture = Fixture::new();
     for client in (10..=30).map(ClientId) {
         fixture.core.open_session(client, ConnectionGroup::default());
         fixture.submit_as(client, build_mutation(0), Durability::Async);
     }
     let deferred_request = fixture.take_all_requests().pop().unwrap();
+    fixture.send_message(ShardId(0), ServerMessage::InitialCredits(4));
     fixture.fail_over(0);
     assert!(fixture.take_all_requests().iter().all(|request| request.id != deferred_request.id));
-    fixture.submit_as(deferred_request.id.client, build_read(0), Durability::Sync);
-    let [_] = fixture.take_requests();
     fixture.hints[0] = build_hint(1, 0);
     fixture.send_reply(&deferred_request, Outcome::Provisional(Success::Done));
     assert_eq!(fixture.take_observed(), []);
@@ -151,25 +144,6 @@ fn late_cancellation_leaves_the_outcome_unknown_and_the_session_usable() {
     }
     fixture.submit_sync(build_mutation(0));
     let [_] = fixture.take_requests();
-}
-
-#[test]
-fn retries_to_an_overloaded_shard_follow_its_results() {
-    let mut fixture = Fixture::new();
-    (0..100).for_each(|_| _ = fixture.submit_sync(build_read(0)));
-    let ids = fixture.take_requests::<100>().map(|request| {
-        fixture.send_refusal(&request, Refusal::Overloaded);
-        request.id
-    });
-    fixture.advance_ms(300);
-    let retries = fixture.take_requests::<16>();
-    retries[..5].iter().for_each(|request| fixture.send_success(request));
-    // Each result at once admits the oldest request that waits.
-    let waiting_ids = ids.iter().filter(|id| retries.iter().all(|retry| retry.id != **id));
-    assert!(fixture.take_requests::<5>().iter().map(|retry| &retry.id).eq(waiting_ids.take(5)));
-    // The limit ends 1 s after the last refusal.
-    fixture.advance_ms(800);
-    assert!(fixture.take_all_requests().len() >= 100 - 16 - 5);
 }
 
 #[test]
@@ -278,56 +252,6 @@ fn evicted_grant_session_is_replaced_and_a_failed_grant_fails_its_waiters() {
 }
 
 #[test]
-fn overload_limits_new_operations_on_its_shard_and_the_limit_then_doubles() {
-    let mut fixture = Fixture::new();
-    fixture.submit_sync(build_read(0));
-    let [request] = fixture.take_requests();
-    fixture.advance_ms(2000);
-    fixture.send_refusal(&request, Refusal::Overloaded);
-    for (shard, delay_ms, admitted_count) in
-        [(0, 0, 511), (1, 0, 2000), (0, 1000, 512), (0, 2000, 2000)]
-    {
-        fixture.advance_ms(delay_ms);
-        let sequences: Vec<_> = (0..2000).map(|_| fixture.submit_sync(build_read(shard))).collect();
-        let rejections = sequences[admitted_count..]
-            .iter()
-            .map(|&sequence| Observed::Failed(sequence, Failure::QueueFull));
-        assert_eq!(fixture.take_observed(), Vec::from_iter(rejections));
-    }
-}
-
-#[test]
-fn refusal_of_an_ordinary_backlog_after_a_failover_does_not_limit_new_operations() {
-    for case @ (was_overloaded, delay_ms, backlog_count, expected_admission_count) in [
-        (false, 1500, 1000, 2000),
-        (false, 2500, 40_000, 2000),
-        // Past the backlog and its margin, or half of the operation timeout, the usual limit applies.
-        (false, 2500, 1000, 1001 + 512),
-        (false, 16_000, 1000, 0),
-        (true, 1500, 100, 512),
-    ] {
-        let mut fixture = Fixture::new();
-        fixture.submit_sync(build_read(0));
-        let [request] = fixture.take_requests();
-        fixture.advance_ms(2000);
-        if was_overloaded {
-            fixture.send_refusal(&request, Refusal::Overloaded);
-        }
-        for _ in 0..backlog_count {
-            fixture.submit_sync(build_read(0));
-        }
-        fixture.hints[0] = build_hint(2, 1);
-        fixture.advance_ms(delay_ms);
-        let request = fixture.take_all_requests().pop().unwrap();
-        fixture.send_refusal(&request, Refusal::Overloaded);
-        for _ in 0..2000 {
-            fixture.submit_sync(build_read(0));
-        }
-        assert_eq!(2000 - fixture.take_observed().len(), expected_admission_count, "{case:?}");
-    }
-}
-
-#[test]
 fn a_pause_expires_the_known_lsn_but_no_operation() {
     let mut fixture = Fixture::new();
     let sequence = fixture.submit_sync(build_mutation(0));
@@ -366,26 +290,4 @@ fn large_session_expires_operations_on_time_without_a_retry_scan_per_deadline() 
         fixture.take_requests::<1>();
     }
     assert_eq!(scan_count, 3, "expected retransmissions only at 400, 600 and 800 ms");
-}
-
-#[test]
-fn only_consecutive_slow_results_limit_new_operations() {
-    for (has_fast_results, expected_count) in [(false, 51), (true, 200)] {
-        let mut fixture = Fixture::new();
-        (0..51).for_each(|_| _ = fixture.submit_sync(build_read(0)));
-        let requests = fixture.take_requests::<51>();
-        fixture.advance_ms(400);
-        for request in &requests {
-            fixture.advance_ms(10);
-            fixture.send_success(request);
-            if has_fast_results {
-                fixture.submit_sync(build_read(0));
-                let fast_request = fixture.take_all_requests().pop().unwrap();
-                fixture.send_success(&fast_request);
-            }
-        }
-        fixture.take_observed();
-        (0..200).for_each(|_| _ = fixture.submit_sync(build_read(0)));
-        assert_eq!(200 - fixture.take_observed().len(), expected_count);
-    }
 }

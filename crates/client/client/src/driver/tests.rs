@@ -86,14 +86,22 @@ impl Fixture {
             ClientMessage::OpenDatagrams => {
                 ServerMessage::Datagrams(self.listener.open_session(&mut self.server, id).unwrap())
             }
-            ClientMessage::FindLeader => ServerMessage::Leader(LeaderHint {
-                term: Term(1),
-                leader: Some(Default::default()),
-            }),
+            ClientMessage::FindLeader => {
+                self.server.send(id, &ServerMessage::InitialCredits(1024));
+                ServerMessage::Leader(LeaderHint {
+                    term: Term(1),
+                    leader: Some(Default::default()),
+                })
+            }
             ClientMessage::Request(request) => {
                 self.request_paths.push(id);
                 let (position, outcome) = (Default::default(), Outcome::Failed(Errno::ENOENT));
-                ServerMessage::Reply(Reply { id: request.id, position, outcome })
+                ServerMessage::Reply(Reply {
+                    id: request.id,
+                    position,
+                    outcome,
+                    grant: Default::default(),
+                })
             }
             _ => return,
         };

@@ -20,6 +20,7 @@ use flushline_protocol::{
     LogPosition, Lsn, Notice, Outcome, PeerMessage, ProcessList, ReadRound, Refusal, ReplicaId,
     Reply, RequestId, ServerEvent, ServerMessage, ShardId, Success, Timestamp, TransactionMessage,
 };
+use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
 pub use self::dependency::Dependency;
@@ -29,7 +30,7 @@ use crate::leader::IndependenceProof;
 use crate::{Output, WAITER_TIMEOUT};
 
 /// Where the answer to a request goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Requester {
     pub connection: ConnectionId,
     pub id: RequestId,
@@ -169,10 +170,23 @@ impl Gate {
 
     /// Unwinds the waiters whose connection has closed or whose time has run out.
     pub fn unwind_abandoned(&mut self, now: Timestamp, is_closed: impl Fn(ConnectionId) -> bool) {
+        self.drop_duplicate_replies();
         self.unwind_if(|waiter| {
             waiter.message.connection().is_some_and(&is_closed)
                 || now >= *waiter.deadline.get_or_insert(now + WAITER_TIMEOUT)
         });
+    }
+
+    /// Each copy of a read adds a waiter. Only those that an earlier pass has seen are compared.
+    fn drop_duplicate_replies(&mut self) {
+        let mut requesters = FxHashSet::default();
+        for waiters in &mut self.awaiting_frontier {
+            let duplicates = waiters.drain_filter(|waiter| {
+                waiter.deadline.is_some()
+                    && matches!(waiter.message, Message::Reply { to, .. } if !requesters.insert(to))
+            });
+            self.waiter_count -= duplicates.count();
+        }
     }
 
     fn unwind_if(&mut self, mut predicate: impl FnMut(&mut Waiter) -> bool) {
@@ -261,6 +275,11 @@ impl Gate {
         self.outbox.push(Output::Client { connection, message: ServerMessage::Leader(hint) });
     }
 
+    pub fn send_initial_credits(&mut self, connection: ConnectionId, credit_count: u32) {
+        let message = ServerMessage::InitialCredits(credit_count);
+        self.outbox.push(Output::Client { connection, message });
+    }
+
     /// Sends nothing for a shard whose members have never changed.
     pub fn send_members(&mut self, connection: ConnectionId, map: &ClusterMap, shard: ShardId) {
         let changes = map.list_changes(shard);
@@ -338,14 +357,16 @@ impl Gate {
     }
 }
 
+/// The server core fills in the grant of each answer.
 fn build_reply(to: Requester, position: LogPosition, outcome: Outcome) -> Output {
-    let message = ServerMessage::Reply(Reply { id: to.id, position, outcome });
+    let message =
+        ServerMessage::Reply(Reply { id: to.id, position, outcome, grant: Default::default() });
     Output::Client { connection: to.connection, message }
 }
 
 fn build_refusal(to: Requester, reason: Refusal) -> Output {
     Output::Client {
         connection: to.connection,
-        message: ServerMessage::Refusal { id: to.id, reason },
+        message: ServerMessage::Refusal { id: to.id, reason, grant: Default::default() },
     }
 }

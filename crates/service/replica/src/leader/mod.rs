@@ -211,8 +211,11 @@ impl Leader {
     }
 
     fn is_overloaded(&self, host: &Host) -> bool {
+        self.count_waiters(host) >= MAX_WAITERS
+    }
+
+    pub fn count_waiters(&self, host: &Host) -> usize {
         host.gate.waiter_count() + self.scheduler.parked_count() + self.transactions.prepared.len()
-            >= MAX_WAITERS
     }
 
     fn as_participant<'a>(&'a mut self, host: &'a mut Host) -> Participant<'a> {

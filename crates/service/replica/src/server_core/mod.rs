@@ -1,40 +1,41 @@
-//! Everything that a server does apart from I/O: batching, load shedding, routing and history.
+//! Everything that a server does apart from I/O: batching, admission, routing and history.
 //!
 //! Production servers, servers under test and the simulator all drive a [`ServerCore`], so they
 //! schedule alike. Its outputs are a function of its configuration, its start time and its inputs.
 
+mod admission;
 mod delivery;
-mod latency;
 mod recorder;
+mod request_tracker;
 mod routing;
 mod searches;
 
 use std::num::NonZeroU8;
 use std::sync::Arc;
-use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
     AdminReply, AdminRequest, ClientMessage, ClusterMap, ConnectionId, InputDelay, PeerMessage,
-    Received, ReplicaId, ReplicaStatus, ServerEvent, ServerFault, Timestamp,
+    Received, Refusal, ReplicaId, ReplicaStatus, ServerEvent, ServerFault, Timestamp,
 };
 use flushline_relay::{RelayConfig, ServerRelay};
 use serde::{Deserialize, Serialize};
 
+use self::admission::{AdmissionQueue, ArrivedRequest};
 use self::delivery::DeliveryMonitor;
-use self::latency::LatencyTracker;
 use self::recorder::Recorder;
+use self::request_tracker::RequestTracker;
 pub use self::searches::Search;
-use self::searches::SearchQueue;
+use self::searches::{SearchQueue, estimate_cost};
+use crate::gate::Requester;
 use crate::{Input, Output, Replica, ReplicaConfig};
 
 /// Enough to overlap CPU cache misses, and few enough that the loaded lines stay in the cache.
 const PREFETCH_INPUT_COUNT: usize = 32;
-/// Below the clients' retransmission timeout, so that an overloaded server executes few copies.
-const MAX_INPUT_DELAY: Duration = Duration::from_millis(250);
-/// The first frames of a read are never overdue. A refusal needs the same system calls as a reply,
-/// so refusing them would only bring each connection back with nothing done.
-const MIN_SERVED_FRAMES: u32 = 3;
+/// Bounds the requests of one iteration, and with them the delay of a peer's message.
+const MAX_ITERATION_COST: usize = 256;
+/// With threads for I/O and searches, a request takes this thread far less time.
+const MAX_OFFLOADED_ITERATION_COST: usize = 2048;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ServerInput {
@@ -82,7 +83,10 @@ pub struct ServerCore {
     replica: Replica,
     relay: ServerRelay,
     delivery: DeliveryMonitor,
-    latency: LatencyTracker,
+    admission: AdmissionQueue,
+    /// Of the requests that were admitted since the last [`ServerInput::Advance`].
+    iteration_cost: usize,
+    requests: RequestTracker,
     recorder: Recorder,
     /// These requests precede `queued_inputs`.
     searches: SearchQueue,
@@ -106,7 +110,9 @@ impl ServerCore {
             delivery: DeliveryMonitor::default(),
             recorder: Recorder::new(config.is_test),
             replica,
-            latency: LatencyTracker::default(),
+            admission: AdmissionQueue::default(),
+            iteration_cost: 0,
+            requests: RequestTracker::default(),
             searches: SearchQueue::default(),
             queued_inputs: Vec::new(),
             batch_mutation_count: 0,
@@ -145,7 +151,17 @@ impl ServerCore {
             ServerInput::Advance => {
                 self.relay.advance(now);
                 self.run_relay_actions(now, InputDelay::default());
+                while self.has_iteration_budget()
+                    && let Some(arrived) = self.admission.pop_request(now)
+                {
+                    self.execute_request(now, arrived);
+                }
+                self.iteration_cost = 0;
                 self.submit_batch(now);
+                self.requests.scan_requests(now, |to| {
+                    self.replica.host.gate.send_refusal(to, Refusal::Parked)
+                });
+                self.route_outputs(now);
             }
         }
     }
@@ -157,7 +173,11 @@ impl ServerCore {
 
     /// On the driver's clock. It may already have passed.
     pub fn next_deadline(&self) -> Timestamp {
-        self.replica.next_deadline().min(self.relay.next_deadline())
+        if !self.admission.is_empty() {
+            return self.replica.clock.driver_time();
+        }
+        let deadline = self.replica.next_deadline().min(self.relay.next_deadline());
+        self.requests.next_scan_time.into_iter().fold(deadline, Ord::min)
     }
 
     pub fn get_status(&self, with_details: bool) -> ReplicaStatus {
@@ -178,23 +198,43 @@ impl ServerCore {
         message: ClientMessage,
         delay: InputDelay,
     ) {
-        if let ClientMessage::Request(request) = &message {
-            let is_mutation = request.call.operation.is_mutation();
-            self.recorder.counters.mutation_request_count += u64::from(is_mutation);
-            self.recorder.counters.read_request_count += u64::from(!is_mutation);
-            if is_overdue(delay) {
-                self.execute_queued_inputs(now);
-                if self.replica.is_serving() {
-                    return self.replica.refuse_as_overloaded(connection, request.id);
-                }
-            }
-            // A retransmission that has waited here may have been sent before the reply.
-            if delay.duration < MAX_INPUT_DELAY / 2 && self.delivery.handle_request(now, request) {
-                self.replica.report_unreachable(now);
-            }
-            self.latency.handle_request(now, delay.duration, request.id, is_mutation);
-            self.batch_mutation_count += u32::from(is_mutation);
+        let ClientMessage::Request(request) = message else {
+            return self.queue_input(now, Input::Client { connection, message });
+        };
+        let is_mutation = request.call.operation.is_mutation();
+        self.recorder.counters.mutation_request_count += u64::from(is_mutation);
+        self.recorder.counters.read_request_count += u64::from(!is_mutation);
+        let requester = Requester { connection, id: request.id };
+        let arrival_time = Timestamp(now.0.saturating_sub(delay.duration.as_nanos() as u64));
+        let arrived = ArrivedRequest { connection, request, arrival_time };
+        if self.admission.is_empty() && self.has_iteration_budget() {
+            self.execute_request(now, arrived);
+        } else if !self.admission.push_request(now, arrived) {
+            self.replica.refuse_request(requester, Refusal::Overloaded);
         }
+    }
+
+    fn has_iteration_budget(&self) -> bool {
+        let is_offloaded = self.searches.batch_size.is_some();
+        self.iteration_cost
+            < if is_offloaded { MAX_OFFLOADED_ITERATION_COST } else { MAX_ITERATION_COST }
+    }
+
+    fn execute_request(&mut self, now: Timestamp, arrived: ArrivedRequest) {
+        let ArrivedRequest { connection, request, arrival_time } = arrived;
+        let requester = Requester { connection, id: request.id };
+        let is_mutation = request.call.operation.is_mutation();
+        self.admission.queue_delay = now - arrival_time;
+        self.iteration_cost += estimate_cost(&request.call.operation);
+        self.batch_mutation_count += u32::from(is_mutation);
+        // A retransmission that has waited here may have been sent before the reply.
+        if !self.admission.is_congested() && self.delivery.handle_request(now, &request) {
+            self.replica.report_unreachable(now);
+        }
+        if self.requests.handle_request(now, arrival_time, requester, is_mutation) {
+            self.replica.refuse_request(requester, Refusal::Parked);
+        }
+        let message = ClientMessage::Request(request);
         self.recorder.record_input(|| Received::from_client_message(&message));
         self.queue_input(now, Input::Client { connection, message });
         if self.batch_mutation_count >= self.replica.host.config.node.store.batch_mutations.get() {
@@ -236,6 +276,9 @@ impl ServerCore {
     }
 
     fn queue_input(&mut self, now: Timestamp, input: Input) {
+        if let Input::ConnectionClosed(connection) = input {
+            self.admission.handle_connection_closed(connection);
+        }
         self.queued_inputs.push(input);
         let input_count = self.queued_inputs.len();
         if self.searches.batch_size.is_some_and(|size| input_count == usize::from(size.get()))
@@ -258,13 +301,18 @@ impl ServerCore {
         self.queued_inputs.drain(..).for_each(|input| self.replica.handle_input(now, input));
     }
 
+    fn route_outputs(&mut self, now: Timestamp) {
+        let grant = self.admission.compute_grant(self.replica.count_waiters());
+        while let Some(output) = self.replica.poll_output() {
+            self.route_output(now, output, grant);
+        }
+    }
+
     fn submit_batch(&mut self, now: Timestamp) {
         self.execute_queued_inputs(now);
         self.replica.advance(now);
         self.batch_mutation_count = 0;
-        while let Some(output) = self.replica.poll_output() {
-            self.route_output(now, output);
-        }
+        self.route_outputs(now);
         // A frozen replica would not use the result, and so would offer the step again.
         if !self.is_frozen()
             && let Some(step) = self.replica.host.node.store_mut().take_merge_step()
@@ -272,8 +320,4 @@ impl ServerCore {
             self.recorder.push_output(Output::Merge(step));
         }
     }
-}
-
-fn is_overdue(delay: InputDelay) -> bool {
-    delay.duration > MAX_INPUT_DELAY && delay.frame_number > MIN_SERVED_FRAMES
 }

@@ -45,7 +45,9 @@ impl Recorder {
         match output {
             Output::Client { message, .. } => {
                 counters.reply_count += u64::from(matches!(message, ServerMessage::Reply(_)));
-                if let ServerMessage::Refusal { reason, .. } = message {
+                if let ServerMessage::Refusal { reason, .. } = message
+                    && *reason != Refusal::Parked
+                {
                     counters.refusal_count += 1;
                     counters.overload_count += u64::from(*reason == Refusal::Overloaded);
                 }

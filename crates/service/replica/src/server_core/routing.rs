@@ -1,13 +1,13 @@
 //! Passes messages between the network, the relay layer and the replica.
 
 use flushline_protocol::{
-    AdminReply, ClientEnvelope, ClientMessage, ConnectionId, InputDelay, PeerMessage, Received,
-    RelayPayload, ReplicaId, ServerMessage, Timestamp,
+    AdminReply, ClientMessage, ConnectionId, CreditGrant, InputDelay, PeerMessage, Received,
+    ReplicaId, Reply, ServerMessage, Timestamp,
 };
 use flushline_relay::{RelayAction, ServerRelay};
 
+use super::ServerCore;
 use super::delivery::PeerDelivery;
-use super::{ServerCore, is_overdue};
 use crate::{Input, Output};
 
 impl ServerCore {
@@ -19,9 +19,6 @@ impl ServerCore {
         delay: InputDelay,
     ) {
         match message {
-            // The client has sent it again by the time that a reply could arrive.
-            ClientMessage::Relay(ClientEnvelope { payload: RelayPayload::Message(_), .. })
-                if is_overdue(delay) => {}
             ClientMessage::Relay(envelope) => {
                 self.relay.handle_client_envelope(connection, envelope)
             }
@@ -69,11 +66,20 @@ impl ServerCore {
     }
 
     /// Queues an output of the replica, in an envelope if it needs a relay.
-    pub(super) fn route_output(&mut self, now: Timestamp, output: Output) {
+    pub(super) fn route_output(&mut self, now: Timestamp, mut output: Output, grant: CreditGrant) {
+        if let Output::Client {
+            message:
+                ServerMessage::Reply(Reply { grant: field, .. })
+                | ServerMessage::Refusal { grant: field, .. },
+            ..
+        } = &mut output
+        {
+            *field = grant;
+        }
         self.recorder.record_output(&output);
         match output {
             Output::Client { connection, ref message } => {
-                self.latency.handle_answer(now, message, &mut self.recorder.counters);
+                self.requests.handle_answer(now, message, &mut self.recorder.counters);
                 if let ServerMessage::Reply(reply) = message {
                     self.delivery.handle_reply(now, reply);
                 }

@@ -112,6 +112,6 @@ impl SearchQueue {
     }
 }
 
-fn estimate_cost(operation: &Operation) -> usize {
+pub(super) fn estimate_cost(operation: &Operation) -> usize {
     if matches!(operation, Operation::Readdir { .. }) { READDIR_COST } else { 1 }
 }

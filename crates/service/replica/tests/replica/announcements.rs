@@ -18,6 +18,7 @@ fn probe_is_answered_at_once_and_again_at_the_election() {
         cluster.client_messages[..],
         [
             ServerMessage::Leader(LeaderHint { leader: None, .. }),
+            ServerMessage::InitialCredits(1024),
             ServerMessage::Leader(LeaderHint { leader: Some(_), .. })
         ]
     ));

@@ -206,8 +206,7 @@ impl Endpoint {
                 input.continue_read(id, connection);
             }
         }
-        input.delay =
-            InputDelay { duration: input.poll_time - connection.unparsed_since, frame_number: 0 };
+        input.delay = (input.poll_time - connection.unparsed_since).into();
         if connection.has_read_budget() {
             let cost_bytes = READ_COST_BYTES + input.read_buffer.len();
             input.client_budget_bytes = input.client_budget_bytes.saturating_sub(cost_bytes);
@@ -265,7 +264,6 @@ impl Endpoint {
             Parsed::Frame(connection.origin.to_identity(), start..end)
         };
         self.input.parse_offset = end;
-        self.input.delay.frame_number += 1;
         Ok(parsed)
     }
 }

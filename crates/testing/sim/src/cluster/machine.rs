@@ -8,10 +8,9 @@ use flushline_campaign::Observation;
 use flushline_drive::Drive;
 use flushline_faults::{ExitCause, ProcessExit};
 use flushline_history::{Event as HistoryEvent, Source};
-use flushline_protocol::{ClusterMap, ConnectionId, InputDelay, ReplicaId, Timestamp};
+use flushline_protocol::{ClusterMap, ReplicaId, Timestamp};
 use flushline_relay::RelayConfig;
 use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
-use rustc_hash::FxHashMap;
 
 use super::cpu::{Iteration, estimate_input_cost, estimate_output_cost};
 use super::network::Packet;
@@ -31,7 +30,7 @@ const MODE_CHANGE_PROBABILITY: f64 = 0.01;
 /// More consecutive iterations whose deadline had already passed are a busy loop.
 const MAX_OVERDUE_ITERATIONS: u32 = 1_000_000;
 /// What a real server reads in one iteration.
-const MAX_CLIENT_INPUTS: usize = 256;
+const MAX_CLIENT_INPUTS: usize = 1024;
 
 pub struct Machine {
     pub drive: Drive,
@@ -97,16 +96,10 @@ impl Process {
             client_input_count += usize::from(is_from_client);
             !is_from_client || client_input_count <= max_client_inputs
         };
-        let mut delays = FxHashMap::<ConnectionId, InputDelay>::default();
         for (arrival, mut input) in self.inbox.extract_if(.., is_within_budget) {
             cost += estimate_input_cost(&input);
-            if let ServerInput::Client { connection, delay, .. } = &mut input
-                && arrival < now
-            {
-                let first_delay = InputDelay { duration: now - arrival, frame_number: 0 };
-                let connection_delay = delays.entry(*connection).or_insert(first_delay);
-                connection_delay.frame_number += 1;
-                *delay = *connection_delay;
+            if let ServerInput::Client { delay, .. } = &mut input {
+                *delay = (now - arrival).into();
             }
             self.core.handle_input(now, input);
         }

@@ -1,0 +1,162 @@
+//! Credits, the limit on a standing queue, and timeouts that follow latency.
+
+use std::collections::VecDeque;
+
+use flushline_client_core::Failure;
+use flushline_protocol::{CreditGrant, Refusal, ReplyMode, Request};
+
+use crate::fixture::*;
+
+fn build_fixture(initial_credit_count: u32) -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.initial_credit_count = Some(initial_credit_count);
+    fixture
+}
+
+fn submit_reads(fixture: &mut Fixture, read_count: usize) {
+    (0..read_count).for_each(|_| _ = fixture.submit_sync(build_read(0)));
+}
+
+/// Answers one request per millisecond while `arrival_count` reads arrive in each. Counts the refusals.
+fn serve_reads(
+    fixture: &mut Fixture,
+    requests: &mut VecDeque<Request>,
+    arrival_count: usize,
+    duration_ms: u64,
+) -> usize {
+    for _ in 0..duration_ms {
+        fixture.advance_ms(1);
+        submit_reads(fixture, arrival_count);
+        requests.extend(fixture.take_all_requests());
+        fixture.send_success(&requests.pop_front().unwrap());
+    }
+    let observed = fixture.take_observed().into_iter();
+    observed.filter(|result| matches!(result, Observed::Failed(_, Failure::QueueFull))).count()
+}
+
+#[test]
+fn grants_scale_the_requests_of_each_round_trip() {
+    for (change_percent, expected_counts) in
+        [(100, 200..=201), (0, 100..=101), (-50, 50..=51), (-100, 1..=5)]
+    {
+        let mut fixture = build_fixture(100);
+        fixture.grant.change_percent = change_percent;
+        submit_reads(&mut fixture, 1000);
+        fixture.take_requests::<100>().iter().for_each(|request| fixture.send_success(request));
+        let requests = fixture.take_all_requests();
+        assert!(expected_counts.contains(&requests.len()), "{change_percent}%: {}", requests.len());
+        assert!(
+            requests.iter().map(|request| request.id.sequence.0).eq((101..).take(requests.len()))
+        );
+    }
+}
+
+#[test]
+fn lost_credits_leave_one_whose_holder_is_retransmitted() {
+    let mut fixture = Fixture::new();
+    fixture.initial_credit_count = None;
+    submit_reads(&mut fixture, 10);
+    let [request] = fixture.take_requests();
+    fixture.advance_ms(400);
+    assert_eq!(fixture.take_requests().map(|copy| copy.id), [request.id]);
+    fixture.send_success(&request);
+    fixture.take_requests::<2>();
+}
+
+#[test]
+fn an_acknowledgement_grants_credits_and_postpones_the_retransmission() {
+    let mut fixture = build_fixture(1);
+    fixture.grant.change_percent = 100;
+    submit_reads(&mut fixture, 2);
+    let [parked] = fixture.take_requests();
+    fixture.advance_ms(200);
+    fixture.send_refusal(&parked, Refusal::Parked);
+    let [next] = fixture.take_requests();
+    fixture.send_success(&next);
+    fixture.advance_ms(799);
+    let [] = fixture.take_requests();
+    fixture.advance_ms(1);
+    assert_eq!(fixture.take_requests().map(|copy| copy.id), [parked.id]);
+}
+
+#[test]
+fn replays_need_no_credit() {
+    let mut fixture = build_fixture(1);
+    (0..5).for_each(|_| _ = fixture.execute_provisional(0));
+    submit_reads(&mut fixture, 10);
+    fixture.take_all_requests();
+    fixture.fail_over(0);
+    let are_replays =
+        fixture.take_requests().map(|request| matches!(request.mode, ReplyMode::Replay { .. }));
+    assert_eq!(are_replays, [true, true, true, true, true, false]);
+}
+
+#[test]
+fn refused_requests_keep_their_credits() {
+    let mut fixture = build_fixture(16);
+    submit_reads(&mut fixture, 100);
+    let requests = fixture.take_requests::<16>();
+    requests.iter().for_each(|request| fixture.send_refusal(request, Refusal::Overloaded));
+    fixture.advance_ms(300);
+    let mut retried_ids = fixture.take_requests().map(|retry| retry.id);
+    retried_ids.sort();
+    assert_eq!(retried_ids, requests.map(|request| request.id));
+}
+
+#[test]
+fn only_a_growing_queue_refuses_operations() {
+    let (mut fixture, mut requests) = (build_fixture(1), VecDeque::new());
+    submit_reads(&mut fixture, 5000);
+    assert_eq!(serve_reads(&mut fixture, &mut requests, 1, 3000), 0);
+    // The queue grows by the results of about one second, and the rest of the excess is refused.
+    let refused_count = serve_reads(&mut fixture, &mut requests, 2, 3000);
+    assert!((1900..2000).contains(&refused_count), "{refused_count}");
+    fixture.submit_sync(build_read(1));
+    assert_eq!(fixture.take_observed(), []);
+}
+
+#[test]
+fn the_backlog_of_an_outage_refuses_nothing() {
+    let mut fixture = build_fixture(1);
+    submit_reads(&mut fixture, 1);
+    fixture.hints[0] = None;
+    for _ in 0..10_000 {
+        fixture.advance_ms(1);
+        submit_reads(&mut fixture, 1);
+    }
+    fixture.take_all_requests();
+    fixture.announce_leader(0, build_hint(2, 1));
+    assert_eq!(serve_reads(&mut fixture, &mut VecDeque::new(), 1, 3000), 0);
+}
+
+#[test]
+fn a_reported_queue_delay_postpones_retransmissions() {
+    let mut fixture = Fixture::new();
+    fixture.grant = CreditGrant { change_percent: 0, queue_delay_ms: 1000 };
+    submit_reads(&mut fixture, 20);
+    let requests = fixture.take_requests::<20>();
+    fixture.advance_ms(1000);
+    requests.iter().for_each(|request| fixture.send_success(request));
+    submit_reads(&mut fixture, 1);
+    fixture.take_requests::<21>();
+    fixture.advance_ms(2300);
+    let [] = fixture.take_requests();
+    fixture.advance_ms(300);
+    let [_] = fixture.take_requests();
+}
+
+#[test]
+fn a_request_that_has_queued_for_a_third_of_its_timeout_is_not_sent() {
+    let mut fixture = build_fixture(1);
+    fixture.grant.change_percent = -100;
+    submit_reads(&mut fixture, 100);
+    for _ in 0..TIMEOUT_MS / 300 + 2 {
+        fixture.advance_ms(100);
+        let [request] = fixture.take_requests();
+        fixture.send_success(&request);
+    }
+    let [] = fixture.take_requests();
+    let last = fixture.take_observed().pop();
+    assert!(matches!(last, Some(Observed::Failed(_, Failure::QueueFull))));
+    assert_eq!(fixture.core.pending_count(), 0);
+}

@@ -1,0 +1,130 @@
+//! The queue in which client requests wait for their execution, and the credits that keep it short.
+//!
+//! Only new requests wait here. Messages of peers and resumed tasks run first in each iteration, so
+//! whatever holds a lock never waits for a credit or behind new work.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use flushline_protocol::{
+    ClientId, ConnectionId, CreditGrant, Request, RequestId, Timestamp, codec,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::MAX_WAITERS;
+
+/// Credits grow below this queue delay, and shrink above it.
+const TARGET_DELAY: Duration = Duration::from_millis(100);
+/// The age of a call at its arrival counts by this fraction. In full, the long queue of one client would
+/// delay every other client by as much.
+const AGE_DIVISOR: u64 = 8;
+/// A client that still waits for a request has repeated it within this time.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(5);
+const MAX_QUEUED_BYTES: usize = 32 << 20;
+
+/// The time from which a request counts as waiting, and a number that breaks ties.
+type Rank = (Timestamp, u64);
+
+pub struct ArrivedRequest {
+    pub connection: ConnectionId,
+    pub request: Request,
+    /// When it reached the server's socket.
+    pub arrival_time: Timestamp,
+}
+
+struct Entry {
+    arrived: ArrivedRequest,
+    expiry: Timestamp,
+    size_bytes: usize,
+}
+
+#[derive(Default)]
+pub struct AdmissionQueue {
+    entries: BTreeMap<Rank, Box<Entry>>,
+    ranks: FxHashMap<RequestId, Rank>,
+    /// The requests of a session stay in order, because a replay names its predecessor.
+    last_session_ranks: FxHashMap<ClientId, Rank>,
+    closed_connections: FxHashSet<ConnectionId>,
+    arrival_count: u64,
+    queued_bytes: usize,
+    /// Of the request that was admitted last.
+    pub queue_delay: Duration,
+}
+
+impl AdmissionQueue {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.queue_delay > TARGET_DELAY
+    }
+
+    /// Returns false if the queue is full. A duplicate replaces the queued copy at its rank.
+    pub fn push_request(&mut self, now: Timestamp, mut arrived: ArrivedRequest) -> bool {
+        let Request { id, age_ms, .. } = arrived.request;
+        let size_bytes = size_of::<Entry>() + codec::encode(&arrived.request).len();
+        let queued = self.ranks.get(&id).map(|&rank| (rank, &self.entries[&rank]));
+        let queued_bytes =
+            self.queued_bytes + size_bytes - queued.map_or(0, |(_, entry)| entry.size_bytes);
+        if queued_bytes > MAX_QUEUED_BYTES {
+            return false;
+        }
+        let rank = if let Some((rank, entry)) = queued {
+            arrived.arrival_time = entry.arrived.arrival_time;
+            rank
+        } else {
+            let counted_age_ns = age_ms.saturating_mul(1_000_000) / AGE_DIVISOR;
+            let time = Timestamp(now.0.saturating_sub(counted_age_ns));
+            self.arrival_count += 1;
+            let rank = self.last_session_ranks.entry(id.client).or_default();
+            *rank = (time.max(rank.0), self.arrival_count);
+            self.ranks.insert(id, *rank);
+            *rank
+        };
+        self.queued_bytes = queued_bytes;
+        self.entries
+            .insert(rank, Box::new(Entry { arrived, expiry: now + REQUEST_LIFETIME, size_bytes }));
+        true
+    }
+
+    /// Returns the oldest request for which a client still waits.
+    pub fn pop_request(&mut self, now: Timestamp) -> Option<ArrivedRequest> {
+        if !self.closed_connections.is_empty() {
+            let closed_connections = std::mem::take(&mut self.closed_connections);
+            let entries = self.entries.values_mut();
+            entries
+                .filter(|entry| closed_connections.contains(&entry.arrived.connection))
+                .for_each(|entry| entry.expiry = now);
+        }
+        loop {
+            let (rank, entry) = self.entries.pop_first()?;
+            let id = entry.arrived.request.id;
+            self.queued_bytes -= entry.size_bytes;
+            self.ranks.remove(&id);
+            if self.last_session_ranks[&id.client] == rank {
+                self.last_session_ranks.remove(&id.client);
+            }
+            if now < entry.expiry {
+                return Some(entry.arrived);
+            }
+        }
+    }
+
+    pub fn handle_connection_closed(&mut self, connection: ConnectionId) {
+        if !self.is_empty() {
+            self.closed_connections.insert(connection);
+        }
+    }
+
+    /// An idle leader doubles its clients' credits in each round trip, one at its target keeps them, and
+    /// one at three times its target halves them. Half of the room for waiters is a second target.
+    pub fn compute_grant(&self, waiter_count: usize) -> CreditGrant {
+        let occupancy = 2.0 * waiter_count as f64 / MAX_WAITERS as f64;
+        let load = self.queue_delay.div_duration_f64(TARGET_DELAY).max(occupancy);
+        CreditGrant {
+            change_percent: (100.0 * (1.0 - load) / (1.0 + load)).round() as i8,
+            queue_delay_ms: self.queue_delay.as_millis().try_into().unwrap_or(u16::MAX),
+        }
+    }
+}
