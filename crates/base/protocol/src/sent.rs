@@ -83,6 +83,11 @@ pub enum Sent {
     RestartQuery {
         nonce: Fingerprint,
     },
+    /// The origin asks for values that `request` reads on another shard.
+    Fetch {
+        to: ShardId,
+        request: RequestId,
+    },
 }
 
 /// What a consensus message shows of the restarts that its sender knows.
@@ -208,8 +213,8 @@ impl Sent {
                     _ => Self::Advisory,
                 }
             }
-            TransactionMessage::Fetch { .. }
-            | TransactionMessage::StripeRequest(_)
+            &TransactionMessage::Fetch { request, .. } => Self::Fetch { to, request },
+            TransactionMessage::StripeRequest(_)
             | TransactionMessage::Fetched { .. }
             | TransactionMessage::Begin(..)
             | TransactionMessage::GrantSaved(_)

@@ -168,7 +168,9 @@ impl Router {
                 failovers.remove_former_members(&configuration.membership);
             }
             ServerEvent::Sent(
-                Sent::Vote { to, request, .. } | Sent::Decision { to, request, .. },
+                Sent::Fetch { to, request }
+                | Sent::Vote { to, request, .. }
+                | Sent::Decision { to, request, .. },
             ) => {
                 self.clients.add_participants(request, [replica.shard, to], &self.faults);
                 if let ServerEvent::Sent(Sent::Decision { position, .. }) = *event {

@@ -443,9 +443,11 @@ impl OutputAudit {
                 self.check_provisional_reply(time, sent, id, position, findings);
                 return None;
             }
-            Sent::Refusal | Sent::Advisory | Sent::VoteRequest { .. } | Sent::Retired { .. } => {
-                return None;
-            }
+            Sent::Refusal
+            | Sent::Advisory
+            | Sent::Fetch { .. }
+            | Sent::VoteRequest { .. }
+            | Sent::Retired { .. } => return None,
             Sent::RestartQuery { nonce } => {
                 self.process.restart.send_query(nonce);
                 return None;

@@ -350,7 +350,7 @@ impl Lane {
             &operation.invocation,
             now.time,
             !operation.is_faulted,
-            |shard| session.needs_shard(&operation.invocation, shard),
+            |shard| session.needs_shard(operation, shard),
             faults,
         );
         session.order.add_provisional(operation, now);
@@ -416,7 +416,7 @@ impl Lane {
                 &operation.invocation,
                 now.time,
                 !operation.is_faulted,
-                |shard| session.needs_shard(&operation.invocation, shard),
+                |shard| session.needs_shard(&operation, shard),
                 faults,
             );
             self.latency.count_failures(u64::from(!has_result));
@@ -478,7 +478,7 @@ impl Lane {
             &fsync.invocation,
             time,
             !fsync.is_faulted,
-            |shard| session.needs_shard(&fsync.invocation, shard),
+            |shard| session.needs_shard(&fsync, shard),
             faults,
         );
         if let Some(start) = faults

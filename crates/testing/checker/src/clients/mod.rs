@@ -153,8 +153,7 @@ impl Clients {
         faults: &FaultTimeline,
     ) {
         if let Some(operation) = self.find_pending(id) {
-            let since = operation.invocation.scheduled;
-            operation.is_faulted |= shards.iter().any(|&shard| faults.was_faulted(shard, since));
+            shards.into_iter().for_each(|shard| operation.add_participant(shard, faults));
         }
     }
 

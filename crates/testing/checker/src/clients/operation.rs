@@ -2,11 +2,14 @@
 
 use std::fmt;
 
-use flushline_protocol::{LogPosition, OperationKind, Timestamp};
+use flushline_protocol::{LogPosition, OperationKind, ShardId, Timestamp};
 
 use super::input::Invocation;
 use crate::faults::FaultTimeline;
 use crate::{Actor, Step};
+
+/// The outages of further participants count toward the net latency.
+const MAX_FAULTED_PARTICIPANTS: usize = 6;
 
 /// A client event. `number` orders events that have the same time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +32,8 @@ pub(super) struct PendingOperation {
     pub decision: Option<LogPosition>,
     /// It needed a faulted shard: directly, through a lock wait or through client order.
     pub is_faulted: bool,
+    /// The faulted shards of its transactions that its arguments do not name.
+    faulted_participants: [Option<ShardId>; MAX_FAULTED_PARTICIPANTS],
 }
 
 impl PendingOperation {
@@ -42,7 +47,26 @@ impl PendingOperation {
             has_waited_for_lock: false,
             decision: None,
             is_faulted: false,
+            faulted_participants: Default::default(),
         }
+    }
+
+    /// An outage of `shard` that delays the operation is followed by another message to or from `shard`,
+    /// so only a shard that was faulted by now has to be kept.
+    pub fn add_participant(&mut self, shard: ShardId, faults: &FaultTimeline) {
+        if faults.was_faulted(shard, self.invocation.scheduled) {
+            self.is_faulted = true;
+            if self.iter_shards().all(|other| other != shard)
+                && let Some(slot) = self.faulted_participants.iter_mut().find(|it| it.is_none())
+            {
+                *slot = Some(shard);
+            }
+        }
+    }
+
+    /// Yields the shards that its arguments name, and its faulted participants.
+    pub fn iter_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.invocation.iter_shards().chain(self.faulted_participants.into_iter().flatten())
     }
 
     /// `blocked_until` is when the client's last faulted predecessor ended.

@@ -112,15 +112,15 @@ impl Session {
             operation.invocation.is_async || operation.invocation.kind == OperationKind::GrantIds;
         if operation.is_faulted && operation.invocation.is_mutation && blocks_successors {
             self.blocked_until = Some(now.time);
-            self.blocking_ends
-                .extend(operation.invocation.iter_shards().map(|shard| (shard, now.time)));
+            self.blocking_ends.extend(operation.iter_shards().map(|shard| (shard, now.time)));
         }
     }
 
-    /// Whether `invocation` names `shard`, or is ordered after a mutation or an id grant there.
-    pub fn needs_shard(&self, invocation: &Invocation, shard: ShardId) -> bool {
+    /// Whether `operation` uses `shard`, or is ordered after a mutation or an id grant that did.
+    pub fn needs_shard(&self, operation: &PendingOperation, shard: ShardId) -> bool {
+        let invocation = &operation.invocation;
         let is_ordered = invocation.is_mutation || invocation.kind == OperationKind::Fsync;
-        invocation.iter_shards().any(|named| named == shard)
+        operation.iter_shards().any(|other| other == shard)
             || is_ordered && self.blocking_ends.get(&shard) >= Some(&invocation.scheduled)
     }
 }

@@ -4,7 +4,7 @@ use flushline_checker::WriteOutcome;
 use std::time::Duration;
 
 use flushline_checker::Rule;
-use flushline_history::{ClientEvent, HarnessEvent, ServerEvent};
+use flushline_history::{ClientEvent, HarnessEvent, Sent, ServerEvent};
 use flushline_protocol::{
     Durability, Errno, InodeId, OperationKind, ReplicaId, RequestId, Sequence, Success, Term,
 };
@@ -207,4 +207,22 @@ fn long_history_gives_one_report_for_any_thread_count() {
     assert!(checker.get_progress().checked_count > 2500, "checking must not wait for the end");
     assert_eq!(checker.finish(), history.check_history());
     assert_eq!(history.list_broken_rules(), [Rule::InDoubtConflict]);
+}
+
+#[test]
+fn net_latency_excludes_the_outage_of_a_participant_that_the_arguments_do_not_name() {
+    for (is_participant, expected_s) in [(true, 1), (false, 3)] {
+        let mut history = History::new();
+        let request = history.invoke_sync(build_unlink(A, "x"));
+        history.start_fault(1, S1);
+        power_off(&mut history, to_replica(S1, 0));
+        history.advance_time(Duration::from_secs(2));
+        history.record_server(to_replica(S1, 1), ServerEvent::StartedLeading { term: Term(2) });
+        if is_participant {
+            history.send_message(LEADER, Sent::Fetch { to: S1, request });
+        }
+        history.advance_time(Duration::from_secs(1));
+        history.send_reply(request, to_position(1, 2), Err(Errno::ENOENT));
+        assert_eq!(history.check_history().measurements.net_latency.max.as_secs(), expected_s);
+    }
 }
