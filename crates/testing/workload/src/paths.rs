@@ -14,8 +14,10 @@ const MAX_DEPTH: u64 = 12;
 const DIRECTORY_NAME: &str = "d";
 const SYMLINK_NAME: &str = "link";
 const FILE_NAME: &str = "file";
-const COMPONENT_WEIGHTS: [(&str, f64); 6] = [
+const COMPONENT_WEIGHTS: [(&str, f64); 7] = [
     (DIRECTORY_NAME, 40.0),
+    // Most paths through a second name are new, so provisional directories appear throughout a run.
+    ("branch", 3.0),
     (SYMLINK_NAME, 3.0),
     (FILE_NAME, 2.0),
     ("..", 3.0),

@@ -477,6 +477,7 @@ impl Workload {
 
     fn sample_durability(&mut self, submission: &Submission, sync_percent: f64) -> Durability {
         let is_async = (submission.operation.is_mutation()
+            || matches!(submission.operation, Operation::Traverse { .. })
             || matches!(submission.effect, Effect::Path(_)))
             && !self.generator.targets.sample_percent(sync_percent);
         if is_async { Durability::Async } else { Durability::Sync }
