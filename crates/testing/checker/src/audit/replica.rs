@@ -185,7 +185,7 @@ impl ReplicaAudit {
         match event {
             ServerEvent::Sent(sent) => {
                 self.handle_message(time, sent, emit_to_shard);
-                if !matches!(sent, Sent::Vote { .. } | Sent::Decision { .. }) {
+                if !matches!(sent, Sent::Fetch { .. } | Sent::Vote { .. } | Sent::Decision { .. }) {
                     return;
                 }
             }
