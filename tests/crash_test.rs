@@ -206,11 +206,11 @@ fn torn_write_is_reported_with_its_kept_length() {
     }
     let text = r#"filesystem = "raw"
         size_mib = 1
-        workload = "yes | dd of=disk bs=4096 count=1 iflag=fullblock conv=notrunc,fsync status=none"
-        check = 'count=$(tr -cd y < disk | wc -c); [ $count = 0 ] || [ $count = 2048 ]'"#;
+        workload = "yes | dd of=disk bs=16384 count=1 iflag=fullblock conv=notrunc,fsync status=none"
+        check = 'count=$(tr -cd y < disk | wc -c); [ $count = 0 ] || [ $count = 8192 ]'"#;
     let write = run_test(text, &[], 1)["failure"]["lost_writes"][0].take();
     let write: flushline_crash_test::LostWrite = serde_json::from_value(write).unwrap();
-    assert!((1..4096).contains(&write.kept_length), "{write:?}");
-    let expected = format!("{} bytes are missing from the 4096 bytes", 4096 - write.kept_length);
+    assert!((1..16384).contains(&write.kept_length), "{write:?}");
+    let expected = format!("{} bytes are missing from the 16384 bytes", 16384 - write.kept_length);
     assert!(write.to_string().starts_with(&expected), "{write}");
 }

@@ -117,6 +117,26 @@ fn batch_answers_every_line_and_continues_after_invalid_ones() {
 }
 
 #[test]
+fn mutation_whose_path_resolution_times_out_has_a_known_outcome() {
+    let cluster = TestCluster::start("--shards 1 --replicas 1 --disk simulated");
+    cluster.run("fs mkdir /a");
+    let batch = &mut BackgroundProcess::spawn(&mut cluster.build_command("fs --timeout 2 batch"));
+    let is_connected = || batch.call(json!({"op": "stat", "path": "/a"}))["ok"] == true;
+    wait_until("the client is connected", is_connected);
+    cluster.run("fault pause --shard 0 --replica all");
+    run_script(
+        batch,
+        r#"
+        {"op":"create","path":"/a/f"}             => {"error":"EAGAIN"}
+        {"op":"setattr","path":"/a","mode":"700"} => {"error":"EAGAIN"}
+        {"op":"fsync"}                            => {"ok":true}
+    "#,
+    );
+    cluster.run("fault resume --shard 0 --replica all");
+    assert_eq!(cluster.run("fs ls /a"), "");
+}
+
+#[test]
 fn provisional_mutations_are_replayed_or_named_by_fsync() {
     let cluster = TestCluster::start("--shards 1 --replicas 1 --disk simulated");
     let [replayed, conflicting] = &mut [(); 2].map(|()| cluster.start_batch_client());

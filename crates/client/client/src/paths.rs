@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use bytes::Bytes;
-use flushline_client_core::MissingComponent;
+use flushline_client_core::{Failure, MissingComponent};
 use flushline_protocol::{
     Attributes, Child, DirectoryEntry, Errno, FileKind, InodeId, Name, PathCall, ShardId,
 };
@@ -112,7 +112,7 @@ impl Client {
         loop {
             let resolution = self.resolve_call(call.clone()).await?;
             let Some(missing) = resolution.missing_component else {
-                return match resolution.result?.child {
+                return match resolution.result.map_err(to_preparation_error)?.child {
                     Child { id, kind: FileKind::Directory } => Ok(id),
                     _ => Err(Errno::EEXIST.into()),
                 };
@@ -159,7 +159,7 @@ impl Client {
     /// Removes `path` and everything below it, like `rm -r`. It follows no symlink below `path`.
     pub async fn remove_tree(&self, path: impl AsRef<Path>) -> Result<()> {
         let (parent, name) = self.resolve_parent(path).await?;
-        let child = self.lookup(parent, name.clone()).await?;
+        let child = self.lookup(parent, name.clone()).await.map_err(to_preparation_error)?;
         if child.kind != FileKind::Directory {
             return self.unlink(parent, name).await.map(drop);
         }
@@ -172,7 +172,7 @@ impl Client {
             };
             stack.push((parent, name, None));
             let mut listing = self.list_directory(directory);
-            while let Some(entries) = listing.read_page().await? {
+            while let Some(entries) = listing.read_page().await.map_err(to_preparation_error)? {
                 let removals = entries.into_iter().map(|entry| self.remove_entry(directory, entry));
                 for entry in try_join_all(removals).await?.into_iter().flatten() {
                     stack.push((directory, entry.name, Some(entry.child.id)));
@@ -248,7 +248,8 @@ impl Client {
     }
 
     async fn resolve_bytes(&self, path: &[u8], symlink: FinalSymlink) -> Result<Child> {
-        Ok(self.resolve_call(self.build_path_call(path, symlink)).await?.result?.child)
+        let resolution = self.resolve_call(self.build_path_call(path, symlink)).await?;
+        Ok(resolution.result.map_err(to_preparation_error)?.child)
     }
 
     fn build_path_call(&self, path: &[u8], symlink: FinalSymlink) -> PathCall {
@@ -259,6 +260,15 @@ impl Client {
             follows_final_symlink: symlink == FinalSymlink::Follow,
             needs_attributes: false,
         }
+    }
+}
+
+/// Converts the error of a read that precedes the caller's operation. After its timeout that operation was
+/// never sent, so the outcome is known, and no fsync would report it.
+fn to_preparation_error(error: impl Into<Error>) -> Error {
+    match error.into() {
+        Error::Failed(Failure::TimedOut) => Error::Failed(Failure::Unavailable),
+        error => error,
     }
 }
 
