@@ -1,6 +1,8 @@
 //! `flushline run`, end to end on real processes.
 
 mod common;
+#[path = "run/distributed_check.rs"]
+mod distributed_check;
 #[path = "run/machines.rs"]
 mod machines;
 

@@ -7,6 +7,7 @@ use flushline_checker::{Actor, CrashSummary, Violation};
 use flushline_disk::get_crash_path;
 use flushline_history::RunDirectory;
 use flushline_protocol::ShardId;
+use flushline_testbed::RemoteRun;
 use flushline_triage::bundle::{BundleError, BundleWriter, unpack_bundle};
 use serde_json::Value;
 
@@ -57,6 +58,8 @@ impl Arguments {
             .filter(|crash| crash.time <= violation.time)
             .filter(|crash| involves_shard(violation, crash.replica.shard))
             .collect();
+        RemoteRun::open_history(&directory)?.map_or(Ok(()), RemoteRun::download_history)?;
+        RemoteRun::download_crashes(&directory, crashes.iter().map(|crash| crash.crash_id))?;
         let path = self.output.display();
         let file = File::create_new(&self.output).with_context(|| format!("--output {path}"));
         let byte_count = write_bundle(file.map_err(reject_input)?, &directory, violation, &crashes)

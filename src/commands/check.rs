@@ -8,6 +8,7 @@ use flushline_campaign::{Campaign, Verdict, dismiss_starved_violations};
 use flushline_checker::{CheckReport, Checker, SpillConfig};
 use flushline_dataset::Dataset;
 use flushline_history::{Event, HarnessEvent, RunDirectory, Source, StreamError, StreamReader};
+use flushline_testbed::RemoteRun;
 
 use super::explain::RecordedReport;
 use super::report_file::read_optional_report;
@@ -16,7 +17,7 @@ use crate::exit::{Exit, reject_input};
 /// Check the recorded history of a run again
 #[derive(clap::Args)]
 #[command(
-    after_help = "It gives the verdict of the run unless the history or the checker has changed, and changes no file.
+    after_help = "It gives the verdict of the run unless the history or the checker has changed, and changes no file. A history that has stayed on the agents is checked there.
 
 Example:
   flushline run --output night-1
@@ -90,14 +91,17 @@ pub fn check_directory(
     let was_killed = !harness_stream.is_finished();
     let config = campaign
         .build_checker_config(read_clock_uncertainty(harness_stream).map_err(reject_input)?);
+    let record_count =
+        report.and_then(|report| report.measurements).map_or(0, |it| it.record_count);
+    if let Some(run) = RemoteRun::open_history(directory)? {
+        return Ok(run.check_history(config, record_count));
+    }
     let dataset = Dataset::new(&campaign.namespace, campaign.cluster.shards, campaign.seed);
     // A long history needs several temporary files per shard.
     flushline_transport::raise_descriptor_limit();
     let spill = SpillConfig::new(Some(directory));
     let mut checker = Checker::new(config, Arc::new(dataset), spill).with_threads(thread_count);
-    if let Some(measurements) = report.and_then(|report| report.measurements) {
-        checker.expect_records(measurements.record_count);
-    }
+    checker.expect_records(record_count);
     if was_killed {
         checker.expect_unfinished_streams();
     }

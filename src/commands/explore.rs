@@ -8,6 +8,7 @@ use flushline_disk::{
     Crash, CrashSummary, RecordError, get_crash_path, list_crash_chains, read_crash,
 };
 use flushline_history::RunDirectory;
+use flushline_testbed::RemoteRun;
 use flushline_triage::explore::{
     Exploration, ExploreOptions, StateViolation, explore_crash, list_corrupted_crashes,
 };
@@ -75,11 +76,16 @@ impl Arguments {
 
     fn explore_crashes(&self) -> anyhow::Result<Vec<Exploration>> {
         let run = RunDirectory::new(&self.directory);
-        if let Some(report) = read_optional_report::<RecordedReport>(&run)?
+        let report = read_optional_report::<RecordedReport>(&run)?;
+        if let Some(report) = &report
             && let Some(mutant) = report.parse_mutant()?
         {
             mutant.activate_in_process()?;
         }
+        RemoteRun::open_history(&run)?.map_or(Ok(()), RemoteRun::download_history)?;
+        let crashes = report.into_iter().flat_map(|it| it.measurements).flat_map(|it| it.crashes);
+        let ids = crashes.map(|crash| crash.crash_id);
+        RemoteRun::download_crashes(&run, ids.filter(|&id| self.crash.is_none_or(|it| it == id)))?;
         let (directory, has_history) = (run.crash_directory(), run.history_directory().exists());
         let mut corrupted_ids = BTreeSet::new();
         for path in if has_history { run.list_stream_paths()? } else { Vec::new() } {

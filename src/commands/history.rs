@@ -3,6 +3,7 @@ use std::path::PathBuf;
 
 use flushline_campaign::Report;
 use flushline_history::{Event, HistoryReader, Record, RunDirectory};
+use flushline_testbed::RemoteRun;
 
 use super::report_file::read_report;
 use crate::exit::{Exit, reject_input};
@@ -42,6 +43,7 @@ impl Arguments {
         let directory = RunDirectory::new(self.directory);
         let report = self.load_clock.then(|| read_report::<Report>(&directory)).transpose()?;
         let origin_ns = report.map_or(0, |report| report.load_start_time.0 as i64);
+        RemoteRun::open_history(&directory)?.map_or(Ok(()), RemoteRun::download_history)?;
         let mut history = HistoryReader::open(&directory).map_err(reject_input)?;
         let mut output = BufWriter::with_capacity(1 << 16, std::io::stdout().lock());
         while let Some((source, Record { time, event })) =

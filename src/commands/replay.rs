@@ -1,10 +1,10 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use flushline_disk::{CrashSummary, ImageDigest, get_crash_path, list_crash_chains, read_crash};
+use flushline_disk::{CrashSummary, ImageDigest, get_crash_path, read_crash};
 use flushline_history::RunDirectory;
-use rayon::prelude::*;
+use flushline_testbed::{RemoteRun, replay_crashes};
 use serde::Deserialize;
 
 use super::replay_replica::ReplicaArguments;
@@ -73,6 +73,7 @@ impl Arguments {
         let reported_digests = BTreeMap::from_iter(crashes.map(|it| (it.id, it.image_digest)));
         let mut results = match self.crash {
             Some(id) => {
+                RemoteRun::download_crashes(&run_directory, [id])?;
                 let path = get_crash_path(&directory, id);
                 if !path.exists() && !reported_digests.contains_key(&id) {
                     return Err(reject_input(format!(
@@ -82,7 +83,7 @@ impl Arguments {
                 }
                 vec![replay_crash(&path, self.image.as_deref())?]
             }
-            None => replay_directory(&directory, reported_digests.keys().copied())?,
+            None => replay_directory(&run_directory, reported_digests.keys().copied())?,
         };
         results.sort_by_key(|result| result.as_ref().map_or(u64::MAX, |summary| summary.id));
         print_results(results, &reported_digests)
@@ -98,16 +99,19 @@ fn replay_crash(path: &Path, image_path: Option<&Path>) -> io::Result<ReplayResu
 }
 
 fn replay_directory(
-    directory: &Path,
+    directory: &RunDirectory,
     reported_ids: impl Iterator<Item = u64>,
-) -> io::Result<Vec<ReplayResult>> {
-    let chains = if directory.is_dir() { list_crash_chains(directory)? } else { Vec::new() };
-    let mut results: Vec<ReplayResult> = (chains.par_iter())
-        .flat_map_iter(|chain| chain.replay())
-        .map(|result| result.map(|crash| crash.summary).map_err(|error| error.to_string()))
-        .collect();
-    let missing_paths =
-        reported_ids.map(|id| get_crash_path(directory, id)).filter(|path| !path.exists());
+) -> anyhow::Result<Vec<ReplayResult>> {
+    let remote = RemoteRun::open_crashes(directory)?;
+    let mut results = match &remote {
+        Some(run) => run.replay_crashes(),
+        None => replay_crashes(directory, || ())?,
+    };
+    let replayed_ids = BTreeSet::from_iter(results.iter().flatten().map(|summary| summary.id));
+    let missing_paths = reported_ids
+        .filter(|id| !replayed_ids.contains(id))
+        .map(|id| get_crash_path(&directory.crash_directory(), id))
+        .filter(|path| remote.is_some() || !path.exists());
     results.extend(missing_paths.map(|path| Err(format!("{} is missing", path.display()))));
     Ok(results)
 }

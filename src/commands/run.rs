@@ -66,6 +66,11 @@ pub struct Arguments {
     #[arg(long, value_name = "N", default_value_t = 102_400)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
     max_output_mib: u64,
+
+    /// Leave a larger history on the agents, and likewise the crash records with their base images
+    #[arg(long, value_name = "N", default_value_t = 256, requires = "inventory")]
+    #[arg(value_parser = clap::value_parser!(u64).range(..1 << 32))]
+    max_download_mib: u64,
 }
 
 impl Arguments {
@@ -112,6 +117,7 @@ impl Arguments {
             mutant: self.campaign.mutant,
             continues_after_violation: self.continue_after_violation,
             records_inputs: self.record_inputs,
+            max_download_bytes: self.max_download_mib << 20,
             packing: self.pack,
             limits,
             is_interrupted: install_signal_handler()?,

@@ -198,26 +198,6 @@ fn faults_hit_whole_machines_and_domains_and_the_leaders_return() {
     assert_eq!(leaders, [0, 1, 2, 0, 1, 2]);
 }
 
-#[cfg(feature = "mutants")]
-#[test]
-fn audits_on_the_agents_find_what_a_later_check_finds() {
-    let agents = TestAgents::start(3);
-    let options =
-        format!("--inventory {} --mutant early-sync-reply", agents.inventory_path().display());
-    let mut run = TestRun::start(None, &options);
-    let violations = run.wait_for_report(1).violations;
-    assert!(violations.iter().any(|violation| violation.rule.to_string() == "early-reply"));
-    let [sequential, parallel] = [1, 8].map(|job_count| {
-        let output = run.build_command(&format!("check --jobs {job_count}")).output().unwrap();
-        assert_eq!(output.status.code(), Some(1));
-        String::from_utf8_lossy(&output.stdout).rsplit_once(" records, in ").unwrap().0.to_owned()
-    });
-    assert_eq!(sequential, parallel);
-    for violation in violations {
-        assert!(sequential.contains(&violation.rule.to_string()), "{violation}\n{sequential}");
-    }
-}
-
 #[test]
 fn load_agent_with_its_own_secrets_gets_only_those_of_a_client() {
     let load_keys = "roles = ['load']\nsecrets = 'agent1'";

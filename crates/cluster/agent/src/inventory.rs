@@ -70,6 +70,7 @@ struct InventoryFile {
 /// Agents that the user has started, and the secrets that they share.
 #[derive(Clone)]
 pub struct Inventory {
+    pub path: PathBuf,
     pub(crate) secrets: Secrets,
     pub(crate) agents: Vec<AgentEntry>,
 }
@@ -97,7 +98,7 @@ impl Inventory {
         }
         let secrets =
             ClusterDirectory::new(path.with_file_name("").join(secrets)).load_secrets()?;
-        Ok(Self { secrets, agents })
+        Ok(Self { path: path.to_owned(), secrets, agents })
     }
 
     pub fn count_load_agents(&self) -> usize {

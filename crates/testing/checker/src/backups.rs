@@ -7,9 +7,9 @@ use flushline_history::RestoredShard;
 use flushline_protocol::{InternalRecordCounts, LogPosition, Lsn, ShardId, Timestamp};
 
 use crate::execution::Cut;
+use crate::final_state::ShardSummary;
 use crate::model::ShardState;
 use crate::rule::Findings;
-use crate::shard::ShardChecker;
 use crate::{Actor, BackupCounts, Rule, Step};
 
 /// A restored shard skips at least this many inode numbers, which the original may have granted.
@@ -32,7 +32,8 @@ type CutError = (String, Vec<Step>);
 /// Call it once the model has executed every log to its end.
 pub(crate) fn check_backups(
     backups: &BTreeMap<u32, Backup>,
-    shards: &[ShardChecker],
+    shards: &[ShardSummary],
+    build_initial_state: &dyn Fn(ShardId) -> ShardState,
     clock_uncertainty: Duration,
     findings: &mut Findings,
 ) -> BackupCounts {
@@ -52,7 +53,7 @@ pub(crate) fn check_backups(
             last_cut = cut.map_err(report_error).ok();
         }
         let (Some(cut), Some((time, restored))) = (last_cut, &backup.restore) else { continue };
-        if let Err(reason) = cut.check_restore(shards, restored) {
+        if let Err(reason) = cut.check_restore(build_initial_state, restored) {
             let step = Step::new(*time, Actor::Harness, format!("restores backup {number}"));
             findings.report_step(Rule::WrongRestore, None, step, &reason, []);
         } else {
@@ -66,12 +67,12 @@ pub(crate) fn check_backups(
 
 impl<'a> ClusterCut<'a> {
     fn find_entries(
-        shards: &'a [ShardChecker],
+        shards: &'a [ShardSummary],
         positions: &[LogPosition],
         deadline: Timestamp,
     ) -> Result<Self, CutError> {
         let cuts = positions.iter().enumerate().map(|(index, &position)| {
-            let cut = shards.get(index).and_then(|shard| shard.executor.cuts.find_cut(position));
+            let cut = shards.get(index).and_then(|shard| shard.cuts.find_cut(position));
             let cut = cut.filter(|cut| cut.entry.time <= deadline);
             cut.ok_or_else(|| (format!("but s{index} has saved no cut at {position}"), Vec::new()))
         });
@@ -100,11 +101,11 @@ impl<'a> ClusterCut<'a> {
 
     fn check_real_time(
         &self,
-        shards: &[ShardChecker],
+        shards: &[ShardSummary],
         start: Timestamp,
         clock_uncertainty: Duration,
     ) -> Result<(), CutError> {
-        let omitted = shards[self.0.len()..].iter().map(|shard| &shard.executor.cuts.first_change);
+        let omitted = shards[self.0.len()..].iter().map(|shard| &shard.cuts.first_change);
         let excluded = self.0.iter().map(|cut| &cut.first_excluded).chain(omitted).flatten();
         let Some(missed) = excluded.min_by_key(|entry| entry.time) else { return Ok(()) };
         let (invoked, id) =
@@ -130,26 +131,25 @@ impl<'a> ClusterCut<'a> {
 
     fn check_restore(
         &self,
-        shards: &[ShardChecker],
+        build_initial_state: &dyn Fn(ShardId) -> ShardState,
         restored: &[RestoredShard],
     ) -> Result<(), String> {
         if restored.len() != self.0.len() {
             return Err(format!("but only {} of its {} shards", restored.len(), self.0.len()));
         }
-        self.0.iter().zip(shards).zip(restored).try_for_each(|((cut, shard), actual)| {
-            let state = &shard.executor.model.state;
-            self.check_shard(cut, state, actual)
-                .map_err(|text| format!("but s{} has {text}", state.shard))
+        self.0.iter().zip(0..).zip(restored).try_for_each(|((cut, shard), actual)| {
+            self.check_shard(cut, build_initial_state(ShardId(shard)), actual)
+                .map_err(|text| format!("but s{shard} has {text}"))
         })
     }
 
     fn check_shard(
         &self,
         cut: &Cut,
-        state: &ShardState,
+        mut records: ShardState,
         actual: &RestoredShard,
     ) -> Result<(), String> {
-        let (mut change, mut records) = (cut.change, state.build_initial_state());
+        let mut change = cut.change;
         let initial_count = records.inode_count;
 
         cut.restoring_effects.iter().for_each(|effect| records.apply_effect(effect.clone()));

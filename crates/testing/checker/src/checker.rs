@@ -6,20 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_history::{
-    InitialNamespace, Record, RunDirectory, Source, StreamError, StreamFollower,
+    ClockMap, InitialNamespace, Record, RunDirectory, Source, StreamError, StreamFollower,
 };
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::audit::TransactionAudit;
-use crate::execution::{SnapshotAudit, advance_executors};
-use crate::final_checks::FinalChecks;
-use crate::merge::{Batch, take_batch};
+use crate::cluster::{Cluster, Window};
+use crate::exchange::{Exchange, NodeId, Scope};
+use crate::final_checks::{FinalChecks, NodeSummary};
+use crate::final_state::{RunEnd, check_final_state};
+use crate::merge::take_batch;
 use crate::model::ShardState;
 use crate::partition::{END_OF_TIME, Partition, to_partition_key};
-use crate::router::Router;
-use crate::rule::Findings;
-use crate::shard::{ShardChecker, ShardInput};
+use crate::routing::Routing;
+use crate::shard::ShardChecker;
 use crate::spill::{SpillConfig, SpillContext};
 use crate::workers::{Stage, Workers};
 use crate::{CheckReport, Progress};
@@ -31,6 +31,7 @@ const WINDOW_NS: u64 = 32_000_000;
 const MAX_QUEUED_WINDOWS: usize = 8;
 /// Per window. A simulated scan takes no time, so a window would otherwise hold all scans at once.
 const MAX_PUSHED_SCAN_RECORDS: u64 = 4096;
+const BACKGROUND_NICENESS: i32 = 19;
 
 /// What the checker must know besides the history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +54,8 @@ pub struct Config {
 /// shards the one before.
 pub struct Checker {
     config: Config,
+    initial: Arc<dyn InitialNamespace>,
+    exchange: Exchange,
     spill: SpillContext,
     /// For the partitions and the router.
     input_workers: Workers,
@@ -62,36 +65,22 @@ pub struct Checker {
     /// In the order of their keys, which is that of records with equal times.
     partitions: Vec<Partition>,
     window_end: Timestamp,
-    router: Stage<Router>,
-    /// The part of the router's window that goes from partitions directly to shards. Absent if the
-    /// router has no window.
-    shard_batches: Option<ShardBatches>,
+    /// Converts the times of the streams.
+    pub(crate) clock: ClockMap,
+    routing: Stage<Routing>,
+    /// Whether `routing` has a window that is not queued yet.
+    has_routed_window: bool,
     /// Routed while the shards were busy.
     queued_windows: Vec<Window>,
     cluster: Stage<Cluster>,
     progress: Progress,
     expected_record_count: u64,
     are_streams_unfinished: bool,
-    /// The directory of the followed streams, and whether those of replicas are audit streams.
-    followed: Option<(RunDirectory, bool)>,
+    /// The directory of the followed streams.
+    followed: Option<RunDirectory>,
     is_following: bool,
     /// New members whose streams do not exist yet.
     learners: BTreeSet<ReplicaId>,
-}
-
-type ShardBatches = Vec<(ShardId, Batch<ShardInput>)>;
-
-/// The input of all shards.
-struct Window {
-    batches: ShardBatches,
-    /// The time of the latest record, or `None` after the last one.
-    now: Option<Timestamp>,
-}
-
-struct Cluster {
-    shards: Vec<ShardChecker>,
-    transactions: TransactionAudit,
-    snapshots: SnapshotAudit,
 }
 
 impl Checker {
@@ -102,6 +91,16 @@ impl Checker {
     /// Unless `initial` has `config.initial_shard_count` shards. The model would otherwise start
     /// from another state than the servers, and report false violations.
     pub fn new(config: Config, initial: Arc<dyn InitialNamespace>, spill: SpillConfig) -> Self {
+        Self::for_node(config, initial, spill, Exchange::default())
+    }
+
+    /// With peers, the stages must stay on one thread, so that all nodes order their exchanges alike.
+    pub(crate) fn for_node(
+        config: Config,
+        initial: Arc<dyn InitialNamespace>,
+        spill: SpillConfig,
+        exchange: Exchange,
+    ) -> Self {
         assert_eq!(
             initial.count_shards(),
             config.initial_shard_count,
@@ -110,20 +109,18 @@ impl Checker {
         let spill = SpillContext::new(spill);
         let build_state = |shard| ShardState::new(ShardId(shard), initial.clone(), spill.clone());
         let build_shard = |shard| ShardChecker::new(build_state(shard), &config);
-        let shards = (0..config.shard_count).map(build_shard).collect();
+        let is_local = |&shard: &u16| exchange.find_node(ShardId(shard)) == exchange.node;
+        let shards = (0..config.shard_count).filter(is_local).map(build_shard).collect();
         Self {
             input_workers: Workers::default(),
             workers: Workers::default(),
             partitions: Vec::new(),
             window_end: Timestamp(0),
-            shard_batches: None,
+            clock: ClockMap::default(),
+            has_routed_window: false,
             queued_windows: Vec::new(),
-            router: Stage::new(Router::new(&config)),
-            cluster: Stage::new(Cluster {
-                shards,
-                transactions: TransactionAudit::new(config.clock_uncertainty),
-                snapshots: SnapshotAudit::new(config.clock_uncertainty),
-            }),
+            routing: Stage::new(Routing::new(&config, exchange.clone())),
+            cluster: Stage::new(Cluster::new(shards, exchange.clone(), config.clock_uncertainty)),
             progress: Progress::default(),
             expected_record_count: 0,
             are_streams_unfinished: false,
@@ -131,6 +128,8 @@ impl Checker {
             is_following: true,
             learners: BTreeSet::new(),
             config,
+            initial,
+            exchange,
             spill,
         }
     }
@@ -140,9 +139,18 @@ impl Checker {
         if thread_count < 2 {
             return self;
         }
+        self.with_pools(thread_count, 0)
+    }
+
+    /// Like [`Self::with_threads`], with at least two threads, which yield to the system under test.
+    pub fn with_background_threads(self, thread_count: usize) -> Self {
+        self.with_pools(thread_count.max(2), BACKGROUND_NICENESS)
+    }
+
+    fn with_pools(self, thread_count: usize, niceness: i32) -> Self {
         let limit = usize::from(self.config.shard_count);
         let [input_workers, workers] = [thread_count / 2, thread_count.div_ceil(2)]
-            .map(|count| Workers::new(count.min(limit)));
+            .map(|count| Workers::new(count.min(limit), niceness));
         Self { input_workers, workers, ..self }
     }
 
@@ -158,16 +166,23 @@ impl Checker {
         }
     }
 
-    /// Reads the streams of `sources` while they are written. They need not exist yet. A replica has
-    /// either its audit stream or its server and disk streams. Those of new members are added.
+    /// Reads the streams of `sources` while they are written. They need not exist yet. Those of new
+    /// members are added.
     pub fn follow_streams(
         &mut self,
         directory: &RunDirectory,
         sources: impl IntoIterator<Item = Source>,
     ) {
+        self.followed = Some(directory.clone());
+        self.add_streams(directory, sources);
+    }
+
+    pub(crate) fn add_streams(
+        &mut self,
+        directory: &RunDirectory,
+        sources: impl IntoIterator<Item = Source>,
+    ) {
         for source in sources {
-            self.followed.get_or_insert_with(|| (directory.clone(), false)).1 |=
-                matches!(source, Source::Audit(_));
             self.add_stream(source, directory.stream_path(source));
         }
     }
@@ -185,15 +200,11 @@ impl Checker {
                 .is_ok()
         };
         self.learners.retain(|&replica| !is_followed(replica));
-        let Some((directory, is_audited)) = &self.followed else { return false };
+        let Some(directory) = &self.followed else { return false };
         let mut streams = Vec::new();
         for &replica in &self.learners {
             // A disk's stream exists before that of its server, if at all.
-            let sources = if *is_audited {
-                &[Source::Audit(replica)][..]
-            } else {
-                &[Source::Server(replica), Source::Disk(replica)]
-            };
+            let sources = [Source::Server(replica), Source::Disk(replica)];
             let paths = sources.iter().map(|&source| (source, directory.stream_path(source)));
             streams.extend(paths.take_while(|(_, path)| path.exists()));
         }
@@ -209,7 +220,7 @@ impl Checker {
     }
 
     /// Adds the streams of `directory` other than the followed ones, which must have been read to
-    /// their end. An audit stream stands in only for a server stream that is missing or unfinished.
+    /// their end.
     pub fn add_finished_streams(&mut self, directory: &RunDirectory) -> Result<(), StreamError> {
         let mut streams = directory.open_streams()?;
         let followed: BTreeSet<_> = self.partitions.iter().map(|partition| partition.key).collect();
@@ -220,11 +231,11 @@ impl Checker {
         for stream in streams.iter().filter(|stream| stream.is_finished()) {
             audited.remove(&stream.source());
         }
-        for stream in streams {
-            let source = stream.source();
-            if is_audit(&source) == audited.contains(&to_partition_key(source)) {
-                self.add_stream(source, stream.path().to_owned());
-            }
+        for source in audited {
+            self.mark_incomplete(format!("the stream {source} was not downloaded to its end"));
+        }
+        for stream in streams.iter().filter(|stream| !is_audit(&stream.source())) {
+            self.add_stream(stream.source(), stream.path().to_owned());
         }
         self.stop_following();
         self.window_end = Timestamp(0);
@@ -243,7 +254,10 @@ impl Checker {
         let key = to_partition_key(source);
         let index = self.partitions.partition_point(|partition| partition.key < key);
         if self.partitions.get(index).is_none_or(|partition| partition.key != key) {
-            self.partitions.insert(index, Partition::new(key, &self.config, &self.spill));
+            self.partitions.insert(
+                index,
+                Partition::new(key, &self.config, &self.spill, self.exchange.has_peers()),
+            );
         }
         &mut self.partitions[index]
     }
@@ -252,11 +266,7 @@ impl Checker {
     /// the slowest writer has passed the window.
     pub fn read_window(&mut self) -> Result<bool, StreamError> {
         let end = self.window_end;
-        let read_partition = |partition: &mut Partition| partition.read_before(end);
-        let mut next_time = END_OF_TIME;
-        for time in self.input_workers.map_items(&mut self.partitions, read_partition) {
-            next_time = next_time.min(time?);
-        }
+        let next_time = self.read_records(end)?;
         if self.follow_learners() {
             return self.read_window();
         }
@@ -268,11 +278,28 @@ impl Checker {
         Ok((end..END_OF_TIME).contains(&next_time))
     }
 
+    /// Decodes the available records before `end`, and returns a lower bound on the next time.
+    pub(crate) fn read_records(&mut self, end: Timestamp) -> Result<Timestamp, StreamError> {
+        let read_partition = |partition: &mut Partition| partition.read_before(end, &self.clock);
+        let times = self.input_workers.map_items(&mut self.partitions, read_partition);
+        times.into_iter().try_fold(END_OF_TIME, |earliest, time| Ok(earliest.min(time?)))
+    }
+
+    /// Takes the decoded records through all stages, together with the other nodes. On the
+    /// coordinator, returns whether any node `has_more_records`.
+    pub(crate) fn process_window(&mut self, has_more_records: bool) -> bool {
+        self.routing.wait_until_idle().has_more_records = has_more_records;
+        self.partitions.iter_mut().for_each(|partition| partition.decoder.end_window());
+        self.start_routing();
+        self.drain_pipeline();
+        self.routing.wait_until_idle().has_more_records
+    }
+
     /// Declares that records are missing, for example because an agent was lost. The report then
     /// keeps only the violations that no missing record could explain. A run that merely stops
     /// early needs no such call.
     pub fn mark_incomplete(&mut self, reason: String) {
-        self.router.wait_until_idle().findings.report_gap(reason);
+        self.routing.wait_until_idle().router.findings.report_gap(reason);
     }
 
     /// Makes the history incomplete if it turns out to have fewer records than `record_count`.
@@ -299,29 +326,31 @@ impl Checker {
             return self.drain_pipeline();
         }
         self.pass_window_to_shards(MAX_QUEUED_WINDOWS);
-        let (router, shard_batches) =
-            (self.router.wait_until_idle(), self.shard_batches.insert(Vec::new()));
+        self.start_routing();
+    }
+
+    fn start_routing(&mut self) {
+        let routing = self.routing.wait_until_idle();
         for Partition { key, decoder, .. } in &mut self.partitions {
-            router.batches.push(take_batch(&mut decoder.outputs.router));
+            routing.router_batches.push(take_batch(&mut decoder.outputs.router));
             if let Source::Clients(index) = *key {
-                router.clients.add_batch(index, take_batch(&mut decoder.outputs.clients));
+                routing.lanes.add_batch(index, take_batch(&mut decoder.outputs.clients));
             }
             if let Some(replica) = decoder.replica {
-                shard_batches.push((replica.shard, take_batch(&mut decoder.outputs.shard)));
+                routing.shard_batches.push((replica.shard, take_batch(&mut decoder.outputs.shard)));
             }
         }
         let workers = self.input_workers.clone();
-        self.router.start_task(&self.input_workers, move |router| router.route_window(&workers));
+        self.routing.start_task(&self.input_workers, move |routing| routing.route_window(&workers));
+        self.has_routed_window = true;
     }
 
     fn pass_window_to_shards(&mut self, max_queued_count: usize) {
-        let router = self.router.wait_until_idle();
-        if let Some(mut batches) = self.shard_batches.take() {
-            batches.extend(router.take_inboxes());
-            self.queued_windows.push(Window { batches, now: Some(router.now) });
+        if std::mem::take(&mut self.has_routed_window) {
+            self.queued_windows.push(self.routing.wait_until_idle().take_window());
         }
         if self.queued_windows.len() > max_queued_count || self.cluster.is_idle() {
-            self.progress = self.cluster.wait_until_idle().measure_progress(router);
+            self.update_progress();
             let (windows, workers) =
                 (std::mem::take(&mut self.queued_windows), self.workers.clone());
             self.cluster.start_task(&self.workers, move |cluster| {
@@ -332,24 +361,47 @@ impl Checker {
 
     /// Makes the progress cover every complete window, since a violation may be the last activity.
     fn drain_pipeline(&mut self) {
-        if self.shard_batches.is_some() {
+        if self.has_routed_window {
             self.pass_window_to_shards(0);
-            self.progress =
-                self.cluster.wait_until_idle().measure_progress(self.router.wait_until_idle());
+            self.update_progress();
         }
+    }
+
+    fn update_progress(&mut self) {
+        let router = &self.routing.wait_until_idle().router;
+        let checked_count = router.clients.count_checked_fsyncs();
+        let violation_count =
+            router.findings.count_occurrences() + router.clients.findings.count_occurrences();
+        self.progress = self.cluster.wait_until_idle().measure_progress()
+            + Progress { checked_count, violation_count };
     }
 
     pub fn finish(mut self) -> CheckReport {
         self.start_window(END_OF_TIME);
         self.drain_pipeline();
-        let Self { config, workers, spill, expected_record_count, .. } = self;
-        let (mut router, mut cluster) = (self.router.into_value(), self.cluster.into_value());
-        router.abandon_operations();
-        cluster.process_window(
-            Window { batches: router.take_inboxes().collect(), now: None },
-            &workers,
-        );
-        let Cluster { shards, transactions, .. } = cluster;
+        let Self { config, initial, exchange, workers, spill, expected_record_count, .. } = self;
+        let (mut routing, mut cluster) = (self.routing.into_value(), self.cluster.into_value());
+        routing.finish_lanes();
+        cluster.process_window(routing.take_window(), &workers);
+        let mut router = routing.router;
+        // A run that samples its faults, or ends early, does not add every shard.
+        let shard_count = config.initial_shard_count + router.added_shard_count;
+        let end = exchange
+            .is_coordinator()
+            .then(|| RunEnd::new(&router, config.shard_count, shard_count));
+        let end = exchange.broadcast_messages(Scope::Shards, end.as_slice()).pop();
+        let checked = end.map(|end| check_final_state(cluster.shards, &end, &exchange, &workers));
+        let (shards, findings) = checked.unwrap_or_default();
+        let summary = NodeSummary {
+            shards,
+            findings,
+            spill_error: spill.get_error().map(ToString::to_string),
+        };
+        let summaries = exchange.send_to_nodes(Scope::All, [(NodeId::COORDINATOR, summary)]);
+        if !exchange.is_coordinator() || exchange.get_error().is_some() {
+            let gaps = vec!["this node has only a part of the results".to_owned()];
+            return CheckReport { gaps, ..CheckReport::default() };
+        }
         let mut findings = std::mem::take(&mut router.findings);
         if router.record_count < expected_record_count {
             findings.report_gap(format!(
@@ -360,55 +412,12 @@ impl Checker {
         if self.are_streams_unfinished {
             findings.report_gap("the run was killed before it had finished its history".to_owned());
         }
-        let is_incomplete = !findings.gaps.is_empty();
-        FinalChecks {
-            config,
-            workers,
-            spill,
-            router,
-            shards,
-            transactions,
-            findings,
-            is_incomplete,
-        }
-        .build_report()
+        let (is_incomplete, shards) = (!findings.gaps.is_empty(), Vec::new());
+        FinalChecks { config, shard_count, initial, spill, router, shards, findings, is_incomplete }
+            .build_report(summaries)
     }
 }
 
 fn get_window_end(time: Timestamp) -> Timestamp {
     Timestamp((time.0 - time.0 % WINDOW_NS).saturating_add(WINDOW_NS))
-}
-
-impl Cluster {
-    fn process_window(&mut self, Window { batches, now }: Window, workers: &Workers) {
-        for (shard, batch) in batches {
-            self.shards[usize::from(shard.0)].inbox.push(batch);
-        }
-        workers.map_items(&mut self.shards, |shard| shard.process_inbox(now));
-        self.transactions
-            .add_retirements(self.shards.iter_mut().flat_map(|shard| shard.retirements.drain(..)));
-        for entry in self.shards.iter_mut().flat_map(|shard| shard.transaction_entries.drain(..)) {
-            self.transactions.add_entry(entry);
-        }
-        let mut executors: Vec<_> =
-            self.shards.iter_mut().map(|shard| &mut shard.executor).collect();
-        advance_executors(&mut executors, workers);
-        self.snapshots.check_snapshots(&mut executors);
-    }
-
-    fn measure_progress(&self, router: &Router) -> Progress {
-        let clients = &router.clients;
-        let counts =
-            self.shards.iter().flat_map(|shard| shard.executor.verdicts.counts.by_kind.values());
-        let findings = self
-            .shards
-            .iter()
-            .flat_map(|shard| [&shard.findings, &shard.executor.verdicts.findings]);
-        let findings =
-            findings.chain([&router.findings, &clients.findings, &self.transactions.findings]);
-        Progress {
-            checked_count: counts.sum::<u64>() + clients.count_checked_fsyncs(),
-            violation_count: findings.map(Findings::count_occurrences).sum(),
-        }
-    }
 }

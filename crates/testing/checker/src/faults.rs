@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use flushline_faults::ActionKind;
 use flushline_protocol::{ReplicaId, ShardId, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use crate::{Actor, Step};
 
@@ -13,6 +14,14 @@ use crate::{Actor, Step};
 pub(crate) const AFTERMATH: Duration = Duration::from_secs(2);
 /// How many fault actions an explanation shows.
 const EXPLAINED_ACTION_COUNT: usize = 4;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum FaultEvent {
+    Started { id: u32, description: String, shards: Vec<ShardId> },
+    Ended(u32),
+    Action(u32, ReplicaId, ActionKind),
+    ServiceStarted(ShardId),
+}
 
 struct Fault {
     id: u32,
@@ -44,7 +53,18 @@ impl FaultTimeline {
         Self { ends: vec![None; shard_count.into()], ..Self::default() }
     }
 
-    pub fn start_fault(
+    pub fn apply_event(&mut self, time: Timestamp, event: FaultEvent) {
+        match event {
+            FaultEvent::Started { id, description, shards } => {
+                self.start_fault(time, id, description, shards)
+            }
+            FaultEvent::Ended(id) => self.end_fault(time, id),
+            FaultEvent::Action(id, replica, action) => self.add_action(time, id, replica, action),
+            FaultEvent::ServiceStarted(shard) => self.add_service_start(time, shard),
+        }
+    }
+
+    fn start_fault(
         &mut self,
         start: Timestamp,
         id: u32,
@@ -55,7 +75,7 @@ impl FaultTimeline {
         self.update_ends(self.faults.len() - 1);
     }
 
-    pub fn end_fault(&mut self, end: Timestamp, id: u32) {
+    fn end_fault(&mut self, end: Timestamp, id: u32) {
         if let Some(index) = self.faults.iter().rposition(|fault| fault.id == id) {
             self.faults[index].end = end;
             self.update_ends(index);
@@ -80,7 +100,7 @@ impl FaultTimeline {
         self.latest_end
     }
 
-    pub fn add_service_start(&mut self, time: Timestamp, shard: ShardId) {
+    fn add_service_start(&mut self, time: Timestamp, shard: ShardId) {
         self.service_starts.push((time, shard));
         self.outages.extend(self.outage_starts.remove(&shard).map(|start| (start..time, shard)));
     }
@@ -107,7 +127,7 @@ impl FaultTimeline {
         later_starts.filter(|start| start.1 == shard).map(|start| start.0).min()
     }
 
-    pub fn add_action(
+    fn add_action(
         &mut self,
         time: Timestamp,
         fault_id: u32,

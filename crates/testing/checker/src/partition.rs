@@ -1,12 +1,9 @@
 //! The first stage: decodes the streams of one replica, one load process or one scan.
 //!
-//! Partitions share no state, so they run in parallel, and that of a replica also on its agent.
+//! Partitions share no state, so they run in parallel, each on the node that has its streams.
 
-use flushline_history::{
-    Event, RunDirectory, ServerEvent, Source, StreamError, StreamFollower, StreamReader,
-    StreamWriter,
-};
-use flushline_protocol::{ReplicaId, Timestamp, codec};
+use flushline_history::{ClockMap, Event, ServerEvent, Source, StreamError, StreamFollower};
+use flushline_protocol::{ReplicaId, Timestamp};
 
 use crate::Config;
 use crate::audit::{AuditEvent, ClusterEvent, ReplicaAudit};
@@ -15,13 +12,15 @@ use crate::merge::Batch;
 use crate::request::HistoryVersion;
 use crate::router::RouterInput;
 use crate::shard::ShardInput;
-use crate::spill::{SpillConfig, SpillContext};
+use crate::spill::SpillContext;
 
 pub(crate) const END_OF_TIME: Timestamp = Timestamp(u64::MAX);
 
 /// For all scans together. They are written within a few windows, which would otherwise hold every
 /// changed record of every replica at once.
 const MAX_WINDOW_SCAN_RECORDS: usize = 1 << 14;
+/// The same on several nodes, where each window costs exchanges.
+const MAX_DISTRIBUTED_SCAN_RECORDS: usize = 1 << 22;
 
 /// Returns the source that names the partition of `source`.
 pub(crate) fn to_partition_key(source: Source) -> Source {
@@ -37,21 +36,18 @@ pub(crate) struct Streams {
     /// That of the partition's key.
     main: StreamFollower,
     disk: StreamFollower,
-    /// Replaces the other two.
-    audit: StreamFollower,
 }
 
 impl Streams {
     pub fn add_stream(&mut self, source: Source, stream: StreamFollower) {
         match source {
             Source::Disk(_) => self.disk = stream,
-            Source::Audit(_) => self.audit = stream,
             _ => self.main = stream,
         }
     }
 
     pub fn stop_following(&mut self) {
-        for stream in [&mut self.main, &mut self.disk, &mut self.audit] {
+        for stream in [&mut self.main, &mut self.disk] {
             stream.stop_following();
         }
     }
@@ -60,13 +56,14 @@ impl Streams {
     fn read_before(
         &mut self,
         end: Timestamp,
+        clock: &ClockMap,
         mut handle_event: impl FnMut(Timestamp, Event),
     ) -> Result<Timestamp, StreamError> {
-        let mut disk_time = self.disk.find_next_time()?;
+        let mut disk_time = self.disk.find_next_time(clock)?;
         loop {
-            let main_time = self.main.read_before(end.min(disk_time), &mut handle_event)?;
+            let main_time = self.main.read_before(end.min(disk_time), clock, &mut handle_event)?;
             let disk_end = end.min(Timestamp(main_time.0.saturating_add(1)));
-            let next_disk_time = self.disk.read_before(disk_end, &mut handle_event)?;
+            let next_disk_time = self.disk.read_before(disk_end, clock, &mut handle_event)?;
             if std::mem::replace(&mut disk_time, next_disk_time) == next_disk_time {
                 return Ok(main_time.min(disk_time));
             }
@@ -132,7 +129,7 @@ impl Outputs {
 }
 
 impl Partition {
-    pub fn new(key: Source, config: &Config, spill: &SpillContext) -> Self {
+    pub fn new(key: Source, config: &Config, spill: &SpillContext, has_peers: bool) -> Self {
         let replica = match key {
             Source::Server(replica) | Source::Scan(replica) => Some(replica),
             _ => None,
@@ -149,28 +146,29 @@ impl Partition {
             outputs: Outputs::default(),
         };
         let scan_count = usize::from(config.shard_count) * usize::from(config.replica_count);
-        let scan_limit =
-            matches!(key, Source::Scan(_)).then(|| MAX_WINDOW_SCAN_RECORDS.div_ceil(scan_count));
+        let total_limit =
+            if has_peers { MAX_DISTRIBUTED_SCAN_RECORDS } else { MAX_WINDOW_SCAN_RECORDS };
+        let scan_limit = matches!(key, Source::Scan(_)).then(|| total_limit.div_ceil(scan_count));
         Self { key, streams: Streams::default(), decoder, scan_limit }
     }
 
     /// Decodes the available records before `end`, and returns a lower bound on the next time.
-    pub fn read_before(&mut self, end: Timestamp) -> Result<Timestamp, StreamError> {
+    pub fn read_before(
+        &mut self,
+        end: Timestamp,
+        clock: &ClockMap,
+    ) -> Result<Timestamp, StreamError> {
         let Self { streams, decoder, .. } = self;
         if let Some(limit) = self.scan_limit {
             let add_event = |time, event| decoder.add_event(time, event);
-            let next_time = streams.main.read_at_most(limit, end, add_event)?;
+            let next_time = streams.main.read_at_most(limit, end, clock, add_event)?;
             return Ok(if decoder.outputs.shard.len() < limit {
                 next_time
             } else {
                 next_time.max(end)
             });
         }
-        let audit_time = streams.audit.read_before(end, |time, event| match decoder.replica {
-            Some(replica) => decoder.outputs.add_audit_event(time, replica, event),
-            None => decoder.reject_event(time),
-        })?;
-        Ok(audit_time.min(streams.read_before(end, |time, event| decoder.add_event(time, event))?))
+        streams.read_before(end, clock, |time, event| decoder.add_event(time, event))
     }
 }
 
@@ -219,80 +217,4 @@ impl Decoder {
             self.outputs.router.push((self.last_time, input));
         }
     }
-}
-
-/// Audits a replica on the machine that records it, and writes its [`Source::Audit`] stream.
-pub struct AuditWriter {
-    streams: Streams,
-    audit: ReplicaAudit,
-    writer: StreamWriter,
-    directory: RunDirectory,
-}
-
-impl AuditWriter {
-    pub fn open(
-        directory: &RunDirectory,
-        replica: ReplicaId,
-        config: &Config,
-    ) -> Result<Self, StreamError> {
-        let mut streams = Streams::default();
-        for source in [Source::Server(replica), Source::Disk(replica)] {
-            streams.add_stream(source, StreamFollower::new(directory.stream_path(source)));
-        }
-        let writer = StreamWriter::open(directory, Source::Audit(replica))?;
-        let spill = SpillContext::new(SpillConfig::new(Some(directory)));
-        let audit = ReplicaAudit::new(replica, config, spill);
-        Ok(Self { streams, audit, writer, directory: directory.clone() })
-    }
-
-    /// Audits the records up to the watermarks of both streams.
-    pub fn audit_new_records(&mut self) -> Result<(), StreamError> {
-        let Self { streams, audit, writer, directory } = self;
-        let mut result = Ok(());
-        let mut write_event = |time, event: AuditEvent| {
-            if result.is_ok() {
-                result = writer.append_encoded(time, |block| codec::encode_into(&event, block));
-            }
-        };
-        let watermark = streams.read_before(END_OF_TIME, |time, event| {
-            let emit = |event| write_event(time, event);
-            match event {
-                Event::Server(event) => audit.handle_server_event(time, event, emit),
-                Event::Disk(event) => audit.handle_disk_event(time, event, emit),
-                _ => write_event(time, AuditEvent::Cluster(ClusterEvent::MisplacedRecord)),
-            }
-        })?;
-        if let Some((time, summary)) = audit.take_summary() {
-            write_event(time, summary);
-        }
-        result?;
-        if let Some(error) = audit.spill.get_error() {
-            let kind = std::io::Error::other(error.to_string()).into();
-            return Err(StreamError { path: directory.path().to_owned(), kind });
-        }
-        // That value would mark the stream as finished.
-        if watermark < END_OF_TIME {
-            writer.advance_watermark(watermark);
-        }
-        Ok(())
-    }
-
-    /// Call it once the server and the drive have stopped.
-    pub fn finish(mut self) -> Result<(), StreamError> {
-        self.streams.stop_following();
-        self.audit_new_records()?;
-        self.writer.finish()
-    }
-}
-
-/// Returns the time and the encoded event of the next record of any stream.
-pub fn read_encoded_record(
-    reader: &mut StreamReader,
-) -> Result<Option<(Timestamp, &[u8])>, StreamError> {
-    Ok(match reader.source() {
-        Source::Audit(_) => {
-            reader.read_event::<AuditEvent>()?.map(|(time, _, bytes)| (time, bytes))
-        }
-        _ => reader.read_event::<Event>()?.map(|(time, _, bytes)| (time, bytes)),
-    })
 }

@@ -25,7 +25,18 @@ pub struct CheckReport {
     pub fired_crash_points: BTreeMap<CrashPoint, u64>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    derive_more::Add,
+    derive_more::Sum,
+    Serialize,
+    Deserialize,
+)]
 pub struct Progress {
     pub checked_count: u64,
     pub violation_count: u64,

@@ -2,12 +2,13 @@
 
 use flushline_history::Completion;
 use flushline_protocol::{Call, InodeId, LogPosition, OperationResult, RequestId, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use crate::describe::{describe_completion, describe_operation, describe_result};
 use crate::{Actor, Step};
 
 /// Selects the semantics that a history's service promised.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum HistoryVersion {
     /// Its client streams have no `SessionOpened`.
     #[default]
@@ -15,7 +16,7 @@ pub(crate) enum HistoryVersion {
     Current,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Request {
     pub version: HistoryVersion,
     pub id: RequestId,
@@ -28,7 +29,7 @@ pub(crate) struct Request {
     pub completion: Option<(Timestamp, Completion)>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ProvisionalResult {
     pub time: Timestamp,
     pub position: LogPosition,

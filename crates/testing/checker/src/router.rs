@@ -1,27 +1,27 @@
-//! The sequential stage: follows faults, leaders and lock waits, and drives the clients' lanes.
+//! The coordinator's view of the cluster: follows faults, leaders and lock waits.
 
 use std::collections::BTreeMap;
 
 use flushline_faults::CrashPoint;
 use flushline_history::{HarnessEvent, Sent, ServerEvent, Source};
-use flushline_protocol::{ReplicaId, ShardId, Timestamp};
-use rustc_hash::FxHashMap;
+use flushline_protocol::{ReplicaId, RequestId, ShardId, Timestamp};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::audit::{AuditSummary, ClusterEvent, FreezeAudit};
 use crate::backups::Backup;
 use crate::clients::Clients;
-use crate::faults::FaultTimeline;
+use crate::faults::{FaultEvent, FaultTimeline};
 use crate::final_status::FinalStatuses;
 use crate::measure::{FailoverTracker, WaitGraph};
 use crate::merge::{Batch, merge_batches, take_batch};
-use crate::partition::END_OF_TIME;
 use crate::rule::Findings;
 use crate::shard::ShardInput;
-use crate::workers::Workers;
 use crate::{Config, CrashSummary, FaultCoverage, Measurements};
 
 type Inbox = Batch<ShardInput>;
 
+#[derive(Serialize, Deserialize)]
 pub(crate) enum RouterInput {
     /// The replica is within the topology.
     Replica(ReplicaId, Box<ClusterEvent>),
@@ -49,6 +49,8 @@ pub(crate) struct Router {
     inboxes: Vec<Inbox>,
     pub clients: Clients,
     pub faults: FaultTimeline,
+    /// The changes of `faults` that the lanes lack.
+    pub fault_events: Batch<FaultEvent>,
     pub added_shard_count: u16,
     pub final_statuses: FinalStatuses,
     failovers: Vec<FailoverTracker>,
@@ -73,6 +75,7 @@ impl Router {
             inboxes: shards.clone().map(|_| Inbox::new()).collect(),
             clients: Clients::new(config),
             added_shard_count: 0,
+            fault_events: Vec::new(),
             faults: FaultTimeline::new(config.shard_count),
             final_statuses: FinalStatuses::new(config.replica_count),
             failovers: shards.map(|_| FailoverTracker::new(config.replica_count)).collect(),
@@ -83,19 +86,48 @@ impl Router {
         }
     }
 
-    pub fn route_window(&mut self, workers: &Workers) {
-        self.clients.start_window(self.now, workers);
-        merge_batches(&mut std::mem::take(&mut self.batches), |time, input| {
-            if matches!(input, RouterInput::Harness(_)) {
-                self.advance_clients(time, workers);
-            }
-            self.handle_input(time, input);
-        });
-        self.advance_clients(END_OF_TIME, workers);
+    /// Returns the operations that [`Self::route_window`] will look up.
+    pub fn list_named_requests(&self) -> FxHashSet<RequestId> {
+        let (mut ids, mut has_action) = (FxHashSet::default(), false);
+        for (_, input) in self.batches.iter().flatten() {
+            has_action |= matches!(input, RouterInput::Harness(_));
+            let RouterInput::Replica(_, event) = input else { continue };
+            let ClusterEvent::Server(event) = &**event else { continue };
+            let id = match *event {
+                ServerEvent::Sent(
+                    Sent::Fetch { request, .. }
+                    | Sent::Vote { request, .. }
+                    | Sent::Decision { request, .. },
+                ) => request,
+                ServerEvent::LockWaitEnded { waiter } => waiter,
+                ServerEvent::LockWaitStarted { waiter, blocker } => {
+                    ids.insert(blocker);
+                    waiter
+                }
+                _ => continue,
+            };
+            ids.extend(self.waits.find_blocker(id).into_iter().chain([id]));
+        }
+        if has_action {
+            ids.extend(self.waits.iterate_requests());
+        }
+        ids
     }
 
-    fn advance_clients(&mut self, end: Timestamp, workers: &Workers) {
-        self.clients.advance_to(end, &self.faults, workers, |time, shard, term| {
+    pub fn route_window(&mut self) {
+        let mut batches = std::mem::take(&mut self.batches);
+        merge_batches(&mut batches, |time, input| self.handle_input(time, input));
+    }
+
+    fn add_fault_event(&mut self, time: Timestamp, event: FaultEvent) {
+        self.fault_events.push((time, event.clone()));
+        self.clients.add_fault_event(time, event.clone());
+        self.faults.apply_event(time, event);
+    }
+
+    /// Call it once the lanes have reported on the window.
+    pub fn finish_window(&mut self) {
+        self.clients.finish_window(self.now, |time, shard, term| {
             self.failovers[usize::from(shard.0)].acknowledge_mutation(time, term);
         });
     }
@@ -106,7 +138,7 @@ impl Router {
             .iter_mut()
             .zip(0..)
             .map(|(inbox, shard)| (ShardId(shard), take_batch(inbox)));
-        own.chain(self.clients.take_outboxes()).filter(|(_, inbox)| !inbox.is_empty())
+        own.filter(|(_, inbox)| !inbox.is_empty())
     }
 
     fn handle_input(&mut self, time: Timestamp, input: RouterInput) {
@@ -114,8 +146,6 @@ impl Router {
         match input {
             RouterInput::Replica(replica, event) => match *event {
                 ClusterEvent::Server(event) => {
-                    // An audit stream may be cut off before its first summary.
-                    self.stream_ends.entry(Source::Server(replica)).or_insert(time);
                     self.observe_server_event(time, replica, &event);
                 }
                 ClusterEvent::DiskDamaged => {
@@ -124,7 +154,7 @@ impl Router {
                 ClusterEvent::MisplacedRecord => {
                     self.handle_input(time, RouterInput::Misplaced(Source::Server(replica)))
                 }
-                ClusterEvent::Audited(summary) => self.add_summary(time, replica, *summary),
+                ClusterEvent::Audited(summary) => self.add_summary(replica, *summary),
             },
             RouterInput::Harness(event) => self.handle_harness_event(time, *event),
             RouterInput::Decoded(source, record_count) => {
@@ -137,8 +167,7 @@ impl Router {
         }
     }
 
-    fn add_summary(&mut self, time: Timestamp, replica: ReplicaId, mut summary: AuditSummary) {
-        summary.convert_to_clock(time);
+    fn add_summary(&mut self, replica: ReplicaId, mut summary: AuditSummary) {
         self.record_count += summary.record_count;
         self.stream_ends.insert(Source::Server(replica), summary.complete_until);
         self.crashes.append(&mut summary.crashes);
@@ -199,7 +228,7 @@ impl Router {
                     self.faults.find_cause(replica.shard, time),
                 );
                 self.waits.remove_waits(|other| other.shard == replica.shard);
-                self.faults.add_service_start(time, replica.shard);
+                self.add_fault_event(time, FaultEvent::ServiceStarted(replica.shard));
             }
             ServerEvent::MessagesFiltered { dropped_count, delayed_count } => {
                 self.update_coverage(time, replica, |coverage| {
@@ -225,7 +254,7 @@ impl Router {
             }
             ServerEvent::Thawed if failovers.is_leader(replica) => {
                 failovers.resume_replica(replica);
-                self.faults.add_service_start(time, replica.shard);
+                self.add_fault_event(time, FaultEvent::ServiceStarted(replica.shard));
             }
             ServerEvent::Started | ServerEvent::Thawed => failovers.resume_replica(replica),
             _ => {}
@@ -235,7 +264,10 @@ impl Router {
     fn handle_harness_event(&mut self, time: Timestamp, event: HarnessEvent) {
         match event {
             HarnessEvent::FaultStarted { fault_id, description, shards } => {
-                self.faults.start_fault(time, fault_id, description, shards);
+                self.add_fault_event(
+                    time,
+                    FaultEvent::Started { id: fault_id, description, shards },
+                );
             }
             HarnessEvent::ActionApplied { fault_id, replica, action } => {
                 if let Some(failovers) = self.failovers.get_mut(usize::from(replica.shard.0)) {
@@ -251,7 +283,7 @@ impl Router {
                     self.waits.remove_waits(|other| other == replica);
                 }
                 self.freezes.add_action(time, replica, action);
-                self.faults.add_action(time, fault_id, replica, action);
+                self.add_fault_event(time, FaultEvent::Action(fault_id, replica, action));
             }
             HarnessEvent::ShardsAdded { count, .. } => self.added_shard_count += count,
             HarnessEvent::ClocksCompared { .. } => {}
@@ -268,17 +300,13 @@ impl Router {
             HarnessEvent::SubscriptionsCounted { replica, count } => {
                 self.subscription_counts.push((time, replica, count))
             }
-            HarnessEvent::FaultEnded { fault_id } => self.faults.end_fault(time, fault_id),
+            HarnessEvent::FaultEnded { fault_id } => {
+                self.add_fault_event(time, FaultEvent::Ended(fault_id))
+            }
             HarnessEvent::FinalStatus { replica, status } => {
                 self.final_statuses.add_status(time, replica, *status)
             }
         }
-    }
-
-    pub fn abandon_operations(&mut self) {
-        // Scans take time during which the clients are no longer running.
-        let load_end = self.final_statuses.get_load_end().unwrap_or_default();
-        self.clients.abandon_operations(self.now, load_end, &self.faults);
     }
 
     pub fn take_measurements(&mut self) -> Measurements {

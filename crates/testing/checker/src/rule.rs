@@ -158,7 +158,7 @@ impl Rule {
 }
 
 /// Keeps the earliest occurrence of each rule and counts the others, so its size is bounded.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Findings {
     violations: BTreeMap<Rule, Violation>,
     pub gaps: Vec<String>,

@@ -3,24 +3,29 @@
 use std::collections::BTreeMap;
 
 use flushline_faults::ActionKind;
-use flushline_history::{Completion, ScanEvent};
-use flushline_protocol::{ClientId, InodeId, Notice, ReplicaId, RequestId, Term, Timestamp};
+use flushline_history::{Completion, EntryLabel, ScanEvent};
+use flushline_protocol::{
+    ClientId, InodeId, Notice, ReplicaId, RequestId, ShardId, Term, Timestamp,
+};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::audit::{
-    CommittedLog, Entry, ForcedStartAudit, ProvisionalSend, ResolutionAudit, Retirement, SentFacts,
-    ShardEvent, TransactionAudit,
+    CommittedLog, Entry, ForcedStartAudit, ProvisionalSend, ResolutionAudit, RetirementAudit,
+    SentFacts, ShardEvent, TransactionAudit,
 };
-use crate::execution::{Executor, WatchTransition};
+use crate::cluster::Horizon;
+use crate::execution::{Executor, SnapshotAudit, WatchTransition};
 use crate::merge::{Batch, merge_batches};
 use crate::model::ShardState;
 use crate::request::{ProvisionalResult, Request};
 use crate::rule::Findings;
 use crate::scan::{ScanAudit, finish_scans};
-use crate::{Actor, Config, Rule, Step};
+use crate::{Actor, Config, Progress, Rule, Step};
 
 /// A replica here is within the topology. Large values are boxed where they are decoded, so that
 /// the router moves only pointers.
+#[derive(Serialize, Deserialize)]
 pub(crate) enum ShardInput {
     Invoked(Box<Request>),
     Provisional(RequestId, Box<ProvisionalResult>),
@@ -39,9 +44,11 @@ pub(crate) struct ShardChecker {
     /// The batches of one window: those of the shard's replicas and scans, and the router's.
     pub inbox: Vec<Batch<ShardInput>>,
     pub executor: Executor,
-    /// New entries for the transaction audit, which spans shards.
-    pub transaction_entries: Vec<Entry>,
-    pub retirements: Vec<Retirement>,
+    /// The new prepares, decisions and resolutions.
+    transaction_entries: Vec<Entry>,
+    pub transactions: TransactionAudit,
+    pub retirements: RetirementAudit,
+    pub snapshots: SnapshotAudit,
     resolutions: ResolutionAudit,
     forced_starts: ForcedStartAudit,
     pub findings: Findings,
@@ -55,26 +62,62 @@ impl ShardChecker {
     pub fn new(state: ShardState, config: &Config) -> Self {
         Self {
             inbox: Vec::new(),
+            transactions: TransactionAudit::new(state.shard, config.shard_count),
             executor: Executor::new(state, config.clock_uncertainty),
             transaction_entries: Vec::new(),
             findings: Findings::default(),
             log: CommittedLog::default(),
             scans: BTreeMap::new(),
-            retirements: Vec::new(),
+            retirements: RetirementAudit::new(config.clock_uncertainty),
+            snapshots: SnapshotAudit::new(config.clock_uncertainty),
             resolutions: ResolutionAudit::default(),
             forced_starts: ForcedStartAudit::default(),
             leaders: FxHashMap::default(),
         }
     }
 
-    /// `now` is the time of the latest record, or `None` after the last one.
-    pub fn process_inbox(&mut self, now: Option<Timestamp>) {
+    pub fn get_id(&self) -> ShardId {
+        self.executor.model.state.shard
+    }
+
+    /// Returns each new decision for each of its participants.
+    pub fn process_inbox(&mut self, horizon: Horizon) -> Vec<(ShardId, Entry)> {
         let mut inbox = std::mem::take(&mut self.inbox);
         merge_batches(&mut inbox, |time, input| self.handle_input(time, input));
         self.log.check_acknowledgements(&mut self.findings);
-        self.executor.update_limit(now);
+        self.executor.update_limit(horizon);
         for scan in self.scans.values_mut() {
             scan.compare_events(&self.executor);
+        }
+        let mut decisions = Vec::new();
+        for entry in self.transaction_entries.drain(..) {
+            if let EntryLabel::Decided { prepares, .. } = &entry.label {
+                let others = prepares.iter().filter(|prepare| prepare.shard != entry.replica.shard);
+                decisions.extend(others.map(|prepare| (prepare.shard, entry.clone())));
+                self.executor.add_decision(&entry);
+            }
+            self.retirements.send_entry(&entry);
+            self.transactions.add_entry(entry);
+        }
+        decisions
+    }
+
+    pub fn receive_decision(&mut self, decision: Entry) {
+        self.executor.add_decision(&decision);
+        self.transactions.add_entry(decision);
+    }
+
+    pub fn stop_execution(&mut self) {
+        self.executor.stop_execution();
+        self.snapshots.discard_snapshots();
+    }
+
+    pub fn measure_progress(&self) -> Progress {
+        let verdicts = &self.executor.verdicts;
+        let findings = [&self.findings, &verdicts.findings, &self.transactions.findings];
+        Progress {
+            checked_count: verdicts.counts.by_kind.values().sum(),
+            violation_count: findings.into_iter().map(Findings::count_occurrences).sum(),
         }
     }
 
@@ -167,7 +210,9 @@ impl ShardChecker {
                     );
                 }
             }
-            ShardEvent::Retired(transaction) => self.retirements.push((transaction, time, replica)),
+            ShardEvent::Retired(transaction) => {
+                self.retirements.send_retirement(transaction, time, replica)
+            }
             ShardEvent::FactsSent(lsn, facts) => {
                 self.executor.facts.entry(lsn).or_default().push(SentFacts { time, replica, facts })
             }

@@ -6,35 +6,68 @@
 
 use flushline_protocol::{Child, FileKind, Inode, InodeId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::describe::describe_inode;
+use crate::exchange::Exchange;
 use crate::model::ShardState;
 use crate::rule::Findings;
 use crate::workers::Workers;
 use crate::{Actor, Rule, Step};
 
+/// A fact or a question for the shard of an inode.
+#[derive(Serialize, Deserialize)]
+enum Message {
+    /// The inode has one name more or fewer.
+    NameChanged(i64),
+    /// The directory has an entry in this stripe.
+    ListedIn(InodeId),
+    /// This subdirectory awaits `Connected`.
+    ChildWaits(InodeId),
+    /// The directory is below the root.
+    Connected,
+}
+
 struct ShardCheck<'a> {
     state: &'a ShardState,
-    states: &'a [&'a ShardState],
     end: Timestamp,
-    /// Each is one name more or fewer for an inode of this shard.
-    name_changes: Vec<(InodeId, i64)>,
+    inbox: Vec<(InodeId, Message)>,
+    outbox: Vec<(InodeId, Message)>,
+    name_changes: FxHashMap<InodeId, i64>,
+    connected: FxHashSet<InodeId>,
+    /// The directories that have asked their parents, with the subdirectories that wait for them.
+    waiting: FxHashMap<InodeId, Vec<InodeId>>,
     /// Each has the predicate of its message.
     defects: Vec<(InodeId, Rule, String)>,
 }
 
-/// `states` is indexed by shard.
-pub(crate) fn check_tree(states: &[&ShardState], end: Timestamp, workers: &Workers) -> Findings {
-    let start_check =
-        |&state| ShardCheck { state, states, end, name_changes: Vec::new(), defects: Vec::new() };
+/// `states` are those of this node, in the order of their shards.
+pub(crate) fn check_tree(
+    states: &[&ShardState],
+    end: Timestamp,
+    exchange: &Exchange,
+    workers: &Workers,
+) -> Findings {
+    let start_check = |&state| {
+        let (inbox, outbox, name_changes, waiting, defects) = Default::default();
+        let connected = FxHashSet::from_iter([InodeId::ROOT]);
+        ShardCheck { state, end, inbox, outbox, name_changes, connected, waiting, defects }
+    };
     let mut checks: Vec<_> = states.iter().map(start_check).collect();
-    let name_changes = workers.map_items(&mut checks, ShardCheck::check_directories);
-    for change in name_changes.into_iter().flatten() {
-        checks[usize::from(change.0.shard().0)].name_changes.push(change);
+    workers.map_items(&mut checks, ShardCheck::check_directories);
+    while let Some(received) = exchange.send_to_shards(
+        checks.iter_mut().flat_map(|check| check.outbox.drain(..)).map(|it| (it.0.shard(), it)),
+    ) {
+        for (shard, message) in received {
+            checks[states.partition_point(|state| state.shard < shard)].inbox.push(message);
+        }
+        workers.map_items(&mut checks, ShardCheck::handle_inbox);
     }
     workers.map_items(&mut checks, |check| {
         check.check_name_counts();
-        check.check_ancestors();
+        for directory in std::mem::take(&mut check.waiting).into_keys() {
+            check.report_inode(Rule::TreeShape, directory, "is not below the root".into());
+        }
     });
     let mut findings = Findings::default();
     checks.into_iter().for_each(|check| findings.merge_findings(check.build_findings()));
@@ -61,9 +94,13 @@ fn count_names(inode: Option<Inode>) -> i64 {
 }
 
 impl ShardCheck<'_> {
-    /// Returns the name changes that this shard's entries imply, for inodes of any shard.
-    fn check_directories(&mut self) -> Vec<(InodeId, i64)> {
-        let (state, mut name_changes) = (self.state, Vec::new());
+    fn check_directories(&mut self) {
+        let state = self.state;
+        for directory in
+            state.iterate_written_parents().filter(|&id| state.get_parent(id).is_some())
+        {
+            self.ask_parent(directory);
+        }
         let mut contents = FxHashMap::default();
         for (directory, name, child) in state.iterate_written_entries() {
             let initial_child = state.initial.get_entry(directory, &name);
@@ -77,14 +114,9 @@ impl ShardCheck<'_> {
                 let Some(Child { id, kind }) = child else { continue };
                 let is_directory = kind == FileKind::Directory;
                 *expected = (expected.0 + change, expected.1 + change * i64::from(is_directory));
-                name_changes.push((id, change));
-                if is_directory
-                    && change > 0
-                    && self.get_parent(id) != Some(directory.to_directory())
-                {
-                    let text =
-                        format!("is in {}, which is not its parent", describe_inode(directory));
-                    self.report_inode(Rule::TreeShape, id, text);
+                self.send_message(id, Message::NameChanged(change));
+                if is_directory && change > 0 {
+                    self.send_message(id, Message::ListedIn(directory));
                 }
             }
         }
@@ -96,16 +128,56 @@ impl ShardCheck<'_> {
                 self.report_inode(Rule::LinkCount, directory, text);
             }
         }
-        name_changes
+    }
+
+    fn send_message(&mut self, id: InodeId, message: Message) {
+        if id.shard() == self.state.shard {
+            self.handle_message(id, message);
+        } else {
+            self.outbox.push((id, message));
+        }
+    }
+
+    fn handle_inbox(&mut self) {
+        std::mem::take(&mut self.inbox)
+            .into_iter()
+            .for_each(|(id, it)| self.handle_message(id, it));
+    }
+
+    fn handle_message(&mut self, id: InodeId, message: Message) {
+        match message {
+            Message::NameChanged(change) => *self.name_changes.entry(id).or_default() += change,
+            Message::ListedIn(stripe) => {
+                if self.state.get_parent(id) != Some(stripe.to_directory()) {
+                    let text = format!("is in {}, which is not its parent", describe_inode(stripe));
+                    self.report_inode(Rule::TreeShape, id, text);
+                }
+            }
+            Message::ChildWaits(child) if self.connected.contains(&id) => {
+                self.outbox.push((child, Message::Connected))
+            }
+            Message::ChildWaits(child) => self.ask_parent(id).push(child),
+            Message::Connected => {
+                self.connected.insert(id);
+                let children = self.waiting.remove(&id).into_iter().flatten();
+                self.outbox.extend(children.map(|child| (child, Message::Connected)));
+            }
+        }
+    }
+
+    /// Asks only once. Returns the subdirectories that wait for `directory`.
+    fn ask_parent(&mut self, directory: InodeId) -> &mut Vec<InodeId> {
+        self.waiting.entry(directory).or_insert_with(|| {
+            let parent = self.state.get_parent(directory);
+            self.outbox.extend(parent.map(|parent| (parent, Message::ChildWaits(directory))));
+            Vec::new()
+        })
     }
 
     fn check_name_counts(&mut self) {
         let state = self.state;
-        let mut changes: FxHashMap<_, _> =
-            state.iterate_written_inodes().map(|id| (id, 0)).collect();
-        for &(id, change) in &self.name_changes {
-            *changes.entry(id).or_default() += change;
-        }
+        let mut changes = std::mem::take(&mut self.name_changes);
+        state.iterate_written_inodes().for_each(|id| _ = changes.entry(id).or_default());
         for (id, change) in changes {
             let expected = count_names(state.initial.get_inode(id)) + change;
             let actual = count_names(state.get_inode(id));
@@ -114,28 +186,6 @@ impl ShardCheck<'_> {
                 self.report_inode(Rule::LinkCount, id, text);
             }
         }
-    }
-
-    fn check_ancestors(&mut self) {
-        let mut connected = FxHashSet::from_iter([InodeId::ROOT]);
-        let mut path = FxHashSet::default();
-        let state = self.state;
-        let mut directories: Vec<_> =
-            state.iterate_written_parents().filter(|&id| state.get_parent(id).is_some()).collect();
-        // Only the first directory of a detached subtree is reported.
-        directories.sort_unstable();
-        for directory in directories {
-            let mut ancestors = std::iter::successors(Some(directory), |&id| self.get_parent(id));
-            let last = ancestors.find(|id| connected.contains(id) || !path.insert(*id));
-            if last.is_none_or(|id| !connected.contains(&id)) {
-                self.report_inode(Rule::TreeShape, directory, "is not below the root".into());
-            }
-            connected.extend(path.drain());
-        }
-    }
-
-    fn get_parent(&self, directory: InodeId) -> Option<InodeId> {
-        self.states[usize::from(directory.shard().0)].get_parent(directory)
     }
 
     fn report_inode(&mut self, rule: Rule, id: InodeId, predicate: String) {
@@ -179,9 +229,11 @@ mod tests {
         let mut state = build_state();
         let entry = state.list_entries(InodeId::ROOT, None, 1).remove(0);
         build_effects(entry).into_iter().for_each(|effect| state.apply_effect(effect));
-        let hot = check_tree(&[&state], Timestamp(0), &Workers::default()).take_violations();
+        let hot = check_tree(&[&state], Timestamp(0), &Exchange::default(), &Workers::default())
+            .take_violations();
         state.spill_records();
-        let cold = check_tree(&[&state], Timestamp(0), &Workers::default()).take_violations();
+        let cold = check_tree(&[&state], Timestamp(0), &Exchange::default(), &Workers::default())
+            .take_violations();
         assert_eq!(cold, hot);
         hot.into_iter().map(|violation| violation.message).collect()
     }
@@ -258,7 +310,8 @@ mod tests {
                 link_change: 0,
                 keeps_mtime: false,
             });
-            check_tree(&[&state], Timestamp(0), &Workers::default()).take_violations()
+            check_tree(&[&state], Timestamp(0), &Exchange::default(), &Workers::default())
+                .take_violations()
         });
         assert_eq!(actual, expected);
     }

@@ -3,6 +3,7 @@
 //! A history is a set of streams. Each has one [`Source`] and is ordered by time.
 
 mod backup;
+mod clock_map;
 mod event;
 mod initial;
 mod log_mark;
@@ -11,6 +12,7 @@ mod stored_status;
 mod stream;
 
 pub use backup::{RestoredShard, hash_record};
+pub use clock_map::ClockMap;
 pub use event::*;
 pub use flushline_protocol::{
     ClientEvent, Completion, EntryLabel, PageDigest, ReplyClass, Sent, ServerEvent,

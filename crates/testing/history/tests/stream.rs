@@ -1,9 +1,9 @@
 use std::{fs, iter, thread};
 
 use flushline_history::{
-    ClientEvent, Completion, DiskEvent, Event, HarnessEvent, HistoryReader, Record, RunDirectory,
-    SectorState, Source, StreamError, StreamErrorKind, StreamFollower, StreamReader, StreamWriter,
-    pack_stream,
+    ClientEvent, ClockMap, Completion, DiskEvent, Event, HarnessEvent, HistoryReader, Record,
+    RunDirectory, SectorState, Source, StreamError, StreamErrorKind, StreamFollower, StreamReader,
+    StreamWriter, pack_stream,
 };
 use flushline_protocol::{
     ClientId, LogPosition, Lsn, RequestId, Sequence, Success, Term, Timestamp,
@@ -80,7 +80,8 @@ fn follower_returns_the_events_before_a_time_and_a_bound_on_the_next() {
     let mut follower = StreamFollower::new(directory.stream_path(SOURCE));
     let read_before = |follower: &mut StreamFollower, end| {
         let mut times = Vec::new();
-        let bound = follower.read_before(Timestamp(end), |time, _: Event| times.push(time.0));
+        let add_time = |time: Timestamp, _: Event| times.push(time.0);
+        let bound = follower.read_before(Timestamp(end), &ClockMap::default(), add_time);
         (times, bound.unwrap().0)
     };
     assert_eq!(read_before(&mut follower, 3000), (vec![], 0));

@@ -9,12 +9,10 @@ use std::time::{Duration, Instant};
 use anyhow::{anyhow, ensure};
 use flushline_agent::{Inventory, ProcessStatistics};
 use flushline_campaign::{Campaign, Driver, Report, RunResults, drive_campaign};
-use flushline_disk::{CrashSummary, list_crash_chains};
 use flushline_faults::Mutant;
 use flushline_history::{HarnessEvent, RunDirectory};
 use flushline_testbed::{TestConfig, Testbed};
 use flushline_transport::{raise_descriptor_limit, read_clock};
-use rayon::prelude::*;
 
 use crate::driver::ProcessDriver;
 use crate::live_check::LiveCheck;
@@ -22,9 +20,9 @@ use crate::load_group::{LoadGroup, count_load_processes};
 use crate::packing::{Packing, pack_directory};
 use crate::progress::Progress;
 use crate::recorder::Recorder;
-use crate::watchdog::{RunLimits, Task};
+use crate::watchdog::RunLimits;
 
-const DOWNLOAD_INTERVAL: Duration = Duration::from_millis(100);
+const CLOCK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_HUGE_PAGE_RUN_S: f64 = 180.0;
 const SCRIPT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -44,6 +42,8 @@ pub struct RunOptions {
     /// Allows `replay --replica`. It is off because of its cost in CPU time and disk space; turn it
     /// on to debug a failure that only real processes show. See `journal/server-core.md`.
     pub records_inputs: bool,
+    /// A larger history stays on the agents, and so do larger crash records and base images.
+    pub max_download_bytes: u64,
     pub packing: Packing,
     pub limits: RunLimits,
     /// Setting it ends the run early, with the verdict `error`.
@@ -90,6 +90,7 @@ pub fn run_script(
         mutant,
         continues_after_violation: true,
         records_inputs: false,
+        max_download_bytes: 0,
         packing: Packing::None,
         limits: RunLimits { hang_timeout: Duration::MAX, max_output_bytes: u64::MAX },
         is_interrupted: Arc::default(),
@@ -193,42 +194,59 @@ fn collect_results(
     let process_count = if run.has_load { process_count } else { 0 };
     let loads = LoadGroup { deployment, process_count };
 
-    let clock_uncertainty = deployment.get_clock_uncertainty();
-    let has_agent_audits =
-        inventory.is_some() && !campaign.schedule.external_faults && !campaign.adds_servers();
-    if has_agent_audits {
-        deployment.start_audits(campaign.build_checker_config(clock_uncertainty))?;
-    }
     let check = LiveCheck {
         campaign,
         directory,
         client_stream_count: process_count + u32::from(run.has_scripted_clients),
-        has_agent_audits,
+        has_stopped: Arc::default(),
         progress,
     };
-    std::thread::scope(|scope| {
-        let (end_sender, end_receiver) = mpsc::channel();
-        let checker = scope.spawn(|| check.check_history(clock_uncertainty, end_receiver));
+    let clock_uncertainty = deployment.get_clock_uncertainty();
+    let check_history = || {
+        if inventory.is_none() {
+            return check.check_locally(clock_uncertainty);
+        }
+        let report = check.check_on_agents(deployment, clock_uncertainty);
+        let final_uncertainty = deployment.get_clock_uncertainty();
+        if final_uncertainty == clock_uncertainty || report.violations.is_empty() {
+            return Ok(report);
+        }
+        progress.print_line("checking again, because the clock uncertainty has grown");
+        Ok(check.check_on_agents(deployment, final_uncertainty))
+    };
+    results.check = std::thread::scope(|scope| {
+        let checker = scope.spawn(check_history);
+        // The checker must end even if this thread panics.
+        let stop_guard = SetOnDrop(&check.has_stopped);
         record_history(run, loads, recorder, results, drive_cluster);
         save_results(results.clone());
-        drop(end_sender);
+        drop(stop_guard);
+        let replays_crashes =
+            inventory.is_some() || campaign.require.replayed_crashes_percent.is_some();
+        if replays_crashes && !results.crashes.is_empty() && results.errors.is_empty() {
+            progress.print_line("replaying the crashes");
+            let _task = progress.watchdog.watch_agent_task("the replay of the crashes");
+            let replayed = deployment.replay_crashes().into_iter().flatten();
+            results.replayed_crash_count =
+                Some(replayed.filter(|it| results.crashes.contains(it)).count() as u64);
+        }
         progress.print_line("completing the check");
-        results.check = join_thread(checker)?;
-        anyhow::Ok(())
+        join_thread(checker)
     })?;
-    let final_uncertainty = deployment.get_clock_uncertainty();
-    if final_uncertainty > clock_uncertainty && !results.check.violations.is_empty() {
-        progress.print_line("checking again, because the clock uncertainty has grown");
-        let (_, end) = mpsc::channel();
-        results.check = check.check_history(final_uncertainty, end)?;
+    let Some(inventory) = inventory else { return Ok(deployment.close()?) };
+    save_results(results.clone());
+    progress.print_line("collecting the files of the agents");
+    let collected =
+        deployment.collect_files(&inventory.path, process_count, options.max_download_bytes);
+    collected.and(deployment.close().map_err(Into::into))
+}
+
+struct SetOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for SetOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::SeqCst);
     }
-    if campaign.require.replayed_crashes_percent.is_some() && !results.crashes.is_empty() {
-        progress.print_line("replaying the crashes");
-        let task = progress.watchdog.watch_task("the replay of the crashes");
-        results.replayed_crash_count =
-            Some(count_replayed_crashes(directory, &results.crashes, &task)?);
-    }
-    Ok(())
 }
 
 /// A large bulk load takes minutes, and an interrupted run must not wait for it.
@@ -243,18 +261,6 @@ fn start_servers(deployment: &Testbed, options: &RunOptions) -> anyhow::Result<(
     })
 }
 
-/// Counts those of `crashes` whose image can be rebuilt from the records in `directory`.
-fn count_replayed_crashes(
-    directory: &RunDirectory,
-    crashes: &[CrashSummary],
-    task: &Task,
-) -> anyhow::Result<u64> {
-    let chains = list_crash_chains(&directory.crash_directory())?;
-    let replayed = chains.par_iter().flat_map_iter(|chain| chain.replay().flatten());
-    let replayed = replayed.inspect(|_| task.record_progress());
-    Ok(replayed.filter(|crash| crashes.contains(&crash.summary)).count() as u64)
-}
-
 /// Controls the run, and ends every process and stream even if that fails.
 fn record_history(
     run: Run,
@@ -267,11 +273,11 @@ fn record_history(
     let mut stop_task = None;
     let run_result = std::thread::scope(|scope| {
         let (stop_sender, stop_receiver) = mpsc::channel::<()>();
-        let downloader = scope.spawn(move || {
+        let clock_reader = scope.spawn(move || {
             let mut delay = Duration::ZERO;
             while stop_receiver.recv_timeout(delay) == Err(RecvTimeoutError::Timeout) {
-                let next_time = read_clock() + deployment.scale_poll_interval(DOWNLOAD_INTERVAL);
-                deployment.download_history()?;
+                let next_time = read_clock() + deployment.scale_poll_interval(CLOCK_INTERVAL);
+                deployment.compare_clocks()?;
                 delay = next_time - read_clock();
             }
             anyhow::Ok(())
@@ -283,10 +289,10 @@ fn record_history(
         stop_task = Some(run.progress.watchdog.watch_task("the shutdown of the cluster"));
         result?;
         drop(stop_sender);
-        join_thread(downloader)
+        join_thread(clock_reader)
     });
     let run_result = run_result.and(measure_resources(deployment, results));
-    if let Err(error) = run_result.and(deployment.stop().map_err(Into::into)) {
+    if let Err(error) = run_result.and(deployment.stop_processes()) {
         results.errors.push(format!("{error:#}"));
         let reason = "the run ended with an error".to_owned();
         recorder.record_event(read_clock(), HarnessEvent::RecordsLost { reason });

@@ -1,6 +1,6 @@
 use flushline_agent::{AgentError, DeploymentConfig};
 use flushline_campaign::{Campaign, DiskConfig};
-use flushline_dataset::NamespaceConfig;
+use flushline_dataset::{Dataset, NamespaceConfig};
 use flushline_drive::{DriveConfig, Latency};
 use flushline_faults::Mutant;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,11 @@ impl TestConfig {
             records_inputs: false,
             mutant: None,
         }
+    }
+
+    pub(crate) fn build_dataset(&self, shard_count: u16) -> Dataset {
+        let empty = NamespaceConfig { files: 0, ..Default::default() };
+        Dataset::new(self.namespace.as_ref().unwrap_or(&empty), shard_count, self.seed)
     }
 
     pub(crate) fn has_server_streams(&self) -> bool {

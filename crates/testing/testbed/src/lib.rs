@@ -11,8 +11,8 @@ mod message;
 mod starvation;
 
 pub use config::TestConfig;
-pub use controller::{ActionOutcome, Testbed};
+pub use controller::{ActionOutcome, AgentCheck, RemoteRun, Testbed};
 use flushline_workload::{LoadRequest, LoadStatus};
 pub use load::{LoadProcessConfig, run_load_process};
-pub use machine::create_extension;
+pub use machine::{create_extension, replay_crashes};
 pub use starvation::StarvationMonitor;

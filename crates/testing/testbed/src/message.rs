@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use flushline_agent::{AgentRequest, ProcessStatistics, define_requests};
 use flushline_campaign::{Action, ActionResult, Starvation, Trigger};
+use flushline_checker::{Config, Layout, NodeId};
 use flushline_disk::{CrashSummary, Strategy};
 use flushline_history::{Source, StreamCursor};
 use flushline_protocol::{NetworkRule, ReplicaId, Timestamp, codec};
@@ -29,12 +30,21 @@ define_requests! {
     GetLoadStatistics {} -> Vec<ProcessStatistics>;
     /// Records the final scan of every replica.
     ScanReplicas {} -> ();
-    /// Makes each later `ReadHistory` audit the new records of the replicas first.
-    StartAudits { config: flushline_checker::Config } -> ();
-    /// Returns one chunk per stream. A missing cursor is the start. Audited streams stay on the
-    /// agent until `is_final`, which means that all processes have stopped.
-    ReadHistory { cursors: BTreeMap<Source, StreamCursor>, is_final: bool } -> CompressedChunks;
-    ListFiles { group: FileGroup } -> Vec<String>;
+    /// Starts a node of the checker in place of that of an earlier attempt. `sources` must come to
+    /// exist. Returns the node's first output.
+    StartCheck {
+        attempt: u32, config: Config, node: NodeId, layout: Layout, sources: Vec<Source>,
+        has_stopped: bool
+    } -> Fragment;
+    /// After the last fragment of an input, or without one, returns the next fragment of the output.
+    ExchangeBatches { attempt: u32, input: Option<Fragment> } -> Fragment;
+    /// Tells the node that no stream grows any more, even if a process failed to finish its own.
+    EndStreams {} -> ();
+    ReplayCrashes {} -> Vec<Result<CrashSummary, String>>;
+    /// Returns one chunk per stream. A missing cursor is the start.
+    ReadHistory { cursors: BTreeMap<Source, StreamCursor> } -> CompressedChunks;
+    /// Returns each name with the bytes that the file occupies.
+    ListFiles { group: FileGroup } -> Vec<(String, u64)>;
     /// Skips holes, and returns the next data and its offset. At the end it returns the length of
     /// the file and no bytes.
     ReadFile { group: FileGroup, name: String, offset: u64 } -> (u64, Bytes);
@@ -53,6 +63,25 @@ pub enum FileGroup {
     Crashes,
     Images,
     Inputs,
+    History,
+}
+
+/// A part of the encoded batches of one exchange, which may exceed the output limit of a connection.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Fragment {
+    pub bytes: Bytes,
+    pub is_last: bool,
+}
+
+impl Fragment {
+    const MAX_BYTES: usize = 8 << 20;
+
+    pub fn split_from(unsent: &mut Bytes) -> Self {
+        Self {
+            bytes: unsent.split_to(unsent.len().min(Self::MAX_BYTES)),
+            is_last: unsent.is_empty(),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,10 +92,8 @@ pub struct HistoryChunk {
     /// The controller copies the events without decoding them.
     pub events: Bytes,
     pub cursor: StreamCursor,
-    pub watermark: Timestamp,
 }
 
-/// The controller's link carries the history of every machine, so it limits a large run.
 #[derive(Serialize, Deserialize)]
 pub struct CompressedChunks(Bytes);
 

@@ -123,6 +123,14 @@ impl Deployment {
         error.cloned().map_or(Ok(replies), Err)
     }
 
+    /// Opens the ended cluster of `directory` on its agents without starting a server, to reach
+    /// their files. It stores the secrets of `inventory` in `directory`.
+    pub fn reopen(directory: &ClusterDirectory, inventory: &Inventory) -> Result<Self, AgentError> {
+        let manifest = load_manifest(directory)?;
+        directory.store_secrets(&inventory.secrets)?;
+        Self::open(directory, manifest).map_err(AgentError::from_failure)
+    }
+
     /// Connects to the running cluster of `directory`. Calls to an unreachable agent fail.
     pub fn attach(directory: &ClusterDirectory) -> Result<Self, AgentError> {
         let manifest = load_manifest(directory)?;
@@ -203,21 +211,28 @@ impl Deployment {
 
     /// Ends all processes. Agents that are reachable stop even on an error.
     pub fn stop(&self) -> Result<(), AgentError> {
-        self.stop_and_collect(|| Ok(()))
+        self.stop_servers().and(self.close())
     }
 
-    /// Like [`Self::stop`]. `collect` runs after the processes have ended, and can still call agents.
-    pub fn stop_and_collect(
-        &self,
-        collect: impl FnOnce() -> Result<(), AgentError>,
-    ) -> Result<(), AgentError> {
-        let stop_results = self.call_each(StopServers {});
-        let collect_result = collect();
+    /// The first half of [`Self::stop`], after which the agents still answer requests.
+    pub fn stop_servers(&self) -> Result<(), AgentError> {
+        self.ignore_stopped_agents(self.call_each(StopServers {}))
+    }
+
+    /// The second half of [`Self::stop`].
+    pub fn close(&self) -> Result<(), AgentError> {
         let agent_exit = self.watch_private_agent();
         let close_results = self.call_each(Close {});
         agent_exit.map_or(Ok(()), ExitWatch::wait).map_err(AgentError::from_failure)?;
-        let results = stop_results.into_iter().chain([collect_result]).chain(close_results);
+        self.ignore_stopped_agents(close_results)
+    }
+
+    fn ignore_stopped_agents(
+        &self,
+        results: Vec<Result<(), AgentError>>,
+    ) -> Result<(), AgentError> {
         results
+            .into_iter()
             .filter(|result| !self.is_detached || *result != Err(AgentError::NotRunning))
             .collect()
     }

@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use flushline_history::EntryLabel;
 use flushline_protocol::{LogPosition, Lsn, ReplicaId, Timestamp};
 use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
 
 use super::forced_starts::get_era;
 use crate::describe::describe_label;
@@ -17,7 +18,7 @@ use crate::{Actor, Rule, Step};
 const MAX_FINGERPRINT_COUNT: usize = 1 << 18;
 
 /// A committed entry, with the replica that applied it first and when.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub position: LogPosition,
     pub label: EntryLabel,

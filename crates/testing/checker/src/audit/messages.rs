@@ -7,7 +7,6 @@ use flushline_protocol::{
 use serde::{Deserialize, Serialize};
 
 use super::CommittedLog;
-use super::replica::convert_times;
 use crate::request::Request;
 use crate::rule::Findings;
 use crate::{Actor, Rule, Step};
@@ -15,8 +14,6 @@ use crate::{Actor, Rule, Step};
 /// A message that its sender's own records do not justify, or cannot compare with the committed log.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct UnverifiedSend {
-    /// On the clock of `evidence`.
-    pub(super) time: Timestamp,
     pub(super) sent: Sent,
     pub(super) position: LogPosition,
     pub(super) frontier: Lsn,
@@ -33,7 +30,7 @@ impl UnverifiedSend {
         find_request: impl Fn(RequestId) -> Option<&'a Request>,
         findings: &mut Findings,
     ) {
-        let Self { time: local_time, sent, position, frontier, mut evidence } = self;
+        let Self { sent, position, frontier, mut evidence } = self;
         if position.lsn <= frontier && !log.contradicts(position) {
             return;
         }
@@ -51,7 +48,6 @@ impl UnverifiedSend {
                 "although another entry is committed at that LSN".into()
             };
             let message = format!("{replica} sent {} {reason}", step.text);
-            convert_times(evidence.iter_mut().map(|step| &mut step.time), local_time, time);
             evidence.extend(request.map(Request::explain_invocation));
             evidence.push(step);
             (message, evidence)

@@ -15,6 +15,7 @@ mod read_rounds;
 mod replica;
 mod resolutions;
 mod restart;
+mod retirements;
 mod transactions;
 
 pub(crate) use self::disk::DiskAudit;
@@ -24,6 +25,7 @@ pub(crate) use self::log::{CommittedLog, Entry};
 pub(crate) use self::output::ProvisionalSend;
 pub(crate) use self::replica::{AuditEvent, AuditSummary, ClusterEvent, ReplicaAudit, ShardEvent};
 pub(crate) use self::resolutions::ResolutionAudit;
-pub(crate) use self::transactions::{Retirement, TransactionAudit};
+pub(crate) use self::retirements::RetirementAudit;
+pub(crate) use self::transactions::TransactionAudit;
 pub use disk::find_flushed_positions;
 pub(crate) use forced_starts::ForcedStartAudit;

@@ -494,7 +494,7 @@ impl OutputAudit {
             position.term == term_start.term && (term_start.lsn..=applied).contains(&position.lsn);
         (position.lsn > frontier || !is_applied).then(|| {
             let evidence = self.explain_frontier();
-            Box::new(UnverifiedSend { time, sent, position, frontier, evidence })
+            Box::new(UnverifiedSend { sent, position, frontier, evidence })
         })
     }
 

@@ -1,7 +1,7 @@
 //! Everything that is checked from the server and disk streams of one replica alone.
 //!
 //! It consumes most records of a history, and emits the few events that other checks need. In a run
-//! on several machines it executes on the replica's agent, and its events form the audit stream.
+//! on several machines it executes on the replica's agent.
 
 use std::time::Duration;
 
@@ -19,7 +19,6 @@ use crate::rule::Findings;
 use crate::spill::SpillContext;
 use crate::{Actor, Config, CrashSummary, Rule, Step, Violation};
 
-/// A record of an audit stream. A change of its encoding needs a new history format version.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum AuditEvent {
     Shard(ShardEvent),
@@ -76,35 +75,11 @@ pub(crate) enum ClusterEvent {
 /// The results for the records since the previous summary.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AuditSummary {
-    /// Of the last record, on the clock of the other fields.
-    time: Timestamp,
     pub record_count: u64,
     /// The time of the last record of the stream that ends first.
     pub complete_until: Timestamp,
     pub violations: Vec<Violation>,
     pub crashes: Vec<CrashSummary>,
-}
-
-impl AuditSummary {
-    /// `time` is that of the summary's own record.
-    pub fn convert_to_clock(&mut self, time: Timestamp) {
-        let violations = self.violations.iter_mut().flat_map(|violation| {
-            violation.evidence.iter_mut().map(|step| &mut step.time).chain([&mut violation.time])
-        });
-        let crashes = self.crashes.iter_mut().map(|crash| &mut crash.time);
-        convert_times(violations.chain(crashes).chain([&mut self.complete_until]), self.time, time);
-    }
-}
-
-/// A download converts only the time of a record to the controller's clock. This moves the `times`
-/// inside the record by the same offset.
-pub(super) fn convert_times<'a>(
-    times: impl Iterator<Item = &'a mut Timestamp>,
-    agent_time: Timestamp,
-    controller_time: Timestamp,
-) {
-    let offset_ns = controller_time.0.wrapping_sub(agent_time.0) as i64;
-    times.for_each(|time| time.0 = time.0.saturating_add_signed(offset_ns));
 }
 
 pub(crate) struct ReplicaAudit {
@@ -294,7 +269,6 @@ impl ReplicaAudit {
         let ends = [self.last_disk_time, self.last_server_time].into_iter().flatten();
         let time = ends.clone().max().filter(|_| self.record_count > 0)?;
         let summary = AuditSummary {
-            time,
             record_count: std::mem::take(&mut self.record_count),
             complete_until: ends.min()?,
             violations: self.findings.take_violations(),

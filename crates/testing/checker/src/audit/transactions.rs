@@ -1,15 +1,13 @@
 //! `atomicity`, as far as the logs alone show it: every prepare ends as its decision says.
 
-use std::time::Duration;
-
 use flushline_history::EntryLabel;
-use flushline_protocol::{LogPosition, ReplicaId, ShardId, Timestamp, TransactionId};
+use flushline_protocol::{LogPosition, ShardId, Timestamp, TransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Entry;
+use crate::Rule;
 use crate::describe::describe_label;
 use crate::rule::Findings;
-use crate::{Actor, Rule, Step};
 
 type PrepareKey = (TransactionId, ShardId, LogPosition);
 
@@ -57,14 +55,11 @@ impl Participation {
     }
 }
 
-/// A replica told another shard at this time that every participant has saved the outcome.
-pub(crate) type Retirement = (TransactionId, Timestamp, ReplicaId);
-
+/// Covers the prepares of one shard.
 #[derive(Default)]
 pub(crate) struct TransactionAudit {
-    clock_uncertainty: Duration,
-    /// The first of each transaction that may still have an unresolved prepare.
-    retirements: FxHashMap<TransactionId, (Timestamp, ReplicaId)>,
+    shard: ShardId,
+    shard_count: u16,
     /// A committed prepare leaves once it is applied, and an aborted one at the saved abort.
     participations: FxHashMap<PrepareKey, Participation>,
     abort_decisions: FxHashSet<PrepareKey>,
@@ -73,8 +68,8 @@ pub(crate) struct TransactionAudit {
 }
 
 impl TransactionAudit {
-    pub fn new(clock_uncertainty: Duration) -> Self {
-        Self { clock_uncertainty, ..Self::default() }
+    pub fn new(shard: ShardId, shard_count: u16) -> Self {
+        Self { shard, shard_count, ..Self::default() }
     }
 
     pub fn is_relevant(label: &EntryLabel) -> bool {
@@ -82,34 +77,7 @@ impl TransactionAudit {
         matches!(label, Prepared { .. } | Decided { .. } | Resolved { .. })
     }
 
-    /// Call it before the entries of the same window.
-    pub fn add_retirements(&mut self, retirements: impl Iterator<Item = Retirement>) {
-        if !self.retirements.is_empty() {
-            let unresolved: FxHashSet<_> = self.unresolved.keys().map(|key| key.0).collect();
-            self.retirements.retain(|transaction, _| unresolved.contains(transaction));
-        }
-        for (transaction, time, replica) in retirements {
-            self.retirements.entry(transaction).or_insert((time, replica));
-        }
-    }
-
-    fn check_retirement(&mut self, transaction: TransactionId, resolution: &Entry) {
-        if let Some(&(time, replica)) = self.retirements.get(&transaction)
-            && resolution.time - time > self.clock_uncertainty
-        {
-            let report =
-                Step::new(time, Actor::Server(replica), format!("calls {transaction} retired"));
-            let reason = format!("after {replica} reported that every participant had saved it");
-            self.findings.report_step(
-                Rule::WrongRetirement,
-                replica.shard,
-                resolution.to_step(),
-                &reason,
-                [report],
-            );
-        }
-    }
-
+    /// `entry` is of this shard, or a decision of another.
     pub fn add_entry(&mut self, entry: Entry) {
         let (shard, time) = (entry.replica.shard, entry.time);
         match entry.label {
@@ -130,6 +98,12 @@ impl TransactionAudit {
             }
             EntryLabel::Decided { transaction, ref prepares, is_executed, .. } => {
                 for prepare in prepares {
+                    // The deciding shard answers for a participant that does not exist.
+                    let auditor =
+                        if prepare.shard.0 < self.shard_count { prepare.shard } else { shard };
+                    if auditor != self.shard {
+                        continue;
+                    }
                     let key = (transaction, prepare.shard, prepare.position);
                     if is_executed {
                         self.participations.entry(key).or_default().commit = Some(entry.clone());
@@ -139,12 +113,8 @@ impl TransactionAudit {
                     self.compare_outcomes(time, key);
                 }
             }
-            EntryLabel::Resolved { transaction, is_executed } => {
+            EntryLabel::Resolved { transaction, .. } => {
                 let position = self.unresolved.remove(&(transaction, shard));
-                // Any other abort may end a prepare that a repeated vote caused.
-                if is_executed || transaction.shard == shard {
-                    self.check_retirement(transaction, &entry);
-                }
                 let key = (transaction, shard, position.unwrap_or(entry.position));
                 self.participations.entry(key).or_default().resolution = Some(entry);
                 self.compare_outcomes(time, key);
@@ -172,15 +142,15 @@ impl TransactionAudit {
         }
     }
 
-    /// `is_idle` tells whether a shard reported at the end that nothing is in doubt.
-    pub fn check_remainder(&mut self, end: Timestamp, is_idle: impl Fn(ShardId) -> bool) {
+    /// `is_idle` tells whether the shard reported at the end that nothing is in doubt.
+    pub fn check_remainder(&mut self, end: Timestamp, is_idle: bool) {
         let mut remainder: Vec<_> = self.participations.drain().collect();
         remainder.sort_by_key(|(key, _)| *key);
         for (key, participation) in remainder {
             let rule = match participation {
                 Participation { prepare: None, commit: Some(_), .. } => Rule::InconsistentOutcome,
                 _ if participation.is_applied() => Rule::InconsistentOutcome,
-                Participation { resolution: None, .. } if is_idle(key.1) => Rule::ForgottenPrepare,
+                Participation { resolution: None, .. } if is_idle => Rule::ForgottenPrepare,
                 _ => continue,
             };
             participation.report_violation(rule, end, key, &mut self.findings);

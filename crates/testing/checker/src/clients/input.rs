@@ -5,12 +5,13 @@ use flushline_protocol::{
     ClientId, Durability, Errno, InodeId, LogPosition, Notice, Operation, OperationKind, PathCall,
     PathCompletion, RequestId, ResolutionId, Sequence, ShardId, Timestamp,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::execution::WatchTransition;
 use crate::request::{HistoryVersion, ProvisionalResult, Request, is_placeholder};
 
 /// What the client checks need of a call.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Invocation {
     pub id: RequestId,
     pub kind: OperationKind,

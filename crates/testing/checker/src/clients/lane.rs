@@ -9,6 +9,7 @@ use flushline_protocol::{
     Term, Timestamp,
 };
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::faulted_mutations::FaultedMutations;
 use super::ids::FreeIds;
@@ -33,6 +34,7 @@ const MAX_SCHEDULE_DELAY: Duration = Duration::from_secs(1);
 const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(1);
 
 /// The few events that concern more than one lane.
+#[derive(Serialize, Deserialize)]
 pub(super) enum LaneEvent {
     /// The lane's first acknowledgement of a mutation in this term.
     Acknowledged(ShardId, Term),
@@ -77,7 +79,10 @@ pub(super) struct Lane {
     pub events: Batch<LaneEvent>,
     /// Indexed by shard.
     pub outboxes: Vec<ShardOutbox>,
+    /// Of the current window.
     pub counts: OperationCounts,
+    /// The operations since the start that are pending or have ended without a result.
+    unanswered_count: u64,
     pub latency: LatencyRecorder,
     pub findings: Findings,
 }
@@ -302,6 +307,7 @@ impl Lane {
     fn start_operation(&mut self, time: Timestamp, invocation: Invocation) {
         let Invocation { id, is_mutation, shard, scheduled, .. } = invocation;
         self.counts.invoked += 1;
+        self.unanswered_count += 1;
         // In the first version, a mutation is also late if it waited for an id grant.
         if time - scheduled > MAX_SCHEDULE_DELAY && !is_mutation {
             self.events.push((time, LaneEvent::Starved));
@@ -394,8 +400,7 @@ impl Lane {
             } else if completion == CompletionSummary::NotSent {
                 operation.ready = operation.ready.max(outbox.last_delayed_result);
                 // A client knows a shard once that has answered, and any failure may explain later ones.
-                let OperationCounts { invoked, completed, .. } = self.counts;
-                if invoked == completed + 1
+                if self.unanswered_count == 1
                     && outbox.saved_lsn > Lsn(0)
                     && now.time - operation.invoked.time < MAX_REFUSAL_DELAY
                 {
@@ -425,6 +430,7 @@ impl Lane {
             self.faulted_mutations.add_mutation(id, now.time);
         }
         self.counts.completed += u64::from(has_result);
+        self.unanswered_count -= u64::from(has_result);
         self.counts.failed += u64::from(!has_result);
         match completion {
             CompletionSummary::NotSent => self.counts.refused += 1,
@@ -488,6 +494,7 @@ impl Lane {
             self.latency.record_fsync_recovery(time - start);
         }
         self.counts.completed += 1;
+        self.unanswered_count = self.unanswered_count.saturating_sub(1);
         *self.counts.by_kind.entry(OperationKind::Fsync).or_default() += 1;
         Some(())
     }

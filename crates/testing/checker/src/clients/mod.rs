@@ -1,13 +1,15 @@
 //! The checks of the clients' streams.
 //!
-//! The load processes are divided among lanes, which run in parallel. What remains sequential is
-//! proportional to the transactions, lock waits and timeouts, not to the operations.
+//! The load processes are divided among lanes, which run in parallel on the nodes that record them.
+//! What remains for the coordinator is proportional to the transactions, lock waits and timeouts, not
+//! to the operations.
 
 mod faulted_mutations;
 mod fsync;
 mod ids;
 mod input;
 mod lane;
+mod lanes;
 mod liveness;
 mod operation;
 mod order;
@@ -18,26 +20,32 @@ mod stripes;
 
 use std::collections::BTreeMap;
 
-use flushline_history::Completion;
 use flushline_protocol::{
     ClientId, LogPosition, RequestId, SESSION_RELEASE_TIMEOUT, ShardId, Term, Timestamp,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub(crate) use self::input::{ClientInput, Invocation};
-use self::lane::{Lane, LaneEvent};
+use self::lane::LaneEvent;
+pub(crate) use self::lanes::{LaneReport, LaneSummary, Lanes, OperationState};
 use self::liveness::LivenessAudit;
-use self::operation::PendingOperation;
-use crate::faults::FaultTimeline;
-use crate::measure::LatencyTimeline;
-use crate::merge::{Batch, merge_batches, take_batch};
+pub(crate) use self::operation::PendingOperation;
+use crate::faults::{FaultEvent, FaultTimeline};
+use crate::measure::{LatencyRecorder, LatencyTimeline};
+use crate::merge::{Batch, merge_batches};
 use crate::rule::Findings;
-use crate::shard::ShardInput;
-use crate::workers::Workers;
-use crate::{Config, FaultCoverage, Measurements, Rule};
+use crate::{Config, FaultCoverage, Measurements, OperationCounts, Rule};
 
-/// Independent of the number of threads, so that the report is too.
-const MAX_LANE_COUNT: u32 = 16;
+/// The router and the lanes each finish a window by themselves. Their events are merged afterwards.
+enum Event {
+    Lane(LaneEvent),
+    Fault(FaultEvent),
+    SpuriousElection,
+    /// Of a pending call that waited for a lock, and was invoked at this time.
+    Decided(Timestamp),
+    /// Of a call that is no longer pending.
+    DecidedLate(RequestId),
+}
 
 /// A live client learned of its eviction.
 pub(crate) struct Eviction {
@@ -48,9 +56,17 @@ pub(crate) struct Eviction {
 
 #[derive(Default)]
 pub(crate) struct Clients {
-    shard_count: u16,
-    lanes: Vec<Lane>,
-    lane_indexes: FxHashMap<ClientId, usize>,
+    /// Those that the servers' events of this window name.
+    operations: FxHashMap<RequestId, PendingOperation>,
+    faulted_mutations: FxHashSet<RequestId>,
+    router_events: Batch<Event>,
+    lane_events: Vec<Batch<Event>>,
+    /// As of the latest merged event.
+    faults: FaultTimeline,
+    counts: OperationCounts,
+    recorders: Vec<LatencyRecorder>,
+    /// Indexed by shard.
+    max_reply_counts: Vec<u64>,
     liveness: LivenessAudit,
     timeline: LatencyTimeline,
     pub evictions: BTreeMap<ClientId, Eviction>,
@@ -61,43 +77,69 @@ pub(crate) struct Clients {
 impl Clients {
     pub fn new(&Config { shard_count, hop_time, .. }: &Config) -> Self {
         let liveness = LivenessAudit { hop_time, ..Default::default() };
-        Self { shard_count, liveness, ..Self::default() }
+        let (faults, max_reply_counts) =
+            (FaultTimeline::new(shard_count), vec![0; shard_count.into()]);
+        Self { faults, max_reply_counts, liveness, ..Self::default() }
     }
 
-    /// Adds the next window of the load process `process_index`.
-    pub fn add_batch(&mut self, process_index: u32, batch: Batch<ClientInput>) {
-        let index = (process_index % MAX_LANE_COUNT) as usize;
-        self.lanes.resize_with(self.lanes.len().max(index + 1), || Lane::new(self.shard_count));
-        self.lanes[index].batches.push(batch);
-    }
-
-    /// `now` precedes the window.
-    pub fn start_window(&mut self, now: Timestamp, workers: &Workers) {
-        workers.map_items(&mut self.lanes, Lane::start_window);
-        for (index, lane) in self.lanes.iter_mut().enumerate() {
-            self.lane_indexes.extend(lane.new_clients.drain(..).map(|client| (client, index)));
+    pub fn add_operations(&mut self, states: Vec<OperationState>) {
+        for state in states {
+            match state {
+                OperationState::Pending(it) => _ = self.operations.insert(it.invocation.id, it),
+                OperationState::Faulted(id) => _ = self.faulted_mutations.insert(id),
+            }
         }
-        self.timeline.close_intervals(now, self.lanes.iter_mut().map(|lane| &mut lane.latency));
     }
 
-    /// Handles the window's events before `end`. `acknowledge_term` gets the shard and the term of
-    /// at least the first mutation that is acknowledged in each term.
-    pub fn advance_to(
+    /// Yields the operations that the servers' events may have changed.
+    pub fn take_operations(&mut self) -> impl Iterator<Item = PendingOperation> {
+        self.faulted_mutations.clear();
+        self.operations.drain().map(|(_, operation)| operation)
+    }
+
+    pub fn add_fault_event(&mut self, time: Timestamp, event: FaultEvent) {
+        self.router_events.push((time, Event::Fault(event)));
+    }
+
+    pub fn add_report(&mut self, report: LaneReport) {
+        let events = report.events.into_iter().map(|(time, event)| (time, Event::Lane(event)));
+        self.lane_events.push(events.collect());
+        self.findings.merge_findings(report.findings);
+        self.timeline.add_intervals(report.intervals);
+        self.counts.add_counts(&report.counts);
+    }
+
+    /// Call it after all reports of the window that ends at `now`. `acknowledge_term` gets the shard
+    /// and the term of at least the first mutation that is acknowledged in each term.
+    pub fn finish_window(
         &mut self,
-        end: Timestamp,
-        faults: &FaultTimeline,
-        workers: &Workers,
+        now: Timestamp,
         mut acknowledge_term: impl FnMut(Timestamp, ShardId, Term),
     ) {
-        let mut events = workers.map_items(&mut self.lanes, |lane| {
-            lane.advance_to(end, faults);
-            std::mem::take(&mut lane.events)
-        });
-        let Self { liveness, findings, .. } = self;
-        self.lanes
-            .iter_mut()
-            .for_each(|lane| findings.merge_findings(std::mem::take(&mut lane.findings)));
+        self.timeline.close_intervals(now);
+        let mut events = vec![std::mem::take(&mut self.router_events)];
+        events.append(&mut self.lane_events);
         merge_batches(&mut events, |time, event| match event {
+            Event::Lane(event) => self.handle_lane_event(time, event, &mut acknowledge_term),
+            Event::Fault(event) => self.faults.apply_event(time, event),
+            Event::SpuriousElection => self.liveness.last_spurious_election = Some(time),
+            Event::Decided(invoked) => self.liveness.backlog.add_decision(invoked, time),
+            Event::DecidedLate(id) => {
+                if let Some(invoked) = self.liveness.backlog.take_timeout(id) {
+                    self.liveness.backlog.add_decision(invoked, time);
+                }
+            }
+        });
+    }
+
+    fn handle_lane_event(
+        &mut self,
+        time: Timestamp,
+        event: LaneEvent,
+        acknowledge_term: impl FnOnce(Timestamp, ShardId, Term),
+    ) {
+        let Self { liveness, findings, faults, .. } = self;
+        match event {
             LaneEvent::Acknowledged(shard, term) => acknowledge_term(time, shard, term),
             LaneEvent::Expired(operation) => {
                 if operation.invocation.is_mutation && operation.has_waited_for_lock {
@@ -121,25 +163,12 @@ impl Clients {
                     disturbance.is_some_and(|end| time - end < SESSION_RELEASE_TIMEOUT);
                 self.evictions.entry(client).or_insert(Eviction { time, was_disturbed });
             }
-        });
-    }
-
-    pub fn take_outboxes(&mut self) -> impl Iterator<Item = (ShardId, Batch<ShardInput>)> {
-        let outboxes = self.lanes.iter_mut().flat_map(|lane| lane.outboxes.iter_mut().zip(0..));
-        outboxes.map(|(outbox, shard)| (ShardId(shard), take_batch(&mut outbox.inputs)))
-    }
-
-    fn find_lane(&self, id: RequestId) -> Option<&Lane> {
-        Some(&self.lanes[*self.lane_indexes.get(&id.client)?])
-    }
-
-    fn find_pending(&mut self, id: RequestId) -> Option<&mut PendingOperation> {
-        self.lanes[*self.lane_indexes.get(&id.client)?].pending.get_mut(&id)
+        }
     }
 
     /// Whether `id` is pending, and its arguments name `shard`.
     pub fn is_pending_on(&self, id: RequestId, shard: ShardId) -> bool {
-        let operation = self.find_lane(id).and_then(|lane| lane.pending.get(&id));
+        let operation = self.operations.get(&id);
         operation.is_some_and(|operation| {
             [operation.invocation.shard, operation.invocation.other_shard].contains(&shard)
         })
@@ -152,92 +181,70 @@ impl Clients {
         shards: [ShardId; 2],
         faults: &FaultTimeline,
     ) {
-        if let Some(operation) = self.find_pending(id) {
+        if let Some(operation) = self.operations.get_mut(&id) {
             shards.into_iter().for_each(|shard| operation.add_participant(shard, faults));
         }
     }
 
     pub fn add_spurious_election(&mut self, time: Timestamp) {
-        self.liveness.last_spurious_election = Some(time);
+        self.router_events.push((time, Event::SpuriousElection));
     }
 
     /// Counts only calls that waited for a lock, and no repetition of a decision.
     pub fn add_decision(&mut self, time: Timestamp, id: RequestId, position: LogPosition) {
-        let invoked = match self.find_pending(id) {
+        let event = match self.operations.get_mut(&id) {
             Some(operation) => (operation.decision.replace(position) != Some(position)
                 && operation.has_waited_for_lock)
-                .then_some(operation.invoked.time),
-            None => self.liveness.backlog.take_timeout(id),
+                .then_some(Event::Decided(operation.invoked.time)),
+            None => Some(Event::DecidedLate(id)),
         };
-        if let Some(invoked) = invoked {
-            self.liveness.backlog.add_decision(invoked, time);
-        }
+        self.router_events.extend(event.map(|event| (time, event)));
     }
 
     /// Call it when the wait starts and when it ends, since a fault may hit `blocker` in between.
     pub fn add_lock_wait(&mut self, waiter: RequestId, blocker: RequestId, faults: &FaultTimeline) {
-        let is_faulted = match self.find_pending(blocker) {
+        let is_faulted = match self.operations.get_mut(&blocker) {
             Some(blocker) => {
                 blocker.update_exposure(None, faults);
                 blocker.is_faulted
             }
-            None => {
-                self.find_lane(blocker).is_some_and(|lane| lane.faulted_mutations.contains(blocker))
-            }
+            None => self.faulted_mutations.contains(&blocker),
         };
-        if let Some(waiter) = self.find_pending(waiter) {
+        if let Some(waiter) = self.operations.get_mut(&waiter) {
             waiter.has_waited_for_lock = true;
             waiter.is_faulted |= is_faulted;
         }
     }
 
-    /// Ends the operations that were pending when the load ended at `load_end`. Clients renew their
+    /// Judges the operations that were pending when the load ended at `load_end`. Clients renew their
     /// subscriptions until they stop, so a recent read among them is normal.
-    pub fn abandon_operations(
-        &mut self,
-        now: Timestamp,
-        load_end: Timestamp,
-        faults: &FaultTimeline,
-    ) {
-        for lane in &mut self.lanes {
-            let mut operations: Vec<_> = std::mem::take(&mut lane.pending).into_values().collect();
-            operations.sort_by_key(|operation| operation.invoked.number);
-            if let Some(operation) =
-                operations.iter().find(|operation| operation.invocation.is_mutation)
-            {
-                self.findings.report_gap(format!("the history ends while {operation} is pending"));
-            }
-            for operation in operations {
-                let Invocation { id, shard, .. } = operation.invocation;
-                lane.route_input(
-                    now,
-                    shard,
-                    ShardInput::Completed(id, Completion::TimedOut.into()),
-                );
-                self.liveness.check_operation(
-                    Rule::NoResult,
-                    &operation,
-                    load_end,
-                    faults,
-                    &mut self.findings,
-                );
-            }
+    pub fn add_summary(&mut self, summary: LaneSummary, load_end: Timestamp) {
+        let Self { liveness, findings, faults, .. } = self;
+        if let Some(operation) = summary.pending.iter().find(|it| it.invocation.is_mutation) {
+            findings.report_gap(format!("the history ends while {operation} is pending"));
         }
+        for operation in &summary.pending {
+            liveness.check_operation(Rule::NoResult, operation, load_end, faults, findings);
+        }
+        for (total, count) in self.max_reply_counts.iter_mut().zip(summary.max_reply_counts) {
+            *total += count;
+        }
+        self.recorders.push(summary.latency);
     }
 
     pub fn get_max_reply_count(&self, shard: ShardId) -> u64 {
-        self.lanes.iter().map(|lane| lane.outboxes[usize::from(shard.0)].max_reply_count).sum()
+        self.max_reply_counts[usize::from(shard.0)]
     }
 
     pub fn count_checked_fsyncs(&self) -> u64 {
-        self.lanes.iter().flat_map(|lane| lane.counts.by_kind.values()).sum()
+        self.counts.checked
     }
 
     pub fn take_measurements(&mut self) -> Measurements {
-        let recorders = self.lanes.iter_mut().map(|lane| std::mem::take(&mut lane.latency));
-        let mut measurements =
-            std::mem::take(&mut self.timeline).into_measurements(recorders.collect());
-        self.lanes.iter().for_each(|lane| measurements.operations.add_counts(&lane.counts));
-        Measurements { fault_coverage: std::mem::take(&mut self.fault_coverage), ..measurements }
+        Measurements {
+            operations: std::mem::take(&mut self.counts),
+            fault_coverage: std::mem::take(&mut self.fault_coverage),
+            ..std::mem::take(&mut self.timeline).into_measurements(&self.recorders)
+        }
     }
 }

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use flushline_protocol::{LogPosition, OperationKind, ShardId, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use super::input::Invocation;
 use crate::faults::FaultTimeline;
@@ -12,14 +13,14 @@ use crate::{Actor, Step};
 const MAX_FAULTED_PARTICIPANTS: usize = 6;
 
 /// A client event. `number` orders events that have the same time.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Moment {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Moment {
     pub number: u64,
     pub time: Timestamp,
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct PendingOperation {
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PendingOperation {
     pub invocation: Invocation,
     pub invoked: Moment,
     /// Since when it has not waited for an inode id or for earlier mutations of its client.

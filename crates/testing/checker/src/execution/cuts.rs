@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use flushline_protocol::{LogPosition, Lsn, RecordKey, ShardId};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::verdicts::LatestInvocation;
 use crate::audit::Entry;
@@ -11,11 +12,13 @@ use crate::model::{Effect, RestoredChange, ShardState};
 use crate::request::Request;
 
 /// The local effects of a transaction that was in doubt at a cut, and then committed.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct InDoubtPart {
     pub decision: (ShardId, Lsn),
     pub effects: Vec<Effect>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Cut {
     pub entry: Entry,
     pub change: RestoredChange,
@@ -35,7 +38,7 @@ pub(crate) struct Cut {
     undo_log: FxHashMap<RecordKey, Effect>,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Cuts {
     /// In log order.
     cuts: Vec<Cut>,

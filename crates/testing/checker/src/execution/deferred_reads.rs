@@ -138,7 +138,7 @@ impl DeferredReads {
         let call = self.calls.get_mut(&id).expect("the call is deferred");
         let mut footprint = Footprint::default();
         // No reply is right for a read that needs another shard.
-        let expected = evaluate_request(&[model], &call.request, false, &mut footprint)
+        let expected = evaluate_request(model, &[], &call.request, false, &mut footprint)
             .unwrap_or(Completion::Lost);
         let previous = call.versions.back().map(|version| &version.footprint.reads);
         let (is_first, has_same_objects) = (previous.is_none(), previous == Some(&footprint.reads));

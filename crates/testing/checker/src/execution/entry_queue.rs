@@ -15,8 +15,6 @@ pub(crate) struct EntryQueue {
     pub(super) executed: LogPosition,
     /// Entries up to here may execute.
     pub(super) limit: Lsn,
-    /// Entries up to here wait for no outcome.
-    pub(super) overdue: Lsn,
     /// The first executed entry of each term, and its time.
     term_starts: Vec<(LogPosition, Timestamp)>,
     /// Up to `executed`. Reads at one position are unordered, so this leaves them out.
@@ -27,10 +25,6 @@ pub(crate) struct EntryQueue {
 impl EntryQueue {
     pub(super) fn peek_entry(&self) -> Option<&Entry> {
         self.entries.front().filter(|entry| entry.position.lsn <= self.limit)
-    }
-
-    pub(super) fn is_overdue(&self) -> bool {
-        self.executed.lsn < self.overdue
     }
 
     pub(super) fn take_entry(&mut self) -> Option<Entry> {
@@ -46,7 +40,7 @@ impl EntryQueue {
         self.entries.retain(|entry| entry.position <= end);
         self.term_starts.retain(|start| start.0 <= end);
         self.executed = self.executed.min(end);
-        (self.limit, self.overdue) = (self.limit.min(end.lsn), self.overdue.min(end.lsn));
+        self.limit = self.limit.min(end.lsn);
     }
 
     pub(super) fn order_after(&mut self, invocation: LatestInvocation) {

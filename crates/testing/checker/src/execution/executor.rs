@@ -14,7 +14,8 @@ use super::accesses::Access;
 use super::cuts::Cuts;
 use super::dependencies::DependencyAudit;
 use super::entry_queue::EntryQueue;
-use super::mutations::{Mutations, get_settled_request};
+use super::lookahead::Lookahead;
+use super::mutations::{Mutations, check_mutation};
 use super::notices::NoticeAudit;
 use super::own_writes::OwnWriteAudit;
 use super::reads::{LowerBound, PendingRead, Reads};
@@ -26,6 +27,7 @@ use super::transactions::OpenPrepare;
 use super::verdicts::Verdicts;
 use crate::Rule;
 use crate::audit::{Entry, SentFacts};
+use crate::cluster::Horizon;
 use crate::model::{Effect, Footprint, ShardState, evaluate_call};
 use crate::partition::END_OF_TIME;
 use crate::request::{HistoryVersion, ProvisionalResult, Request, is_placeholder};
@@ -42,12 +44,13 @@ pub(crate) struct Executor {
     pub notices: NoticeAudit,
     pub sessions: SessionAudit,
     pub cuts: Cuts,
-    pub(super) stripes: StripeOutbox,
+    pub stripes: StripeOutbox,
     /// By the LSN at which they were read.
     pub facts: BTreeMap<Lsn, Vec<SentFacts>>,
     pub(super) mutations: Mutations,
     pub(super) prepares: FxHashMap<TransactionId, OpenPrepare>,
-    reads: Reads,
+    pub(super) lookahead: Lookahead,
+    pub(super) reads: Reads,
     own_writes: OwnWriteAudit,
     scratch_footprint: Footprint,
     spill_timer: SpillTimer,
@@ -59,15 +62,16 @@ impl Executor {
         Self {
             log: EntryQueue::default(),
             verdicts: Verdicts::new(state.shard, clock_uncertainty, spill.clone()),
+            stripes: StripeOutbox { shard: state.shard, events: Vec::new() },
             model: ShardModel::new(state),
             dependencies: DependencyAudit::default(),
             notices: NoticeAudit::new(spill.clone(), clock_uncertainty),
             sessions: SessionAudit::default(),
             cuts: Cuts::default(),
-            stripes: StripeOutbox::default(),
             facts: BTreeMap::new(),
             mutations: Mutations::default(),
             prepares: FxHashMap::default(),
+            lookahead: Lookahead::default(),
             reads: Reads::new(clock_uncertainty),
             own_writes: OwnWriteAudit::default(),
             scratch_footprint: Footprint::default(),
@@ -190,7 +194,7 @@ impl Executor {
         if position != self.log.executed {
             return self.verdicts.report_unsaved_read(&request);
         }
-        match check_result(&[&self.model], &request, false, footprint) {
+        match check_result(&self.model, &[], &request, false, footprint) {
             Ok(expected) => self.stripes.add_read(&request, &expected),
             Err(mismatch) => self.verdicts.report_mismatch(mismatch),
         }
@@ -222,17 +226,18 @@ impl Executor {
             && !self.prepares.values().any(OpenPrepare::is_committed)
     }
 
-    /// `now` is the time of the latest record, or `None` after the last one.
-    pub fn update_limit(&mut self, now: Option<Timestamp>) {
-        let EntryQueue { entries, executed, limit, overdue, .. } = &mut self.log;
-        let Some(now) = now else { return *limit = Lsn(u64::MAX) };
-        let overdue_count = entries.partition_point(|entry| entry.time + MAX_ENTRY_DELAY < now);
-        *overdue = Lsn(executed.lsn.0 + overdue_count as u64);
-        *limit = self.reads.find_lowest_position(now, *overdue, &self.model);
+    pub fn update_limit(&mut self, horizon @ Horizon { now, .. }: Horizon) {
+        let EntryQueue { entries, executed, limit, .. } = &mut self.log;
+        if now == END_OF_TIME {
+            return *limit = Lsn(u64::MAX);
+        }
+        let overdue_count = entries.partition_point(|entry| is_overdue(entry.time, horizon));
+        let overdue = Lsn(executed.lsn.0 + overdue_count as u64);
+        *limit = overdue.min(self.reads.find_lowest_position(now, overdue, &self.model));
     }
 
-    /// Executes until an entry is beyond `end`, or has to wait for records or another shard.
-    pub(super) fn execute_entries(&mut self, end: Lsn) {
+    /// Executes until an entry has to wait for records or for another shard.
+    pub(super) fn execute_entries(&mut self) {
         let mut footprint = std::mem::take(&mut self.scratch_footprint);
         while !self.verdicts.is_stopped {
             let lsn = self.log.executed.lsn;
@@ -248,7 +253,7 @@ impl Executor {
             for facts in sent_facts.flat_map(|(_, facts)| facts) {
                 facts.compare_with_model(&self.model.state, &mut self.verdicts.findings);
             }
-            let Some(entry) = self.take_ready_entry(end) else { break };
+            let Some(entry) = self.take_ready_entry() else { break };
             self.execute_entry(entry, &mut footprint);
         }
         self.scratch_footprint = footprint;
@@ -264,28 +269,24 @@ impl Executor {
         first_open.map_or(self.log.executed.lsn, |lsn| Lsn(lsn.0 - 1))
     }
 
-    fn take_ready_entry(&mut self, end: Lsn) -> Option<Entry> {
-        let is_ready = match &self.log.peek_entry().filter(|entry| entry.position.lsn <= end)?.label
-        {
-            EntryLabel::Decided { is_executed, .. } => !is_executed,
+    fn take_ready_entry(&mut self) -> Option<Entry> {
+        let entry = self.log.peek_entry()?;
+        let is_ready = match &entry.label {
+            EntryLabel::Decided { is_executed: true, .. } => {
+                self.lookahead.transactions.get(&entry.position.lsn)?.has_all_votes()
+            }
             EntryLabel::Resolved { transaction, is_executed: true } => {
                 self.prepares.get(transaction).is_none_or(OpenPrepare::is_committed)
             }
-            label => {
-                self.log.is_overdue()
-                    || !get_settled_request(label).is_some_and(|id| self.awaits_outcome(id))
-            }
+            _ => true,
         };
         if is_ready { self.log.take_entry() } else { None }
     }
 
-    pub(super) fn awaits_outcome(&self, id: RequestId) -> bool {
-        self.mutations.unexecuted.get(&id).is_some_and(|request| request.completion.is_none())
-    }
-
     fn execute_entry(&mut self, entry: Entry, footprint: &mut Footprint) {
         match entry.label {
-            EntryLabel::Executed(id) => _ = self.execute_mutation(entry, id, &mut [], footprint),
+            EntryLabel::Executed(id) => self.execute_mutation(entry, id, footprint),
+            EntryLabel::Decided { is_executed: true, .. } => self.execute_decision(entry),
             EntryLabel::Prepared { transaction, .. } => self.open_prepare(entry, transaction),
             EntryLabel::Resolved { transaction, is_executed } => {
                 self.resolve_prepare(entry, transaction, is_executed);
@@ -316,6 +317,29 @@ impl Executor {
         }
     }
 
+    fn execute_mutation(&mut self, entry: Entry, id: RequestId, footprint: &mut Footprint) {
+        let result = check_mutation(
+            (&self.model, &[]),
+            (&entry, self.log.out_of_space.remove(&entry.position)),
+            (id, self.mutations.unexecuted.remove(&id)),
+            self.log.entries.iter(),
+            footprint,
+        );
+        let Some((request, expected)) = self.verdicts.stop_on_error(result) else { return };
+        if self.sessions.evicted_clients.contains_key(&id.client) {
+            let predicate = "executed after its client's eviction".into();
+            self.verdicts.report_mismatch(
+                Mismatch::new(Rule::UnexpectedExecution, &request, predicate)
+                    .with_steps([entry.to_step()]),
+            );
+        }
+        self.cuts.add_mutation(&entry, &request);
+        self.verdicts.check_real_time(&request, self.log.latest_invocation);
+        self.log.order_after((request.invoked, id));
+        self.mutations.defer_if_pending(&request, &expected);
+        self.apply_footprint(entry, None, request, footprint);
+    }
+
     /// A provisional mutation may be lost only with an earlier one, or if its replay differs.
     fn check_loss(
         &self,
@@ -327,7 +351,7 @@ impl Executor {
             self.mutations.unexecuted.get(&id).filter(|request| request.provisional.is_some())?;
         let is_justified = request.version == HistoryVersion::First
             || self.own_writes.follows_unsaved_mutation(request)
-            || check_result(&[&self.model], request, false, footprint).is_err();
+            || check_result(&self.model, &[], request, false, footprint).is_err();
         let predicate =
             "was lost, although its replay gives the same result and no earlier mutation was lost";
         (!is_justified).then(|| {
@@ -336,7 +360,6 @@ impl Executor {
         })
     }
 
-    /// A reclaim is the close that the evicted client did not send.
     fn reclaim_handle(
         &mut self,
         entry: Entry,
@@ -344,9 +367,7 @@ impl Executor {
         id: RequestId,
         footprint: &mut Footprint,
     ) {
-        let operation = Operation::Close { inode, handle: id.sequence };
-        let call = Call { caller: Default::default(), time: Default::default(), operation };
-        let request = Request::new(Default::default(), id, call, entry.time);
+        let request = build_reclaim(&entry, inode, id);
         let result = evaluate_call(&[&self.model.state], &request, footprint);
         if matches!(result, Ok(Ok(_))) && self.sessions.evicted_clients.contains_key(&id.client) {
             return self.apply_footprint(entry, None, request, footprint);
@@ -428,11 +449,25 @@ impl Executor {
     }
 
     /// Ends re-execution, and discards what was queued for it.
-    pub(super) fn stop_execution(&mut self) {
+    pub fn stop_execution(&mut self) {
         self.verdicts.is_stopped = true;
         (self.log.entries, self.dependencies, self.own_writes, self.facts) = Default::default();
+        (self.lookahead, self.stripes.events) = Default::default();
         self.mutations.unexecuted.retain(|_, request| request.completion.is_none());
         self.notices.discard_observations();
         while self.reads.take_completed(Lsn(u64::MAX)).is_some() {}
     }
+}
+
+/// Whether an entry that was committed at `time` has stopped waiting for pending operations.
+pub(super) fn is_overdue(time: Timestamp, Horizon { now, has_load_ended }: Horizon) -> bool {
+    // The final scans wait for the last entries, and no later record may advance `now`.
+    has_load_ended || time + MAX_ENTRY_DELAY < now
+}
+
+/// A reclaim is the close that the evicted client did not send.
+pub(super) fn build_reclaim(entry: &Entry, inode: InodeId, id: RequestId) -> Box<Request> {
+    let operation = Operation::Close { inode, handle: id.sequence };
+    let call = Call { caller: Default::default(), time: Default::default(), operation };
+    Request::new(Default::default(), id, call, entry.time)
 }

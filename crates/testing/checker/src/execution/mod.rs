@@ -1,10 +1,10 @@
 //! Re-executes the committed logs on the model, and checks each read at its position.
 //!
 //! The logs and positions are a witness: they propose an order, and an order that reproduces every
-//! result and respects real time is a linearization, whoever proposed it. An entry executes once its
-//! operation has an outcome and no read can still be placed before it, so the model needs only one
-//! version of the namespace. An operation that would delay an entry for long is deferred instead: the
-//! model keeps the results that it may return, and continues.
+//! result and respects real time is a linearization, whoever proposed it. An entry executes shortly
+//! after it was saved, when no new read can be placed before it, so the model needs only one version
+//! of the namespace. An operation that is still pending then is deferred: the model keeps the results
+//! that it may return, and continues.
 //!
 //! After a mutation that the model cannot reproduce, its state is no longer that of the servers.
 //! Re-execution then stops, because every later mismatch could be a false one.
@@ -16,22 +16,23 @@ mod deferred_reads;
 mod dependencies;
 mod entry_queue;
 mod executor;
+mod lookahead;
 mod mutations;
 mod notices;
 mod own_writes;
 mod path_changes;
 mod reads;
 mod results;
-mod schedule;
 mod sessions;
 mod shard_model;
 mod snapshots;
 mod subscriptions;
 mod transactions;
 mod verdicts;
+mod votes;
 
-pub(crate) use self::cuts::Cut;
+pub(crate) use self::cuts::{Cut, Cuts};
 pub(crate) use self::executor::Executor;
-pub(crate) use self::schedule::advance_executors;
 pub(crate) use self::snapshots::SnapshotAudit;
 pub(crate) use self::subscriptions::WatchTransition;
+pub(crate) use self::votes::TransactionMessage;

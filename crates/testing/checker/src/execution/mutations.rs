@@ -8,6 +8,7 @@ use super::entry_queue::EntryQueue;
 use super::results::{Mismatch, check_result, compare_replies};
 use super::shard_model::ShardModel;
 use super::verdicts::Verdicts;
+use super::votes::Vote;
 use crate::Rule;
 use crate::audit::Entry;
 use crate::describe::describe_label;
@@ -89,17 +90,17 @@ impl Mutations {
 }
 
 /// Checks the mutation `id`, which `entry` executes, against everything that its client was told so
-/// far. Returns its request and its outcome on `participants`.
+/// far. Returns its request and its outcome on `model` and `votes`.
 pub(super) fn check_mutation<'a>(
-    participants: &[&ShardModel],
+    (model, votes): (&ShardModel, &[Vote]),
     (entry, claims_no_space): (&Entry, bool),
     (id, request): (RequestId, Option<Box<Request>>),
     later_entries: impl Iterator<Item = &'a Entry>,
     footprint: &mut Footprint,
 ) -> Result<(Box<Request>, Completion), Mismatch> {
-    let request = request.ok_or_else(|| explain_unexpected_execution(participants, entry, id))?;
+    let request = request.ok_or_else(|| explain_unexpected_execution(model, entry, id))?;
     let result = check_position(&request, entry)
-        .and_then(|()| check_result(participants, &request, claims_no_space, footprint));
+        .and_then(|()| check_result(model, votes, &request, claims_no_space, footprint));
     let expected =
         result.map_err(|mismatch| explain_mismatch(mismatch, &request, entry, later_entries))?;
     Ok((request, expected))
@@ -153,13 +154,8 @@ pub(super) fn check_position(request: &Request, entry: &Entry) -> Result<(), Mis
     Err(Mismatch::new(rule, request, format!("was {claim}, but took effect at {actual}")))
 }
 
-fn explain_unexpected_execution(
-    participants: &[&ShardModel],
-    entry: &Entry,
-    id: RequestId,
-) -> Mismatch {
-    let mut evidence: Vec<_> =
-        participants.iter().flat_map(|participant| participant.explain_execution(id)).collect();
+fn explain_unexpected_execution(model: &ShardModel, entry: &Entry, id: RequestId) -> Mismatch {
+    let mut evidence = model.explain_execution(id);
     let (rule, reason) = if evidence.is_empty() {
         (Rule::UnexpectedExecution, "no client sent that mutation, or it was executed long before")
     } else {

@@ -136,6 +136,11 @@ impl Reads {
         self.completed.entry(lsn).or_default().push(request);
     }
 
+    /// Yields the completed reads in the order of their positions.
+    pub fn iterate_completed(&self) -> impl Iterator<Item = (Lsn, &Request)> {
+        self.completed.iter().flat_map(|(&lsn, reads)| reads.iter().map(move |read| (lsn, &**read)))
+    }
+
     /// Removes the completed reads of the lowest position, if that is at most `lsn`.
     pub fn take_completed(&mut self, lsn: Lsn) -> Option<SmallVec<[Box<Request>; 4]>> {
         Some(self.completed.first_entry().filter(|first| *first.key() <= lsn)?.remove())

@@ -8,8 +8,9 @@ use flushline_protocol::{
 use smallvec::SmallVec;
 
 use super::shard_model::ShardModel;
+use super::votes::Vote;
 use crate::describe::{describe_completion, describe_result, remove_equal_fields};
-use crate::model::{Footprint, ForeignShard, Object, ShardState, evaluate_call};
+use crate::model::{Excerpt, Footprint, ForeignShard, Object, StateView, evaluate_call};
 use crate::request::Request;
 use crate::{Rule, Step};
 
@@ -36,15 +37,18 @@ impl Mismatch {
     }
 }
 
-/// Returns the outcome of `request` on `participants`, without a position, and fills `footprint`.
+/// Returns the outcome of `request` on `model` and the `votes` of other shards, without a
+/// position, and fills `footprint`.
 pub(super) fn evaluate_request(
-    participants: &[&ShardModel],
+    model: &ShardModel,
+    votes: &[Vote],
     request: &Request,
     claims_no_space: bool,
     footprint: &mut Footprint,
 ) -> Result<Completion, Mismatch> {
-    let states: SmallVec<[&ShardState; 4]> =
-        participants.iter().map(|participant| &participant.state).collect();
+    let excerpts: Vec<_> = votes.iter().map(Vote::to_excerpt).collect();
+    let mut states: SmallVec<[_; 4]> = excerpts.iter().map(|it| it as &dyn StateView).collect();
+    states.push(&model.state);
     let mut result =
         evaluate_call(&states, request, footprint).map_err(|ForeignShard(shard)| {
             if let Some(Object::Parent(_)) = footprint.reads.last() {
@@ -55,14 +59,16 @@ pub(super) fn evaluate_request(
             let predicate = format!("depends on s{shard}, which took no part in it");
             Mismatch::new(Rule::MissingParticipant, request, predicate)
         })?;
-    if let (Ok(Success::Traversed(traversal)), [model]) = (&mut result, participants) {
+    assert!(!excerpts.iter().any(Excerpt::has_miss), "`votes` lack a record of {}", request.id);
+    if let Ok(Success::Traversed(traversal)) = &mut result {
         traversal.is_unchanged =
             model.path_changes.is_unchanged(&request.call.operation, traversal, &footprint.reads);
     }
-    let is_full = |participant: &&ShardModel| {
-        participant.may_be_full && can_add_bytes(&request.call.operation, participant.state.shard)
-    };
-    if claims_no_space && result.is_ok() && participants.iter().any(is_full) {
+    let shards = votes.iter().map(|vote| (vote.shard, vote.may_be_full));
+    let mut shards = shards.chain([(model.state.shard, model.may_be_full)]);
+    let is_full =
+        |(shard, may_be_full)| may_be_full && can_add_bytes(&request.call.operation, shard);
+    if claims_no_space && result.is_ok() && shards.any(is_full) {
         result = Err(Errno::ENOSPC);
         footprint.effects.clear();
     }
@@ -78,14 +84,15 @@ pub(super) fn evaluate_request(
 
 /// Like [`evaluate_request`], and compares the outcome with the replies so far.
 pub(super) fn check_result(
-    participants: &[&ShardModel],
+    model: &ShardModel,
+    votes: &[Vote],
     request: &Request,
     claims_no_space: bool,
     footprint: &mut Footprint,
 ) -> Result<Completion, Mismatch> {
-    let expected = evaluate_request(participants, request, claims_no_space, footprint)?;
-    let writers = participants.iter().flat_map(|model| model.explain_writers(&footprint.reads));
-    compare_replies(request, &expected).map_err(|mismatch| mismatch.with_steps(writers))?;
+    let expected = evaluate_request(model, votes, request, claims_no_space, footprint)?;
+    compare_replies(request, &expected)
+        .map_err(|mismatch| mismatch.with_steps(model.explain_writers(&footprint.reads)))?;
     Ok(expected)
 }
 
@@ -124,7 +131,7 @@ pub(super) fn compare_replies(request: &Request, expected: &Completion) -> Resul
     Err(Mismatch::new(rule, request, predicate))
 }
 
-fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
+pub(super) fn can_add_bytes(operation: &Operation, shard: ShardId) -> bool {
     use OperationKind::{Create, Link, Open, Setattr, Setxattr, Symlink};
     let is_origin = operation.origin_shard() == shard;
     match operation {

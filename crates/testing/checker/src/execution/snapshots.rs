@@ -9,15 +9,14 @@ use std::time::Duration;
 use flushline_history::Completion;
 use flushline_protocol::{InodeId, Lsn, Operation, RequestId, ShardId, Timestamp};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Executor;
 use super::results::{Mismatch, compare_replies};
-use super::verdicts::LatestInvocation;
+use super::verdicts::{LatestInvocation, Verdicts};
 use crate::Rule;
 use crate::audit::Entry;
 use crate::model::{Effect, is_stripe, merge_stripe_results};
-use crate::partition::END_OF_TIME;
 use crate::request::Request;
 
 /// The cut of a snapshot whose reply takes longer than this to arrive is not verified.
@@ -26,8 +25,8 @@ const CHANGE_RETENTION: Duration = Duration::from_secs(5);
 const RETAINED_CUT_COUNT: usize = 256;
 
 /// A stripe after one of its changes.
-#[derive(Clone, Copy, Default)]
-struct Version {
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Version {
     lsn: Lsn,
     saved: Timestamp,
     request: RequestId,
@@ -37,18 +36,24 @@ struct Version {
     share_sum: u64,
 }
 
-/// What one shard has evaluated since the last window.
-#[derive(Default)]
-pub(super) struct StripeOutbox {
-    /// Each version as if its change were the only one.
-    changes: Vec<(InodeId, Version)>,
-    reads: Vec<(Request, Completion)>,
+#[derive(Serialize, Deserialize)]
+pub(crate) enum StripeEvent {
+    /// The version is as if its change were the only one.
+    Changed(InodeId, Version),
+    Read(ShardId, Box<(Request, Completion)>),
+}
+
+/// What one shard has evaluated since the last window, for the shard of each directory.
+pub(crate) struct StripeOutbox {
+    pub shard: ShardId,
+    pub events: Vec<(ShardId, StripeEvent)>,
 }
 
 impl StripeOutbox {
     pub fn add_read(&mut self, request: &Request, expected: &Completion) {
         if request.is_snapshot {
-            self.reads.push((request.clone(), expected.clone()));
+            let event = StripeEvent::Read(self.shard, (request.clone(), expected.clone()).into());
+            self.events.push((get_directory(request).shard(), event));
         }
     }
 
@@ -69,7 +74,8 @@ impl StripeOutbox {
                     latest_invocation: (request.invoked, request.id),
                     share_sum: hash.wrapping_mul(weight as u64),
                 };
-                self.changes.push((stripe, version));
+                self.events
+                    .push((stripe.to_directory().shard(), StripeEvent::Changed(stripe, version)));
             }
         }
     }
@@ -103,6 +109,8 @@ pub(crate) struct SnapshotAudit {
     /// By the time of their completion.
     snapshots: BTreeMap<(Timestamp, RequestId), Snapshot>,
     versions: FxHashMap<InodeId, VecDeque<Version>>,
+    /// When each stripe last changed, if it did in this window.
+    latest_changes: FxHashMap<InodeId, Timestamp>,
     /// For each directory, the change counts of its stripes in recent snapshots, by their sum.
     cuts: FxHashMap<InodeId, BTreeMap<u64, (RequestId, Vec<u64>)>>,
 }
@@ -112,15 +120,12 @@ impl SnapshotAudit {
         Self { clock_uncertainty, ..Self::default() }
     }
 
-    /// `executors` is indexed by shard.
-    pub fn check_snapshots(&mut self, executors: &mut [&mut Executor]) {
-        executors.iter_mut().for_each(|executor| self.drain_outbox(executor));
-        if executors.iter().any(|executor| executor.verdicts.is_stopped) {
-            return self.snapshots.clear();
-        }
-        // Every change that was saved before this time has its version.
-        let next_entries = executors.iter().filter_map(|executor| executor.log.entries.front());
-        let end = next_entries.map(|entry| entry.time).min().unwrap_or(END_OF_TIME);
+    pub fn discard_snapshots(&mut self) {
+        self.snapshots.clear();
+    }
+
+    /// Every change that was saved before `end` must have been added.
+    pub fn check_snapshots(&mut self, end: Timestamp, verdicts: &mut Verdicts) {
         let is_complete = |_: &_, snapshot: &mut Snapshot| {
             snapshot.parts.len() == usize::from(get_directory(&snapshot.request).stripe_count())
         };
@@ -130,31 +135,38 @@ impl SnapshotAudit {
             let expected = merge_stripe_results(&request.call.operation, parts);
             let result =
                 self.check_cut(&request, &lsns).and_then(|()| compare_replies(&request, &expected));
-            let origin = usize::from(request.call.operation.origin_shard().0);
-            executors[origin].verdicts.report_mismatch(result.err());
+            verdicts.report_mismatch(result.err());
         }
-    }
-
-    fn drain_outbox(&mut self, executor: &mut Executor) {
-        for (stripe, mut version) in executor.stripes.changes.drain(..) {
+        for (stripe, saved) in self.latest_changes.drain() {
             let versions = self.versions.entry(stripe).or_default();
-            let previous = versions.back().copied().unwrap_or_default();
-            version.change_count += previous.change_count;
-            version.latest_invocation = version.latest_invocation.max(previous.latest_invocation);
-            version.share_sum = version.share_sum.wrapping_add(previous.share_sum);
-            versions.push_back(version);
-            while versions.get(1).is_some_and(|next| next.saved + CHANGE_RETENTION < version.saved)
-            {
+            while versions.get(1).is_some_and(|next| next.saved + CHANGE_RETENTION < saved) {
                 versions.pop_front();
             }
         }
-        for (request, expected) in executor.stripes.reads.drain(..) {
-            let Some((time, position)) = request.get_acknowledgement() else { continue };
-            let snapshot = self.snapshots.entry((time, request.id)).or_insert_with(|| Snapshot {
-                request: Request { is_snapshot: false, ..request },
-                parts: BTreeMap::new(),
-            });
-            snapshot.parts.insert(executor.model.state.shard, (position.lsn, expected));
+    }
+
+    pub fn add_event(&mut self, event: StripeEvent) {
+        match event {
+            StripeEvent::Changed(stripe, mut version) => {
+                let versions = self.versions.entry(stripe).or_default();
+                let previous = versions.back().copied().unwrap_or_default();
+                version.change_count += previous.change_count;
+                version.latest_invocation =
+                    version.latest_invocation.max(previous.latest_invocation);
+                version.share_sum = version.share_sum.wrapping_add(previous.share_sum);
+                versions.push_back(version);
+                self.latest_changes.insert(stripe, version.saved);
+            }
+            StripeEvent::Read(shard, read) => {
+                let (request, expected) = *read;
+                let Some((time, position)) = request.get_acknowledgement() else { return };
+                let snapshot =
+                    self.snapshots.entry((time, request.id)).or_insert_with(|| Snapshot {
+                        request: Request { is_snapshot: false, ..request },
+                        parts: BTreeMap::new(),
+                    });
+                snapshot.parts.insert(shard, (position.lsn, expected));
+            }
         }
     }
 

@@ -5,8 +5,9 @@
 
 use flushline_protocol::{ClientId, InodeId, LogPosition, Lsn, Notice, Timestamp};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum WatchTransition {
     /// For a hidden stripe: a watch of its directory has succeeded.
     Start,

@@ -1,51 +1,38 @@
 //! Joins the logs at cross-shard transactions.
 //!
-//! A transaction is evaluated at its decision, while every other participant stands somewhere
-//! between its prepare and its resolution. That is sound because each participant then verifies
-//! that nothing in that interval conflicts with the transaction. No executor changes another: each
-//! participant passes a [`Vote`] to the deciding shard, and gets a [`Commit`] back.
+//! Each member evaluates a transaction on its own model and the votes of the others: the deciding
+//! shard at its decision, and a participant somewhere between its prepare and its resolution. That is
+//! sound because each participant then verifies that nothing in that interval conflicts with the
+//! transaction. The origin shard also compares the result with what the client was told.
 
-use std::collections::VecDeque;
-
-use flushline_history::{Completion, EntryLabel};
-use flushline_protocol::{Lsn, Prepare, RequestId, ShardId, TransactionId};
-use smallvec::SmallVec;
+use flushline_protocol::{Lsn, RequestId, ShardId, TransactionId};
 
 use super::Executor;
 use super::accesses::Conflict;
 use super::mutations::{check_mutation, check_position};
-use super::results::Mismatch;
+use super::results::{Mismatch, evaluate_request};
 use super::shard_model::ShardModel;
 use super::verdicts::LatestInvocation;
+use super::votes::{Transaction, Vote};
 use crate::audit::Entry;
-use crate::model::Footprint;
+use crate::model::{Footprint, StateView};
 use crate::request::Request;
 use crate::{Actor, Rule, Step};
 
-/// What a participant gives to the deciding shard.
-pub(super) struct Vote<'a> {
-    model: &'a ShardModel,
-    prepare: &'a OpenPrepare,
-    later_entries: &'a VecDeque<Entry>,
-    /// From the origin shard.
-    request: Option<Box<Request>>,
-}
-
-/// What the deciding shard returns to a participant.
+/// An evaluated transaction.
 pub(super) struct Commit {
     /// The entry that holds the decision.
     decision: (ShardId, Lsn),
     request: Box<Request>,
-    expected: Completion,
-    /// The participant's part.
-    footprint: Footprint,
-    latest_invocation: LatestInvocation,
+    /// This shard's part.
+    pub footprint: Footprint,
+    pub latest_invocation: LatestInvocation,
 }
 
 pub(super) struct OpenPrepare {
-    entry: Entry,
-    latest_invocation: LatestInvocation,
-    commit: Option<Commit>,
+    pub entry: Entry,
+    pub latest_invocation: LatestInvocation,
+    pub commit: Option<Commit>,
 }
 
 impl OpenPrepare {
@@ -60,109 +47,112 @@ impl OpenPrepare {
 
 impl Executor {
     pub(super) fn open_prepare(&mut self, entry: Entry, transaction: TransactionId) {
-        let latest_invocation = self.log.latest_invocation;
-        self.prepares.insert(transaction, OpenPrepare { entry, latest_invocation, commit: None });
+        let (latest_invocation, commit) =
+            (self.log.latest_invocation, self.evaluate_transaction(&entry));
+        self.prepares.insert(transaction, OpenPrepare { entry, latest_invocation, commit });
     }
 
-    /// Returns `None` unless one of `prepares` is open on this shard.
-    pub(super) fn cast_vote(
-        &mut self,
-        transaction: TransactionId,
-        id: RequestId,
-        prepares: &[Prepare],
-    ) -> Option<Vote<'_>> {
-        let Self { model, log, mutations, .. } = self;
-        let prepare = self.prepares.get(&transaction)?;
-        let is_named = prepares
-            .contains(&Prepare { shard: model.state.shard, position: prepare.entry.position });
-        is_named.then(|| Vote {
-            model,
-            prepare,
-            later_entries: &log.entries,
-            request: mutations.unexecuted.remove(&id),
+    pub(super) fn commit_open_prepares(&mut self) {
+        let prepares = self.prepares.iter().map(|(&id, prepare)| (prepare.get_lsn(), id));
+        let mut prepares = Vec::from_iter(prepares);
+        prepares.sort_unstable();
+        for (_, id) in prepares {
+            let mut prepare = self.prepares.remove(&id).expect("the prepare was just listed");
+            prepare.commit = self.evaluate_transaction(&prepare.entry).or(prepare.commit);
+            self.prepares.insert(id, prepare);
+        }
+    }
+
+    pub(super) fn execute_decision(&mut self, entry: Entry) {
+        let members = &self.lookahead.transactions[&entry.position.lsn].members;
+        let prepares = members.iter().filter(|member| member.0 != entry.replica.shard);
+        prepares.for_each(|&prepare| self.cuts.require_entry(prepare));
+        let is_cross_shard = members.len() > 1;
+        let Some(mut commit) = self.evaluate_transaction(&entry) else { return };
+        self.verdicts.counts.cross_shard += u64::from(is_cross_shard);
+        self.cuts.add_mutation(&entry, &commit.request);
+        self.log.order_after(commit.latest_invocation);
+        self.apply_footprint(entry, None, commit.request, &mut commit.footprint);
+    }
+
+    /// Returns `None` if the transaction that `entry` prepares or decides lacks a vote, or if
+    /// re-execution stops.
+    fn evaluate_transaction(&mut self, entry: &Entry) -> Option<Commit> {
+        let (lsn, transactions) = (entry.position.lsn, &mut self.lookahead.transactions);
+        transactions.get(&lsn).filter(|it| it.has_all_votes() && !self.verdicts.is_stopped)?;
+        let mut transaction = transactions.remove(&lsn)?;
+        let vote = transaction.own_vote.take()?;
+        // The other members rely on these values.
+        let is_confirmed = vote.values.iter().all(|value| self.model.state.has_value(value));
+        let mut footprint = Footprint::default();
+        let request = is_confirmed
+            .then(|| self.check_transaction(entry, &mut transaction, &vote, &mut footprint));
+        let Some(request) = request.flatten() else {
+            self.verdicts.is_stopped = true;
+            return None;
+        };
+        let latest_invocation = transaction.join_votes(vote.order).latest_invocation;
+        Some(Commit {
+            decision: (transaction.decision.replica.shard, transaction.decision.position.lsn),
+            footprint: footprint.into_part(vote.shard),
+            latest_invocation: latest_invocation.max((request.invoked, request.id)),
+            request,
         })
     }
 
-    /// Executes the mutation `id`, and returns a commit for each of `votes` unless that fails.
-    pub(super) fn execute_mutation(
+    /// Fills `footprint`. Returns the request, unless the model cannot reproduce the transaction.
+    fn check_transaction(
         &mut self,
-        entry: Entry,
-        id: RequestId,
-        votes: &mut [Vote],
+        entry: &Entry,
+        transaction: &mut Transaction,
+        own_vote: &Vote,
         footprint: &mut Footprint,
-    ) -> Option<Vec<Commit>> {
-        let foreign =
-            votes.iter_mut().find_map(|vote| Some((vote.request.take()?, &vote.prepare.entry)));
-        let origin_term = foreign.as_ref().map_or(&entry, |origin| origin.1).position.term;
-        let request =
-            foreign.map(|origin| origin.0).or_else(|| self.mutations.unexecuted.remove(&id));
-        let result = check_mutation(
-            &votes.iter().map(|vote| vote.model).chain([&self.model]).collect::<SmallVec<[_; 4]>>(),
-            (&entry, self.log.out_of_space.remove(&entry.position)),
-            (id, request),
-            votes.iter().flat_map(|vote| vote.later_entries).chain(&self.log.entries),
-            footprint,
-        );
-        // A write since a prepare makes the model evaluate other values than the servers did.
-        let find_write = |&Vote { model, prepare, .. }: &Vote| {
-            let conflict = model.accesses.find_conflict(prepare.get_lsn(), footprint)?;
-            conflict
-                .is_write
-                .then(|| explain_conflict(model, id, [&prepare.entry, &entry], &conflict))
+    ) -> Option<Box<Request>> {
+        let invocation = transaction.request.take();
+        let Transaction { request_id: id, ref decision, ref votes, ref members, .. } = *transaction;
+        let claims_no_space = votes.iter().chain([own_vote]).any(|vote| vote.claims_no_space);
+        let origin = match &invocation {
+            Some(request) => request.call.operation.origin_shard(),
+            None if members.iter().any(|it| it.0 == transaction.id.shard) => transaction.id.shard,
+            None => decision.replica.shard,
         };
-        let result =
-            result.map_err(|mismatch| votes.iter().find_map(find_write).unwrap_or(mismatch));
-        let (request, expected) = self.verdicts.stop_on_error(result)?;
-        // The replay of a mutation may span shards although its first execution did not.
-        if !votes.is_empty()
-            && request.provisional.as_ref().is_some_and(|reply| reply.position.term >= origin_term)
-        {
-            let predicate = "spans shards but got a provisional reply".into();
-            self.verdicts.report_mismatch(Mismatch::new(
-                Rule::EarlyProvisionalReply,
-                &request,
-                predicate,
-            ));
+        let result = if origin == own_vote.shard {
+            let decisions = self.lookahead.transactions.values().map(|other| &other.decision);
+            check_mutation(
+                (&self.model, votes),
+                (decision, claims_no_space),
+                (id, invocation.and_then(|_| self.mutations.unexecuted.remove(&id))),
+                self.log.entries.iter().chain(decisions),
+                footprint,
+            )
+            .map_err(Some)
+        } else {
+            // The origin reports a mismatch.
+            let request = invocation?;
+            let result = evaluate_request(&self.model, votes, &request, claims_no_space, footprint);
+            result.map(|expected| (request, expected)).map_err(|_| None)
+        };
+        // A write since the prepare makes the model evaluate other values than the servers did.
+        let conflict = self.model.accesses.find_conflict(entry.position.lsn, footprint);
+        if let Some(conflict) = conflict.filter(|conflict| conflict.is_write) {
+            let mismatch = explain_conflict(&self.model, id, [entry, decision], &conflict);
+            self.verdicts.report_mismatch(mismatch);
+            return None;
         }
-        if matches!(entry.label, EntryLabel::Executed(_))
-            && self.sessions.evicted_clients.contains_key(&id.client)
-        {
-            let predicate = "executed after its client's eviction".into();
-            self.verdicts.report_mismatch(
-                Mismatch::new(Rule::UnexpectedExecution, &request, predicate)
-                    .with_steps([entry.to_step()]),
-            );
+        let (request, expected) = result.map_err(|it| self.verdicts.report_mismatch(it)).ok()?;
+        if origin == own_vote.shard {
+            // The replay of a mutation may span shards although its first execution did not.
+            let reply = request.provisional.as_ref().filter(|_| !votes.is_empty());
+            if reply.is_some_and(|reply| reply.position.term >= entry.position.term) {
+                let predicate = "spans shards but got a provisional reply".into();
+                let mismatch = Mismatch::new(Rule::EarlyProvisionalReply, &request, predicate);
+                self.verdicts.report_mismatch(mismatch);
+            }
+            let order = transaction.join_votes(own_vote.order);
+            self.verdicts.check_real_time(&request, order.latest_invocation);
+            self.mutations.defer_if_pending(&request, &expected);
         }
-        for vote in &*votes {
-            self.log.order_after(vote.prepare.latest_invocation);
-            self.cuts.require_entry((vote.model.state.shard, vote.prepare.get_lsn()));
-        }
-        self.cuts.add_mutation(&entry, &request);
-        self.verdicts.check_real_time(&request, self.log.latest_invocation);
-        self.log.order_after((request.invoked, id));
-        self.verdicts.counts.cross_shard += u64::from(!votes.is_empty());
-        let commits = votes.iter().map(|vote| Commit {
-            decision: (entry.replica.shard, entry.position.lsn),
-            request: request.clone(),
-            expected: expected.clone(),
-            footprint: footprint.take_part(vote.model.state.shard),
-            latest_invocation: self.log.latest_invocation,
-        });
-        let commits = commits.collect();
-        self.await_outcome(&request, &expected);
-        self.apply_footprint(entry, None, request, footprint);
-        Some(commits)
-    }
-
-    pub(super) fn handle_commit(&mut self, transaction: TransactionId, commit: Commit) {
-        self.await_outcome(&commit.request, &commit.expected);
-        self.prepares.get_mut(&transaction).expect("the shard has voted").commit = Some(commit);
-    }
-
-    fn await_outcome(&mut self, request: &Request, expected: &Completion) {
-        if request.call.operation.origin_shard() == self.model.state.shard {
-            self.mutations.defer_if_pending(request, expected);
-        }
+        Some(request)
     }
 
     pub(super) fn resolve_prepare(

@@ -19,14 +19,22 @@ const STOPPING_ACTIONS: [ActionKind; 5] = [
 /// The actions that end a stop without a record from the replica itself.
 const RESUMING_ACTIONS: [ActionKind; 2] = [ActionKind::Resume, ActionKind::Reconnect];
 
+struct OpenStall {
+    stall: Stall,
+    /// The term whose leader was stopped.
+    term: Term,
+    action_time: Timestamp,
+    quorum_loss_time: Option<Timestamp>,
+}
+
 #[derive(Default)]
 pub(crate) struct FailoverTracker {
     replica_count: u8,
     leader: Option<(ReplicaId, Term)>,
     /// With the time of the stop. At a crash point, that is the freeze before the power loss.
     stopped_replicas: BTreeMap<ReplicaId, Timestamp>,
-    /// With the term whose leader was stopped.
-    open_stall: Option<(Stall, Term)>,
+    /// In order. The acknowledgements of a window arrive after all its actions.
+    open_stalls: Vec<OpenStall>,
     pub stalls: Vec<Stall>,
     pub leader_changes: Vec<LeaderChange>,
 }
@@ -66,26 +74,19 @@ impl FailoverTracker {
         }
         let start = self.stop_replica(time, replica);
         let Some((_, term)) = self.leader.filter(|(leader, _)| *leader == replica) else { return };
-        // A stall that an earlier fault left open saw no mutation, so nothing can be said of it.
-        if self.open_stall.as_ref().is_none_or(|(stall, _)| stall.fault_id != fault_id) {
-            let stall = Stall {
-                fault_id,
-                shard: replica.shard,
-                action,
-                start,
-                duration: Duration::ZERO,
-                is_quorum_intact: self.has_quorum(),
-            };
-            self.open_stall = Some((stall, term));
-        }
+        let (shard, duration) = (replica.shard, Duration::ZERO);
+        let stall = Stall { fault_id, shard, action, start, duration, is_quorum_intact: true };
+        let quorum_loss_time = (!self.has_quorum()).then_some(time);
+        self.open_stalls.push(OpenStall { stall, term, action_time: time, quorum_loss_time });
     }
 
     /// Returns since when the replica has been stopped.
     pub fn stop_replica(&mut self, time: Timestamp, replica: ReplicaId) -> Timestamp {
         let start = *self.stopped_replicas.entry(replica).or_insert(time);
-        let has_quorum = self.has_quorum();
-        if let Some((stall, _)) = &mut self.open_stall {
-            stall.is_quorum_intact &= has_quorum;
+        if !self.has_quorum() {
+            self.open_stalls
+                .iter_mut()
+                .for_each(|open| _ = open.quorum_loss_time.get_or_insert(time));
         }
         start
     }
@@ -108,8 +109,20 @@ impl FailoverTracker {
 
     /// A client received the sync reply of a mutation that was executed in `term`.
     pub fn acknowledge_mutation(&mut self, time: Timestamp, term: Term) {
-        if let Some((stall, _)) = self.open_stall.take_if(|(_, stopped)| term > *stopped) {
-            self.stalls.push(Stall { duration: time - stall.start, ..stall });
+        let count = self.open_stalls.partition_point(|open| open.action_time <= time);
+        // A stall that an earlier fault left open saw no mutation, so nothing can be said of it.
+        let mut faults = self.open_stalls[..count]
+            .chunk_by(|first, second| first.stall.fault_id == second.stall.fault_id);
+        if let Some([open, ..]) = faults.next_back()
+            && term > open.term
+        {
+            let is_quorum_intact = open.quorum_loss_time.is_none_or(|loss| loss > time);
+            self.stalls.push(Stall {
+                duration: time - open.stall.start,
+                is_quorum_intact,
+                ..open.stall
+            });
+            self.open_stalls.drain(..count);
         }
     }
 }

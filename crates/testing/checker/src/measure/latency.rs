@@ -5,18 +5,51 @@ use std::time::Duration;
 
 use flushline_protocol::{ShardId, Timestamp};
 use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
 
 use crate::clients::Invocation;
 use crate::faults::{AFTERMATH, FaultTimeline};
 use crate::{Latency, Measurements, TIMELINE_INTERVAL};
 
 /// Microseconds, to two significant digits.
+#[derive(Serialize, Deserialize)]
 struct Distribution {
+    #[serde(with = "recorded_values")]
     histogram: Histogram<u64>,
     max: Duration,
     /// The operations that ended without a result.
     failure_count: u64,
 }
+
+mod recorded_values {
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::{Distribution, Histogram};
+
+    pub fn serialize<S: Serializer>(
+        histogram: &Histogram<u64>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        let values =
+            histogram.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value()));
+        Vec::from_iter(values).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Histogram<u64>, D::Error> {
+        let mut histogram = Distribution::default().histogram;
+        for (value, count) in Vec::deserialize(deserializer)? {
+            histogram.record_n(value, count).map_err(D::Error::custom)?;
+        }
+        Ok(histogram)
+    }
+}
+
+/// Parts of intervals of the timeline, by their starts.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LatencyIntervals(BTreeMap<Timestamp, Distribution>);
 
 impl Default for Distribution {
     fn default() -> Self {
@@ -51,7 +84,7 @@ impl Distribution {
 }
 
 /// The operations of one lane.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LatencyRecorder {
     net: Distribution,
     striped_net: Distribution,
@@ -59,7 +92,7 @@ pub(crate) struct LatencyRecorder {
     healthy_during_faults: Distribution,
     fault_free: Distribution,
     fsync_recovery: Distribution,
-    /// The open intervals, by their starts.
+    /// The intervals of this window, by their starts.
     intervals: BTreeMap<Timestamp, Distribution>,
 }
 
@@ -95,6 +128,10 @@ impl LatencyRecorder {
         }
     }
 
+    pub fn take_intervals(&mut self) -> LatencyIntervals {
+        LatencyIntervals(std::mem::take(&mut self.intervals))
+    }
+
     pub fn record_fsync_recovery(&mut self, delay: Duration) {
         self.fsync_recovery.record_latency(delay);
     }
@@ -107,36 +144,33 @@ impl LatencyRecorder {
     }
 }
 
-/// The closed intervals of all lanes.
+/// The intervals of all lanes.
 #[derive(Default)]
 pub(crate) struct LatencyTimeline {
     all: Distribution,
+    open_intervals: BTreeMap<Timestamp, Distribution>,
     intervals: Vec<(Timestamp, Latency)>,
 }
 
 impl LatencyTimeline {
-    pub fn close_intervals<'a>(
-        &mut self,
-        now: Timestamp,
-        recorders: impl Iterator<Item = &'a mut LatencyRecorder>,
-    ) {
-        let mut sums = BTreeMap::<Timestamp, Distribution>::new();
-        for recorder in recorders {
-            for (start, part) in
-                recorder.intervals.extract_if(.., |&start, _| now - start >= TIMELINE_INTERVAL)
-            {
-                sums.entry(start).or_default().add_distribution(&part);
-            }
+    pub fn add_intervals(&mut self, parts: LatencyIntervals) {
+        for (start, part) in parts.0 {
+            self.open_intervals.entry(start).or_default().add_distribution(&part);
         }
-        for (start, sum) in sums {
+    }
+
+    pub fn close_intervals(&mut self, now: Timestamp) {
+        for (start, sum) in
+            self.open_intervals.extract_if(.., |&start, _| now - start >= TIMELINE_INTERVAL)
+        {
             let operation_count = sum.histogram.len() - sum.failure_count;
             self.intervals.push((start, Latency { operation_count, ..sum.to_summary() }));
             self.all.add_distribution(&sum);
         }
     }
 
-    pub fn into_measurements(mut self, mut recorders: Vec<LatencyRecorder>) -> Measurements {
-        self.close_intervals(crate::partition::END_OF_TIME, recorders.iter_mut());
+    pub fn into_measurements(mut self, recorders: &[LatencyRecorder]) -> Measurements {
+        self.close_intervals(crate::partition::END_OF_TIME);
         let sum_parts = |select_part: fn(&LatencyRecorder) -> &Distribution| {
             let mut sum = Distribution::default();
             recorders.iter().for_each(|recorder| sum.add_distribution(select_part(recorder)));

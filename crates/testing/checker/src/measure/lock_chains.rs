@@ -47,6 +47,14 @@ impl WaitGraph {
         self.edges.retain(|_, edge| !is_ended(edge.1));
     }
 
+    pub(crate) fn find_blocker(&self, waiter: RequestId) -> Option<RequestId> {
+        Some(self.edges.get(&waiter)?.0)
+    }
+
+    pub(crate) fn iterate_requests(&self) -> impl Iterator<Item = RequestId> {
+        self.edges.iter().flat_map(|(&waiter, &(blocker, _))| [waiter, blocker])
+    }
+
     pub fn measure_max_depth(&mut self) -> u32 {
         self.sample_depth();
         self.max_depth

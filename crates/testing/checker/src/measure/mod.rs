@@ -5,5 +5,5 @@ mod latency;
 mod lock_chains;
 
 pub(crate) use self::failovers::FailoverTracker;
-pub(crate) use self::latency::{LatencyRecorder, LatencyTimeline};
+pub(crate) use self::latency::{LatencyIntervals, LatencyRecorder, LatencyTimeline};
 pub use self::lock_chains::WaitGraph;

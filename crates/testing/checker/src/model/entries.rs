@@ -172,7 +172,7 @@ impl Evaluation<'_> {
 
     pub fn check_fresh(&self, child: Child) -> Checked<()> {
         require_condition(is_directory(child) || !child.id.is_striped(), EINVAL)?;
-        let granted_numbers = 1..self.get_state(child.id.shard())?.next_number;
+        let granted_numbers = 1..self.get_state(child.id.shard())?.get_next_number();
         require_condition(granted_numbers.contains(&child.id.to_granted().number()), EINVAL)?;
         child.id.iter_stripes().try_for_each(|stripe| {
             require_condition(self.get_state(stripe.shard())?.get_inode(stripe).is_none(), EINVAL)

@@ -7,7 +7,7 @@ use flushline_protocol::{
     ShardId, Success,
 };
 
-use super::{CallTime, Effect, Footprint, Object, PageRange, ShardState};
+use super::{CallTime, Effect, Footprint, Object, PageRange, ShardState, StateView};
 use crate::request::{HistoryVersion, Request};
 
 pub(super) const READ: u16 = 4;
@@ -46,7 +46,7 @@ pub(super) fn reject_hidden_stripe(id: InodeId) -> Checked<()> {
 ///
 /// The fields of a result that do not follow from the namespace are zero.
 pub(crate) fn evaluate_call(
-    states: &[&ShardState],
+    states: &[&dyn StateView],
     &Request { id, ref call, version, .. }: &Request,
     footprint: &mut Footprint,
 ) -> Result<OperationResult, ForeignShard> {
@@ -66,7 +66,7 @@ pub(crate) fn evaluate_call(
 }
 
 pub(super) struct Evaluation<'a> {
-    states: &'a [&'a ShardState],
+    states: &'a [&'a dyn StateView],
     id: RequestId,
     pub caller: &'a Credentials,
     pub time: FileTime,
@@ -102,7 +102,7 @@ impl<'a> Evaluation<'a> {
                 Ok(Success::XattrNames(self.read_inode(*inode)?.xattrs.into_keys().collect()))
             }
             Statfs { shard } => {
-                let inode_count = self.get_state(*shard)?.inode_count;
+                let inode_count = self.get_whole_state(*shard)?.inode_count;
                 Ok(Success::Usage { inode_count, capacity_bytes: 0, used_bytes: 0 })
             }
             Watch { directory } => {
@@ -152,13 +152,17 @@ impl<'a> Evaluation<'a> {
         ))
     }
 
-    pub fn get_state(&self, shard: ShardId) -> Checked<&'a ShardState> {
-        let state = self.states.iter().find(|state| state.shard == shard);
+    pub fn get_state(&self, shard: ShardId) -> Checked<&'a dyn StateView> {
+        let state = self.states.iter().find(|state| state.get_shard() == shard);
         state.copied().ok_or(Failure::ForeignShard(shard))
     }
 
+    fn get_whole_state(&self, shard: ShardId) -> Checked<&'a ShardState> {
+        self.get_state(shard)?.as_state().ok_or(Failure::ForeignShard(shard))
+    }
+
     /// Records the read, and returns the state that holds `object`.
-    fn read_object(&mut self, object: Object) -> Checked<&'a ShardState> {
+    fn read_object(&mut self, object: Object) -> Checked<&'a dyn StateView> {
         self.footprint.reads.push(object);
         self.get_state(object.shard())
     }
@@ -277,7 +281,8 @@ impl<'a> Evaluation<'a> {
         let directory = self.find_local_stripe(directory)?;
         self.read_directory_stripe(directory, READ)?;
         let limit = limit as usize;
-        let state = self.read_object(Object::Contents(directory))?;
+        self.read_object(Object::Contents(directory))?;
+        let state = self.get_whole_state(directory.shard())?;
         let mut entries = state.list_entries(directory, after, limit + 1);
         let is_last = entries.len() <= limit;
         let next_name = entries.get(limit).map(|entry| entry.name.clone());
@@ -307,9 +312,9 @@ impl<'a> Evaluation<'a> {
 
     fn close(&mut self, id: InodeId, sequence: Sequence) -> Checked {
         let handle = RequestId { client: self.id.client, sequence };
-        require_condition(self.get_state(id.shard())?.handles.contains(&(id, handle)), EBADF)?;
+        require_condition(self.get_state(id.shard())?.has_handle(id, handle), EBADF)?;
         let mut inode = self.read_inode(id)?;
-        inode.open_count -= 1;
+        inode.open_count = inode.open_count.saturating_sub(1);
         self.write_inode(inode);
         self.footprint.effects.push(Effect::SetHandle { inode: id, handle, is_open: false });
         Ok(Success::Done)
@@ -317,7 +322,7 @@ impl<'a> Evaluation<'a> {
 
     fn grant_ids(&mut self, shard: ShardId, count: u32) -> Checked {
         require_condition((1..=MAX_GRANT_IDS).contains(&count), EINVAL)?;
-        let first = self.get_state(shard)?.next_number;
+        let first = self.get_state(shard)?.get_next_number();
         let number = first + u64::from(count);
         require_condition(number < InodeId::GRANTED_NUMBER_LIMIT, ENOSPC)?;
         self.footprint.effects.push(Effect::SetNextNumber { shard, number });

@@ -14,10 +14,12 @@ mod restored;
 mod state;
 mod stripes;
 mod times;
+mod view;
 
 use std::fmt;
 
-use flushline_protocol::{Child, Inode, InodeId, Name, RecordKey, RequestId, ShardId};
+use flushline_protocol::{Attributes, Child, Inode, InodeId, Name, RecordKey, RequestId, ShardId};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::evaluation::{ForeignShard, evaluate_call};
@@ -25,6 +27,7 @@ pub(crate) use self::restored::RestoredChange;
 pub(crate) use self::state::ShardState;
 pub(crate) use self::stripes::{is_stripe, merge_stripe_results};
 use self::times::CallTime;
+pub(crate) use self::view::{Excerpt, Overlay, StateView};
 
 /// A unit of dependency and conflict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,7 +70,7 @@ impl fmt::Display for Object {
 }
 
 /// One change to one shard. A value of `None` deletes.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Effect {
     SetEntry {
         parent: InodeId,
@@ -124,7 +127,24 @@ impl Effect {
         }
     }
 
-    fn shard(&self) -> ShardId {
+    /// Applies an `UpdateContents` to the `attributes` of its directory.
+    fn update_contents(&self, attributes: &mut Attributes) {
+        let Self::UpdateContents { directory, time, size_change, link_change, keeps_mtime } = *self
+        else {
+            return;
+        };
+        attributes.size = attributes.size.wrapping_add_signed(size_change);
+        attributes.link_count = attributes.link_count.wrapping_add_signed(link_change);
+        if is_stripe(directory) && !keeps_mtime {
+            attributes.device = attributes.device.checked_add(1).unwrap_or(1);
+        }
+        if let Some(time) = time.compute_next_ctime(attributes.ctime) {
+            attributes.mtime = if keeps_mtime { attributes.mtime } else { time };
+            attributes.ctime = time;
+        }
+    }
+
+    pub fn shard(&self) -> ShardId {
         match self {
             Self::SetEntry { parent: id, .. }
             | Self::SetInode { id, .. }
@@ -164,13 +184,11 @@ pub(crate) struct Footprint {
 }
 
 impl Footprint {
-    /// Removes and returns the part that belongs to `shard`.
-    pub fn take_part(&mut self, shard: ShardId) -> Self {
-        Self {
-            reads: self.reads.extract_if(.., |object| object.shard() == shard).collect(),
-            page: None,
-            effects: self.effects.extract_if(.., |effect| effect.shard() == shard).collect(),
-        }
+    /// Returns the part of a mutation's footprint that belongs to `shard`.
+    pub fn into_part(mut self, shard: ShardId) -> Self {
+        self.reads.retain(|object| object.shard() == shard);
+        self.effects.retain(|effect| effect.shard() == shard);
+        self
     }
 
     pub fn list_writes(&self) -> impl Iterator<Item = Object> {

@@ -4,11 +4,12 @@ use std::num::Wrapping;
 
 use flushline_history::hash_record;
 use flushline_protocol::{NamespaceRecord, RecordKey};
+use serde::{Deserialize, Serialize};
 
 use super::{Effect, ShardState};
 
 /// The difference between the restored records of two states.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct RestoredChange {
     pub digest: Wrapping<u64>,
     pub inode_count: i64,

@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::cold_records::ColdRecords;
 use super::pages::{build_page, iterate_pages};
-use super::{Effect, Object, is_stripe};
+use super::{Effect, Object};
 use crate::spill::{ColdTable, SpillContext};
 
 /// An [`Inode`] in half the space, since few have more than attributes.
@@ -237,22 +237,13 @@ impl ShardState {
                     .map_or_else(|| get_spilled_inode(id).is_some(), |inode| inode.is_some());
                 self.inode_count -= u64::from(existed);
             }
-            Effect::UpdateContents { directory, time, size_change, link_change, keeps_mtime } => {
+            Effect::UpdateContents { directory, .. } => {
                 let slot = hot.inodes.entry(directory);
                 // The directory is absent only after a conflict, which the caller reports.
                 if let Some(inode) =
                     slot.or_insert_with(|| get_spilled_inode(directory).map(CompactInode::from))
                 {
-                    let attributes = inode.attributes_mut();
-                    attributes.size = attributes.size.wrapping_add_signed(size_change);
-                    attributes.link_count = attributes.link_count.wrapping_add_signed(link_change);
-                    if is_stripe(directory) && !keeps_mtime {
-                        attributes.device = attributes.device.checked_add(1).unwrap_or(1);
-                    }
-                    if let Some(time) = time.compute_next_ctime(attributes.ctime) {
-                        attributes.mtime = if keeps_mtime { attributes.mtime } else { time };
-                        attributes.ctime = time;
-                    }
+                    effect.update_contents(inode.attributes_mut());
                 }
             }
             Effect::SetParent { directory, parent } => {

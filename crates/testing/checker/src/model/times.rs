@@ -1,13 +1,14 @@
 //! How a mutation changes the times of an inode.
 
 use flushline_protocol::FileTime;
+use serde::{Deserialize, Serialize};
 
 use crate::request::HistoryVersion;
 
 /// A ctime that is further ahead of a caller's clock is taken to come from a wrong clock.
 const MAX_CLOCK_SKEW_NS: i64 = 300_000_000_000;
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CallTime(pub FileTime, pub HistoryVersion);
 
 impl CallTime {

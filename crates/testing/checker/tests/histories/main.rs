@@ -5,6 +5,7 @@ mod builder;
 mod incomplete;
 mod measurements;
 mod namespace;
+mod nodes;
 mod porcupine;
 mod rules;
 mod spill;

@@ -4,8 +4,8 @@ use std::fs::File;
 use std::path::Path;
 use std::time::Duration;
 
-use flushline_checker::{AuditWriter, CheckReport, SpillConfig};
-use flushline_history::{ClientEvent, RunDirectory, ScanEvent, Source, StreamWriter};
+use flushline_checker::{CheckReport, SpillConfig};
+use flushline_history::{ClientEvent, DiskEvent, ScanEvent, SectorState};
 use flushline_protocol::{
     Attributes, Child, ClientId, DirectoryEntry, InodeId, LogPosition, NamespaceRecord, Notice,
     Operation, Success, Timestamp,
@@ -13,6 +13,7 @@ use flushline_protocol::{
 
 use crate::builder::{FOLLOWER, History, to_position};
 use crate::namespace::*;
+use crate::nodes::{LONG_WINDOW, check_on_nodes};
 use crate::spill::list_temporary_files;
 
 const SPILL_DELAY: Duration = Duration::from_secs(1);
@@ -158,46 +159,32 @@ fn operations_after_a_read_failure_are_not_counted_as_checked() {
 }
 
 #[test]
-fn read_failure_on_an_agent_is_an_error() {
+fn read_failure_on_a_node_without_shards_is_a_gap() {
     const WRITE_COUNT: u64 = 2000;
     /// Each write has its own row.
     const SECTOR_STRIDE: usize = 64;
 
     let mut history = History::new();
-    for sector in (0..).step_by(SECTOR_STRIDE).take(WRITE_COUNT as usize) {
-        history.write_sector(FOLLOWER, sector, None);
-    }
+    let write_sector = |sector| {
+        let write_id = history.write_sector(FOLLOWER, sector, None);
+        SectorState { sector, write_id, checksum: write_id as u32, initial_checksum: None }
+    };
+    let sectors =
+        (0..).step_by(SECTOR_STRIDE).take(WRITE_COUNT as usize).map(write_sector).collect();
     history.flush_disk(FOLLOWER);
     history.advance_time(SpillConfig::new(None).delay);
     history.flush_disk(FOLLOWER);
-    let spilled_record_count = history.records.len();
-    let crash_time = history.now + Duration::from_nanos(1);
-    history.cut_power(FOLLOWER, 0, 0);
-    let (spilled_records, crash_records) = history.records.split_at(spilled_record_count);
+    let spill_time = history.now;
+    history.advance_time(Duration::from_secs(10));
+    history.record_disk(FOLLOWER, DiskEvent::PowerLost { crash_id: 1, sectors });
 
     for has_failure in [false, true] {
-        let guard = tempfile::tempdir().unwrap();
-        let directory = RunDirectory::new(guard.path());
-        let sources = [Source::Server(FOLLOWER), Source::Disk(FOLLOWER)];
-        let mut writers = sources.map(|source| StreamWriter::open(&directory, source).unwrap());
-        let mut audit = AuditWriter::open(&directory, FOLLOWER, &history.build_config()).unwrap();
-        for (source, writer) in sources.iter().zip(&mut writers) {
-            for (_, record) in spilled_records.iter().filter(|(other, _)| other == source) {
-                writer.append(record.time, &record.event).unwrap();
+        let report = check_on_nodes(&history, LONG_WINDOW, |end, directory| {
+            if has_failure && end > spill_time && directory.exists() {
+                truncate_temporary_files(directory);
             }
-            writer.advance_watermark(crash_time);
-        }
-        audit.audit_new_records().unwrap();
-        if has_failure {
-            truncate_temporary_files(guard.path());
-        }
-        let [_, disk_writer] = &mut writers;
-        for (_, record) in crash_records {
-            disk_writer.append(record.time, &record.event).unwrap();
-        }
-        writers.into_iter().for_each(|writer| writer.finish().unwrap());
-        let result = audit.finish().map_err(|error| error.to_string());
-        assert_eq!(result.is_err(), has_failure, "{result:?}");
-        assert!(result.err().is_none_or(|message| message.contains("temporary file")));
+        });
+        let has_gap = report.gaps.iter().any(|gap| gap.contains("temporary file"));
+        assert_eq!((has_gap, report.violations), (has_failure, Vec::new()));
     }
 }

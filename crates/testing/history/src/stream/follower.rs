@@ -4,8 +4,10 @@ use flushline_protocol::Timestamp;
 use serde::de::DeserializeOwned;
 
 use super::{StreamError, StreamReader};
+use crate::ClockMap;
 
-/// Reads a stream by time. The stream need not exist yet. The default is an empty, ended stream.
+/// Reads a stream by its times after their conversion with a `clock`. The stream need not exist yet.
+/// The default is an empty, ended stream.
 #[derive(Default)]
 pub struct StreamFollower {
     /// Present until the file is opened.
@@ -27,16 +29,16 @@ impl StreamFollower {
     /// Returns the time of the next record, or a lower bound while that has yet to be written. At
     /// the end of the stream it is `u64::MAX`.
     #[inline]
-    pub fn find_next_time(&mut self) -> Result<Timestamp, StreamError> {
+    pub fn find_next_time(&mut self, clock: &ClockMap) -> Result<Timestamp, StreamError> {
         if let Some(path) = self.path.take_if(|path| !self.is_following || path.exists()) {
             self.reader = Some(StreamReader::open(&path)?);
         }
         let mut bound = Timestamp(0);
         if let Some(reader) = &mut self.reader {
             if let Some(time) = reader.peek_time()? {
-                return Ok(time);
+                return Ok(clock.convert_time(time));
             }
-            bound = reader.watermark();
+            bound = clock.convert_time(reader.watermark());
         }
         Ok(if self.is_following { bound } else { Timestamp(u64::MAX) })
     }
@@ -46,9 +48,10 @@ impl StreamFollower {
     pub fn read_before<T: DeserializeOwned>(
         &mut self,
         end: Timestamp,
+        clock: &ClockMap,
         handle_event: impl FnMut(Timestamp, T),
     ) -> Result<Timestamp, StreamError> {
-        self.read_at_most(usize::MAX, end, handle_event)
+        self.read_at_most(usize::MAX, end, clock, handle_event)
     }
 
     /// Like [`Self::read_before`], but stops after `limit` events.
@@ -56,22 +59,23 @@ impl StreamFollower {
         &mut self,
         limit: usize,
         end: Timestamp,
+        clock: &ClockMap,
         mut handle_event: impl FnMut(Timestamp, T),
     ) -> Result<Timestamp, StreamError> {
         for _ in 0..limit {
-            let next_time = self.find_next_time()?;
+            let next_time = self.find_next_time(clock)?;
             let Some(reader) = self.reader.as_mut().filter(|_| next_time < end) else {
                 return Ok(next_time);
             };
-            match reader.peek_time()? {
+            let time = match reader.peek_time()?.map(|time| clock.convert_time(time)) {
                 None => return Ok(next_time),
                 Some(time) if time >= end => return Ok(time),
-                Some(_) => {}
-            }
-            if let Some((time, event, _)) = reader.read_event()? {
+                Some(time) => time,
+            };
+            if let Some((_, event, _)) = reader.read_event()? {
                 handle_event(time, event);
             }
         }
-        self.find_next_time()
+        self.find_next_time(clock)
     }
 }

@@ -11,6 +11,7 @@
 use std::time::Duration;
 
 use flushline_agent::AgentError;
+use flushline_history::ClockMap;
 use flushline_protocol::Timestamp;
 use flushline_transport::read_clock;
 
@@ -21,11 +22,21 @@ const MAX_DRIFT_PPM: i64 = 200;
 /// Makes it unlikely that the uncertainty grows during a run, which costs a second check.
 const INITIAL_MARGIN_NS: i64 = 1_000_000;
 
+#[derive(Default)]
+pub struct Clocks {
+    /// By agent.
+    pub estimates: Vec<ClockEstimate>,
+    /// The end of the calibration.
+    pub start: Timestamp,
+    /// No later exchange changes a converted time before this one.
+    pub final_until: Timestamp,
+}
+
 /// An offset is the controller's clock minus the agent's, in nanoseconds.
 #[derive(Clone, Default)]
 pub struct ClockEstimate {
     /// The agent's time and `offset_ns` at the first and last exchange with each offset.
-    samples: Vec<(Timestamp, i64)>,
+    pub map: ClockMap,
     /// Moves only when it leaves the interval, so that converted times stay smooth.
     offset_ns: i64,
     min_offset_ns: i64,
@@ -36,16 +47,7 @@ pub struct ClockEstimate {
 
 impl ClockEstimate {
     pub fn to_local_time(&self, time: Timestamp) -> Timestamp {
-        let (before, after) =
-            self.samples.split_at(self.samples.partition_point(|sample| sample.0 <= time));
-        let offset_ns = match (before.last(), after.first()) {
-            (Some(&(start, start_ns)), Some(&(end, end_ns))) => {
-                let change = i128::from(end_ns - start_ns) * i128::from(time.0 - start.0);
-                start_ns + (change / i128::from(end.0 - start.0)) as i64
-            }
-            (before, after) => before.or(after).map_or(0, |sample| sample.1),
-        };
-        Timestamp(time.0.saturating_add_signed(offset_ns))
+        self.map.convert_time(time)
     }
 
     fn get_error_ns(&self) -> i64 {
@@ -69,13 +71,13 @@ impl ClockEstimate {
         self.max_error_ns = self.max_error_ns.max(self.get_error_ns());
         self.offset_ns = self.offset_ns.clamp(min_ns, max_ns);
         // A machine that has rebooted reports earlier times again.
-        self.samples.truncate(self.samples.partition_point(|sample| sample.0 < remote));
-        if let [.., (_, first_ns), (_, last_ns)] = self.samples[..]
+        self.map.samples.truncate(self.map.samples.partition_point(|sample| sample.0 < remote));
+        if let [.., (_, first_ns), (_, last_ns)] = self.map.samples[..]
             && [first_ns, last_ns] == [self.offset_ns; 2]
         {
-            self.samples.pop();
+            self.map.samples.pop();
         }
-        self.samples.push((remote, self.offset_ns));
+        self.map.samples.push((remote, self.offset_ns));
     }
 }
 
@@ -86,34 +88,43 @@ impl Testbed {
             return Duration::ZERO;
         }
         // An agent that may restart, and so reset its clock, records only final scans.
-        let agents = (0..self.agents().len()).filter(|&agent| !self.may_restart(agent));
+        let agents = self.list_checking_agents();
         let max_error_ns = agents.map(|agent| self.get_clock(agent).max_error_ns).max();
         2 * Duration::from_nanos(max_error_ns.unwrap_or(0) as u64)
     }
 
     pub(super) fn get_clock(&self, agent: usize) -> ClockEstimate {
-        self.clocks.lock()[agent].clone()
+        self.clocks.lock().estimates[agent].clone()
     }
 
     pub(super) fn calibrate_clocks(&self) -> Result<(), AgentError> {
         (0..CALIBRATION_EXCHANGE_COUNT).try_for_each(|_| self.measure_clocks(&|_| true))?;
-        for clock in self.clocks.lock().iter_mut() {
+        let mut clocks = self.clocks.lock();
+        clocks.start = clocks.final_until;
+        for clock in &mut clocks.estimates {
             clock.max_error_ns = clock.get_error_ns() + INITIAL_MARGIN_NS;
         }
         Ok(())
+    }
+
+    /// Call it repeatedly during a run, from one thread. On one machine it does nothing.
+    pub fn compare_clocks(&self) -> Result<(), AgentError> {
+        self.measure_clocks(&|agent| !self.has_private_agent() && !self.may_restart(agent))
     }
 
     pub(super) fn measure_clocks(
         &self,
         is_selected: &impl Fn(usize) -> bool,
     ) -> Result<(), AgentError> {
+        let start = read_clock();
         let start_exchange = |agent| (agent, read_clock(), self.start_clock_read(agent));
         let agents = (0..self.agents().len()).filter(|&agent| is_selected(agent));
         let exchanges: Vec<_> = agents.map(start_exchange).collect();
         for (agent, sent, reply) in exchanges {
             let (remote, received) = reply.wait_with_arrival_time()?;
-            self.clocks.lock()[agent].add_exchange(sent, remote, received);
+            self.clocks.lock().estimates[agent].add_exchange(sent, remote, received);
         }
+        self.clocks.lock().final_until = start;
         Ok(())
     }
 }
@@ -136,7 +147,7 @@ mod tests {
             let time = Timestamp(remote.0 - 1000);
             conversions.push((time, clock.to_local_time(time)));
         }
-        assert!(clock.samples.len() > 10, "the offset must have moved");
+        assert!(clock.map.samples.len() > 10, "the offset must have moved");
         for (time, converted) in conversions {
             assert!(clock.to_local_time(Timestamp(time.0 - 10)) < converted);
             assert!(clock.to_local_time(Timestamp(time.0 + 10)) > converted);

@@ -1,13 +1,17 @@
 //! The controller's handle on a cluster under test.
 
 mod actions;
+mod check;
 mod clocks;
 mod download;
+mod remote;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicU32;
 use std::sync::mpsc::{self, Receiver};
 
 pub use actions::ActionOutcome;
+pub use check::AgentCheck;
 use flushline_agent::{
     AgentError, AgentRole, Deployment, DeploymentConfig, Inventory, ProcessStatistics,
     ServerObservation,
@@ -16,8 +20,11 @@ use flushline_campaign::{Campaign, Observation, Placement, Starvation};
 use flushline_history::RunDirectory;
 use flushline_transport::ClusterDirectory;
 use parking_lot::Mutex;
+pub use remote::RemoteRun;
 
-use crate::message::{CallLoad, GetLoadStatistics, ListStarvation, ScanReplicas, StartLoad};
+use crate::message::{
+    CallLoad, EndStreams, GetLoadStatistics, ListStarvation, ScanReplicas, StartLoad,
+};
 use crate::{LoadProcessConfig, LoadRequest, LoadStatus, TestConfig};
 
 /// A [`Deployment`], to which it dereferences, with the requests of the harness.
@@ -27,9 +34,8 @@ pub struct Testbed {
     deployment: Deployment,
     directory: RunDirectory,
     config: TestConfig,
-    /// By agent.
-    clocks: Mutex<Vec<clocks::ClockEstimate>>,
-    mirrors: Mutex<Vec<download::Mirrors>>,
+    clocks: Mutex<clocks::Clocks>,
+    check_count: AtomicU32,
     /// Dropped after `deployment`, when no process needs the secrets any more.
     secrets: Mutex<Option<RunSecrets>>,
 }
@@ -73,8 +79,11 @@ impl Testbed {
         Ok(Self {
             directory: RunDirectory::new(deployment.directory().path()),
             config: TestConfig::from_deployment(deployment.config())?,
-            clocks: Mutex::new(vec![Default::default(); deployment.get_state().machines.len()]),
-            mirrors: Mutex::default(),
+            clocks: Mutex::new(clocks::Clocks {
+                estimates: vec![Default::default(); deployment.get_state().machines.len()],
+                ..Default::default()
+            }),
+            check_count: AtomicU32::new(0),
             secrets: Mutex::default(),
             deployment,
         })
@@ -94,10 +103,19 @@ impl Testbed {
         self.calibrate_clocks()
     }
 
-    /// Ends all processes and finishes the history. For a run on other machines, it also downloads
-    /// the history, the logs and the crash records.
-    pub fn stop(&self) -> Result<(), AgentError> {
-        self.stop_and_collect(|| self.download_run_files())
+    /// Ends all processes and finishes their streams. The agents serve their files until
+    /// [`Deployment::close`].
+    pub fn stop_processes(&self) -> anyhow::Result<()> {
+        self.stop_servers().and(self.call_all(EndStreams {}))?;
+        if self.config.has_external_faults && !self.has_private_agent() {
+            // An agent that may restart runs no checker, so the controller checks its scans.
+            self.measure_clocks(&|agent| self.may_restart(agent))?;
+            self.download_history(
+                (0..self.agents().len()).filter(|&it| self.may_restart(it)),
+                true,
+            )?;
+        }
+        Ok(())
     }
 
     /// See [`Deployment::abandon_cluster`].
@@ -186,6 +204,10 @@ impl Testbed {
     /// Whether the run expects to lose `agent` and to get it back.
     fn may_restart(&self, agent: usize) -> bool {
         self.config.has_external_faults && !self.agents()[agent].roles.contains(&AgentRole::Load)
+    }
+
+    fn list_checking_agents(&self) -> impl Iterator<Item = usize> + Clone {
+        (0..self.agents().len()).filter(|&agent| !self.may_restart(agent))
     }
 
     fn find_load_agent(&self, load_index: u32) -> Result<usize, AgentError> {

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use flushline_agent::reject_request;
-use flushline_checker::read_encoded_record;
-use flushline_history::{RunDirectory, Source, StreamCursor, StreamReader};
+use flushline_disk::{CrashSummary, list_crash_chains};
+use flushline_history::{Event, RunDirectory, Source, StreamCursor, StreamReader};
+use rayon::prelude::*;
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 
@@ -20,6 +21,7 @@ const MAX_CHUNK_BYTES: u64 = 4 << 20;
 
 fn get_group_directory(directory: &RunDirectory, group: FileGroup) -> PathBuf {
     match group {
+        FileGroup::History => directory.history_directory(),
         FileGroup::Logs => directory.log_directory(),
         FileGroup::Crashes => directory.crash_directory(),
         FileGroup::Images => directory.image_directory(),
@@ -39,12 +41,21 @@ pub(crate) fn get_file_path(
     Ok(get_group_directory(directory, group).join(name))
 }
 
-pub fn list_files(directory: &RunDirectory, group: FileGroup) -> anyhow::Result<Vec<String>> {
+pub fn list_files(
+    directory: &RunDirectory,
+    group: FileGroup,
+) -> anyhow::Result<Vec<(String, u64)>> {
     let path = get_group_directory(directory, group);
     if !path.exists() {
         return Ok(Vec::new());
     }
-    path.read_dir()?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    let describe_entry = |entry: std::fs::DirEntry| {
+        Ok((
+            entry.file_name().to_string_lossy().into_owned(),
+            entry.path().metadata()?.blocks() * 512,
+        ))
+    };
+    path.read_dir()?.map(|entry| describe_entry(entry?)).collect()
 }
 
 pub fn read_file(
@@ -67,7 +78,6 @@ pub fn read_file(
 pub fn read_history(
     directory: &RunDirectory,
     cursors: &BTreeMap<Source, StreamCursor>,
-    is_deferred: impl Fn(Source) -> bool,
 ) -> anyhow::Result<CompressedChunks> {
     if !directory.history_directory().exists() {
         return Ok(CompressedChunks::compress(&[])?);
@@ -78,17 +88,28 @@ pub fn read_history(
         let (mut records, mut events) = (Vec::new(), Vec::new());
         while records.len() < MAX_CHUNK_RECORDS
             && events.len() < MAX_CHUNK_EVENT_BYTES
-            && let Some((time, event)) = read_encoded_record(&mut reader)?
+            && let Some((time, _, event)) = reader.read_event::<Event>()?
         {
             records.push((time, event.len()));
             events.extend_from_slice(event);
         }
-        let (cursor, watermark) = (reader.cursor(), reader.watermark());
-        Ok(HistoryChunk { source, records, events: events.into(), cursor, watermark })
+        Ok(HistoryChunk { source, records, events: events.into(), cursor: reader.cursor() })
     };
     let sources = directory.open_streams()?.into_iter().map(|stream| stream.source());
-    let chunks = sources.filter(|&source| !is_deferred(source)).map(read_chunk);
+    let chunks = sources.map(read_chunk);
     Ok(CompressedChunks::compress(&chunks.collect::<anyhow::Result<Vec<_>>>()?)?)
+}
+
+/// Rebuilds the image of each crash record in `directory`.
+pub fn replay_crashes(
+    directory: &RunDirectory,
+    record_progress: impl Fn() + Sync,
+) -> std::io::Result<Vec<Result<CrashSummary, String>>> {
+    let directory = directory.crash_directory();
+    let chains = if directory.is_dir() { list_crash_chains(&directory)? } else { Vec::new() };
+    let results =
+        chains.par_iter().flat_map_iter(|chain| chain.replay()).inspect(|_| record_progress());
+    Ok(results.map(|it| it.map(|crash| crash.summary).map_err(|error| error.to_string())).collect())
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 mod actions;
 mod base_image;
 mod bulk_load;
+mod check;
 mod drives;
 mod files;
 mod scan;
@@ -11,7 +12,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::ensure;
 use bytes::Bytes;
@@ -20,8 +21,7 @@ use flushline_agent::{
     ServerState, reject_request,
 };
 use flushline_campaign::Starvation;
-use flushline_checker::AuditWriter;
-use flushline_dataset::{Dataset, NamespaceConfig};
+use flushline_dataset::Dataset;
 use flushline_disk::BlockDevice;
 use flushline_drive::{DriveFault, DriveHost};
 use flushline_faults::{CrashPoint, Mutant};
@@ -32,8 +32,9 @@ use parking_lot::{Mutex, RwLock};
 use rustix::process::{Pid, Signal, kill_process};
 
 pub(crate) use self::files::get_file_path;
+pub use self::files::replay_crashes;
 use crate::load::LoadProcess;
-use crate::message::{CallLoad, CompressedChunks, ReadHistory, TestRequest};
+use crate::message::{CallLoad, TestRequest};
 use crate::{LoadProcessConfig, LoadStatus, StarvationMonitor, TestConfig};
 
 struct ManagedLoad {
@@ -53,7 +54,10 @@ struct TestExtension {
     initial_crash_points: Mutex<BTreeMap<ReplicaId, Vec<CrashPoint>>>,
     load_processes: Arc<Mutex<BTreeMap<u32, Arc<ManagedLoad>>>>,
     starvation_monitor: Mutex<Option<StarvationMonitor>>,
-    audits: Mutex<Vec<AuditWriter>>,
+    /// With the number of its attempt.
+    checker_node: Mutex<Option<(u32, Arc<Mutex<check::RunningNode>>)>>,
+    /// Whether every history stream has ended.
+    has_stopped: Arc<AtomicBool>,
 }
 
 /// An [`ExtensionFactory`](flushline_agent::ExtensionFactory). Unless the deployment allows faults,
@@ -82,7 +86,8 @@ pub fn create_extension(
         initial_crash_points: Mutex::default(),
         load_processes: Arc::default(),
         starvation_monitor: Mutex::default(),
-        audits: Mutex::default(),
+        checker_node: Mutex::default(),
+        has_stopped: Arc::default(),
     }))
 }
 
@@ -179,13 +184,22 @@ impl Extension for TestExtension {
                 call.answer_with(|_| self.list_starvation(machine))
             }
             TestRequest::ScanReplicas(call) => call.answer_with(|_| self.scan_replicas(machine)),
-            TestRequest::StartAudits(call) => call.answer_with(|call| {
-                let open_audit = |(replica, _)| AuditWriter::open(directory, replica, &call.config);
-                let audits = machine.list_addresses().into_iter().map(open_audit);
-                *self.audits.lock() = audits.collect::<Result<_, _>>()?;
+            TestRequest::StartCheck(call) => {
+                call.answer_with(|call| self.start_check(machine, call))
+            }
+            TestRequest::ExchangeBatches(call) => {
+                call.answer_with(|call| self.exchange_batches(call.attempt, call.input))
+            }
+            TestRequest::ReplayCrashes(call) => call.answer_with(|_| {
+                Ok(replay_crashes(directory, || machine.context.record_progress())?)
+            }),
+            TestRequest::ReadHistory(call) => {
+                call.answer_with(|call| files::read_history(directory, &call.cursors))
+            }
+            TestRequest::EndStreams(call) => call.answer_with(|_| {
+                self.has_stopped.store(true, Ordering::SeqCst);
                 Ok(())
             }),
-            TestRequest::ReadHistory(call) => call.answer_with(|call| self.read_history(call)),
             TestRequest::ListFiles(call) => {
                 call.answer_with(|call| files::list_files(directory, call.group))
             }
@@ -198,20 +212,7 @@ impl Extension for TestExtension {
 
 impl TestExtension {
     fn build_dataset(&self, machine: &Machine) -> Dataset {
-        let empty = NamespaceConfig { files: 0, ..Default::default() };
-        let namespace = self.config.namespace.as_ref().unwrap_or(&empty);
-        Dataset::new(namespace, machine.context.config.cluster.shards, self.config.seed)
-    }
-
-    fn read_history(&self, request: ReadHistory) -> anyhow::Result<CompressedChunks> {
-        let mut audits = self.audits.lock();
-        if request.is_final {
-            audits.drain(..).try_for_each(AuditWriter::finish)?;
-        }
-        audits.iter_mut().try_for_each(AuditWriter::audit_new_records)?;
-        let is_deferred =
-            |source| !audits.is_empty() && matches!(source, Source::Server(_) | Source::Disk(_));
-        files::read_history(&self.directory, &request.cursors, is_deferred)
+        self.config.build_dataset(machine.context.config.cluster.shards)
     }
 
     fn start_load(&self, machine: &Machine, config: &LoadProcessConfig) -> anyhow::Result<()> {

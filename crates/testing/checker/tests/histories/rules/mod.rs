@@ -14,10 +14,12 @@ mod sessions;
 mod stripes;
 mod transactions;
 
-use flushline_checker::Rule;
+use flushline_checker::{CheckReport, Rule};
+use flushline_protocol::Timestamp;
 use strum::IntoEnumIterator;
 
 use crate::builder::{History, build_immediate_spill};
+use crate::nodes::{LONG_WINDOW, SHORT_WINDOW, check_on_nodes};
 use crate::streams::check_streams;
 
 /// Turns each scenario into a test that runs it without and with its fault.
@@ -42,8 +44,10 @@ fn assert_detected(rule: Rule, write_scenario: fn(&mut History, bool)) {
         let mut history = History::new();
         write_scenario(&mut history, is_faulty);
         let report = history.check_history();
-        assert_eq!(check_streams(&history, false), report, "streams in files");
-        assert_eq!(check_streams(&history, true), report, "audits on an agent");
+        assert_eq!(check_streams(&history), report, "streams in files");
+        assert_eq!(check_on_nodes(&history, SHORT_WINDOW, |_, _| ()), report, "several nodes");
+        let long_report = check_on_nodes(&history, LONG_WINDOW, |_, _| ());
+        assert_eq!(list_rules(&long_report), list_rules(&report), "long windows");
         history.spill = Some(build_immediate_spill());
         assert_eq!(history.check_history(), report, "cold records");
         report.violations
@@ -78,4 +82,8 @@ fn every_rule_has_a_scenario() {
     ];
     let missing: Vec<_> = Rule::iter().filter(|rule| !covered.concat().contains(rule)).collect();
     assert_eq!(missing, []);
+}
+
+fn list_rules(report: &CheckReport) -> Vec<(Rule, Timestamp)> {
+    report.violations.iter().map(|violation| (violation.rule, violation.time)).collect()
 }

@@ -104,9 +104,10 @@ fn keep_subscription_of_closed_connection(history: &mut History, is_faulty: bool
 /// A rename into the directory returns from its other shard, and a create overtakes its resolution.
 fn announce_later_call_first(history: &mut History, is_faulty: bool) {
     let renamed = Ok(Success::Renamed { moved: F, replaced: None });
-    history.run_transaction(build_rename(A, "f", B, "f"), renamed.clone());
-    history.drain_pipeline();
     watch_directory(history, 0);
+    history.run_transaction(build_rename(A, "f", B, "f"), renamed.clone());
+    receive_removal(history, 1, history.get_last_position(S0), "f");
+    history.drain_pipeline();
     let rename = history.invoke_sync(build_rename(B, "f", A, "data"));
     let transaction = history.decide_transaction(rename);
     history.send_reply(rename, history.get_last_position(S1), renamed);
@@ -115,7 +116,7 @@ fn announce_later_call_first(history: &mut History, is_faulty: bool) {
     let done = (history.run_mutation(create, result).1, "done", Some(Child { id, ..FILE }));
     let resolution = flushline_history::EntryLabel::Resolved { transaction, is_executed: true };
     let data = (history.commit_entry(S0, resolution), "data", Some(FILE));
-    for (number, change) in (1..).zip(if is_faulty { [done, data] } else { [data, done] }) {
+    for (number, change) in (2..).zip(if is_faulty { [done, data] } else { [data, done] }) {
         receive_notice(history, number, change);
     }
 }

@@ -1,7 +1,7 @@
 //! The release of idle sessions, which follows the clock of the leader.
 
 use flushline_history::EntryLabel;
-use flushline_protocol::{ClientId, Received, SESSION_RELEASE_TIMEOUT};
+use flushline_protocol::{ClientId, Errno, Received, SESSION_RELEASE_TIMEOUT};
 
 use crate::builder::{FOLLOWER, History, LEADER};
 use crate::namespace::*;
@@ -27,11 +27,13 @@ fn release_after_clock_jump_of_follower(history: &mut History, is_faulty: bool) 
 }
 
 fn refuse_without_backlog(history: &mut History, is_faulty: bool) {
+    history.run_read(build_lookup(A, "g"), Err(Errno::ENOENT));
     let (id, position) = history.execute_mutation(build_unlink(A, "f"));
     history.commit_log(S0);
     if is_faulty {
         history.send_reply(id, position, REMOVED);
     }
+    history.drain_pipeline();
     let refused = history.invoke_sync(build_lookup(A, "f"));
     history.complete_operation(refused, flushline_history::Completion::NotSent);
     if !is_faulty {

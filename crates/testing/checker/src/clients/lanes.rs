@@ -1,0 +1,138 @@
+//! The lanes of one node, and what they exchange with the coordinator.
+
+use flushline_history::Completion;
+use flushline_protocol::{ClientId, RequestId, ShardId, Timestamp};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::input::{ClientInput, Invocation};
+use super::lane::{Lane, LaneEvent};
+use super::operation::PendingOperation;
+use crate::OperationCounts;
+use crate::faults::{FaultEvent, FaultTimeline};
+use crate::measure::{LatencyIntervals, LatencyRecorder};
+use crate::merge::{Batch, take_batch};
+use crate::partition::END_OF_TIME;
+use crate::rule::Findings;
+use crate::shard::ShardInput;
+use crate::workers::Workers;
+
+/// Independent of the number of threads, so that the report is too.
+const MAX_LANE_COUNT: u32 = 16;
+
+/// What a lane knows of an operation that a server's event names.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum OperationState {
+    Pending(PendingOperation),
+    /// A completed mutation that needed a faulted shard.
+    Faulted(RequestId),
+}
+
+/// The results of one lane for one window.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LaneReport {
+    pub(super) events: Batch<LaneEvent>,
+    pub(super) findings: Findings,
+    pub(super) intervals: LatencyIntervals,
+    pub(super) counts: OperationCounts,
+}
+
+/// What remains in a lane at the end of the history.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LaneSummary {
+    /// In the order of their invocations.
+    pub(super) pending: Vec<PendingOperation>,
+    pub(super) latency: LatencyRecorder,
+    /// Indexed by shard.
+    pub(super) max_reply_counts: Vec<u64>,
+}
+
+pub(crate) struct Lanes {
+    shard_count: u16,
+    lanes: Vec<Lane>,
+    lane_indexes: FxHashMap<ClientId, usize>,
+    faults: FaultTimeline,
+}
+
+impl Lanes {
+    pub fn new(shard_count: u16) -> Self {
+        let faults = FaultTimeline::new(shard_count);
+        Self { shard_count, lanes: Vec::new(), lane_indexes: FxHashMap::default(), faults }
+    }
+
+    /// Adds the next window of the load process `process_index`.
+    pub fn add_batch(&mut self, process_index: u32, batch: Batch<ClientInput>) {
+        let index = (process_index % MAX_LANE_COUNT) as usize;
+        self.lanes.resize_with(self.lanes.len().max(index + 1), || Lane::new(self.shard_count));
+        self.lanes[index].batches.push(batch);
+    }
+
+    /// Returns the clients that first appear in this window.
+    pub fn start_window(&mut self, workers: &Workers) -> Vec<ClientId> {
+        workers.map_items(&mut self.lanes, Lane::start_window);
+        let mut clients = Vec::new();
+        for (index, lane) in self.lanes.iter_mut().enumerate() {
+            self.lane_indexes.extend(lane.new_clients.iter().map(|&client| (client, index)));
+            clients.append(&mut lane.new_clients);
+        }
+        clients
+    }
+
+    pub fn find_operation(&self, id: RequestId) -> Option<OperationState> {
+        let lane = &self.lanes[*self.lane_indexes.get(&id.client)?];
+        let pending = lane.pending.get(&id).copied().map(OperationState::Pending);
+        pending
+            .or_else(|| lane.faulted_mutations.contains(id).then_some(OperationState::Faulted(id)))
+    }
+
+    /// Takes back an operation of [`Self::find_operation`], with what the servers' events added.
+    pub fn update_operation(&mut self, operation: PendingOperation) {
+        let id = operation.invocation.id;
+        self.lanes[self.lane_indexes[&id.client]].pending.insert(id, operation);
+    }
+
+    /// Handles the window's events, each under the faults of its time.
+    pub fn finish_window(
+        &mut self,
+        faults: Batch<FaultEvent>,
+        workers: &Workers,
+    ) -> Vec<LaneReport> {
+        for (time, event) in faults {
+            workers.map_items(&mut self.lanes, |lane| lane.advance_to(time, &self.faults));
+            self.faults.apply_event(time, event);
+        }
+        workers.map_items(&mut self.lanes, |lane| {
+            lane.advance_to(END_OF_TIME, &self.faults);
+            LaneReport {
+                events: std::mem::take(&mut lane.events),
+                findings: std::mem::take(&mut lane.findings),
+                intervals: lane.latency.take_intervals(),
+                counts: std::mem::take(&mut lane.counts),
+            }
+        })
+    }
+
+    pub fn take_outboxes(&mut self) -> impl Iterator<Item = (ShardId, Batch<ShardInput>)> {
+        let outboxes = self.lanes.iter_mut().flat_map(|lane| lane.outboxes.iter_mut().zip(0..));
+        let outboxes = outboxes.filter(|(outbox, _)| !outbox.inputs.is_empty());
+        outboxes.map(|(outbox, shard)| (ShardId(shard), take_batch(&mut outbox.inputs)))
+    }
+
+    /// Tells the shards that the pending operations time out at `now`.
+    pub fn abandon_operations(&mut self, now: Timestamp) -> Vec<LaneSummary> {
+        let summarize_lane = |lane: &mut Lane| {
+            let mut pending: Vec<_> = std::mem::take(&mut lane.pending).into_values().collect();
+            pending.sort_by_key(|operation| operation.invoked.number);
+            for Invocation { id, shard, .. } in pending.iter().map(|it| it.invocation) {
+                lane.route_input(
+                    now,
+                    shard,
+                    ShardInput::Completed(id, Completion::TimedOut.into()),
+                );
+            }
+            let max_reply_counts = lane.outboxes.iter().map(|it| it.max_reply_count).collect();
+            LaneSummary { pending, latency: std::mem::take(&mut lane.latency), max_reply_counts }
+        };
+        self.lanes.iter_mut().map(summarize_lane).collect()
+    }
+}

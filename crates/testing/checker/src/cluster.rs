@@ -1,0 +1,143 @@
+//! The last stage: takes the shards of one node through a window, in step with all other shards.
+
+use std::time::Duration;
+
+use flushline_protocol::{ShardId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::Progress;
+use crate::exchange::{Exchange, Scope};
+use crate::execution::{Executor, TransactionMessage};
+use crate::merge::Batch;
+use crate::partition::END_OF_TIME;
+use crate::shard::{ShardChecker, ShardInput};
+use crate::workers::Workers;
+
+/// Only logs whose transactions form a cycle have no fixed point. Re-execution stops at them.
+const MAX_VOTE_ROUNDS: usize = 1 << 16;
+
+pub(crate) type ShardBatches = Vec<(ShardId, Batch<ShardInput>)>;
+
+/// How far the history has been read.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Horizon {
+    /// The time of the latest record, or [`END_OF_TIME`] after the last one.
+    pub now: Timestamp,
+    pub has_load_ended: bool,
+}
+
+/// The input of one node's shards.
+#[derive(Default)]
+pub(crate) struct Window {
+    pub batches: ShardBatches,
+    pub horizon: Horizon,
+}
+
+/// Of one node's shards, after a window.
+#[derive(Clone, Serialize, Deserialize)]
+struct Status {
+    is_stopped: bool,
+    /// Every entry that was saved before this time has executed.
+    executed_until: Timestamp,
+    has_stripe_events: bool,
+    progress: Progress,
+}
+
+pub(crate) struct Cluster {
+    /// In the order of their ids.
+    pub shards: Vec<ShardChecker>,
+    exchange: Exchange,
+    clock_uncertainty: Duration,
+    remote_progress: Progress,
+}
+
+impl Cluster {
+    pub fn new(shards: Vec<ShardChecker>, exchange: Exchange, clock_uncertainty: Duration) -> Self {
+        Self { shards, exchange, clock_uncertainty, remote_progress: Progress::default() }
+    }
+
+    pub fn process_window(&mut self, Window { batches, horizon }: Window, workers: &Workers) {
+        if !self.exchange.is_member(Scope::Shards) {
+            return;
+        }
+        self.deliver_messages(batches, |shard, batch| shard.inbox.push(batch));
+        let decisions = workers.map_items(&mut self.shards, |shard| shard.process_inbox(horizon));
+        let decisions = self.exchange.send_to_shards(decisions.into_iter().flatten());
+        self.deliver_messages(decisions.unwrap_or_default(), ShardChecker::receive_decision);
+        let retirements = self.shards.iter_mut().flat_map(|shard| shard.retirements.take_outbox());
+        let retirements = self.exchange.send_to_shards(retirements).unwrap_or_default();
+        self.deliver_messages(retirements, |shard, event| shard.retirements.add_event(event));
+
+        let has_fixed_point = self.exchange_votes(horizon, workers);
+        workers.map_items(&mut self.shards, |shard| {
+            shard.retirements.check_events(&mut shard.findings);
+            shard.executor.verdicts.is_stopped |= !has_fixed_point;
+            shard.executor.execute_window();
+        });
+        self.finish_window();
+    }
+
+    /// Drops a message for a shard that does not exist.
+    fn deliver_messages<M>(
+        &mut self,
+        messages: Vec<(ShardId, M)>,
+        handle_message: impl Fn(&mut ShardChecker, M),
+    ) {
+        for (shard, message) in messages {
+            if let Ok(index) = self.shards.binary_search_by_key(&shard, ShardChecker::get_id) {
+                handle_message(&mut self.shards[index], message);
+            }
+        }
+    }
+
+    /// Returns whether the votes have reached their fixed point.
+    fn exchange_votes(&mut self, horizon: Horizon, workers: &Workers) -> bool {
+        let uncertainty = self.clock_uncertainty;
+        self.run_round(workers, |executor| executor.announce_requests(horizon, uncertainty));
+        !self.run_round(workers, Executor::cast_votes)
+            || (0..MAX_VOTE_ROUNDS).any(|_| !self.run_round(workers, Executor::revise_votes))
+    }
+
+    /// Returns whether a shard of any node has sent a message.
+    fn run_round(
+        &mut self,
+        workers: &Workers,
+        build_messages: impl Fn(&mut Executor) -> Vec<(ShardId, TransactionMessage)> + Send + Sync,
+    ) -> bool {
+        let sent = workers.map_items(&mut self.shards, |shard| build_messages(&mut shard.executor));
+        let Some(received) = self.exchange.send_to_shards(sent.into_iter().flatten()) else {
+            return false;
+        };
+        self.deliver_messages(received, |shard, message| shard.executor.receive_message(message));
+        true
+    }
+
+    fn finish_window(&mut self) {
+        let executors = || self.shards.iter().map(|shard| &shard.executor);
+        let next_entries = executors().filter_map(|executor| executor.log.entries.front());
+        let status = Status {
+            is_stopped: executors().any(|executor| executor.verdicts.is_stopped),
+            executed_until: next_entries.map(|entry| entry.time).fold(END_OF_TIME, Ord::min),
+            has_stripe_events: executors().any(|executor| !executor.stripes.events.is_empty()),
+            progress: self.shards.iter().map(ShardChecker::measure_progress).sum(),
+        };
+        let statuses = self.exchange.broadcast_messages(Scope::Shards, &[status]);
+        self.remote_progress = statuses[1..].iter().map(|status| status.progress).sum();
+        if statuses.iter().any(|status| status.is_stopped) {
+            return self.shards.iter_mut().for_each(ShardChecker::stop_execution);
+        }
+        if statuses.iter().any(|status| status.has_stripe_events) {
+            let events = self.shards.iter_mut().flat_map(|it| it.executor.stripes.events.drain(..));
+            let events = self.exchange.send_to_shards(events).unwrap_or_default();
+            self.deliver_messages(events, |shard, event| shard.snapshots.add_event(event));
+        }
+        let end = statuses.iter().map(|status| status.executed_until).fold(END_OF_TIME, Ord::min);
+        for shard in &mut self.shards {
+            shard.snapshots.check_snapshots(end, &mut shard.executor.verdicts);
+        }
+    }
+
+    pub fn measure_progress(&self) -> Progress {
+        self.shards.iter().map(ShardChecker::measure_progress).chain([self.remote_progress]).sum()
+    }
+}

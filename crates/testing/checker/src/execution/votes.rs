@@ -1,0 +1,143 @@
+//! What the members of a committed transaction tell each other, so that each can evaluate it alone.
+
+use flushline_history::EntryLabel;
+use flushline_protocol::{Lsn, Prepare, RequestId, ShardId, TransactionId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::results::can_add_bytes;
+use super::verdicts::LatestInvocation;
+use crate::audit::Entry;
+use crate::model::{Effect, Excerpt, Footprint, StateView, evaluate_call};
+use crate::request::Request;
+
+/// What precedes a point of a log, in any log.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Order {
+    pub latest_invocation: LatestInvocation,
+    /// A Lamport clock. It has no fixed point if the transactions order the logs in a cycle.
+    pub rank: u64,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub(super) shard: ShardId,
+    /// The records of `shard` that the transaction reads.
+    pub(super) values: Vec<Effect>,
+    /// At the prepare or the decision.
+    pub(super) order: Order,
+    pub(super) may_be_full: bool,
+    pub(super) claims_no_space: bool,
+}
+
+impl Vote {
+    pub(super) fn to_excerpt(&self) -> Excerpt<'_> {
+        Excerpt::from_values(self.shard, &self.values)
+    }
+}
+
+/// Each `Lsn` is that of the receiver's prepare or decision.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum TransactionMessage {
+    /// From the origin shard.
+    Request(Lsn, Box<Request>),
+    /// Replaces the sender's earlier vote.
+    Vote(Lsn, Vote),
+    /// The sender does not reach the transaction in this window after all.
+    Retraction(Lsn, ShardId),
+}
+
+/// A committed transaction, as one of its members knows it.
+pub(super) struct Transaction {
+    pub id: TransactionId,
+    pub request_id: RequestId,
+    pub decision: Entry,
+    /// Each with the LSN of its prepare or decision.
+    pub members: SmallVec<[(ShardId, Lsn); 3]>,
+    pub request: Option<Box<Request>>,
+    pub own_vote: Option<Vote>,
+    /// Those of the other members.
+    pub votes: Vec<Vote>,
+    /// The local effects that the latest lookahead computed.
+    pub effects: Vec<Effect>,
+    /// Before and after the entry with which the latest lookahead applied `effects`, if it did.
+    pub orders: Option<[Order; 2]>,
+}
+
+impl Transaction {
+    /// Returns `None` unless `decision` commits a transaction.
+    pub fn new(decision: &Entry) -> Option<Self> {
+        let EntryLabel::Decided { transaction, request, ref prepares, is_executed: true } =
+            decision.label
+        else {
+            return None;
+        };
+        let members = prepares.iter().map(|prepare| (prepare.shard, prepare.position.lsn));
+        Some(Self {
+            id: transaction,
+            request_id: request,
+            members: members.chain([(decision.replica.shard, decision.position.lsn)]).collect(),
+            decision: decision.clone(),
+            request: None,
+            own_vote: None,
+            votes: Vec::new(),
+            effects: Vec::new(),
+            orders: None,
+        })
+    }
+
+    /// Whether `entry` is the decision, or a prepare that it names.
+    pub fn has_entry(&self, entry: &Entry) -> bool {
+        let (shard, position) = (entry.replica.shard, entry.position);
+        match (&entry.label, &self.decision.label) {
+            (EntryLabel::Prepared { transaction, .. }, EntryLabel::Decided { prepares, .. }) => {
+                *transaction == self.id && prepares.contains(&Prepare { shard, position })
+            }
+            _ => (shard, position) == (self.decision.replica.shard, self.decision.position),
+        }
+    }
+
+    pub fn has_all_votes(&self) -> bool {
+        self.own_vote.is_some() && self.votes.len() + 1 == self.members.len()
+    }
+
+    /// Yields a message for each member but `sender`.
+    pub fn address_members(
+        &self,
+        sender: ShardId,
+        build_message: impl Fn(Lsn) -> TransactionMessage,
+    ) -> impl Iterator<Item = (ShardId, TransactionMessage)> {
+        let others = self.members.iter().filter(move |member| member.0 != sender);
+        others.map(move |&(shard, lsn)| (shard, build_message(lsn)))
+    }
+
+    /// Adds to `order` what precedes the decision on the other members.
+    pub fn join_votes(&self, order: Order) -> Order {
+        self.votes.iter().fold(order, |order, vote| Order {
+            latest_invocation: order.latest_invocation.max(vote.order.latest_invocation),
+            rank: order.rank.max(vote.order.rank),
+        })
+    }
+
+    /// Sets `footprint.effects` to those on the shard of `local`, whose vote is `own_vote`. There are
+    /// none if a record is unknown.
+    pub fn predict_effects(&self, local: &Excerpt, own_vote: &Vote, footprint: &mut Footprint) {
+        footprint.effects.clear();
+        let Some(request) = &self.request else { return };
+        let find_excerpt = |&(shard, _): &(ShardId, Lsn)| {
+            let vote = self.votes.iter().find(|vote| vote.shard == shard);
+            Excerpt::from_values(shard, vote.map_or(&[], |vote| &vote.values))
+        };
+        let others = self.members.iter().filter(|member| member.0 != own_vote.shard);
+        let excerpts: SmallVec<[_; 3]> = others.map(find_excerpt).collect();
+        let mut states: SmallVec<[_; 4]> = excerpts.iter().map(|it| it as &dyn StateView).collect();
+        states.push(local);
+        let is_evaluated = evaluate_call(&states, request, footprint).is_ok()
+            && !excerpts.iter().any(Excerpt::has_miss);
+        let mut votes = self.votes.iter().chain([own_vote]);
+        let is_refused = votes.clone().any(|vote| vote.claims_no_space)
+            && votes
+                .any(|vote| vote.may_be_full && can_add_bytes(&request.call.operation, vote.shard));
+        footprint.effects.retain(|it| is_evaluated && !is_refused && it.shard() == own_vote.shard);
+    }
+}

@@ -1,0 +1,240 @@
+//! What an evaluation can read: a shard's state, tentative changes on it, or an excerpt of it.
+
+use std::borrow::Cow;
+use std::cell::{Cell, RefCell};
+
+use flushline_protocol::{Child, Inode, InodeId, Name, RequestId, ShardId};
+use rustc_hash::FxHashMap;
+
+use super::{Effect, Object, ShardState};
+
+pub(crate) trait StateView {
+    fn get_shard(&self) -> ShardId;
+    fn get_inode(&self, id: InodeId) -> Option<Inode>;
+    fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child>;
+    fn get_parent(&self, directory: InodeId) -> Option<InodeId>;
+    fn get_next_number(&self) -> u64;
+    fn has_handle(&self, inode: InodeId, handle: RequestId) -> bool;
+
+    /// Only reads list or count records, and they are evaluated on the state itself.
+    fn as_state(&self) -> Option<&ShardState> {
+        None
+    }
+
+    /// Whether the record that `value` sets has that value already.
+    fn has_value(&self, value: &Effect) -> bool {
+        match *value {
+            Effect::SetEntry { parent, ref name, child } => self.get_entry(parent, name) == child,
+            Effect::SetInode { id, ref inode } => self.get_inode(id) == *inode,
+            Effect::SetParent { directory, parent } => self.get_parent(directory) == parent,
+            Effect::SetHandle { inode, handle, is_open } => {
+                self.has_handle(inode, handle) == is_open
+            }
+            Effect::SetNextNumber { number, .. } => self.get_next_number() == number,
+            Effect::UpdateContents { .. } => false,
+        }
+    }
+}
+
+impl StateView for ShardState {
+    fn get_shard(&self) -> ShardId {
+        self.shard
+    }
+
+    fn get_inode(&self, id: InodeId) -> Option<Inode> {
+        self.get_inode(id)
+    }
+
+    fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
+        self.get_entry(parent, name)
+    }
+
+    fn get_parent(&self, directory: InodeId) -> Option<InodeId> {
+        self.get_parent(directory)
+    }
+
+    fn get_next_number(&self) -> u64 {
+        self.next_number
+    }
+
+    fn has_handle(&self, inode: InodeId, handle: RequestId) -> bool {
+        self.handles.contains(&(inode, handle))
+    }
+
+    fn as_state(&self) -> Option<&ShardState> {
+        Some(self)
+    }
+}
+
+/// Changes that leave the state below them as it is.
+pub(crate) struct Overlay<'a> {
+    state: &'a ShardState,
+    inodes: FxHashMap<InodeId, Option<Inode>>,
+    entries: FxHashMap<Object, Option<Child>>,
+    parents: FxHashMap<InodeId, Option<InodeId>>,
+    handles: FxHashMap<(InodeId, RequestId), bool>,
+    pub next_number: u64,
+}
+
+impl<'a> Overlay<'a> {
+    pub fn new(state: &'a ShardState) -> Self {
+        let (inodes, entries, parents, handles) = Default::default();
+        Self { state, inodes, entries, parents, handles, next_number: state.next_number }
+    }
+
+    pub fn apply_effect(&mut self, effect: Effect) {
+        match effect {
+            Effect::SetEntry { parent, name, child } => {
+                self.entries.insert(Object::from_entry(parent, &name), child);
+            }
+            Effect::SetInode { id, inode } => _ = self.inodes.insert(id, inode),
+            Effect::UpdateContents { directory, .. } => {
+                let slot = self.inodes.entry(directory);
+                if let Some(inode) = slot.or_insert_with(|| self.state.get_inode(directory)) {
+                    effect.update_contents(&mut inode.attributes);
+                }
+            }
+            Effect::SetParent { directory, parent } => _ = self.parents.insert(directory, parent),
+            Effect::SetHandle { inode, handle, is_open } => {
+                self.handles.insert((inode, handle), is_open);
+            }
+            Effect::SetNextNumber { number, .. } => self.next_number = number,
+        }
+    }
+}
+
+impl StateView for Overlay<'_> {
+    fn get_shard(&self) -> ShardId {
+        self.state.shard
+    }
+
+    fn get_inode(&self, id: InodeId) -> Option<Inode> {
+        self.inodes.get(&id).cloned().unwrap_or_else(|| self.state.get_inode(id))
+    }
+
+    fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
+        let changed = self.entries.get(&Object::from_entry(parent, name)).copied();
+        changed.unwrap_or_else(|| self.state.get_entry(parent, name))
+    }
+
+    fn get_parent(&self, directory: InodeId) -> Option<InodeId> {
+        self.parents.get(&directory).copied().unwrap_or_else(|| self.state.get_parent(directory))
+    }
+
+    fn get_next_number(&self) -> u64 {
+        self.next_number
+    }
+
+    fn has_handle(&self, inode: InodeId, handle: RequestId) -> bool {
+        let changed = self.handles.get(&(inode, handle)).copied();
+        changed.unwrap_or_else(|| self.state.has_handle(inode, handle))
+    }
+}
+
+/// Some records of a shard, each as the effect that would set it to its value.
+pub(crate) struct Excerpt<'a> {
+    shard: ShardId,
+    values: RefCell<Cow<'a, [Effect]>>,
+    /// Supplies the records that `values` lacks, which are then added to it.
+    source: Option<&'a dyn StateView>,
+    has_miss: Cell<bool>,
+}
+
+impl<'a> Excerpt<'a> {
+    pub fn from_values(shard: ShardId, values: &'a [Effect]) -> Self {
+        Self { shard, values: RefCell::new(values.into()), source: None, has_miss: false.into() }
+    }
+
+    pub fn from_source(source: &'a dyn StateView) -> Self {
+        Self { source: Some(source), ..Self::from_values(source.get_shard(), &[]) }
+    }
+
+    /// Whether an unknown record was read, which invalidates whatever was computed from it.
+    pub fn has_miss(&self) -> bool {
+        self.has_miss.get()
+    }
+
+    pub fn into_values(self) -> Vec<Effect> {
+        self.values.into_inner().into_owned()
+    }
+
+    fn read_value<T: Default>(
+        &self,
+        extract_value: impl Fn(&Effect) -> Option<T>,
+        read_source: impl FnOnce(&dyn StateView) -> Effect,
+    ) -> T {
+        let mut values = self.values.borrow_mut();
+        let known = values.iter().find_map(&extract_value);
+        let value = known.or_else(|| {
+            let value = read_source(self.source?);
+            values.to_mut().push(value);
+            extract_value(values.last()?)
+        });
+        self.has_miss.set(self.has_miss.get() || value.is_none());
+        value.unwrap_or_default()
+    }
+}
+
+impl StateView for Excerpt<'_> {
+    fn get_shard(&self) -> ShardId {
+        self.shard
+    }
+
+    fn get_inode(&self, id: InodeId) -> Option<Inode> {
+        self.read_value(
+            |value| match value {
+                Effect::SetInode { id: key, inode } if *key == id => Some(inode.clone()),
+                _ => None,
+            },
+            |source| Effect::SetInode { id, inode: source.get_inode(id) },
+        )
+    }
+
+    fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
+        let key = (parent, name);
+        self.read_value(
+            |value| match value {
+                Effect::SetEntry { parent, name, child } if (*parent, name) == key => Some(*child),
+                _ => None,
+            },
+            |source| Effect::SetEntry {
+                parent,
+                name: name.clone(),
+                child: source.get_entry(parent, name),
+            },
+        )
+    }
+
+    fn get_parent(&self, directory: InodeId) -> Option<InodeId> {
+        self.read_value(
+            |value| match *value {
+                Effect::SetParent { directory: key, parent } if key == directory => Some(parent),
+                _ => None,
+            },
+            |source| Effect::SetParent { directory, parent: source.get_parent(directory) },
+        )
+    }
+
+    fn get_next_number(&self) -> u64 {
+        self.read_value(
+            |value| match *value {
+                Effect::SetNextNumber { number, .. } => Some(number),
+                _ => None,
+            },
+            |source| Effect::SetNextNumber { shard: self.shard, number: source.get_next_number() },
+        )
+    }
+
+    fn has_handle(&self, inode: InodeId, handle: RequestId) -> bool {
+        let key = (inode, handle);
+        self.read_value(
+            |value| match *value {
+                Effect::SetHandle { inode, handle, is_open } if (inode, handle) == key => {
+                    Some(is_open)
+                }
+                _ => None,
+            },
+            |source| Effect::SetHandle { inode, handle, is_open: source.has_handle(inode, handle) },
+        )
+    }
+}

@@ -1,0 +1,151 @@
+//! Drives one node of a check that is divided among machines.
+//!
+//! The coordinator chooses the end of each window. A window costs about twenty exchanges however long
+//! it is, so a check that has fallen behind catches up with longer ones.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flushline_history::{
+    ClockMap, InitialNamespace, RunDirectory, Source, StreamError, StreamReader,
+};
+use flushline_protocol::Timestamp;
+
+use crate::exchange::{Exchange, Layout, Link, NodeId, Scope};
+use crate::partition::END_OF_TIME;
+use crate::{CheckReport, Checker, Config, Progress, SpillConfig};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error(transparent)]
+    Stream(#[from] StreamError),
+    #[error("{0}")]
+    Link(String),
+}
+
+pub struct Node {
+    checker: Checker,
+    exchange: Exchange,
+    directory: RunDirectory,
+    known_paths: BTreeSet<PathBuf>,
+    /// They are added when all other streams have ended, since they need the final state.
+    scans: Vec<Source>,
+    have_writers_stopped: Box<dyn Fn() -> bool + Send>,
+}
+
+impl Node {
+    /// Follows the streams of `directory` until `have_writers_stopped`.
+    pub fn new(
+        config: Config,
+        initial: Arc<dyn InitialNamespace>,
+        (id, layout, link): (NodeId, Layout, impl Link + 'static),
+        directory: RunDirectory,
+        have_writers_stopped: impl Fn() -> bool + Send + 'static,
+    ) -> Self {
+        let (exchange, spill) =
+            (Exchange::new(id, layout, link), SpillConfig::new(Some(&directory)));
+        Self {
+            checker: Checker::for_node(config, initial, spill, exchange.clone()),
+            exchange,
+            directory,
+            known_paths: BTreeSet::new(),
+            scans: Vec::new(),
+            have_writers_stopped: Box::new(have_writers_stopped),
+        }
+    }
+
+    /// Makes it an error if one of `sources` has no stream when the writers have stopped.
+    pub fn require_streams(&mut self, sources: Vec<Source>) {
+        self.known_paths.extend(sources.iter().map(|&source| self.directory.stream_path(source)));
+        self.checker.add_streams(&self.directory, sources);
+    }
+
+    /// For the coordinator: see [`Checker::expect_records`].
+    pub fn expect_records(&mut self, record_count: u64) {
+        self.checker.expect_records(record_count);
+    }
+
+    /// For the coordinator: see [`Checker::mark_incomplete`].
+    pub fn mark_incomplete(&mut self, reason: String) {
+        self.checker.mark_incomplete(reason);
+    }
+
+    /// For the coordinator: checks the records before `end` on all nodes, and returns whether more
+    /// follow. `end` must have passed on every machine. `get_clock_suffix` returns what a node lacks
+    /// of its [`ClockMap`], which must be final up to `end`.
+    pub fn check_window(
+        &mut self,
+        end: Timestamp,
+        mut get_clock_suffix: impl FnMut(NodeId) -> ClockMap,
+    ) -> Result<bool, NodeError> {
+        let nodes = self.exchange.list_nodes(Scope::All).skip(1);
+        let plans = nodes.map(|node| (node, (end, get_clock_suffix(node))));
+        self.exchange.send_to_nodes(Scope::All, plans);
+        self.process_window(end)
+    }
+
+    /// For the coordinator, after the last window.
+    pub fn finish(self) -> Result<CheckReport, NodeError> {
+        self.exchange.send_to_nodes::<()>(Scope::All, []);
+        let report = self.checker.finish();
+        check_link(&self.exchange).map(|()| report)
+    }
+
+    /// For any other node: takes part in every window, and in the final checks.
+    pub fn serve_coordinator(mut self) -> Result<(), NodeError> {
+        while let Some((end, clock)) = self.exchange.send_to_nodes(Scope::All, []).pop() {
+            self.checker.clock.append_suffix(clock);
+            self.process_window(end)?;
+        }
+        check_link(&self.exchange)?;
+        self.checker.finish();
+        check_link(&self.exchange)
+    }
+
+    pub fn get_progress(&self) -> Progress {
+        self.checker.get_progress()
+    }
+
+    fn process_window(&mut self, end: Timestamp) -> Result<bool, NodeError> {
+        check_link(&self.exchange)?;
+        let has_more_records = loop {
+            let has_stopped = (self.have_writers_stopped)();
+            self.follow_new_streams()?;
+            if has_stopped {
+                self.checker.stop_following();
+            }
+            let next_time = self.checker.read_records(end)?;
+            let has_ended = has_stopped && next_time == END_OF_TIME;
+            if has_ended && !self.scans.is_empty() {
+                self.checker.add_streams(&self.directory, self.scans.drain(..));
+            } else if next_time >= end {
+                break !has_ended;
+            } else {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        };
+        let has_more_records = self.checker.process_window(has_more_records);
+        check_link(&self.exchange).map(|()| has_more_records)
+    }
+
+    fn follow_new_streams(&mut self) -> Result<(), StreamError> {
+        let directory = self.directory.history_directory();
+        let paths = directory.exists().then(|| self.directory.list_stream_paths()).transpose();
+        let paths = paths.map_err(|error| StreamError { path: directory, kind: error.into() })?;
+        for path in paths.into_iter().flatten().filter(|it| self.known_paths.insert(it.clone())) {
+            match StreamReader::open(&path)?.source() {
+                source @ Source::Scan(_) => self.scans.push(source),
+                source => self.checker.add_streams(&self.directory, [source]),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn check_link(exchange: &Exchange) -> Result<(), NodeError> {
+    exchange.get_error().map_or(Ok(()), |error| Err(NodeError::Link(error.to_owned())))
+}

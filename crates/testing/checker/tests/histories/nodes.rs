@@ -1,0 +1,102 @@
+//! Checks a history with one node for each shard, each replica and each load process.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::Path;
+use std::sync::{Arc, Condvar, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flushline_checker::{CheckReport, Layout, Link, LinkError, Node, NodeId};
+use flushline_history::{ClockMap, RunDirectory, Source, StreamWriter};
+use flushline_protocol::Timestamp;
+
+use crate::builder::History;
+use crate::namespace::SmallNamespace;
+
+const CLOCK_OFFSET_NS_PER_NODE: u64 = 7_000_000_000;
+/// That of a check on one machine.
+pub const SHORT_WINDOW: Duration = Duration::from_millis(32);
+/// With it the checker defers fewer operations, which changes the evidence of their violations.
+pub const LONG_WINDOW: Duration = Duration::from_secs(4);
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// By receiver and sender, with one item per exchange.
+type Queues = BTreeMap<(NodeId, NodeId), VecDeque<Option<Bytes>>>;
+
+struct MemoryLink(NodeId, Arc<(Mutex<Queues>, Condvar)>);
+
+impl Link for MemoryLink {
+    fn exchange_batches(
+        &mut self,
+        members: &BTreeSet<NodeId>,
+        batches: Vec<(NodeId, Bytes)>,
+    ) -> Result<Vec<Bytes>, LinkError> {
+        let (node, (queues, arrival)) = (self.0, &*self.1);
+        let peers = [NodeId::COORDINATOR].into_iter().chain(members.iter().copied());
+        let (mut batches, mut queues) = (BTreeMap::from_iter(batches), queues.lock().unwrap());
+        for peer in peers.clone() {
+            queues.entry((peer, node)).or_default().push_back(batches.remove(&peer));
+        }
+        assert_eq!(batches, BTreeMap::new(), "batches for nodes outside `members`");
+        arrival.notify_all();
+        let lacks_batch = |queues: &mut Queues| {
+            peers.clone().any(|peer| queues.entry((node, peer)).or_default().is_empty())
+        };
+        queues = arrival.wait_timeout_while(queues, EXCHANGE_TIMEOUT, lacks_batch).unwrap().0;
+        Ok(peers.filter_map(|peer| queues.get_mut(&(node, peer))?.pop_front().unwrap()).collect())
+    }
+}
+
+/// Each node has its own clock. `after_window` gets the end of each window, and the directories of
+/// the nodes.
+pub fn check_on_nodes(
+    history: &History,
+    window: Duration,
+    mut after_window: impl FnMut(Timestamp, &Path),
+) -> CheckReport {
+    let (guard, config) = (tempfile::tempdir().unwrap(), history.build_config());
+    let get_directory = |node: NodeId| RunDirectory::new(guard.path().join(node.0.to_string()));
+    let get_offset_ns = |node: NodeId| u64::from(node.0) * CLOCK_OFFSET_NS_PER_NODE;
+    let shard_nodes = Vec::from_iter((1..=config.shard_count.into()).map(NodeId));
+    let mut layout =
+        Layout { nodes: shard_nodes.iter().copied().collect(), shard_nodes, ..Layout::default() };
+    let (mut hosts, mut writers) =
+        (BTreeMap::from([(Source::Harness, NodeId::COORDINATOR)]), BTreeMap::new());
+    for &(source, ref record) in &history.records {
+        let key = match source {
+            Source::Disk(replica) | Source::Scan(replica) => Source::Server(replica),
+            _ => source,
+        };
+        let node = *hosts.entry(key).or_insert(NodeId(layout.nodes.len() as u32 + 1));
+        layout.nodes.extend((source != Source::Harness).then_some(node));
+        layout.lane_nodes.extend(matches!(source, Source::Clients(_)).then_some(node));
+        let open_writer = || StreamWriter::open(&get_directory(node), source).unwrap();
+        let writer = writers.entry(source).or_insert_with(open_writer);
+        writer.append(Timestamp(record.time.0 + get_offset_ns(node)), &record.event).unwrap();
+    }
+    let queues = Arc::default();
+    let build_node = |id| {
+        let link = (id, layout.clone(), MemoryLink(id, Arc::clone(&queues)));
+        Node::new(config.clone(), Arc::new(SmallNamespace), link, get_directory(id), || true)
+    };
+    std::thread::scope(|scope| {
+        for node in layout.nodes.iter().copied().map(build_node) {
+            scope.spawn(|| node.serve_coordinator().unwrap());
+        }
+        // Skips the windows without records.
+        let find_next_end = |start: Timestamp| {
+            let times = history.records.iter().map(|(_, record)| record.time);
+            let time = times.filter(|&time| time >= start).min().unwrap_or(start);
+            Timestamp(time.0 - time.0 % window.as_nanos() as u64) + window
+        };
+        let (mut coordinator, mut end) =
+            (build_node(NodeId::COORDINATOR), find_next_end(Timestamp(0)));
+        let get_clock =
+            |node| ClockMap { samples: vec![(Timestamp(0), -(get_offset_ns(node) as i64))] };
+        while coordinator.check_window(end, get_clock).unwrap() {
+            layout.nodes.iter().for_each(|&node| after_window(end, get_directory(node).path()));
+            end = find_next_end(end);
+        }
+        coordinator.finish().unwrap()
+    })
+}

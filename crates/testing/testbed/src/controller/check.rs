@@ -1,0 +1,265 @@
+//! Coordinates the checker's nodes on the agents.
+//!
+//! Their batches pass through the controller unopened, on the connections that it has anyway. A
+//! machine thus sends one message per exchange, and needs no link to another machine.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flushline_agent::{AgentRole, PendingReply};
+use flushline_checker::{CheckReport, Config, Layout, Link, LinkError, Node, NodeId, Progress};
+use flushline_history::Source;
+use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId, Timestamp, codec};
+use flushline_transport::read_clock;
+use parking_lot::Mutex;
+
+use super::Testbed;
+use crate::message::{ExchangeBatches, Fragment, StartCheck};
+
+/// Each round of votes waits for the slowest of these nodes, so more of them gain nothing.
+const MAX_SHARD_NODES: usize = 64;
+/// For up to 200 agents.
+const MIN_WINDOW: Duration = Duration::from_millis(400);
+/// Bounds the batches that the controller holds at a time.
+const MAX_WINDOW: Duration = Duration::from_secs(4);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// It doubles with each failure, because a restart repeats the whole check.
+const INITIAL_RESTART_DELAY: Duration = Duration::from_secs(1);
+/// Of those that start after the run has stopped. Each omits the nodes that failed in an earlier one.
+const MAX_FINAL_ATTEMPT_COUNT: u32 = 4;
+
+/// What a check on the agents must know besides their streams.
+pub struct AgentCheck {
+    pub config: Config,
+    pub load_process_count: u32,
+    /// With fewer records, the history is incomplete.
+    pub min_record_count: u64,
+    /// Set once the processes have stopped and the controller's own streams are finished.
+    pub has_stopped: Arc<AtomicBool>,
+}
+
+/// The error of each node that has failed.
+type Failures = BTreeMap<NodeId, String>;
+
+fn to_node(agent: usize) -> NodeId {
+    NodeId(agent as u32 + 1)
+}
+
+fn to_agent(node: NodeId) -> usize {
+    node.0 as usize - 1
+}
+
+struct Hub {
+    testbed: Arc<Testbed>,
+    attempt: u32,
+    /// What each node sends in its next exchange.
+    outputs: BTreeMap<NodeId, PendingReply<Fragment>>,
+    failures: Arc<Mutex<Failures>>,
+}
+
+impl Hub {
+    fn receive_batches(&mut self, node: NodeId) -> Result<Vec<(NodeId, Bytes)>, LinkError> {
+        let mut fragment =
+            self.outputs.remove(&node).ok_or("an earlier exchange failed")?.wait()?;
+        let mut bytes = Vec::from(fragment.bytes);
+        while !fragment.is_last {
+            let request = ExchangeBatches { attempt: self.attempt, input: None };
+            fragment = self.testbed.call_agent(to_agent(node), request)?;
+            bytes.extend_from_slice(&fragment.bytes);
+        }
+        Ok(codec::decode(&bytes)?)
+    }
+
+    fn send_batches(&mut self, node: NodeId, batches: Vec<Bytes>) -> Result<(), LinkError> {
+        let mut unsent = Bytes::from(codec::encode(&batches));
+        loop {
+            let request = ExchangeBatches {
+                attempt: self.attempt,
+                input: Some(Fragment::split_from(&mut unsent)),
+            };
+            let reply = self.testbed.start_call(to_agent(node), request);
+            if unsent.is_empty() {
+                self.outputs.insert(node, reply);
+                return Ok(());
+            }
+            reply.wait()?;
+        }
+    }
+}
+
+impl Link for Hub {
+    fn exchange_batches(
+        &mut self,
+        members: &BTreeSet<NodeId>,
+        mut batches: Vec<(NodeId, Bytes)>,
+    ) -> Result<Vec<Bytes>, LinkError> {
+        let start = read_clock();
+        for &node in members {
+            match self.receive_batches(node) {
+                Ok(received) => batches.extend(received),
+                Err(error) => _ = self.failures.lock().insert(node, error.to_string()),
+            }
+        }
+        if let Some(error) = self.failures.lock().values().next() {
+            return Err(error.as_str().into());
+        }
+        let byte_count: usize = batches.iter().map(|(_, batch)| batch.len()).sum();
+        tracing::debug!(node_count = members.len(), byte_count, wait = ?(read_clock() - start), "exchange");
+        let mut inputs = BTreeMap::<_, Vec<_>>::new();
+        batches.into_iter().for_each(|(node, batch)| inputs.entry(node).or_default().push(batch));
+        for &node in members {
+            self.send_batches(node, inputs.remove(&node).unwrap_or_default())?;
+        }
+        let own = inputs.remove(&NodeId::COORDINATOR).unwrap_or_default();
+        assert!(inputs.is_empty(), "a batch is addressed to a node outside `members`");
+        Ok(own)
+    }
+}
+
+impl Testbed {
+    /// Checks the history from its start, where it is stored, and replaces any earlier check. While
+    /// the run lasts, another thread must call [`Self::compare_clocks`].
+    ///
+    /// If a node fails, all nodes restart. The history of one that fails after the run is a gap.
+    pub fn check_on_agents(
+        self: &Arc<Self>,
+        check: &AgentCheck,
+        mut report_progress: impl FnMut(Progress),
+    ) -> CheckReport {
+        let has_stopped = || check.has_stopped.load(Ordering::SeqCst);
+        let (mut lost_nodes, mut delay) = (Failures::new(), INITIAL_RESTART_DELAY);
+        let mut final_attempt_count = 0;
+        loop {
+            let (is_final, failures) = (has_stopped(), Arc::default());
+            let result = self
+                .start_nodes(check, &lost_nodes, Arc::clone(&failures))
+                .and_then(|node| self.check_windows(node, check, &mut report_progress));
+            let error = match result {
+                Ok(report) => return report,
+                Err(error) => error,
+            };
+            final_attempt_count += u32::from(is_final);
+            if final_attempt_count == MAX_FINAL_ATTEMPT_COUNT {
+                let gaps = vec![format!("the agents cannot check their histories: {error:#}")];
+                return CheckReport { gaps, ..CheckReport::default() };
+            }
+            tracing::warn!("restarting the check: {error:#}");
+            if is_final {
+                lost_nodes.append(&mut failures.lock());
+            }
+            let restart_time = read_clock() + delay;
+            while read_clock() < restart_time && !has_stopped() {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+            delay *= 2;
+        }
+    }
+
+    fn check_windows(
+        &self,
+        mut node: Node,
+        check: &AgentCheck,
+        mut report_progress: impl FnMut(Progress),
+    ) -> anyhow::Result<CheckReport> {
+        let (mut end, mut sample_counts) = (self.clocks.lock().start, BTreeMap::new());
+        loop {
+            end = self.wait_for_window(end, &check.has_stopped);
+            let get_clock_suffix = |node| {
+                let map = &self.clocks.lock().estimates[to_agent(node)].map;
+                map.to_suffix(sample_counts.insert(node, map.samples.len()).unwrap_or(0))
+            };
+            let has_more_records = node.check_window(end, get_clock_suffix)?;
+            tracing::debug!(lag = ?(read_clock() - end), "window");
+            report_progress(node.get_progress());
+            if !has_more_records {
+                return Ok(node.finish()?);
+            }
+        }
+    }
+
+    /// Returns the end of the window that begins at `start`.
+    fn wait_for_window(&self, start: Timestamp, has_stopped: &AtomicBool) -> Timestamp {
+        while !has_stopped.load(Ordering::SeqCst) {
+            let end = self.clocks.lock().final_until;
+            if end - start >= self.scale_poll_interval(MIN_WINDOW) {
+                return end.min(start + MAX_WINDOW);
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        start + MAX_WINDOW
+    }
+
+    /// Returns the coordinator.
+    fn start_nodes(
+        self: &Arc<Self>,
+        check: &AgentCheck,
+        lost_nodes: &Failures,
+        failures: Arc<Mutex<Failures>>,
+    ) -> anyhow::Result<Node> {
+        let mut sources = BTreeMap::<_, Vec<_>>::new();
+        for index in 0..check.load_process_count {
+            sources.entry(self.find_load_agent(index)?).or_default().push(Source::Clients(index));
+        }
+        for id in self.config().cluster.list_replicas().filter(|_| self.config.has_server_streams())
+        {
+            if let Some(agent) = self.get_state().find_host(id) {
+                sources.entry(agent).or_default().extend([Source::Server(id), Source::Disk(id)]);
+            }
+        }
+        let layout = self.build_layout(check.config.shard_count, lost_nodes);
+        let attempt = self.check_count.fetch_add(1, Ordering::Relaxed);
+        let start_node = |&node: &NodeId| {
+            let request = StartCheck {
+                attempt,
+                config: check.config.clone(),
+                node,
+                layout: layout.clone(),
+                sources: sources.remove(&to_agent(node)).unwrap_or_default(),
+                has_stopped: check.has_stopped.load(Ordering::SeqCst),
+            };
+            (node, self.start_call(to_agent(node), request))
+        };
+        let hub = Hub {
+            testbed: self.clone(),
+            attempt,
+            outputs: layout.nodes.iter().map(start_node).collect(),
+            failures,
+        };
+        let has_stopped = check.has_stopped.clone();
+        let mut node = Node::new(
+            check.config.clone(),
+            Arc::new(self.config.build_dataset(self.config().cluster.shards)),
+            (NodeId::COORDINATOR, layout, hub),
+            self.directory.clone(),
+            move || has_stopped.load(Ordering::SeqCst),
+        );
+        node.expect_records(check.min_record_count);
+        for error in lost_nodes.values() {
+            node.mark_incomplete(format!("the history of an agent is unavailable: {error}"));
+        }
+        Ok(node)
+    }
+
+    fn build_layout(&self, shard_count: u16, lost_nodes: &Failures) -> Layout {
+        let is_available =
+            |&agent: &usize| !self.may_restart(agent) && !lost_nodes.contains_key(&to_node(agent));
+        let agents = (0..self.agents().len()).filter(is_available);
+        let loads = agents.clone().filter(|&it| self.agents()[it].roles.contains(&AgentRole::Load));
+        // The replica after the preferred leader is usually a follower, with time to spare.
+        let cluster = self.config().cluster;
+        let followers = (0..cluster.shards).rev().map(|shard| ReplicaId {
+            shard: ShardId(shard),
+            index: ReplicaIndex(((shard + 1) % u16::from(cluster.replicas)) as u8),
+        });
+        let hosts = followers.flat_map(|it| self.find_agent(it)).filter(is_available);
+        let hosts: Vec<_> = hosts.chain(loads.clone()).take(MAX_SHARD_NODES).map(to_node).collect();
+        Layout {
+            nodes: agents.map(to_node).collect(),
+            lane_nodes: loads.map(to_node).collect(),
+            shard_nodes: hosts.into_iter().cycle().take(shard_count.into()).collect(),
+        }
+    }
+}
