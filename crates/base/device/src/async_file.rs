@@ -12,6 +12,7 @@ use std::thread::JoinHandle;
 
 use rustix::event::{EventfdFlags, eventfd};
 
+use crate::direct_read::MAX_PADDING_BYTES;
 use crate::{BlockDevice, FileDevice, IoCommand, IoCompletion, IoRequest};
 
 /// An SSD needs about this many concurrent reads for its full rate. Threads start on demand.
@@ -97,7 +98,7 @@ impl AsyncDevice for AsyncFileDevice {
     ) -> io::Result<()> {
         for request in requests.drain(..) {
             let pool = match request.command {
-                IoCommand::Read { .. } => &mut self.read_pool,
+                IoCommand::Read { .. } | IoCommand::DirectRead { .. } => &mut self.read_pool,
                 IoCommand::Write { fua: false, .. } | IoCommand::Reserve { .. } => {
                     &mut self.write_pool
                 }
@@ -162,6 +163,9 @@ impl Pool {
         let sender = self.sender.as_ref().expect("the sender lives until the pool is dropped");
         let read_buffer = match request.command {
             IoCommand::Read { length, .. } => Vec::with_capacity(length as usize),
+            IoCommand::DirectRead { length, .. } => {
+                Vec::with_capacity(length as usize + MAX_PADDING_BYTES)
+            }
             _ => Vec::new(),
         };
         sender.send(Job { request, read_buffer }).expect("the pool holds the receiver");

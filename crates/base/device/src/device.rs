@@ -57,13 +57,17 @@ pub enum IoCommand {
     Flush,
     /// Allocates a sparse device's space below `end_offset`, so that no write there lacks space.
     Reserve { end_offset: u64 },
+    /// A read that bypasses the host's page cache, so that it shows damage to the medium.
+    DirectRead { offset: u64, length: u32 },
 }
 
 impl IoCommand {
     /// Rejects an empty, oversized, unaligned or out-of-range transfer.
     pub fn validate(&self, unit: AtomicUnit, capacity_bytes: u64) -> Result<(), IoError> {
         let (offset, length) = match self {
-            Self::Read { offset, length } => (*offset, u64::from(*length)),
+            Self::Read { offset, length } | Self::DirectRead { offset, length } => {
+                (*offset, u64::from(*length))
+            }
             Self::Write { offset, data, .. } => (*offset, data.len() as u64),
             Self::Flush | Self::Reserve { .. } => return Ok(()),
         };

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use rustix::fs::FallocateFlags;
 use rustix::io::Errno;
 
+use crate::direct_read::DirectReader;
 use crate::{AtomicUnit, BlockDevice, IoCommand, IoError};
 
 /// A reservation leaves this much of its filesystem to log files and other small state.
@@ -19,6 +20,7 @@ const MIN_FREE_BYTES: u64 = 8 << 20;
 /// Holds an exclusive lock on the file, which ends with the process.
 pub struct FileDevice {
     file: File,
+    direct_reader: DirectReader,
     capacity_bytes: u64,
     reserved_offset: AtomicU64,
     /// Linux reports a write-back error to one `fdatasync` and then treats the pages as clean. So
@@ -34,7 +36,7 @@ impl FileDevice {
                 File::options().read(true).write(true).create_new(true).mode(0o600).open(path)?;
             file.set_len(capacity_bytes)?;
             sync_with_directory(path)?;
-            Self::from_file(file)
+            Self::from_file(path, file)
         };
         create_file().map_err(|error| add_path(path, error))
     }
@@ -42,28 +44,31 @@ impl FileDevice {
     /// Fails with [`io::ErrorKind::ResourceBusy`] if another device has `path` open.
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = File::options().read(true).write(true).open(path);
-        file.and_then(Self::from_file).map_err(|error| add_path(path, error))
+        file.and_then(|file| Self::from_file(path, file)).map_err(|error| add_path(path, error))
     }
 
     /// Takes no lock, so another process may be writing. Only reads succeed.
     pub fn open_read_only(path: &Path) -> io::Result<Self> {
-        File::open(path).and_then(Self::from_unlocked_file).map_err(|error| add_path(path, error))
+        File::open(path)
+            .and_then(|file| Self::from_unlocked_file(path, file))
+            .map_err(|error| add_path(path, error))
     }
 
-    fn from_file(file: File) -> io::Result<Self> {
+    fn from_file(path: &Path, file: File) -> io::Result<Self> {
         file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => {
                 io::Error::new(io::ErrorKind::ResourceBusy, "another process has locked this disk")
             }
             TryLockError::Error(error) => error,
         })?;
-        Self::from_unlocked_file(file)
+        Self::from_unlocked_file(path, file)
     }
 
-    fn from_unlocked_file(mut file: File) -> io::Result<Self> {
+    fn from_unlocked_file(path: &Path, mut file: File) -> io::Result<Self> {
         let capacity_bytes = file.seek(SeekFrom::End(0))?;
         Ok(Self {
             file,
+            direct_reader: DirectReader::open(path)?,
             capacity_bytes,
             reserved_offset: AtomicU64::new(0),
             flush_result: Mutex::new(Ok(())),
@@ -87,6 +92,10 @@ impl FileDevice {
                 buffer.resize(length as usize, 0);
                 self.file.read_exact_at(&mut buffer, offset)?;
                 return Ok(buffer.into());
+            }
+            IoCommand::DirectRead { offset, length } => {
+                let length = length as usize;
+                return Ok(self.direct_reader.read_range(&self.file, offset, length, buffer)?);
             }
             IoCommand::Write { offset, data, fua } => {
                 self.file.write_all_at(&data, offset)?;

@@ -2,6 +2,7 @@
 
 mod async_file;
 mod device;
+mod direct_read;
 mod file;
 
 pub use async_file::{AsyncDevice, AsyncFileDevice};

@@ -172,6 +172,10 @@ pub enum Mutant {
     DeadRelayKept,
     /// A client repeats a lost request as a datagram for as long as other datagrams are answered.
     LostDatagramNeverUsesTcp,
+    /// Recovery ignores the watermark, and so takes a long gap in the log for its end.
+    LogGapEndsLog,
+    /// A forced start continues with the terms that the abandoned history has used.
+    ForcedStartKeepsEra,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -224,6 +228,8 @@ impl Mutant {
             | Self::NoFlushAfterRecovery
             | Self::ManifestBeforeData
             | Self::StaleLogTail
+            | Self::LogGapEndsLog
+            | Self::ForcedStartKeepsEra
             | Self::FailedFlushCounts
             | Self::ForeignDiskAccepted
             | Self::NonVoterCounts

@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Configuration, IntegrityMessage, LogPosition, Lsn, ReplicaIndex, Term, Timestamp};
+use crate::{
+    Configuration, Era, IntegrityMessage, LogPosition, Lsn, ReplicaIndex, Term, Timestamp,
+};
 
 /// Names one process of a member. Of two processes, only the one with the greater id counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,11 +80,12 @@ pub enum ConsensusMessage {
         transfer_number: u64,
         next_index: Option<u64>,
     },
-    Integrity(Box<IntegrityMessage>),
+    /// The era is that of the sender's last applied entry.
+    Integrity(Box<IntegrityMessage>, Era),
     /// Answers a message from an earlier process than the one in this message's [`ProcessList`].
     Superseded,
-    /// The shard has committed the removal of the receiver.
-    Removed,
+    /// The shard has committed the removal of the receiver. The era is as in `Integrity`.
+    Removed(Era),
     HealthReport(Box<HealthReport>),
 }
 
@@ -205,10 +208,10 @@ impl ConsensusMessage {
             | Self::VoteRequest(_)
             | Self::VoteResponse(_)
             | Self::RestartQuery { .. }
-            | Self::Integrity(_)
+            | Self::Integrity(..)
             | Self::HealthReport(_)
             | Self::Superseded
-            | Self::Removed
+            | Self::Removed(_)
             | Self::SnapshotRequest { .. }
             | Self::SnapshotResponse { .. } => ConsensusClaim::Nothing,
         }

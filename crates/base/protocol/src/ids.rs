@@ -24,6 +24,11 @@ define_id! {
     Term(u64)
 }
 define_id! {
+    /// A range of terms. An operator who abandons a history makes the shard start a later era, so
+    /// that no term, and thus no log position, belongs to both histories.
+    Era(u64)
+}
+define_id! {
     /// The index of a log entry. The first entry has LSN 1.
     Lsn(u64)
 }
@@ -51,6 +56,21 @@ impl ShardId {
     /// The replica that wins an election among equal logs. It varies so that the leaders are spread.
     pub fn get_preferred_leader(self, replica_count: u8) -> ReplicaIndex {
         ReplicaIndex((self.0 % u16::from(replica_count)) as u8)
+    }
+}
+
+impl Era {
+    /// Decimal, so that the last six digits of a term count the elections of its era.
+    const TERM_COUNT: u64 = 1_000_000;
+
+    pub fn first_term(self) -> Term {
+        Term(self.0 * Self::TERM_COUNT)
+    }
+}
+
+impl Term {
+    pub fn era(self) -> Era {
+        Era(self.0 / Era::TERM_COUNT)
     }
 }
 

@@ -112,7 +112,7 @@ impl Received {
                 term, nonce, is_granted: true, ..
             }) => Some(Self::Vote { from, nonce: nonce.into(), term }),
             ConsensusMessage::SnapshotChunk(ref chunk) => Some(Self::Frontier(chunk.position.lsn)),
-            ConsensusMessage::Integrity(ref message) => {
+            ConsensusMessage::Integrity(ref message, _) => {
                 matches!(**message, IntegrityMessage::VerificationResponse(_))
                     .then_some(Self::Verification { from })
             }

@@ -7,7 +7,7 @@ use flushline_agent::{AgentError, RestartMode};
 use flushline_protocol::{LogPosition, ReplicaId, Role, ShardId};
 
 use crate::Operator;
-use crate::status::{Statuses, fetch_statuses, find_leader};
+use crate::status::{Statuses, fetch_statuses, find_latest_membership, find_leader};
 
 /// A shard without a serving leader. Its text says what resuming it risks.
 pub struct StoppedShard {
@@ -88,8 +88,7 @@ impl Operator<'_> {
     }
 
     fn describe_shard(&self, shard: ShardId, statuses: &Statuses) -> StoppedShard {
-        let logs = self.list_replicas(shard).filter_map(|id| Some(&statuses.get(&id)?.log));
-        let membership = logs.map(|log| &log.membership).max_by_key(|membership| membership.epoch);
+        let membership = find_latest_membership(statuses, self.list_replicas(shard));
         let (mut present, mut absent) = (Vec::new(), Vec::new());
         for replica in self.list_replicas(shard) {
             match statuses.get(&replica).map(|status| &status.log) {

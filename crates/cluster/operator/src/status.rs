@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use flushline_agent::{AgentError, Deployment, ServerProcessStatus, ServerState};
 use flushline_protocol::{
-    AdminReply, AdminRequest, BadLink, InDoubtTransaction, LockWait, LogPosition, Lsn, RelayPath,
-    ReplicaId, ReplicaIndex, ReplicaStatus, Role, ServerCounters, ShardId, Term,
+    AdminReply, AdminRequest, BadLink, InDoubtTransaction, LockWait, LogPosition, Lsn, Membership,
+    RelayPath, ReplicaId, ReplicaIndex, ReplicaStatus, Role, ServerCounters, ShardId, Term,
 };
 use serde::{Serialize, Serializer};
 
@@ -147,8 +147,8 @@ impl ClusterReport {
         let mut excluded = BTreeSet::new();
         for shard in state.topology.config().list_shards() {
             let members = state.topology.list_members(shard);
-            let memberships = members.filter_map(|id| Some(&statuses.get(&id)?.log.membership));
-            if let Some(membership) = memberships.max_by_key(|membership| membership.epoch) {
+
+            if let Some(membership) = find_latest_membership(&statuses, members) {
                 excluded
                     .extend(membership.excluded.iter().map(|&index| ReplicaId { shard, index }));
             }
@@ -242,4 +242,13 @@ pub(crate) fn find_leader(statuses: &Statuses, shard: ShardId) -> Option<Replica
     let (&replica, status) =
         replicas.max_by_key(|(_, status)| (status.log.term, is_leader(status)))?;
     is_leader(status).then_some(replica)
+}
+
+/// An abandoned history can have the highest epoch.
+pub(crate) fn find_latest_membership(
+    statuses: &Statuses,
+    members: impl Iterator<Item = ReplicaId>,
+) -> Option<&Membership> {
+    let logs = members.filter_map(|id| Some(&statuses.get(&id)?.log));
+    Some(&logs.max_by_key(|log| (log.frontier.term.era(), log.membership.epoch))?.membership)
 }

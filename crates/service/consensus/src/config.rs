@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flushline_protocol::{ClusterId, ReplicaIndex, ShardId};
+use flushline_protocol::{ClusterId, Era, ReplicaIndex, ShardId};
 use flushline_store::{DiskIdentity, StoreConfig};
 use smart_default::SmartDefault;
 
@@ -23,6 +23,10 @@ pub struct NodeConfig {
     /// disk known to be old or empty. In the first election, excluded members count. Can lose saved
     /// entries unless this disk is current. Applies only until the first join.
     pub override_restart_rule: bool,
+    /// A lower bound for an era that this process starts. A server passes its start time, which orders
+    /// two eras even if no running replica knows of the earlier one.
+    #[serde(skip)]
+    pub min_new_era: Era,
 }
 
 impl NodeConfig {
@@ -38,6 +42,7 @@ impl NodeConfig {
             store,
             timeouts: Timeouts::default(),
             override_restart_rule: false,
+            min_new_era: Era(0),
         }
     }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_protocol::{
-    Configuration, ConsensusMessage, LogPosition, Membership, Nonce, ReplicaIndex, Term, Timestamp,
+    Configuration, ConsensusMessage, Era, LogPosition, Membership, Nonce, ReplicaIndex, Term,
+    Timestamp,
 };
 use flushline_random::{Random, derive_seed};
 
@@ -44,6 +45,7 @@ pub struct Context {
     pub erased_state: Option<ErasedState>,
     /// See [`crate::Node::set_batching`].
     pub is_batching: bool,
+    pub has_started_era: bool,
     pub health: Health,
     pub processes: ProcessTable,
     /// A vote or an acknowledgement counts only if it echoes this.
@@ -70,6 +72,7 @@ impl Context {
             has_data: false,
             is_batching: false,
             erased_state: None,
+            has_started_era: false,
             held_messages: Vec::new(),
         }
     }
@@ -108,6 +111,19 @@ impl Context {
         &self.configuration().membership
     }
 
+    /// The era of the last applied entry.
+    pub fn applied_era(&self) -> Era {
+        self.raft.store().applied_position().term.era()
+    }
+
+    /// Enters a term above all that an absent replica can have reached by elections.
+    pub fn start_era(&mut self) {
+        let era = Era(self.raft.term().era().0 + 1).max(self.config.min_new_era);
+        tracing::warn!(%era, "starting an era; entries that its leader lacks are abandoned");
+        self.raft.become_follower(era.first_term(), None);
+        self.has_started_era = true;
+    }
+
     /// Returns every other member, whether it votes or not.
     pub fn list_peers(&self) -> Vec<ReplicaIndex> {
         let members = self.configuration().list_members().into_iter();
@@ -143,10 +159,10 @@ impl Context {
             // These say nothing about the current term.
             ConsensusMessage::RestartQuery { .. }
             | ConsensusMessage::RestartResponse(_)
-            | ConsensusMessage::Integrity(_)
+            | ConsensusMessage::Integrity(..)
             | ConsensusMessage::HealthReport(_)
             | ConsensusMessage::Superseded
-            | ConsensusMessage::Removed => true,
+            | ConsensusMessage::Removed(_) => true,
             ConsensusMessage::VoteResponse(_) => Mutant::UnflushedVote.is_active(),
             _ => false,
         };

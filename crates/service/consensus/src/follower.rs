@@ -7,12 +7,14 @@ use flushline_protocol::{
 
 use crate::adapter::AppendOutcome;
 use crate::context::Context;
+use crate::lineage::Lineage;
 use crate::snapshot::SnapshotReceiver;
 
 pub struct Follower {
     pub term: Term,
     pub leader: ReplicaIndex,
     pub snapshot: SnapshotReceiver,
+    pub lineage: Lineage,
     nonce: Nonce,
     /// The local log equals the leader's up to here.
     matched: Lsn,
@@ -22,10 +24,11 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(term: Term, leader: ReplicaIndex) -> Self {
+    pub fn new(context: &Context, leader: ReplicaIndex) -> Self {
         Self {
-            term,
+            term: context.raft.term(),
             leader,
+            lineage: Lineage::new(context),
             snapshot: SnapshotReceiver::default(),
             nonce: Nonce::default(),
             matched: Lsn(0),
@@ -42,11 +45,13 @@ impl Follower {
         }
         self.nonce = nonce;
         self.read_round = self.read_round.max(read_round);
-        if !context.has_data {
+        if !context.has_data || !self.lineage.can_match_at(context, previous, append.frontier) {
             return context.send_message(self.leader, ConsensusMessage::SnapshotRequest { term });
         }
         match context.raft.handle_append(self.leader, append) {
-            AppendOutcome::Matched(lsn) => self.matched = self.matched.max(lsn),
+            AppendOutcome::Matched(lsn) => {
+                (self.matched, self.lineage) = (self.matched.max(lsn), Lineage::Shared)
+            }
             AppendOutcome::Rejected { hint } => context.send_message(
                 self.leader,
                 ConsensusMessage::AppendRejection { term, rejected: previous.lsn, hint },
@@ -56,7 +61,7 @@ impl Follower {
 
     /// Sends one response for all appends and flushes since the last call.
     pub fn advance(&mut self, context: &mut Context) {
-        self.snapshot.advance(context, self.leader);
+        self.snapshot.advance(context, self.leader, &mut self.lineage);
         let Self { term, nonce, matched, read_round, .. } = *self;
         let mut flushed = matched.min(*context.raft.flushed_lsn());
         if Mutant::AcknowledgeBeforeFlush.is_active() {

@@ -12,6 +12,7 @@ mod follower;
 mod health;
 mod integrity;
 mod leader;
+mod lineage;
 mod member;
 mod membership;
 mod node;

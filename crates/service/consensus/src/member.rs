@@ -76,7 +76,7 @@ impl Member {
             }
             ConsensusMessage::SnapshotChunk(chunk) => {
                 if let Some(follower) = self.follow_leader(context, from, chunk.term) {
-                    follower.snapshot.handle_chunk(context, chunk)?;
+                    follower.snapshot.handle_chunk(context, chunk, &mut follower.lineage)?;
                 }
             }
             ConsensusMessage::TimeoutNow { term } => {
@@ -114,10 +114,10 @@ impl Member {
                 }
             }
             ConsensusMessage::RestartQuery { .. }
-            | ConsensusMessage::Integrity(_)
+            | ConsensusMessage::Integrity(..)
             | ConsensusMessage::HealthReport(_)
             | ConsensusMessage::Superseded
-            | ConsensusMessage::Removed => {}
+            | ConsensusMessage::Removed(_) => {}
         }
         self.update_role(context);
         Ok(())
@@ -140,7 +140,7 @@ impl Member {
             self.update_role(context);
         }
         self.election.record_leader_contact(context, leader);
-        Some(self.follower.get_or_insert_with(|| Follower::new(term, leader)))
+        Some(self.follower.get_or_insert_with(|| Follower::new(context, leader)))
     }
 
     /// Creates and drops the state of the roles after raft-rs has changed its role or term.
@@ -167,6 +167,12 @@ impl Member {
         self.follower.iter_mut().for_each(|follower| follower.snapshot.abort_install(context));
         self.stop_leading(context);
         context.raft.step_down();
+    }
+
+    pub fn campaign_in_new_era(&mut self, context: &mut Context) {
+        context.start_era();
+        self.update_role(context);
+        self.election.start_campaign(context, ElectionPhase::Vote);
     }
 
     pub fn stop_leading(&mut self, context: &mut Context) {
@@ -248,7 +254,7 @@ fn announce_membership(context: &mut Context) {
     context.outputs.push_back(NodeOutput::MembershipChanged);
     for index in Vec::from_iter(context.processes.iter_peers()) {
         if context.raft.configurations().applied().membership.is_removed(index) {
-            context.send_message(index, ConsensusMessage::Removed);
+            context.send_message(index, ConsensusMessage::Removed(context.applied_era()));
         }
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use flushline_device::IoCompletion;
 use flushline_protocol::{
-    ConsensusMessage, IntegrityMessage, LogPosition, LogStatus, Lsn, MembershipChange, Nonce,
+    ConsensusMessage, Era, IntegrityMessage, LogPosition, LogStatus, Lsn, MembershipChange, Nonce,
     ProcessList, ReadRound, ReplicaIndex, Role, Term, Timestamp,
 };
 use flushline_store::{CacheMiss, Store, WriteBatch, WriteBatchBuilder};
@@ -90,8 +90,8 @@ impl Node {
             (_, ConsensusMessage::HealthReport(report)) => {
                 self.context.health.handle_report(&mut self.context.clock, from, *report)
             }
-            (_, ConsensusMessage::Integrity(message)) => {
-                self.handle_integrity_message(from, *message)
+            (_, ConsensusMessage::Integrity(message, era)) => {
+                self.handle_integrity_message(from, *message, era)
             }
             (
                 State::Damaged(query) | State::Restarting(query),
@@ -132,11 +132,16 @@ impl Node {
         }
     }
 
-    fn handle_integrity_message(&mut self, from: ReplicaIndex, message: IntegrityMessage) {
+    fn handle_integrity_message(
+        &mut self,
+        from: ReplicaIndex,
+        message: IntegrityMessage,
+        era: Era,
+    ) {
         if let IntegrityMessage::VerificationResponse(nonce) = message {
             self.verification_query.handle_response(&self.context, from, nonce);
         } else if self.has_data() {
-            self.integrity.handle_message(&mut self.context, from, message);
+            self.integrity.handle_message(&mut self.context, from, message, era);
         }
     }
 
@@ -315,6 +320,19 @@ impl Node {
         self.context.clock.advance_to(now);
         if let Some(leader) = self.state.as_serving_leader() {
             leader.hand_over(&mut self.context, HandoverReason::Unreachable);
+        }
+    }
+
+    /// Whether this process has started an era, which fences every history from before its start.
+    pub fn has_started_era(&self) -> bool {
+        self.context.has_started_era
+    }
+
+    /// Stops serving and campaigns in a new era, so that no disk with another history can return.
+    pub fn start_era(&mut self, now: Timestamp) {
+        self.context.clock.advance_to(now);
+        if let State::Joined(member) = &mut self.state {
+            member.campaign_in_new_era(&mut self.context);
         }
     }
 

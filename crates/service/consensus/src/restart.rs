@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    ConsensusMessage, LogPosition, Membership, Nonce, ReplicaIndex, RestartResponse, Term,
+    ConsensusMessage, Era, LogPosition, Membership, Nonce, ReplicaIndex, RestartResponse, Term,
     Timestamp, VoteRequest,
 };
 
@@ -32,6 +32,8 @@ pub struct RestartQuery {
     retry_deadline: Timestamp,
     /// The newest committed membership that this replica or any answer has named.
     membership: Membership,
+    /// The era of the log that named `membership`. The epochs of different eras are not comparable.
+    membership_era: Era,
     responses: BTreeMap<ReplicaIndex, RestartResponse>,
 }
 
@@ -43,6 +45,7 @@ impl RestartQuery {
             start_time: context.now(),
             retry_deadline: context.now(),
             membership: context.membership().clone(),
+            membership_era: context.raft.last_position().term.era(),
             responses: BTreeMap::new(),
         }
     }
@@ -79,8 +82,9 @@ impl RestartQuery {
         let uncommitted = configuration.next.as_ref();
         let uncommitted = uncommitted.filter(|_| Mutant::UncommittedExclusionCounts.is_active());
         let membership = uncommitted.unwrap_or(&configuration.membership);
-        if membership.epoch > self.membership.epoch {
-            self.membership = membership.clone();
+        let era = get_log_era(&response);
+        if (era, membership.epoch) > (self.membership_era, self.membership.epoch) {
+            (self.membership_era, self.membership) = (era, membership.clone());
             self.expire_deadline();
         }
         // A peer can apply a configuration before it flushes the term of that entry.
@@ -102,7 +106,8 @@ impl RestartQuery {
 
     /// Yields the committed membership, and every change from it that an answer has named.
     fn iter_memberships(&self) -> impl Iterator<Item = &Membership> {
-        let changes = self.responses.values().filter_map(|peer| peer.configuration.next.as_ref());
+        let peers = self.responses.values().filter(|peer| get_log_era(peer) == self.membership_era);
+        let changes = peers.filter_map(|peer| peer.configuration.next.as_ref());
         changes.filter(|next| next.epoch > self.membership.epoch).chain([&self.membership])
     }
 
@@ -204,6 +209,11 @@ impl RestartQuery {
     }
 }
 
+/// A peer can apply a configuration before it flushes that entry.
+fn get_log_era(response: &RestartResponse) -> Era {
+    response.position.term.max(response.configuration.position.term).era()
+}
+
 /// Decides whether an intact disk may be formatted, because a snapshot does not fit beside its tree.
 ///
 /// Every peer must report flushed data. The replica stays a member meanwhile, because a peer without
@@ -269,13 +279,17 @@ pub struct VoteRestriction {
 }
 
 impl VoteRestriction {
-    /// Also enters the highest reported or erased term.
+    /// Also enters the highest reported or erased term, or after a forced start a new era.
     pub fn new(context: &mut Context, query: RestartQuery) -> Self {
         let own_term = context.raft.term();
         let has_lost_data = query.has_lost_data(context) && !context.config.override_restart_rule;
-        let restriction =
+        let mut restriction =
             Self::from_answers(query, own_term, context.erased_state.take(), has_lost_data);
         context.raft.become_follower(restriction.last_excluded_term, None);
+        if context.config.override_restart_rule && !Mutant::ForcedStartKeepsEra.is_active() {
+            context.start_era();
+            restriction.last_excluded_term = context.raft.term();
+        }
         restriction
     }
 

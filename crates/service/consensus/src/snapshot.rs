@@ -12,6 +12,7 @@ use flushline_protocol::{
 use flushline_store::{CacheMiss, ReadToken, Snapshot, StoreError};
 
 use crate::context::Context;
+use crate::lineage::Lineage;
 
 /// The number of chunks that are sent but not yet consumed by the receiver's store.
 const WINDOW_CHUNKS: u64 = 8;
@@ -121,8 +122,9 @@ struct Install {
 }
 
 /// Installing a snapshot of a prefix of the local log would discard acknowledged entries.
-fn is_snapshot_needed(context: &Context, position: LogPosition) -> bool {
+fn is_snapshot_needed(context: &Context, position: LogPosition, lineage: Lineage) -> bool {
     !context.has_data
+        || !lineage.can_match_at(context, position, position.lsn)
         || position.lsn > context.raft.committed_lsn()
             && context.raft.store().log().get_term(position.lsn) != Some(position.term)
 }
@@ -134,10 +136,11 @@ impl SnapshotReceiver {
         &mut self,
         context: &mut Context,
         chunk: SnapshotChunk,
+        lineage: &mut Lineage,
     ) -> Result<(), StoreError> {
         if chunk.transfer_number > self.transfer_number {
             self.abort_install(context);
-            if is_snapshot_needed(context, chunk.position) {
+            if is_snapshot_needed(context, chunk.position, *lineage) {
                 context.raft.store_mut().begin_install(chunk.size_bytes)?;
                 tracing::info!(%chunk.position, chunk.size_bytes, "receiving a snapshot");
                 self.install = Some(Install {
@@ -145,6 +148,8 @@ impl SnapshotReceiver {
                     next_index: 0,
                     window: BTreeMap::new(),
                 });
+            } else {
+                *lineage = Lineage::Shared;
             }
             self.transfer_number = chunk.transfer_number;
         }
@@ -170,15 +175,15 @@ impl SnapshotReceiver {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context, leader: ReplicaIndex) {
+    pub fn advance(&mut self, context: &mut Context, leader: ReplicaIndex, lineage: &mut Lineage) {
         if self
             .install
             .as_ref()
-            .is_some_and(|install| !is_snapshot_needed(context, install.position))
+            .is_some_and(|install| !is_snapshot_needed(context, install.position, *lineage))
         {
             self.abort_install(context);
         }
-        self.install_chunks(context);
+        self.install_chunks(context, lineage);
         if std::mem::take(&mut self.is_response_due) {
             let response = ConsensusMessage::SnapshotResponse {
                 term: context.raft.term(),
@@ -189,7 +194,7 @@ impl SnapshotReceiver {
         }
     }
 
-    fn install_chunks(&mut self, context: &mut Context) {
+    fn install_chunks(&mut self, context: &mut Context, lineage: &mut Lineage) {
         while let Some(install) = &mut self.install
             && context.raft.store().can_install_chunk()
             && let Some(chunk) = install.window.remove(&install.next_index)
@@ -203,7 +208,7 @@ impl SnapshotReceiver {
             context.report_crash_point(CrashPoint::SnapshotChunkReceived);
             if chunk.is_last {
                 context.raft.finish_install(install.position, *chunk.configuration);
-                context.has_data = true;
+                (context.has_data, *lineage) = (true, Lineage::Shared);
                 context.report_crash_point(CrashPoint::SnapshotInstalled);
                 self.install = None;
             }

@@ -26,10 +26,10 @@ pub fn is_well_formed(message: &ConsensusMessage) -> bool {
         | ConsensusMessage::SnapshotRequest { term, .. }
         | ConsensusMessage::SnapshotResponse { term, .. } => is_valid_term(*term),
         ConsensusMessage::RestartQuery { .. }
-        | ConsensusMessage::Integrity(_)
+        | ConsensusMessage::Integrity(..)
         | ConsensusMessage::HealthReport(_)
         | ConsensusMessage::Superseded
-        | ConsensusMessage::Removed => true,
+        | ConsensusMessage::Removed(_) => true,
         ConsensusMessage::RestartResponse(response) => {
             response.term.0 < COUNTER_BOUND
                 && is_valid_position(response.position, response.term)

@@ -59,6 +59,10 @@ impl Replica {
                 }
                 Err(error) => refuse(&error.to_string()),
             },
+            AdminRequest::AcceptRollback if is_serving && !host.node.has_started_era() => {
+                host.node.start_era(host.now);
+                refuse("the shard first elects a leader in a new era; repeat the request")
+            }
             AdminRequest::AcceptRollback => match &mut self.leader {
                 Some(leader) if is_serving => {
                     return leader.accept_rollback(host, Some(connection));

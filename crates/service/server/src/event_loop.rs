@@ -5,11 +5,12 @@ use std::convert::Infallible;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::time::Duration;
+use std::time::UNIX_EPOCH;
 
 use flushline_consensus::NodeConfig;
 use flushline_device::{AsyncDevice, IoCompletion, IoRequest};
 use flushline_protocol::{
-    AdminReply, AdminRequest, ConnectionId, Role, ServerEvent, ServerFault, Term, Timestamp,
+    AdminReply, AdminRequest, ConnectionId, Era, Role, ServerEvent, ServerFault, Term, Timestamp,
 };
 use flushline_relay::RelayConfig;
 use flushline_replica::{Input, Output, ReplicaConfig, ServerCore, ServerInput};
@@ -75,13 +76,17 @@ impl Server {
             override_restart_rule: config.override_restart_rule,
             ..NodeConfig::new(replica.index, replica_count, seed, store)
         };
-        let replica_config =
+        let mut replica_config =
             ReplicaConfig { shard: replica.shard, shard_count, relay_delay, is_test, node };
         tracing::info!(%replica, pid = std::process::id(), "server started");
         let (mut event_sink, now) =
             (open_event_sink().map_err(ServerError::History)?, read_clock());
         if let Some(sink) = &mut event_sink {
             sink.record_start(now, replica_config, &map).map_err(ServerError::History)?;
+        } else {
+            // A recorded run must be repeatable from its inputs, which omit the wall clock.
+            replica_config.node.min_new_era =
+                Era(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
         }
         let mut server = Self {
             core: ServerCore::new(replica_config, map.into(), RelayConfig::default(), now),

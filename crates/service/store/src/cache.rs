@@ -262,7 +262,7 @@ impl BlockCache {
     ) -> IoId {
         let start = extent.offset + u64::from(handles[0].offset);
         let end = extent.offset + handles[handles.len() - 1].to_range().end as u64;
-        let id = io.submit_read(start..end, Purpose::BlockRead);
+        let id = io.submit_read(start..end, Purpose::BlockRead { is_scrub: start_round.is_none() });
         if start_round.is_some() {
             self.loading.extend(handles.iter().map(|handle| (BlockId::new(&extent, *handle), id)));
         }

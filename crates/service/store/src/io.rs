@@ -19,7 +19,10 @@ pub enum Purpose {
         range: Range<u64>,
         retry_count: u32,
     },
-    BlockRead,
+    BlockRead {
+        /// The read verifies the medium, and its result is not cached.
+        is_scrub: bool,
+    },
     /// A scrub's read of anything but a table.
     StructureRead,
     LogWrite,
@@ -28,6 +31,10 @@ pub enum Purpose {
     /// A write that precedes the first flush of an incarnation.
     OpeningWrite,
     SuperblockWrite,
+    /// A write of the superblock that changes only its `flushed_offset`.
+    WatermarkWrite {
+        fua: bool,
+    },
     IdentityWrite,
     Flush,
     Reservation {
@@ -101,7 +108,13 @@ impl IoQueue {
     pub fn submit_read(&mut self, range: Range<u64>, purpose: Purpose) -> IoId {
         let offset = self.round_down_to_sector(range.start);
         let length = (range.end - offset).next_multiple_of(self.sector_bytes) as u32;
-        self.submit_command(IoCommand::Read { offset, length }, purpose)
+        let command = match purpose {
+            Purpose::BlockRead { is_scrub: true } | Purpose::StructureRead => {
+                IoCommand::DirectRead { offset, length }
+            }
+            _ => IoCommand::Read { offset, length },
+        };
+        self.submit_command(command, purpose)
     }
 
     pub fn submit_recovery_read(&mut self, range: Range<u64>) {
@@ -114,7 +127,12 @@ impl IoQueue {
     /// Pads `data` with zeros to whole sectors.
     pub fn submit_write(&mut self, offset: u64, mut data: Vec<u8>, purpose: Purpose) -> IoId {
         data.resize(data.len().next_multiple_of(self.sector_bytes as usize), 0);
-        let fua = matches!(purpose, Purpose::SuperblockWrite | Purpose::IdentityWrite);
+        let fua = matches!(
+            purpose,
+            Purpose::SuperblockWrite
+                | Purpose::IdentityWrite
+                | Purpose::WatermarkWrite { fua: true }
+        );
         self.submit_command(IoCommand::Write { offset, data: Bytes::from(data), fua }, purpose)
     }
 
@@ -168,8 +186,9 @@ impl IoQueue {
 
     /// Ignores the completions of the reads in flight, which may never arrive.
     pub fn abandon_reads(&mut self) {
-        self.in_flight
-            .retain(|_, purpose| !matches!(purpose, Purpose::BlockRead | Purpose::StructureRead));
+        self.in_flight.retain(|_, purpose| {
+            !matches!(purpose, Purpose::BlockRead { .. } | Purpose::StructureRead)
+        });
     }
 
     pub fn is_writing_identity(&self) -> bool {
@@ -180,10 +199,15 @@ impl IoQueue {
         self.in_flight.is_empty()
     }
 
-    /// Whether every log and extent write up to `id` has completed.
+    /// Whether every log, extent and watermark write up to `id` has completed.
     pub fn has_completed_writes(&self, id: IoId) -> bool {
         let mut purposes = self.in_flight.range(..=id).map(|(_, purpose)| purpose);
-        !purposes.any(|purpose| matches!(purpose, Purpose::LogWrite | Purpose::ExtentWrite(_)))
+        !purposes.any(|purpose| {
+            matches!(
+                purpose,
+                Purpose::LogWrite | Purpose::ExtentWrite(_) | Purpose::WatermarkWrite { .. }
+            )
+        })
     }
 
     pub fn find_extent_write(&self, extent_id: u64) -> Option<IoId> {

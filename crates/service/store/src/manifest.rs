@@ -18,7 +18,8 @@ use crate::table::Run;
 use crate::{DiskIdentity, HardState, StoreConfig, StoreError};
 
 const MAGIC: [u8; 8] = *b"FLSTORE\0";
-const FORMAT_VERSION: u32 = 3;
+/// Version 3 lacks the watermark.
+const FORMAT_VERSION: u32 = 4;
 /// Only offline tools open a disk of this version. It lacks the identity and the configuration.
 const VERSION_WITHOUT_IDENTITY: u32 = 2;
 /// A manifest of an earlier version ends before the newer fields, which are decoded from these.
@@ -32,6 +33,9 @@ pub struct Superblock {
     pub manifest: Option<Arc<Extent>>,
     /// `None` in format version 2, whose padding starts here.
     pub identity: Option<DiskIdentity>,
+    /// The watermark: the log is flushed at least up to here. Before format version 4 the padding
+    /// starts here, and decodes as 0.
+    pub flushed_offset: u64,
 }
 
 impl Superblock {
@@ -40,7 +44,7 @@ impl Superblock {
     pub fn new(config: &StoreConfig, nonce: u64, incarnation: u64) -> Self {
         let ring = Ring { size_bytes: config.log_bytes, nonce: derive_seed(nonce, incarnation) };
         assert!(ring.has_valid_size(), "log_bytes must be a multiple of 4 KiB from 2 MiB to 1 GiB");
-        Self { ring, incarnation, manifest: None, identity: None }
+        Self { ring, incarnation, ..Self::default() }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -52,7 +56,7 @@ impl Superblock {
         let content = decode_sector(&MAGIC, sector);
         let (version, fields) = content.and_then(<[u8]>::split_first_chunk).ok_or(Self::CORRUPT)?;
         let found = u32::from_le_bytes(*version);
-        if found != FORMAT_VERSION && found != VERSION_WITHOUT_IDENTITY {
+        if !(VERSION_WITHOUT_IDENTITY..=FORMAT_VERSION).contains(&found) {
             return Err(StoreError::UnsupportedVersion { found, supported: FORMAT_VERSION });
         }
         let superblock = postcard::from_bytes::<Self>(fields).ok();

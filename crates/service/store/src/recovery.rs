@@ -4,7 +4,7 @@
 //! |---|---|
 //! | no intact frame follows | the end of the log |
 //! | intact frames follow that were written before the gap was flushed | a power loss; ignored |
-//! | a following frame or the manifest states that the gap was flushed | corruption |
+//! | the superblock, the manifest or a following frame states that the gap was flushed | corruption |
 //!
 //! It corrects a single flipped bit. After other corruption it reads the log once more, from the checkpoint on.
 
@@ -80,7 +80,7 @@ pub struct Recovery {
     pub index: FrameIndex,
     /// The end of the log according to the last frame's header.
     last: LogPosition,
-    /// The frames state that the log is durable up to this offset.
+    /// The disk states that the log is durable up to this offset.
     pub flushed_offset: u64,
     /// When finished, the log from `flushed_offset` on: before and after the ring's last wrap.
     pub previous_cycle: LogBuffer,
@@ -210,6 +210,9 @@ impl Recovery {
             }
         }
         let end_offset = self.index.end_link().offset;
+        if !Mutant::LogGapEndsLog.is_active() {
+            self.flushed_offset = self.flushed_offset.max(self.superblock.flushed_offset);
+        }
         let durable_offset = io.round_down_to_sector(self.flushed_offset.min(end_offset));
         self.buffer.discard_before(durable_offset);
 

@@ -8,6 +8,7 @@ mod repair;
 mod reservation;
 mod scrub;
 mod snapshot;
+mod watermark;
 
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -28,6 +29,7 @@ pub use self::scrub::ScrubProgress;
 use self::scrub::Scrubber;
 use self::snapshot::Install;
 pub use self::snapshot::{Snapshot, SnapshotChunk};
+use self::watermark::Watermark;
 use crate::cache::BlockCache;
 use crate::compaction::Compactor;
 use crate::frame::{FRAME_OVERHEAD_BYTES, MAX_CHANGE_BYTES};
@@ -61,6 +63,7 @@ pub struct Store {
     /// Whether the caller runs a step, which may belong to a job that was dropped since.
     is_merge_running: bool,
     committer: Committer,
+    watermark: Watermark,
     fullness: Fullness,
     install: Option<Install>,
     /// The configuration of the last manifest, and those applied since.
@@ -93,6 +96,7 @@ impl Store {
             compactor: Compactor::default(),
             is_merge_running: false,
             committer: Committer::default(),
+            watermark: Watermark::default(),
             fullness: Fullness::default(),
             install: None,
             configurations: Vec::new(),
@@ -136,7 +140,7 @@ impl Store {
             }
             (Purpose::RecoveryRead { .. }, result) => self.handle_recovery_read(result)?,
             // No checksum matches empty data, so an unreadable sector counts as a corrupt one.
-            (Purpose::BlockRead, result) => {
+            (Purpose::BlockRead { .. }, result) => {
                 let Volume { cache, io, .. } = &mut self.volume;
                 let reports = cache.handle_completion(io, id, &result.unwrap_or_default());
                 reports.into_iter().for_each(|report| self.handle_block_report(report));
@@ -149,6 +153,7 @@ impl Store {
             (Purpose::ExtentWrite(_), _) => self.extend_reservation(),
             (Purpose::OpeningWrite, _) => self.complete_opening_write(),
             (Purpose::IdentityWrite, _) => {}
+            (Purpose::WatermarkWrite { .. }, _) => self.watermark.is_in_flight = false,
             (Purpose::LogWrite, _) => self.log_writer.complete_write(),
             (Purpose::Flush, _) => self.complete_flush(),
             (Purpose::SuperblockWrite, _) => self.complete_commit(),
@@ -164,6 +169,7 @@ impl Store {
         let reports = self.volume.cache.handle_tick(&mut self.volume.io);
         reports.into_iter().for_each(|report| self.handle_block_report(report));
         self.retry_reservation();
+        self.watermark.handle_tick(self.log_writer.flushed.end_offset);
         self.fullness.is_exhausted = false;
         self.retry_damaged_blocks();
         self.replace_damaged_structures();
@@ -208,6 +214,7 @@ impl Store {
         self.submit_flush();
         self.log_writer.submit_changes(&mut self.volume.io);
         if self.is_open() {
+            self.write_watermark_if_due();
             self.run_background_step();
         }
     }
@@ -365,7 +372,13 @@ impl Store {
         self.assert_open();
         assert!(position.lsn > self.applied_position().lsn, "entry {position} is already applied");
         assert!(self.log.contains(position), "entry {position} is not in the log");
+        let starts_era = position.term.era() != self.applied_position().term.era();
         self.compactor.count_writes(self.tree.apply_batch(position, batch));
+        if starts_era {
+            self.repairs.discard_fetch();
+            // After a restart, the checkpoint shows that the earlier eras are abandoned.
+            self.rotate_memtable();
+        }
         self.repairs.record_writes(batch);
         self.pin_digested_range();
         if self.tree.memtable.size_bytes >= self.config.checkpoint_bytes

@@ -78,6 +78,8 @@ pub enum Action {
         first: ShardId,
         count: u16,
     },
+    /// Like `PowerOn`, but the process is exempt from the restart rule, as after `cluster resume`.
+    ForceStart(ReplicaId),
 }
 
 /// What an action needs to know of a replica's machine.
@@ -100,7 +102,7 @@ impl Action {
     pub fn is_applicable(&self, state: ProcessState) -> bool {
         use ProcessState::*;
         match self {
-            Self::PowerOn { .. } => matches!(state, Stopped | PoweredOff),
+            Self::PowerOn { .. } | Self::ForceStart(_) => matches!(state, Stopped | PoweredOff),
             Self::Kill(_) => matches!(state, Running | Paused),
             Self::Pause(_) => state == Running,
             Self::Resume(_) => state == Paused,
@@ -119,7 +121,7 @@ impl Action {
     }
 
     pub fn damages_sector(&self) -> bool {
-        matches!(self, Self::Drive(_, CorruptSector { .. } | DamageSector { .. }))
+        matches!(self, Self::Drive(_, CorruptSector { .. } | DamageSector { .. } | ZeroLog { .. }))
     }
 
     /// Returns what to send to the replica, if its process executes the action.
@@ -180,11 +182,14 @@ impl Action {
         let to_event = move |&replica| {
             Some(HarnessEvent::ActionApplied { fault_id, replica, action: self.kind()? })
         };
-        let growth = match *self {
+        let first_event = match *self {
+            Self::ForceStart(replica) => {
+                Some(HarnessEvent::ActionApplied { fault_id, replica, action: ActionKind::PowerOn })
+            }
             Self::AddShards { first, count } => Some(HarnessEvent::ShardsAdded { first, count }),
             _ => None,
         };
-        self.replicas().iter().filter_map(to_event).chain(growth)
+        first_event.into_iter().chain(self.replicas().iter().filter_map(to_event))
     }
 
     /// `None` if the action concerns the network, the clients or an operator.
@@ -192,6 +197,7 @@ impl Action {
         Some(match self {
             Self::PowerOff { .. } => ActionKind::PowerOff,
             Self::PowerOn { .. } => ActionKind::PowerOn,
+            Self::ForceStart(_) => ActionKind::ForceStart,
             Self::Kill { .. } => ActionKind::Kill,
             Self::Pause { .. } => ActionKind::Pause,
             Self::Resume { .. } => ActionKind::Resume,
@@ -207,7 +213,9 @@ impl Action {
                 FillHost => ActionKind::FillHost,
                 DamageSector { damage: SectorDamage::FlippedBit, .. } => ActionKind::FlipBit,
                 DamageSector { damage: SectorDamage::Unreadable, .. } => ActionKind::FailRead,
-                CorruptSector { .. } | DamageSector { .. } => ActionKind::CorruptBlock,
+                CorruptSector { .. } | DamageSector { .. } | ZeroLog { .. } => {
+                    ActionKind::CorruptBlock
+                }
                 BlockReads => ActionKind::BlockReads,
                 ResumeReads => ActionKind::ResumeReads,
                 SaveImage => ActionKind::SaveDisk,
@@ -233,6 +241,7 @@ impl Action {
         match self {
             Self::PowerOff { replicas, .. } => replicas,
             Self::PowerOn { replica, .. }
+            | Self::ForceStart(replica)
             | Self::Kill(replica)
             | Self::Pause(replica)
             | Self::Resume(replica)

@@ -67,7 +67,7 @@ impl DiskModel {
         let to_sectors =
             |offset: u64, length: u64| offset / unit_bytes..(offset + length) / unit_bytes;
         match command {
-            IoCommand::Read { offset, length } => {
+            IoCommand::Read { offset, length } | IoCommand::DirectRead { offset, length } => {
                 let id = self.tracker.allocate_id();
                 self.reads_in_flight.insert(id, to_sectors(offset, length.into()));
                 Ok(id)
@@ -200,6 +200,11 @@ impl DiskModel {
         bits.for_each(|bit| data[bit as usize / 8] ^= 1 << (bit % 8));
         self.medium.write_at(sector * self.unit.bytes(), &data);
         Ok(())
+    }
+
+    /// Like [`Self::corrupt_sector`], but replaces the content by zeros.
+    pub fn zero_sector(&mut self, sector: u64) {
+        self.medium.write_at(sector * self.unit.bytes(), &vec![0; self.unit.bytes() as usize]);
     }
 
     /// See [`Image::spill_deltas`].

@@ -27,9 +27,12 @@ fn execute_random_command(device: &mut impl BlockDevice, expected: &mut [u8], ra
     let (offset, expected) = (start as u64, &mut expected[start..end]);
     match random.sample_below(10) {
         0 => drop(device.execute_command(IoCommand::Flush).unwrap()),
-        1..5 => {
-            let data =
-                device.execute_command(IoCommand::Read { offset, length: expected.len() as u32 });
+        choice @ 1..5 => {
+            let length = expected.len() as u32;
+            let data = device.execute_command(match choice {
+                1 => IoCommand::DirectRead { offset, length },
+                _ => IoCommand::Read { offset, length },
+            });
             assert!(data.unwrap() == *expected, "the read of {start}..{end} differs");
         }
         choice => {

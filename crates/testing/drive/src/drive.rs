@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::ops::Range;
 
 use flushline_disk::{
     AtomicUnit, CommandId, Crash, DiskModel, Image, IoCommand, IoCompletion, IoError, IoId,
@@ -82,6 +83,10 @@ pub enum DriveFault {
     RestoreSavedImage,
     /// Replaces the content with zeros. No process may be attached.
     Erase,
+    /// Zeroes the first `percent` of the log that was written since `SaveImage` or a wrap of the ring.
+    ZeroLog {
+        percent: u8,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +130,8 @@ pub struct Drive {
     model: DiskModel,
     power_on_image: Image,
     saved_image: Image,
+    /// See [`DriveFault::ZeroLog`].
+    log_sectors: Range<u64>,
     /// The dirty sectors of the last power loss. The checker verifies every read of them.
     crashed_sectors: RangeSet<u64>,
     is_powered: bool,
@@ -145,6 +152,7 @@ impl Drive {
             random: Random::new(config.seed),
             power_on_image: image.clone(),
             saved_image: image.clone(),
+            log_sectors: 0..0,
             crashed_sectors: RangeSet::new(),
             model: DiskModel::new(image, config.atomic_unit),
             is_powered: true,
@@ -249,7 +257,16 @@ impl Drive {
             }
             DriveFault::BlockReads => self.faults.blocks_reads = true,
             DriveFault::ResumeReads => self.faults.blocks_reads = false,
-            DriveFault::SaveImage => self.saved_image = self.model.durable_image().clone(),
+            DriveFault::SaveImage => {
+                (self.saved_image, self.log_sectors) = (self.model.durable_image().clone(), 0..0)
+            }
+            DriveFault::ZeroLog { percent } => {
+                let Range { start, end } = self.log_sectors;
+                for sector in start..start + (end - start) * u64::from(percent.min(100)) / 100 {
+                    self.events.push_back(DiskEvent::Corrupted { sector });
+                    self.model.zero_sector(sector);
+                }
+            }
             DriveFault::RestoreSavedImage => self.replace_image(self.saved_image.clone()),
             DriveFault::Erase => self.replace_image(Image::new(self.saved_image.capacity_bytes())),
         }
@@ -364,12 +381,19 @@ impl Drive {
         let unit_bytes = self.config.atomic_unit.bytes();
         let to_sectors = |offset, length| offset / unit_bytes..(offset + length) / unit_bytes;
         let (kind, waits_for_medium) = match request.command {
-            IoCommand::Read { offset, length } => {
+            IoCommand::Read { offset, length } | IoCommand::DirectRead { offset, length } => {
                 let is_readable = self.read_tracker.record_read(to_sectors(offset, length.into()));
                 (CommandKind::Read { sector: offset / unit_bytes, is_readable }, false)
             }
             IoCommand::Write { offset, ref data, fua } => {
-                self.read_tracker.record_write(to_sectors(offset, data.len() as u64));
+                let sectors = to_sectors(offset, data.len() as u64);
+                if let Some(DiskEvent::WriteSubmitted { mark: Some(_), .. }) = self.events.back() {
+                    let Range { start, end } = self.log_sectors;
+                    let is_contiguous = (start..=end).contains(&sectors.start);
+                    self.log_sectors =
+                        if is_contiguous { start..sectors.end } else { sectors.clone() };
+                }
+                self.read_tracker.record_write(sectors);
                 (CommandKind::Write, fua)
             }
             IoCommand::Flush => (CommandKind::Flush, true),
@@ -388,7 +412,7 @@ impl Drive {
         let end_offset = match command {
             IoCommand::Write { offset, data, .. } => offset.saturating_add(data.len() as u64),
             IoCommand::Reserve { end_offset } => *end_offset,
-            IoCommand::Read { .. } | IoCommand::Flush => 0,
+            IoCommand::Read { .. } | IoCommand::DirectRead { .. } | IoCommand::Flush => 0,
         };
         if self.faults.is_host_full && end_offset > self.allocated_offset {
             return Err(IoError::NoSpace);

@@ -249,7 +249,11 @@ impl FastPath {
 
     /// Whether `command` reads only bytes that equal those of the base.
     fn is_base_read(&self, command: &IoCommand) -> bool {
-        let &IoCommand::Read { offset, length } = command else { return false };
+        let &(IoCommand::Read { offset, length } | IoCommand::DirectRead { offset, length }) =
+            command
+        else {
+            return false;
+        };
         self.base_file.is_some()
             && self.is_valid(command)
             && !self.changed_ranges.overlaps(&(offset..offset + u64::from(length)))
@@ -257,7 +261,11 @@ impl FastPath {
 
     /// Serves a read of the base from the page cache, without blocking.
     fn read_page_cache(&self, command: &IoCommand) -> Option<Bytes> {
-        let (&IoCommand::Read { offset, length }, Some(file)) = (command, &self.base_file) else {
+        let (
+            &(IoCommand::Read { offset, length } | IoCommand::DirectRead { offset, length }),
+            Some(file),
+        ) = (command, &self.base_file)
+        else {
             return None;
         };
         let mut data = vec![0; length as usize];

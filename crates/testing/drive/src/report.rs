@@ -16,7 +16,7 @@ pub fn describe_submission(
     command: &IoCommand,
 ) -> Option<DiskEvent> {
     match command {
-        IoCommand::Read { .. } | IoCommand::Reserve { .. } => None,
+        IoCommand::Read { .. } | IoCommand::DirectRead { .. } | IoCommand::Reserve { .. } => None,
         IoCommand::Write { offset, data, fua } => Some(DiskEvent::WriteSubmitted {
             id: id.0,
             sector: offset / unit.bytes(),

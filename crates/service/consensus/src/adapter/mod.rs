@@ -160,7 +160,9 @@ impl RaftAdapter {
     /// Replaces the log and the tree by the snapshot that the store has received.
     pub fn finish_install(&mut self, position: LogPosition, configuration: Configuration) {
         assert!(
-            position >= self.last_position() || !self.store().log().contains(position),
+            position >= self.last_position()
+                || !self.store().log().contains(position)
+                || self.store().applied_position().term.era() < self.term().era(),
             "snapshot {position} would discard entries that may be acknowledged"
         );
         self.configurations = ConfigurationLog::new(configuration.clone());

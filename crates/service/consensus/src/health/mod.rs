@@ -103,7 +103,7 @@ impl Health {
     pub fn record_disk_request(&mut self, now: Timestamp, request: &IoRequest) {
         let kind = match request.command {
             IoCommand::Flush => FLUSH,
-            IoCommand::Read { .. } => READ,
+            IoCommand::Read { .. } | IoCommand::DirectRead { .. } => READ,
             _ => return,
         };
         self.disk_latencies[kind].command.get_or_insert((request.id, now));

@@ -46,6 +46,11 @@ impl Comparison {
         self.count_votes(context);
     }
 
+    pub fn discard_digests(&mut self) {
+        self.own_digest = None;
+        self.peer_digests.clear();
+    }
+
     fn hash_next_page(&mut self, context: &mut Context) -> Option<RangeDigest> {
         let max_bytes = PAGE_BLOCK_COUNT * context.config.store.block_bytes;
         let has_peers = !context.list_peers().is_empty();

@@ -11,7 +11,7 @@ mod scrub;
 mod verification;
 
 use flushline_protocol::{
-    ConsensusMessage, IntegrityMessage, IntegrityStatus, ReplicaIndex, Timestamp,
+    ConsensusMessage, Era, IntegrityMessage, IntegrityStatus, ReplicaIndex, Timestamp,
 };
 use flushline_store::TICK_INTERVAL;
 
@@ -29,6 +29,7 @@ pub struct Integrity {
     pub scrubs: ScrubSchedule,
     pub peer_fullness: PeerFullness,
     comparison: Comparison,
+    comparison_era: Era,
     range_fetcher: RangeFetcher,
     range_server: RangeServer,
     verification_server: VerificationServer,
@@ -45,8 +46,12 @@ impl Integrity {
         context: &mut Context,
         from: ReplicaIndex,
         message: IntegrityMessage,
+        sender_era: Era,
     ) {
         match message {
+            // Equal LSNs of different eras need not have equal records.
+            IntegrityMessage::RangeContent(_) | IntegrityMessage::RangeDigest(_)
+                if sender_era != context.applied_era() => {}
             IntegrityMessage::RangeRequest(request) => {
                 self.range_server.handle_request(context, from, request)
             }
@@ -67,8 +72,14 @@ impl Integrity {
     }
 
     pub fn advance(&mut self, context: &mut Context, is_serving: bool) {
+        if std::mem::replace(&mut self.comparison_era, context.applied_era()) != self.comparison_era
+        {
+            self.comparison.discard_digests();
+        }
         if context.now() >= self.tick_deadline {
             self.tick_deadline = context.now() + TICK_INTERVAL;
+            let has_peers = context.membership().quorum_size() > 1;
+            context.raft.store_mut().set_replicated(has_peers);
             context.raft.store_mut().handle_tick();
         }
         self.peer_fullness.advance(context);
@@ -123,7 +134,7 @@ impl Integrity {
 
 /// The message asserts nothing about the term, so it waits for no flush.
 fn send_message(context: &mut Context, to: ReplicaIndex, message: IntegrityMessage) {
-    let message = ConsensusMessage::Integrity(Box::new(message));
+    let message = ConsensusMessage::Integrity(Box::new(message), context.applied_era());
     context.send_message(to, message);
 }
 

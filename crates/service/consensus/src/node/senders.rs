@@ -20,7 +20,10 @@ impl Node {
         if !is_running || sender.is_none() || from == context.config.index {
             return false;
         }
-        if *message == ConsensusMessage::Removed {
+        if let ConsensusMessage::Removed(era) = *message {
+            if era < context.raft.last_position().term.era() {
+                return false;
+            }
             tracing::warn!("the shard has removed this replica; its disk is left as it is");
             self.leave_shard();
             self.state = State::Removed;
@@ -28,7 +31,7 @@ impl Node {
         }
         let membership = &context.raft.configurations().applied().membership;
         if membership.is_removed(from) {
-            context.send_message(from, ConsensusMessage::Removed);
+            context.send_message(from, ConsensusMessage::Removed(context.applied_era()));
             return false;
         }
         for peer in context.processes.merge_list(processes, membership) {

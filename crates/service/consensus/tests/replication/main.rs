@@ -2,6 +2,7 @@
 
 mod cluster;
 mod deferral;
+mod eras;
 mod failover;
 mod health;
 mod integrity;

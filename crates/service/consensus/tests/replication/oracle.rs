@@ -16,7 +16,7 @@ pub fn build_batch(number: u64) -> WriteBatchBuilder {
     builder
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Oracle {
     /// The expected content of a store that has applied all of `entries`.
     pub records: Records,

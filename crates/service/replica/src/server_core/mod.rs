@@ -108,7 +108,7 @@ impl ServerCore {
         Self {
             relay: ServerRelay::new(own_id, map, relay_config, config.node.seed, now),
             delivery: DeliveryMonitor::default(),
-            recorder: Recorder::new(config.is_test),
+            recorder: Recorder::new(&config),
             replica,
             admission: AdmissionQueue::default(),
             iteration_cost: 0,

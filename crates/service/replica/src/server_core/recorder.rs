@@ -24,9 +24,12 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(emits_events: bool) -> Self {
-        let mut recorder = Self { emits_events, ..Self::default() };
+    pub fn new(config: &crate::ReplicaConfig) -> Self {
+        let mut recorder = Self { emits_events: config.is_test, ..Self::default() };
         recorder.record_event(|| ServerEvent::Started);
+        if config.node.override_restart_rule {
+            recorder.record_event(|| ServerEvent::Received(Received::ForcedStart));
+        }
         recorder
     }
 
@@ -61,7 +64,9 @@ impl Recorder {
                 }
             }
             Output::Disk(request) => match &request.command {
-                IoCommand::Read { length, .. } => counters.disk_read_bytes += u64::from(*length),
+                IoCommand::Read { length, .. } | IoCommand::DirectRead { length, .. } => {
+                    counters.disk_read_bytes += u64::from(*length)
+                }
                 IoCommand::Write { data, .. } => counters.disk_written_bytes += data.len() as u64,
                 IoCommand::Flush => counters.flush_count += 1,
                 IoCommand::Reserve { .. } => {}

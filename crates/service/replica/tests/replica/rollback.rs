@@ -51,6 +51,9 @@ fn a_restored_shard_stops_until_the_operator_accepts_the_loss() {
             assert!(cluster.get_status(1 - shard).is_serving);
             cluster.restart_shard(shard);
         }
+        let reply = cluster.call_admin(shard, AdminRequest::AcceptRollback);
+        assert!(matches!(reply, Some(AdminReply::Refused(_))), "{reply:?}");
+        assert_eq!(cluster.get_status(shard).log.frontier.term.era().0, 1);
         assert_eq!(cluster.call_admin(shard, AdminRequest::AcceptRollback), Some(AdminReply::Done));
         assert!(create_directory(&mut cluster, 3) > lost_id);
         if shard == 1 {

@@ -60,7 +60,9 @@ impl<D: BlockDevice> BlockDevice for MeteredDevice<D> {
 
     fn execute_command(&mut self, command: IoCommand) -> Result<Bytes, IoError> {
         match &command {
-            IoCommand::Read { length, .. } => self.read_bytes += u64::from(*length),
+            IoCommand::Read { length, .. } | IoCommand::DirectRead { length, .. } => {
+                self.read_bytes += u64::from(*length)
+            }
             IoCommand::Write { data, .. } => self.written_bytes += data.len() as u64,
             IoCommand::Flush | IoCommand::Reserve { .. } => {}
         }

@@ -56,6 +56,10 @@ impl Committer {
         self.awaits_space && (self.commit.is_some() || self.request.is_some())
     }
 
+    pub fn is_committing(&self) -> bool {
+        self.commit.is_some()
+    }
+
     pub fn request_commit(&mut self, crash_point: Option<CrashPoint>) {
         self.request.get_or_insert_default().extend(crash_point);
     }
@@ -134,7 +138,9 @@ impl Store {
         let crash_points = self.committer.request.take().unwrap_or_default();
         let superblock = Superblock { manifest: Some(extent.clone()), ..self.committer.superblock };
         let id = self.volume.io.submit_write(extent.offset, data, Purpose::ExtentWrite(extent));
-        let skips_flush = Mutant::ManifestBeforeData.is_active() && !self.log_writer.is_resetting();
+        let skips_flush = Mutant::ManifestBeforeData.is_active()
+            && !self.log_writer.is_resetting()
+            && !self.watermark.is_in_flight;
         let unflushed_write = (!skips_flush).then_some(id);
         self.committer.commit =
             Some(Commit { superblock, manifest, unflushed_write, crash_points });
@@ -145,7 +151,8 @@ impl Store {
     }
 
     fn write_superblock(&mut self) {
-        let commit = self.committer.commit.as_ref().expect("no commit is in progress");
+        let commit = self.committer.commit.as_mut().expect("no commit is in progress");
+        commit.superblock.flushed_offset = self.log_writer.flushed.end_offset;
         let extent = commit.superblock.manifest.as_deref().expect("the commit has no manifest");
         if !self.log_writer.handle_manifest_flushed(&mut self.volume.io, *extent) {
             self.committer.commit = None;

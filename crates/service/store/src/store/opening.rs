@@ -125,6 +125,7 @@ impl Store {
         self.compactor = Compactor::default();
         self.configurations = Vec::from_iter(manifest.configuration.clone());
         self.committer = Committer::new(superblock, manifest);
+        self.watermark.start_incarnation();
         self.measure_space();
         self.install = None;
         self.cancel_repairs();

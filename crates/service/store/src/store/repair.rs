@@ -97,6 +97,11 @@ impl Repairs {
         suspect.chain(self.unsaved_ranges.iter().map(|(keys, _)| keys)).cloned().collect()
     }
 
+    /// The page may be from a history that the store's own no longer leads to.
+    pub fn discard_fetch(&mut self) {
+        self.fetch = None;
+    }
+
     pub fn count_unsaved(&self) -> usize {
         self.unsaved_ranges.len()
     }

@@ -38,6 +38,12 @@ pub struct Scrubber {
     pub min_log_start: Option<u64>,
 }
 
+impl Scrubber {
+    pub fn is_reading_superblock(&self) -> bool {
+        matches!(self.pending_read, Some(StructureRead::Superblock))
+    }
+}
+
 #[derive(Clone)]
 enum Target {
     Table {
@@ -95,6 +101,10 @@ impl Store {
                     return ScrubProgress::Waiting;
                 }
             },
+            Some(Target::Superblock) if self.watermark.is_in_flight => {
+                self.scrubber.targets.push(Target::Superblock);
+                return ScrubProgress::Waiting;
+            }
             Some(Target::Superblock) => self.read_structure(0..1, StructureRead::Superblock),
             Some(Target::IdentityCopy) => {
                 let offset = self.committer.superblock.ring.end_disk_offset();

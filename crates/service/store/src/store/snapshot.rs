@@ -232,7 +232,11 @@ impl Store {
     /// that is set before the next `advance` becomes durable atomically with it.
     pub fn finish_install(&mut self, position: LogPosition) {
         self.assert_open();
-        assert!(position.lsn >= self.applied_position().lsn, "snapshot {position} is outdated");
+        let applied = self.applied_position();
+        let may_be_abandoned = applied.term.era() < self.log.hard_state().term.era();
+        assert!(position.lsn >= applied.lsn || may_be_abandoned, "snapshot {position} is outdated");
+        self.configurations.drain(..self.configurations.len().saturating_sub(1));
+        self.digest_job = None;
         let mut install = self.install.take().expect("no install is in progress");
         if let Err(error) = install.write_table(&mut self.volume) {
             self.volume.io.report_error(error);

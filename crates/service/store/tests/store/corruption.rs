@@ -2,9 +2,11 @@
 
 use flushline_disk::Image;
 use flushline_protocol::{ClusterId, ReplicaIndex, ShardId};
-use flushline_store::{BlockingStore, DiskIdentity, ForeignContent, Store, StoreError};
+use flushline_store::{
+    BlockingStore, DiskIdentity, ForeignContent, Store, StoreConfig, StoreError,
+};
 
-use crate::fixture::{build_config, edit_sector, list_keys, load_store, put_record};
+use crate::fixture::{build_config, edit_sector, list_keys, load_image, load_store, put_record};
 
 /// Returns a disk with the keys `0..308`, of which the last 208 went through the log.
 fn build_used_image() -> Image {
@@ -54,6 +56,37 @@ fn flipped_bits_in_any_sector_are_reported_or_harmless() {
 }
 
 #[test]
+fn gap_of_any_length_in_the_flushed_log_is_reported() {
+    let config = StoreConfig { checkpoint_bytes: 64 << 10, ..build_config() };
+    for is_replicated in [false, true] {
+        let mut store = BlockingStore::open(load_image(1), config).unwrap();
+        store.store.set_replicated(is_replicated);
+        for key in 1..250 {
+            put_record(&mut store.store, key);
+            store.run_until_idle().unwrap();
+        }
+        if is_replicated {
+            store.store.handle_tick();
+            store.run_until_idle().unwrap();
+        }
+        let mut log = vec![0; 128 << 10];
+        store.device.read_at(0, &mut log).unwrap();
+        let end_offset = log.iter().rposition(|byte| *byte != 0).unwrap() as u64;
+        for offset in [4096, end_offset / 4, end_offset - 1000, end_offset].map(|it| it / 512 * 512)
+        {
+            for length in [512, 32 << 10, 1 << 20, 4096 + config.log_bytes + 512 - offset] {
+                let mut image = store.device.clone();
+                image.write_at(offset, &vec![0; length as usize]);
+                let error = BlockingStore::open(image, config).err();
+                let is_reported =
+                    matches!(error, Some(StoreError::Corrupt { structure: "log", .. }));
+                assert!(is_reported, "offset {offset}, length {length}: {error:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn format_after_an_empty_or_corrupt_superblock_restores_no_old_data() {
     let corrupt = StoreError::Corrupt { structure: "superblock", offset: 0 };
     for byte in [0, 1] {
@@ -91,11 +124,11 @@ fn format_waits_for_the_commands_in_flight() {
 fn newer_format_version_is_refused_and_never_formatted() {
     let mut image = build_used_image();
     edit_sector(&mut image, 0, |data| {
-        data[8] = 4;
+        data[8] = 5;
         let checksum = xxhash_rust::xxh3::xxh3_64(&data[..508]) as u32;
         data[508..].copy_from_slice(&checksum.to_le_bytes());
     });
-    let expected = Err(StoreError::UnsupportedVersion { found: 4, supported: 3 });
+    let expected = Err(StoreError::UnsupportedVersion { found: 5, supported: 4 });
     let mut store = BlockingStore::new(image.clone(), build_config());
     assert_eq!(store.run_until_idle(), expected);
     store.store.format(2);

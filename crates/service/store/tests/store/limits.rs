@@ -17,7 +17,11 @@ use crate::simulation::workload::export_chunks;
 fn writes_continue_during_a_flush_stall_and_a_full_log_recovers() {
     let config = build_config();
     let disk = DiskModel::new(load_image(0), AtomicUnit::Bytes512);
-    let BlockingStore { mut store, mut device } = BlockingStore::open(disk, config).unwrap();
+    let mut opened = BlockingStore::open(disk, config).unwrap();
+    // The watermark of the opening flush must not count as a pending frame.
+    opened.run_until_idle().unwrap();
+    opened.device.execute_command(IoCommand::Flush).unwrap();
+    let BlockingStore { mut store, mut device } = opened;
     // This is more than the ring holds.
     for _ in 0..30_000 {
         store.append(LogEntry { position: get_next_position(&store), payload: vec![].into() });

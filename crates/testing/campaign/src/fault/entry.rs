@@ -204,8 +204,11 @@ impl FaultConfig {
         use Fault::*;
         let Self { kind, target, .. } = self;
         let loss = self.get_power_loss();
+        let needs_whole_shard =
+            matches!(kind, DivergentLog { .. } | LogGap {} | AbandonedHistory {});
         let is_sequence = self.is_maintenance()
-            || matches!(kind, DeposedLeader { .. } | DivergentLog { .. } | RandomSequence { .. });
+            || needs_whole_shard
+            || matches!(kind, DeposedLeader { .. } | RandomSequence { .. });
         let is_instant = self.spares_servers() || *kind == TransferLeadership {};
         let is_freeze = matches!(kind, Freeze { .. }) || loss.freeze_s.is_some();
         let cuts_power = matches!(kind, PowerLoss(_) | CorruptBlock {});
@@ -276,11 +279,7 @@ impl FaultConfig {
                 matches!(kind, DeposedLeader { .. }) && *target != Target::Transaction,
                 "target \"transaction\"",
             ),
-            (
-                "kind",
-                matches!(kind, DivergentLog { .. }) && *target != Target::Shard,
-                "target \"shard\"",
-            ),
+            ("kind", needs_whole_shard && *target != Target::Shard, "target \"shard\""),
         ];
         match rules.into_iter().find(|(_, is_invalid, _)| *is_invalid) {
             Some((key, _, needed)) => reject_key(key, format!("expected only with {needed}")),

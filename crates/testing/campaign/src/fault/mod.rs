@@ -139,6 +139,10 @@ pub enum Fault {
     RollingRestart {},
     #[command(skip)]
     ReplaceReplica {},
+    #[command(skip)]
+    LogGap {},
+    #[command(skip)]
+    AbandonedHistory {},
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
@@ -309,6 +313,8 @@ impl Fault {
             | Self::DeposedLeader { .. }
             | Self::DivergentLog { .. }
             | Self::RandomSequence { .. }
+            | Self::LogGap {}
+            | Self::AbandonedHistory {}
             | Self::ClientDeath {}
             | Self::ClientEviction { .. }
             | Self::AdminRequests {}
@@ -349,6 +355,9 @@ impl Fault {
             }
             Self::RandomSequence { disk: DiskContent::Old, damages_sectors: true, .. } => {
                 reject_key("damages_sectors", "expected only without an old disk")
+            }
+            Self::LogGap {} | Self::AbandonedHistory {} if cluster.replicas == 1 => {
+                reject_key("kind", "expected only with 3 or 5 replicas")
             }
             Self::DivergentLog { pause_s, .. } => check_seconds("pause_s", *pause_s),
             Self::AddShards { added_shards } => {

@@ -43,7 +43,7 @@ impl Context {
                 _ if action.fails_flush() => monitor.has_pending_flush_failure = true,
                 _ if action.damages_sector() => monitor.is_corrupted = true,
                 Action::PowerOff { .. } | Action::Kill(_) => monitor.is_held_down = true,
-                Action::PowerOn { .. } => {
+                Action::PowerOn { .. } | Action::ForceStart(_) => {
                     (monitor.is_held_down, monitor.restart_time) = (false, None)
                 }
                 _ => {}

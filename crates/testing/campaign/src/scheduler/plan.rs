@@ -78,6 +78,8 @@ impl Planner<'_> {
             Fault::RandomSequence { length, disk, damages_sectors } => {
                 self.plan_random_sequence(length, disk, damages_sectors)
             }
+            Fault::LogGap {} => self.plan_log_gap(),
+            Fault::AbandonedHistory {} => self.plan_abandoned_history(),
             Fault::ClientDeath {} => self.kill_clients(self.fault.killed_clients.or(Some(1))),
             Fault::ClientEviction { max_client_id } => {
                 let client = ClientId(self.random.sample_between(1, max_client_id.get().into()));

@@ -137,7 +137,7 @@ impl CommittedLog {
             self.fingerprints.push_back(entry.to_fingerprint());
             self.last_lsn = entry.position.lsn;
             self.abandonable_era.take_if(|era| get_era(entry.position.term) > *era);
-            if entry.label != EntryLabel::Internal {
+            if !matches!(entry.label, EntryLabel::Internal | EntryLabel::BackupCut) {
                 self.last_observable_lsn = entry.position.lsn;
             }
             deliver(entry);

@@ -235,7 +235,7 @@ impl BlockDevice for Image {
         command.validate(AtomicUnit::Bytes512, self.capacity_bytes)?;
         let mut buffer = Vec::new();
         match command {
-            IoCommand::Read { offset, length } => {
+            IoCommand::Read { offset, length } | IoCommand::DirectRead { offset, length } => {
                 buffer = vec![0; length as usize];
                 self.read_at(offset, &mut buffer)?;
             }

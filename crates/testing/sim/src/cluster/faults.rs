@@ -129,6 +129,12 @@ impl<T> Cluster<T> {
                 self.power_on(replica, disk);
                 self.start_process(replica, crash_points);
             }
+            Action::ForceStart(replica) => {
+                self.power_on(replica, DiskContent::Same);
+                self.get_machine_mut(replica).config.node.override_restart_rule = true;
+                self.start_process(replica, Vec::new());
+                self.get_machine_mut(replica).config.node.override_restart_rule = false;
+            }
             Action::ReplaceMember(replica) => self.start_replacement(replica),
             Action::AddShards { first, count } => {
                 return self.start_growth(id, first.0 + count);

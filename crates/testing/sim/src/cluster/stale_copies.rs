@@ -58,6 +58,8 @@ fn get_term(message: &ConsensusMessage) -> Option<Term> {
         | TimeoutNow { term }
         | SnapshotRequest { term }
         | SnapshotResponse { term, .. } => *term,
-        RestartQuery { .. } | Integrity(_) | Superseded | Removed | HealthReport(_) => return None,
+        RestartQuery { .. } | Integrity(..) | Superseded | Removed(_) | HealthReport(_) => {
+            return None;
+        }
     })
 }

@@ -145,6 +145,9 @@ impl FaultTarget<'_> {
                 let mode = if is_empty { RestartMode::EraseDisk } else { RestartMode::KeepDisk };
                 self.server.start_process(slot, mode)?;
             }
+            Action::ForceStart(_) => {
+                self.server.start_process(slot, RestartMode::OverrideRestartRule)?
+            }
             Action::Kill(_) => slot.kill_process()?,
             Action::Pause(_) => slot.stop_process(ServerState::Paused)?,
             Action::Resume(_) => {

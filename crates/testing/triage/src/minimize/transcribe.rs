@@ -252,14 +252,16 @@ fn translate_action(action: &Action) -> Option<String> {
                 format_option("participant", *participant)
             )
         }
-        Action::Drive(_, DriveFault::CancelFlushFailure) => return None,
+        Action::Drive(_, DriveFault::CancelFlushFailure | DriveFault::ZeroLog { .. }) => {
+            return None;
+        }
         Action::Drive(_, DriveFault::FailNextFlushDroppingWrites) => {
             "fail-flush-dropping-writes".into()
         }
         Action::Drive(_, DriveFault::SetFull(true)) => "fill-disk".into(),
         Action::Drive(_, DriveFault::SetFull(false)) => "free-disk".into(),
         Action::JumpClock { forward, .. } => format!("jump-clock {}", forward.as_millis()),
-        Action::AddShards { .. } | Action::ReplaceMember(_) => return None,
+        Action::AddShards { .. } | Action::ReplaceMember(_) | Action::ForceStart(_) => return None,
         Action::TransferLeadership { .. } => "lead".into(),
         Action::Kill(_)
         | Action::Pause(_)

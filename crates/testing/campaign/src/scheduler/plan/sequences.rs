@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_drive::DriveFault;
-use flushline_protocol::{EndpointSet, NetworkRule, ReplicaId};
+use flushline_protocol::{AdminRequest, EndpointSet, NetworkRule, ReplicaId};
 
-use super::{Planner, Step};
+use super::{Planner, Step, plan_disk_replacement};
 use crate::{Action, Direction, DiskContent, Fault, FaultScope, Trigger, build_link_rules};
 
 /// The ratio of the longest time in a random sequence to the shortest.
@@ -49,6 +49,67 @@ impl Planner<'_> {
         }
         let delay = if self.random.sample_bool(0.5) { self.duration } else { Duration::ZERO };
         self.restart_after(if pause_s.is_some() { self.duration } else { delay });
+    }
+
+    /// A bare majority saves entries. All of it but the leader returns with those zeroed in its log.
+    /// Only one loses the last frames too, because that can look like an old disk.
+    pub(super) fn plan_log_gap(&mut self) {
+        let replicas = self.targets.clone();
+        let (majority, minority) = replicas.split_at(replicas.len() / 2 + 1);
+        self.targets = majority[1..].to_vec();
+        self.targets = self.select_damaged(DiskContent::Empty);
+        let gaps = self.targets.iter().enumerate().map(|(index, &replica)| {
+            let percents: &[u8] = if index == 0 { &[10, 90, 100] } else { &[10, 90, 90] };
+            let percent = self.random.sample_choice(percents);
+            Action::Drive(replica, DriveFault::ZeroLog { percent })
+        });
+        let gaps = Step::Apply(gaps.collect());
+
+        self.apply_to_drives(DriveFault::SaveImage);
+        let rules = build_link_rules(minority, &[EndpointSet::All], Direction::Both, &build_cut());
+        self.steps.push_back(Step::SetNetworkRules(rules));
+        self.add_sleep(self.duration);
+        self.power_off(majority.to_vec(), Trigger::Now);
+        self.steps.push_back(Step::SetNetworkRules(Vec::new()));
+        self.steps.push_back(gaps);
+        self.apply_to_targets(Action::build_restart);
+        self.restart_after(self.duration);
+    }
+
+    /// A bare majority elects leaders, and then loses one disk. An operator resumes the shard with
+    /// that replica and the minority, and the others return. The shard is isolated until it resumes, so
+    /// the abandoned entries hold no client's operation.
+    pub(super) fn plan_abandoned_history(&mut self) {
+        let mut replicas = self.targets.clone();
+        self.random.shuffle(&mut replicas);
+        let (minority, majority) = replicas.split_at(replicas.len() / 2);
+        if replicas.iter().any(|&replica| self.monitor.get_replica(replica).is_corrupted) {
+            return;
+        }
+        let peers = [EndpointSet::Clients, EndpointSet::ReplicasExcept(replicas.clone())];
+        let rules = build_link_rules(&replicas, &peers, Direction::Both, &build_cut());
+        self.steps.push_back(Step::SetNetworkRules(rules));
+        self.add_sleep(self.duration);
+        self.power_off(minority.to_vec(), Trigger::Now);
+        for _ in 0..self.random.sample_between(1, 4) {
+            self.add_sleep(self.duration);
+            let successors = majority.iter().cycle().skip(1);
+            let transfers = majority.iter().zip(successors).map(|(&leader, successor)| {
+                Action::TransferLeadership { leader, to: successor.index }
+            });
+            self.steps.push_back(Step::Apply(transfers.collect()));
+        }
+        self.add_sleep(self.duration);
+        self.call_targets([AdminRequest::Checkpoint]);
+        let checkpoint_time = self.sample_time();
+        self.add_sleep(checkpoint_time);
+        self.power_off(majority.to_vec(), Trigger::Now);
+        self.steps.extend(plan_disk_replacement(majority[0]));
+        self.apply_action(Action::Kill(majority[0]));
+        self.targets = replicas[..=minority.len()].to_vec();
+        self.apply_to_targets(Action::ForceStart);
+        self.steps.push_back(Step::SetNetworkRules(Vec::new()));
+        self.restart_after(3 * self.duration);
     }
 
     /// Each part is a simple fault on some of the targets. Only one minority returns with `disk`,

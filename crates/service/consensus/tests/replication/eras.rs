@@ -1,0 +1,81 @@
+//! A replica returns with a history that an operator has abandoned.
+
+use flushline_drive::DriveFault;
+use flushline_protocol::Era;
+
+use crate::cluster::{Cluster, millis};
+
+/// Saves every disk, lets the shard go on through `restart_count` restarts, and returns replicas 0
+/// and 1 to the saved disks. All are left powered off, and replica 2 holds the abandoned history.
+fn abandon_history(seed: u64, restart_count: u64) -> Cluster {
+    let mut cluster = Cluster::start_serving(seed, 3);
+    let load_interval = cluster.load_interval.take();
+    cluster.run_for(millis(300));
+    let oracle = cluster.oracle.clone();
+    (0..2).for_each(|index| cluster.apply_disk_fault(index, DriveFault::SaveImage));
+    cluster.load_interval = load_interval;
+    for _ in 0..restart_count {
+        (0..3).for_each(|index| cluster.power_off(index));
+        cluster.start_all();
+        cluster.check_progress();
+    }
+    cluster.run_for(millis(1 << (seed % 12)));
+    (0..3).for_each(|index| cluster.power_off(index));
+    (0..2).for_each(|index| cluster.apply_disk_fault(index, DriveFault::RestoreSavedImage));
+    cluster.oracle = oracle;
+    cluster
+}
+
+fn force_start(cluster: &mut Cluster, indexes: [usize; 2], min_new_era: Era) {
+    for index in indexes {
+        let config = &mut cluster.replicas[index].config;
+        (config.override_restart_rule, config.min_new_era) = (true, min_new_era);
+        cluster.start_replica(index);
+        cluster.replicas[index].config.override_restart_rule = false;
+    }
+    cluster.check_progress();
+}
+
+#[test]
+fn returning_replica_adopts_the_resumed_history() {
+    for seed in 0..36 {
+        let mut cluster = abandon_history(seed, seed / 12);
+        force_start(&mut cluster, [0, 1], Era(0));
+        cluster.run_for(millis(seed % 5 * 100));
+        cluster.start_all();
+        cluster.check_convergence();
+    }
+}
+
+#[test]
+fn second_resumption_fences_a_first_that_it_does_not_know() {
+    let mut cluster = abandon_history(5, 0);
+    let oracle = cluster.oracle.clone();
+    cluster.apply_disk_fault(2, DriveFault::Erase);
+    force_start(&mut cluster, [1, 2], Era(100));
+    cluster.run_for(millis(500));
+    (1..3).for_each(|index| cluster.power_off(index));
+    cluster.apply_disk_fault(1, DriveFault::Erase);
+    cluster.oracle = oracle;
+    force_start(&mut cluster, [0, 1], Era(200));
+    cluster.start_all();
+    cluster.check_convergence();
+}
+
+#[test]
+fn new_era_fences_a_disk_whose_terms_a_restored_shard_has_reused() {
+    for seed in 0..24 {
+        let mut cluster = abandon_history(seed, 1 + seed / 12);
+        let abandoned_image = cluster.replicas[2].drive.model().durable_image().clone();
+        cluster.apply_disk_fault(2, DriveFault::Erase);
+        cluster.start_all();
+        cluster.check_convergence();
+        let (leader, now) = (cluster.wait_for_leader(), cluster.now);
+        cluster.get_node(leader).start_era(now);
+        cluster.check_convergence();
+        cluster.power_off(2);
+        cluster.replicas[2].drive.replace_image(abandoned_image);
+        cluster.start_all();
+        cluster.check_convergence();
+    }
+}

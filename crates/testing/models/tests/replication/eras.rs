@@ -1,0 +1,313 @@
+//! An operator abandons a history, and a disk with that history returns (`docs/replication.md`, "Eras").
+//!
+//! Each leader appends one entry. Elections and exchanges are atomic, because `restart_rule.rs` covers
+//! their interleavings. Log matching sees only terms, and the properties see which entry is which.
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+const REPLICA_COUNT: usize = 3;
+const TERMS_PER_ERA: u8 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    Correct,
+    KeepsEra,
+    /// A new era is only the successor of the last one that its replica knows.
+    IgnoresClock,
+    /// A log of an earlier era is continued like any other.
+    TrustsLogMatching,
+    /// Any entry of the leader's era proves a shared history, even if it is not applied.
+    TrustsUncommittedEra,
+    /// A snapshot replaces every log of an earlier era.
+    AlwaysInstallsSnapshot,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Shard {
+    rule: Rule,
+    max_election_count: u8,
+    max_era_count: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+struct Entry {
+    term: u8,
+    id: u8,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+struct Replica {
+    term: u8,
+    log: Vec<Entry>,
+    applied_count: usize,
+    /// The id of the entry of the leader whose history this replica has verified as its own.
+    verified_leader: Option<u8>,
+    is_leader: bool,
+    /// The restart rule withholds the vote of a returned disk until it has caught up.
+    is_learner: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+struct State {
+    replicas: [Replica; REPLICA_COUNT],
+    /// The last log that was committed, unless an operator has abandoned it.
+    saved_log: Vec<Entry>,
+    /// A disk from before a restore, which is outside the shard.
+    removed_disk: Option<Replica>,
+    has_restored: bool,
+    election_count: u8,
+    /// It also stands for the wall clock.
+    era_count: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Elect {
+        voter: usize,
+    },
+    Replicate {
+        follower: usize,
+    },
+    Commit {
+        follower: usize,
+    },
+    /// `cluster resume` with this replica and an empty disk in `peer`.
+    Resume {
+        peer: usize,
+    },
+    /// All disks are replaced by copies from before the first election.
+    Restore,
+    AcceptRollback,
+    ReturnDisk,
+}
+
+impl Replica {
+    fn get_term_at(&self, lsn: usize) -> Option<u8> {
+        lsn.checked_sub(1).map_or(Some(0), |index| Some(self.log.get(index)?.term))
+    }
+
+    fn last_position(&self) -> (u8, usize) {
+        (self.log.last().map_or(0, |entry| entry.term), self.log.len())
+    }
+
+    fn enter_term(&mut self, term: u8) {
+        (self.term, self.is_leader, self.verified_leader) = (term, false, None);
+    }
+
+    fn is_following(&self, leader: &Self) -> bool {
+        leader.is_leader && self.verified_leader == leader.verified_leader
+    }
+}
+
+impl Shard {
+    fn start_era(&self, replica: &mut Replica, clock: u8) {
+        let next_era = replica.term / TERMS_PER_ERA + 1;
+        replica.enter_term(match self.rule {
+            Rule::KeepsEra => replica.term,
+            Rule::IgnoresClock => next_era * TERMS_PER_ERA,
+            _ => next_era.max(2 * clock) * TERMS_PER_ERA,
+        });
+    }
+
+    /// `Lineage::can_match_at`, for an append that follows `lsn`.
+    fn can_match_at(&self, leader: &Replica, follower: &Replica, lsn: usize) -> bool {
+        let known_lsn = match self.rule {
+            Rule::TrustsUncommittedEra => follower.log.len(),
+            _ => follower.applied_count,
+        };
+        let known_era = follower.get_term_at(known_lsn).map(|term| term / TERMS_PER_ERA);
+        let is_shared =
+            follower.is_following(leader) || known_era == Some(leader.term / TERMS_PER_ERA);
+        let is_matching = follower.get_term_at(lsn) == leader.get_term_at(lsn);
+        match self.rule {
+            Rule::TrustsLogMatching => true,
+            Rule::AlwaysInstallsSnapshot => is_shared,
+            _ => {
+                is_shared
+                    || lsn >= leader.applied_count.max(follower.applied_count)
+                        && (lsn > follower.applied_count || is_matching)
+            }
+        }
+    }
+
+    /// The leader probes backward from its own entry, until the follower appends or needs a snapshot.
+    fn replicate_log(&self, leader: &Replica, follower: &mut Replica) {
+        if follower.term < leader.term || follower.is_leader {
+            follower.enter_term(leader.term);
+        }
+        for lsn in (0..leader.log.len()).rev() {
+            if !self.can_match_at(leader, follower, lsn) {
+                follower.log = leader.log[..leader.applied_count].to_vec();
+                follower.applied_count = leader.applied_count;
+                break;
+            }
+            if lsn < follower.applied_count {
+                break;
+            }
+            if follower.get_term_at(lsn) == leader.get_term_at(lsn) {
+                if follower.get_term_at(leader.log.len()) != Some(leader.term) {
+                    follower.log.splice(lsn.., leader.log[lsn..].iter().copied());
+                }
+                follower.applied_count = follower.applied_count.max(leader.applied_count);
+                follower.is_learner = false;
+                break;
+            }
+        }
+        follower.verified_leader = leader.verified_leader;
+    }
+
+    fn apply_peer_step(&self, state: &mut State, index: usize, step: Step) -> Option<()> {
+        let (Step::Elect { voter: peer }
+        | Step::Replicate { follower: peer }
+        | Step::Commit { follower: peer }
+        | Step::Resume { peer }) = step
+        else {
+            return None;
+        };
+        let [replica, peer] = state.replicas.get_disjoint_mut([index, peer]).ok()?;
+        match step {
+            Step::Elect { .. }
+                if replica.last_position() >= peer.last_position()
+                    && !replica.is_learner
+                    && !peer.is_learner =>
+            {
+                let (term, id) = (replica.term.max(peer.term) + 1, state.election_count);
+                peer.enter_term(term);
+                replica.log.push(Entry { term, id });
+                (replica.term, replica.is_leader, replica.verified_leader) = (term, true, Some(id));
+                state.election_count += 1;
+            }
+            Step::Replicate { .. } if replica.is_leader && replica.term >= peer.term => {
+                self.replicate_log(replica, peer)
+            }
+            Step::Commit { .. }
+                if peer.is_following(replica)
+                    && peer.last_position() == replica.last_position()
+                    && replica.applied_count < replica.log.len() =>
+            {
+                replica.applied_count = replica.log.len();
+                state.saved_log = replica.log.clone();
+            }
+            Step::Resume { .. } if !replica.is_learner => {
+                *peer = Replica { term: replica.term, ..Replica::default() };
+                state.era_count += 1;
+                self.start_era(replica, state.era_count);
+                self.start_era(peer, state.era_count);
+                state.saved_log.clear();
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+}
+
+impl Model for Shard {
+    type State = State;
+    type Action = (usize, Step);
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
+        if *state == State::default() {
+            // The replicas are interchangeable until the first step.
+            return actions.extend([(0, Step::Elect { voter: 1 }), (0, Step::Resume { peer: 1 })]);
+        }
+        let can_start_era = state.era_count < self.max_era_count;
+        // A restored shard has reused terms, so the fence holds only once its replicas know of it.
+        let is_fenced = state
+            .replicas
+            .iter()
+            .all(|replica| replica.get_term_at(replica.applied_count) >= Some(TERMS_PER_ERA));
+        for (index, replica) in state.replicas.iter().enumerate() {
+            let mut steps = Vec::new();
+            for peer in 0..REPLICA_COUNT {
+                steps.extend([Step::Replicate { follower: peer }, Step::Commit { follower: peer }]);
+                if state.election_count < self.max_election_count {
+                    steps.push(Step::Elect { voter: peer });
+                }
+                steps.extend(can_start_era.then_some(Step::Resume { peer }));
+            }
+            let is_serving = replica.is_leader && replica.applied_count == replica.log.len();
+            steps.extend((can_start_era && is_serving).then_some(Step::AcceptRollback));
+            let can_restore = state.era_count == 0 && !state.has_restored;
+            steps.extend((can_restore && !replica.log.is_empty()).then_some(Step::Restore));
+            steps.extend(is_fenced.then_some(Step::ReturnDisk));
+            actions.extend(steps.into_iter().map(|step| (index, step)));
+        }
+    }
+
+    fn next_state(&self, state: &State, (index, step): Self::Action) -> Option<State> {
+        let mut next = state.clone();
+        match step {
+            Step::Restore => {
+                let (removed_disk, election_count) =
+                    (Some(state.replicas[index].clone()), state.election_count);
+                next =
+                    State { removed_disk, election_count, has_restored: true, ..State::default() };
+            }
+            Step::AcceptRollback => {
+                next.era_count += 1;
+                self.start_era(&mut next.replicas[index], next.era_count);
+            }
+            Step::ReturnDisk => {
+                let mut disk = Replica { is_learner: true, ..next.removed_disk.take()? };
+                let terms = state.replicas.iter().map(|replica| replica.term);
+                disk.enter_term(terms.fold(disk.term, u8::max));
+                next.replicas[index] = disk;
+            }
+            _ => self.apply_peer_step(&mut next, index, step)?,
+        }
+        (next != *state).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAVED_ENTRIES_STAY, |_, state: &State| {
+                let saved_term = state.saved_log.last().map_or(0, |entry| entry.term);
+                let mut leaders = state.replicas.iter().filter(|replica| replica.is_leader);
+                leaders.all(|it| it.term < saved_term || it.log.starts_with(&state.saved_log))
+            }),
+            Property::always(FOLLOWERS_AGREE, |_, state: &State| {
+                state.replicas.iter().all(|follower| {
+                    let applied = &follower.log[..follower.applied_count];
+                    let mut leaders = state.replicas.iter().filter(|it| follower.is_following(it));
+                    leaders.all(|leader| leader.log.starts_with(applied))
+                })
+            }),
+            Property::sometimes("a returned disk votes again", |_, state: &State| {
+                state.has_restored
+                    && state.removed_disk.is_none()
+                    && state.replicas.iter().all(|replica| !replica.is_learner)
+            }),
+        ]
+    }
+}
+
+const SAVED_ENTRIES_STAY: &str = "a leader has every saved entry that no operator has abandoned";
+const FOLLOWERS_AGREE: &str = "a follower has applied only entries of its leader";
+
+fn check_refuted(rule: Rule, property: &'static str) {
+    let shard = Shard { rule, max_election_count: 4, max_era_count: 2 };
+    let goal = HasDiscoveries::AnyOf([property].into());
+    let checker = shard.checker().finish_when(goal).spawn_bfs().join();
+    println!("{rule:?}: {:?}", checker.assert_any_discovery(property).into_actions());
+}
+
+#[test]
+fn eras_fence_abandoned_histories() {
+    let shard = Shard { rule: Rule::Correct, max_election_count: 4, max_era_count: 2 };
+    let checker = shard.checker().threads(2).spawn_bfs().join();
+    println!("{shard:?}: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn era_clock_and_lineage_check_are_each_necessary() {
+    check_refuted(Rule::KeepsEra, SAVED_ENTRIES_STAY);
+    check_refuted(Rule::IgnoresClock, SAVED_ENTRIES_STAY);
+    check_refuted(Rule::TrustsLogMatching, FOLLOWERS_AGREE);
+    check_refuted(Rule::TrustsUncommittedEra, FOLLOWERS_AGREE);
+    check_refuted(Rule::AlwaysInstallsSnapshot, SAVED_ENTRIES_STAY);
+}
