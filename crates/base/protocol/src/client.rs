@@ -91,7 +91,7 @@ pub enum ServerMessage {
         reason: Refusal,
         grant: CreditGrant,
     },
-    Notice(Notice),
+    Notices(NoticeBatch),
     Leader(LeaderHint),
     Relay(ClientEnvelope),
     /// The [changes](crate::ClusterMap::list_changes) of one shard. A connection that has sent
@@ -180,6 +180,34 @@ pub enum Refusal {
 pub struct LeaderHint {
     pub term: Term,
     pub leader: Option<ReplicaIndex>,
+}
+
+/// Consecutive notices of one subscription. The fields are those of [`Notice`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoticeBatch {
+    pub client: ClientId,
+    pub since: LogPosition,
+    pub first_number: u64,
+    pub directory: InodeId,
+    pub changes: Vec<EntryChange>,
+}
+
+/// Since the entry at `position`, `name` refers to `child`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryChange {
+    pub position: LogPosition,
+    pub name: Name,
+    pub child: Option<Child>,
+}
+
+impl NoticeBatch {
+    pub fn into_notices(self) -> impl Iterator<Item = Notice> {
+        let Self { client, since, first_number, directory, changes } = self;
+        changes.into_iter().zip(first_number..=u64::MAX).map(move |(change, number)| {
+            let EntryChange { position, name, child } = change;
+            Notice { client, since, number, position, directory, name, child }
+        })
+    }
 }
 
 /// Reports a saved change of one entry to a subscriber of its directory.

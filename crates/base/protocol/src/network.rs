@@ -84,7 +84,7 @@ impl MessageRef<'_> {
             Self::Server(ServerMessage::Reply(_)) => "reply",
             Self::Server(ServerMessage::Refusal { .. }) => "refusal",
             Self::Server(ServerMessage::InitialCredits(_)) => "credits",
-            Self::Server(ServerMessage::Notice(_)) => "notice",
+            Self::Server(ServerMessage::Notices(_)) => "notice",
             Self::Peer(PeerMessage::Consensus(message, _)) => message.type_name(),
             Self::Peer(PeerMessage::Transaction(message)) => message.as_ref().into(),
             Self::Client(

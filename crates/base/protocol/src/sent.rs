@@ -139,8 +139,9 @@ impl Sent {
                 Self::Reply { id: reply.id, position: reply.position, class }
             }
             ServerMessage::Refusal { .. } => Self::Refusal,
-            ServerMessage::Notice(notice) => {
-                Self::Notice { client: notice.client, position: notice.position }
+            ServerMessage::Notices(batch) => {
+                let position = batch.changes.iter().map(|change| change.position).max();
+                Self::Notice { client: batch.client, position: position.unwrap_or_default() }
             }
             ServerMessage::Leader(_)
             | ServerMessage::InitialCredits(_)

@@ -165,11 +165,13 @@ impl<T> ClientCore<T> {
                     session.handle_refusal(&mut self.shared, id.sequence, reason, grant);
                 }
             }
-            ServerMessage::Notice(notice) => {
+            ServerMessage::Notices(batch) => {
                 if self.shared.leader_mut(sender.shard).is_latest_leader(sender.index)
-                    && let Some(session) = self.sessions.get_mut(&notice.client)
+                    && let Some(session) = self.sessions.get_mut(&batch.client)
                 {
-                    session.handle_notice(&mut self.shared, notice);
+                    batch
+                        .into_notices()
+                        .for_each(|notice| session.handle_notice(&mut self.shared, notice));
                 }
             }
             ServerMessage::InitialCredits(count) => {

@@ -76,7 +76,7 @@ impl ClientRelay {
             message => (first_hop, RelayPath::Direct, message),
         };
         // A notice is no answer, and a late answer on an abandoned path must not restore that path.
-        if !matches!(message, ServerMessage::Notice(_)) {
+        if !matches!(message, ServerMessage::Notices(_)) {
             self.selector.record_answer(server, path);
             self.selector.confirm_if_current(now, server, path);
         }

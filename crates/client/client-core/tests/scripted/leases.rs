@@ -2,8 +2,8 @@
 
 use flushline_client_core::WatchEvent::{self, Changed, Ended, Gap};
 use flushline_protocol::{
-    Errno, LogPosition, Lsn, Notice, Operation, Outcome, SESSION_TIMEOUT, ServerMessage, ShardId,
-    Success, Term,
+    EntryChange, Errno, LogPosition, Lsn, Notice, NoticeBatch, Operation, Outcome, SESSION_TIMEOUT,
+    ServerMessage, ShardId, Success, Term,
 };
 
 use crate::fixture::Observed::Watch;
@@ -28,6 +28,9 @@ fn confirm_watch(fixture: &mut Fixture, since_lsn: u64, notice_count: u64) {
 fn send_notice(fixture: &mut Fixture, since_lsn: u64, number: u64) -> WatchEvent {
     let since = LogPosition { term: Term(1), lsn: Lsn(since_lsn) };
     let (position, directory) = (LogPosition::default(), build_directory(0));
+    let changes = vec![EntryChange { position, name: build_name(), child: None }];
+    let batch = NoticeBatch { client: CLIENT, since, first_number: number, directory, changes };
+    fixture.send_message(ShardId(0), ServerMessage::Notices(batch));
     let notice = Notice {
         client: CLIENT,
         since,
@@ -37,7 +40,6 @@ fn send_notice(fixture: &mut Fixture, since_lsn: u64, number: u64) -> WatchEvent
         name: build_name(),
         child: None,
     };
-    fixture.send_message(ShardId(0), ServerMessage::Notice(notice.clone()));
     Changed(notice)
 }
 

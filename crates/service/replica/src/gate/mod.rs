@@ -17,8 +17,9 @@ use flushline_device::IoRequest;
 use flushline_faults::{CrashPoint, Mutant};
 use flushline_protocol::{
     AdminReply, BackupReply, ClientId, ClusterMap, ConnectionId, ConsensusMessage, LeaderHint,
-    LogPosition, Lsn, Notice, Outcome, PeerMessage, ProcessList, ReadRound, Refusal, ReplicaId,
-    Reply, RequestId, ServerEvent, ServerMessage, ShardId, Success, Timestamp, TransactionMessage,
+    LogPosition, Lsn, NoticeBatch, Outcome, PeerMessage, ProcessList, ReadRound, Refusal,
+    ReplicaId, Reply, RequestId, ServerEvent, ServerMessage, ShardId, Success, Timestamp,
+    TransactionMessage,
 };
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
@@ -41,7 +42,7 @@ pub struct Requester {
 pub enum Message {
     Reply { to: Requester, position: LogPosition, outcome: Outcome, is_fsync: bool },
     EvictionRefusal(Requester),
-    Notice(ConnectionId, Notice),
+    Notices(ConnectionId, NoticeBatch),
     Transaction(ReplicaId, Box<TransactionMessage>),
     AdminDone(ConnectionId),
     BackupCut(ConnectionId, LogPosition),
@@ -52,7 +53,7 @@ impl Message {
     fn connection(&self) -> Option<ConnectionId> {
         match self {
             Self::Reply { to, .. } | Self::EvictionRefusal(to) => Some(to.connection),
-            Self::Notice(connection, _)
+            Self::Notices(connection, _)
             | Self::AdminDone(connection)
             | Self::BackupCut(connection, _) => Some(*connection),
             Self::Transaction(..) | Self::CrashPoint(..) => None,
@@ -144,8 +145,8 @@ impl Gate {
         let output = match waiter.message {
             Message::Reply { to, position, outcome, .. } => build_reply(to, position, outcome),
             Message::EvictionRefusal(to) => build_refusal(to, Refusal::Evicted),
-            Message::Notice(connection, notice) => {
-                Output::Client { connection, message: ServerMessage::Notice(notice) }
+            Message::Notices(connection, batch) => {
+                Output::Client { connection, message: ServerMessage::Notices(batch) }
             }
             Message::Transaction(to, message) => {
                 Output::Peer { to, message: PeerMessage::Transaction(message) }
@@ -211,7 +212,7 @@ impl Gate {
                     self.interrupt_admin_request(connection)
                 }
                 // Subscribers detect the gap, and transaction messages are repeated.
-                Message::Notice(..) | Message::Transaction(..) | Message::CrashPoint(..) => {}
+                Message::Notices(..) | Message::Transaction(..) | Message::CrashPoint(..) => {}
             }
         }
     }

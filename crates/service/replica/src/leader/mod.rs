@@ -197,6 +197,7 @@ impl Leader {
             self.run_spawned_tasks(host);
         }
         self.advance_stripes(host);
+        self.state.watches.send_notices(&mut host.gate);
     }
 
     pub fn next_deadline(&self, now: Timestamp) -> Timestamp {

@@ -9,7 +9,8 @@ use std::ops::RangeInclusive;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Child, ClientId, ConnectionId, InodeId, Lock, LogPosition, Lsn, Name, Notice, Object, Success,
+    ClientId, ConnectionId, EntryChange, InodeId, Lock, LogPosition, Lsn, NoticeBatch, Object,
+    Success,
 };
 
 use crate::gate::{Dependency, Gate, Message, Requester};
@@ -20,18 +21,12 @@ const MAX_SUBSCRIPTIONS: usize = 1 << 16;
 /// A further change ends the subscriptions to its directory, which their clients report as a gap.
 const MAX_DELAYED_CHANGES: usize = 1 << 16;
 
+const MAX_BATCH_CHANGES: usize = 256;
+
 struct Subscription {
     connection: ConnectionId,
     since: LogPosition,
     notice_count: u64,
-}
-
-/// `name` in `directory` now refers to `child`.
-pub struct EntryChange {
-    pub directory: InodeId,
-    pub name: Name,
-    pub child: Option<Child>,
-    pub position: LogPosition,
 }
 
 #[derive(Default)]
@@ -41,6 +36,8 @@ pub struct Watches {
     prepares: BTreeSet<(InodeId, Lsn)>,
     /// The changes without notices, by directory, first entry of their call and index in that call.
     delayed_changes: BTreeMap<(InodeId, Lsn, usize), EntryChange>,
+    /// The directories that may have notices to send, each with the last entry on which those depend.
+    changed_directories: BTreeMap<InodeId, Dependency>,
 }
 
 fn iter_directories(locks: &[Lock]) -> impl Iterator<Item = InodeId> {
@@ -100,36 +97,28 @@ impl Watches {
     }
 
     /// `resolution` is the entry that has resolved `prepare`.
-    pub fn remove_prepare(
-        &mut self,
-        gate: &mut Gate,
-        resolution: Dependency,
-        prepare: Lsn,
-        locks: &[Lock],
-    ) {
+    pub fn remove_prepare(&mut self, resolution: Dependency, prepare: Lsn, locks: &[Lock]) {
         for directory in iter_directories(locks) {
             self.prepares.remove(&(directory, prepare));
-            self.send_notices(gate, resolution, directory);
+            self.changed_directories.insert(directory, resolution);
         }
     }
 
     /// Reports the `changes` of `entry`, whose call has its first entry at `first_lsn`.
     pub fn report_changes(
         &mut self,
-        gate: &mut Gate,
         entry: Dependency,
         first_lsn: Lsn,
-        changes: Vec<EntryChange>,
+        changes: Vec<(InodeId, EntryChange)>,
     ) {
-        for (index, change) in changes.into_iter().enumerate() {
-            let directory = change.directory;
+        for (index, (directory, change)) in changes.into_iter().enumerate() {
             if self.delayed_changes.len() >= MAX_DELAYED_CHANGES
                 && self.find_oldest_prepare(directory).is_some_and(|lsn| lsn < first_lsn)
             {
                 self.subscriptions.extract_if(get_key_range(directory), |_, _| true).for_each(drop);
             } else {
                 self.delayed_changes.insert((directory, first_lsn, index), change);
-                self.send_notices(gate, entry, directory);
+                self.changed_directories.insert(directory, entry);
             }
         }
     }
@@ -139,22 +128,32 @@ impl Watches {
         (other == directory).then_some(lsn)
     }
 
-    /// Sends the notices of `directory` that no prepare precedes, once `last_entry` is saved.
-    fn send_notices(&mut self, gate: &mut Gate, last_entry: Dependency, directory: InodeId) {
-        let end = self.find_oldest_prepare(directory).unwrap_or(Lsn(u64::MAX));
-        let keys = (directory, Lsn(0), 0)..(directory, end, 0);
-        let dependency = last_entry.drop_if_active(Mutant::EarlyNotice);
-        for (_, change) in self.delayed_changes.extract_if(keys, |_, _| true) {
-            let EntryChange { name, child, position, .. } = change;
-            let subscriptions = self.subscriptions.range_mut(get_key_range(directory));
+    /// Sends the notices that no prepare precedes. A subscription gets those of a whole iteration in one
+    /// message, because a hot directory has both many changes and many subscribers.
+    pub fn send_notices(&mut self, gate: &mut Gate) {
+        while let Some((directory, last_entry)) = self.changed_directories.pop_first() {
+            let end = self.find_oldest_prepare(directory).unwrap_or(Lsn(u64::MAX));
+            let keys = (directory, Lsn(0), 0)..(directory, end, 0);
+            let changes: Vec<_> = self
+                .delayed_changes
+                .extract_if(keys, |_, _| true)
+                .map(|(_, change)| change)
+                .collect();
+            let dependency = last_entry.drop_if_active(Mutant::EarlyNotice);
             for (&(_, client), subscription) in
-                subscriptions.filter(|(_, subscription)| subscription.since < position)
+                self.subscriptions.range_mut(get_key_range(directory))
             {
-                subscription.notice_count += 1;
-                let Subscription { connection, since, notice_count: number } = *subscription;
-                let name = name.clone();
-                let notice = Notice { client, since, number, position, directory, name, child };
-                gate.send_when_saved(dependency, Message::Notice(connection, notice));
+                let Subscription { connection, since, ref mut notice_count } = *subscription;
+                for changes in changes.chunks(MAX_BATCH_CHANGES) {
+                    let mut changes = changes.to_vec();
+                    changes.retain(|change| since < change.position);
+                    if !changes.is_empty() {
+                        let first_number = *notice_count + 1;
+                        *notice_count += changes.len() as u64;
+                        let batch = NoticeBatch { client, since, first_number, directory, changes };
+                        gate.send_when_saved(dependency, Message::Notices(connection, batch));
+                    }
+                }
             }
         }
     }
@@ -162,7 +161,7 @@ impl Watches {
 
 #[cfg(test)]
 mod tests {
-    use flushline_protocol::Term;
+    use flushline_protocol::{Name, Term};
 
     use super::*;
 
@@ -179,9 +178,10 @@ mod tests {
         for (directory, lsn) in directories.zip((2..).map(Lsn)) {
             assert!(watches.is_watched(directory));
             let position = LogPosition { term: Term(1), lsn };
-            let change = EntryChange { directory, name: name.clone(), child: None, position };
-            watches.report_changes(gate, Dependency::Entry(lsn), lsn, vec![change]);
+            let change = EntryChange { position, name: name.clone(), child: None };
+            watches.report_changes(Dependency::Entry(lsn), lsn, vec![(directory, change)]);
         }
+        watches.send_notices(gate);
         assert_eq!([in_doubt, other].map(|id| watches.is_watched(id)), [false, true]);
         assert_eq!((watches.delayed_changes.len(), gate.waiter_count()), (MAX_DELAYED_CHANGES, 1));
     }

@@ -7,7 +7,9 @@ use flushline_consensus::ExecutedPosition;
 use flushline_namespace::effects::{count_created_inodes, encode_effect};
 use flushline_namespace::key::{Key, Table};
 use flushline_namespace::value;
-use flushline_protocol::{ClientId, Effect, EntryLabel, FileKind, Inode, LogPosition, Lsn, codec};
+use flushline_protocol::{
+    ClientId, Effect, EntryChange, EntryLabel, FileKind, Inode, InodeId, LogPosition, Lsn, codec,
+};
 use flushline_store::{Store, WriteBatchBuilder};
 use serde::Serialize;
 
@@ -16,7 +18,6 @@ use super::overlay::{ObjectHash, ObjectHashes, Overlay};
 use super::path_versions::changes_version;
 use crate::host::Host;
 use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
-use crate::leader::watches::EntryChange;
 
 /// Passed from each entry to the next, so that they stay allocated and in the CPU cache.
 #[derive(Default)]
@@ -35,7 +36,7 @@ pub struct DraftEntry {
     buffers: DraftBuffers,
     changed_objects: ObjectHashes,
     versioned_objects: ObjectHashes,
-    watched_changes: Vec<EntryChange>,
+    watched_changes: Vec<(InodeId, EntryChange)>,
 }
 
 impl DraftEntry {
@@ -91,8 +92,8 @@ impl ExecutedState {
             if let Effect::SetEntry { parent, name, child } = effect
                 && self.watches.is_watched(*parent)
             {
-                let (directory, name, position) = (*parent, name.clone(), draft.position);
-                draft.watched_changes.push(EntryChange { directory, name, child: *child, position })
+                let (position, name) = (draft.position, name.clone());
+                draft.watched_changes.push((*parent, EntryChange { position, name, child: *child }))
             }
             draft.write_effect(&self.overlay, store, effect)?;
             inode_count_change += count_created_inodes(effect);
@@ -137,12 +138,7 @@ impl ExecutedState {
         self.path_versions.record_changes(position.lsn, draft.versioned_objects);
         self.overlay.push_entry(position.lsn, batch, draft.changed_objects, draft.replaying_client);
 
-        self.watches.report_changes(
-            &mut host.gate,
-            position.into(),
-            draft.first_lsn,
-            draft.watched_changes,
-        );
+        self.watches.report_changes(position.into(), draft.first_lsn, draft.watched_changes);
         position
     }
 }

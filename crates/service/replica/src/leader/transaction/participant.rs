@@ -317,7 +317,7 @@ impl Participant<'_> {
         let entry = Dependency::from(self.state.append_entry(self.host, &label, draft));
         self.host.reach_crash_point(Dependency::None, TransactionApplyExecuted, scope);
         let locks = &prepared.proposal.locks;
-        self.state.watches.remove_prepare(&mut self.host.gate, entry, prepare, locks);
+        self.state.watches.remove_prepare(entry, prepare, locks);
 
         // The locks are free at once. Whatever observes the effects depends on this entry, so the
         // gate holds back its reply or vote.
