@@ -170,6 +170,8 @@ pub enum Mutant {
     UsedDiskAdopted,
     /// In a large cluster, a sender keeps a relay that has failed.
     DeadRelayKept,
+    /// A relay answers a read with the result of an equal one that it had sent before the read arrived.
+    ReadJoinsSentRead,
     /// A client repeats a lost request as a datagram for as long as other datagrams are answered.
     LostDatagramNeverUsesTcp,
     /// Recovery ignores the watermark, and so takes a long gap in the log for its end.
@@ -267,6 +269,7 @@ impl Mutant {
                 Promise::Namespace
             }
             Self::StaleRead
+            | Self::ReadJoinsSentRead
             | Self::SearchOutlivesCheckpoint
             | Self::PathVersionIgnoresTerm
             | Self::ChmodKeepsPathVersion

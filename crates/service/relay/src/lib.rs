@@ -3,7 +3,7 @@
 //!
 //! The layer lies below the replica and the client's sessions, which address their messages as if
 //! every link worked. Those messages tolerate loss, repetition and reordering, and have passed their
-//! sender's output gate, so a relay keeps no durable state and cannot affect safety.
+//! sender's output gate, so a relay keeps no durable state. It creates a request only in `read_combiner`.
 //!
 //! Invariants:
 //! - Consensus messages are never relayed.
@@ -17,6 +17,7 @@ mod group_relay;
 mod layout;
 mod link_status;
 mod pacer;
+mod read_combiner;
 mod selector;
 mod server;
 mod virtual_connections;

@@ -5,18 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flushline_protocol::{
-    BadLink, ClientEnvelope, ClientMessage, ClusterMap, ConnectionId, Envelope, EnvelopeKind,
-    PeerMessage, RelayPath, RelayPayload, RelayToken, ReplicaId, ServerMessage, Timestamp,
+    BadLink, ClientEnvelope, ClientId, ClientMessage, ClusterMap, ConnectionId, Envelope,
+    EnvelopeKind, PeerMessage, RelayPath, RelayPayload, RelayToken, ReplicaId, ServerMessage,
+    Timestamp,
 };
+use flushline_random::derive_seed;
 
 use crate::RelayConfig;
 use crate::layout::Layout;
 use crate::link_status::LinkStatus;
+use crate::read_combiner::{CombinedRead, ReadCombiner};
 use crate::selector::{PathSelector, SelectorAction};
 use crate::virtual_connections::{VirtualConnection, VirtualConnections, is_virtual};
 
 /// How often the links within the shard are pinged, and idle state expires.
 const TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// The source of combined reads. No driver has a connection with this id.
+const COMBINER_CONNECTION: ConnectionId = ConnectionId(u64::MAX);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum RelayAction {
@@ -37,6 +42,7 @@ pub struct ServerRelay {
     /// The servers to which each local connection has sent, with the second relay of its path.
     forwarded_clients: BTreeMap<ConnectionId, BTreeMap<ReplicaId, Option<ReplicaId>>>,
     virtual_connections: VirtualConnections,
+    combiner: ReadCombiner,
     link_status: LinkStatus,
     tick_time: Timestamp,
     actions: VecDeque<RelayAction>,
@@ -57,6 +63,7 @@ impl ServerRelay {
             selector: PathSelector::new(Layout::new(map, config, Some(own_id), own_id.shard.0)),
             forwarded_clients: BTreeMap::new(),
             virtual_connections: VirtualConnections::default(),
+            combiner: ReadCombiner::new(ClientId(derive_seed(seed, 0))),
             link_status: LinkStatus::default(),
             tick_time: now + TICK_INTERVAL,
             actions: VecDeque::new(),
@@ -125,7 +132,12 @@ impl ServerRelay {
         }
     }
 
-    pub fn handle_client_envelope(&mut self, connection: ConnectionId, envelope: ClientEnvelope) {
+    pub fn handle_client_envelope(
+        &mut self,
+        now: Timestamp,
+        connection: ConnectionId,
+        envelope: ClientEnvelope,
+    ) {
         let ClientEnvelope { server, second_relay, payload } = envelope;
         if server == self.own_id
             && let RelayPayload::Ping { time, .. } = payload
@@ -136,7 +148,12 @@ impl ServerRelay {
             && second_relay != Some(server)
         {
             self.forwarded_clients.entry(connection).or_default().insert(server, second_relay);
-            self.forward_from_client(connection, server, second_relay, payload);
+            let is_held = second_relay.is_none()
+                && matches!(payload.decode_message(), Some(ClientMessage::Request(request))
+                    if self.combiner.hold_read(now, connection, server, &request));
+            if !is_held {
+                self.forward_from_client(connection, server, second_relay, payload);
+            }
         }
     }
 
@@ -190,6 +207,10 @@ impl ServerRelay {
                 )
             });
         }
+        for CombinedRead { server, request } in self.combiner.take_due_reads(now) {
+            let payload = RelayPayload::encode_message(&ClientMessage::Request(request));
+            self.forward_from_client(COMBINER_CONNECTION, server, None, payload);
+        }
         self.selector.advance(now);
         while let Some(action) = self.selector.poll_action() {
             if let SelectorAction::Ping { destination, path, ping } = action {
@@ -199,7 +220,8 @@ impl ServerRelay {
     }
 
     pub fn next_deadline(&self) -> Timestamp {
-        self.selector.next_deadline().map_or(self.tick_time, |time| time.min(self.tick_time))
+        let deadlines = [self.selector.next_deadline(), self.combiner.next_deadline()];
+        deadlines.into_iter().flatten().fold(self.tick_time, Timestamp::min)
     }
 
     pub fn poll_action(&mut self) -> Option<RelayAction> {
@@ -261,12 +283,26 @@ impl ServerRelay {
 
     fn forward_to_client(&mut self, token: RelayToken, envelope: Envelope) {
         let connection = ConnectionId(token.0.wrapping_sub(self.token_offset));
-        if !self.forwarded_clients.contains_key(&connection) {
+        if connection == COMBINER_CONNECTION {
+            return self.copy_answer(&envelope);
+        } else if !self.forwarded_clients.contains_key(&connection) {
             return self.send_envelope(envelope.build_answer(RelayPayload::Close).into());
         }
         let Envelope { source: server, path, payload, .. } = envelope;
         let second_relay = path.iter_relays().next();
         self.send_to_client(connection, ClientEnvelope { server, second_relay, payload });
+    }
+
+    fn copy_answer(&mut self, envelope: &Envelope) {
+        let Some(answer) = envelope.payload.decode_message() else { return };
+        self.combiner.copy_answer(answer, |connection, copy| {
+            let payload = RelayPayload::encode_message(copy);
+            let copy = ClientEnvelope { server: envelope.source, second_relay: None, payload };
+            if self.forwarded_clients.contains_key(&connection) {
+                self.actions
+                    .push_back(RelayAction::SendToClient(connection, ServerMessage::Relay(copy)));
+            }
+        });
     }
 
     fn send_to_client(&mut self, connection: ConnectionId, envelope: ClientEnvelope) {

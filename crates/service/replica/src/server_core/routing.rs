@@ -20,7 +20,7 @@ impl ServerCore {
     ) {
         match message {
             ClientMessage::Relay(envelope) => {
-                self.relay.handle_client_envelope(connection, envelope)
+                self.relay.handle_client_envelope(now, connection, envelope)
             }
             ClientMessage::ReportLink(link) => self.relay.handle_client_report(now, link),
             message => return self.admit_client_message(now, connection, message, delay),
