@@ -1,13 +1,15 @@
-//! The names that connect the service to its tests: promises, actions, crash points and mutants.
+//! The names that connect the service to its tests: promises, actions, crash points, limits and mutants.
 
 mod action_kind;
 mod crash_point;
 mod exit;
+mod limit;
 mod mutant;
 
 pub use action_kind::ActionKind;
 pub use crash_point::CrashPoint;
 pub use exit::{ExitCause, ProcessExit};
+pub use limit::{Limit, LimitName};
 pub use mutant::{Mutant, MutantsUnavailable};
 use serde::{Deserialize, Serialize};
 

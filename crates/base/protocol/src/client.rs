@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flushline_faults::{Limit, LimitName};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -11,7 +12,8 @@ use crate::{
 };
 
 /// The most mutations of one client whose reply records a shard keeps unacknowledged.
-pub const MAX_UNACKNOWLEDGED_MUTATIONS: usize = 4096;
+pub const MAX_UNACKNOWLEDGED_MUTATIONS: Limit<usize> =
+    Limit::new(LimitName::UnacknowledgedMutations, 4096);
 
 /// A client that holds open handles on a shard and sends it nothing for this long is evicted.
 pub const SESSION_TIMEOUT: Duration = Duration::from_secs(60);

@@ -39,7 +39,7 @@ impl MutationWindow {
     /// Whether the shard has room for the reply record of `sequence`. Sending beyond the limit
     /// could fill the shard's quota while the mutation that holds the window back is still unsent.
     pub(crate) fn is_within_limit(&self, sequence: Sequence) -> bool {
-        let first_excess = self.entries.get(MAX_UNACKNOWLEDGED_MUTATIONS);
+        let first_excess = self.entries.get(MAX_UNACKNOWLEDGED_MUTATIONS.get());
         first_excess.is_none_or(|entry| sequence < entry.sequence)
     }
 
@@ -54,7 +54,7 @@ impl MutationWindow {
         self.entries[index].pin_count -= 1;
         let mut admitted = Vec::new();
         while self.entries.front().is_some_and(|entry| entry.pin_count == 0) {
-            let first_excess = self.entries.get(MAX_UNACKNOWLEDGED_MUTATIONS);
+            let first_excess = self.entries.get(MAX_UNACKNOWLEDGED_MUTATIONS.get());
             admitted.extend(first_excess.map(|entry| entry.sequence));
             self.entries.pop_front();
         }

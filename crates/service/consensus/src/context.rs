@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flushline_faults::{CrashPoint, Mutant};
+use flushline_faults::{CrashPoint, Limit, LimitName, Mutant};
 use flushline_protocol::{
     Configuration, ConsensusMessage, Era, LogPosition, Membership, Nonce, ReplicaIndex, Term,
     Timestamp,
@@ -18,7 +18,7 @@ use crate::read_rounds::ReadRounds;
 use crate::{NodeConfig, NodeOutput};
 
 /// Further messages that would wait for the hard state are dropped, as the network may drop them.
-const MAX_HELD_MESSAGES: usize = 64;
+const MAX_HELD_MESSAGES: Limit<usize> = Limit::new(LimitName::HeldMessages, 64);
 /// Silence counts as a failure once it lasts this many times the longest recent gap.
 const GAP_TIMEOUT_FACTOR: u32 = 3;
 /// A heartbeat may be late by this many times the recent jitter.
@@ -168,7 +168,7 @@ impl Context {
         };
         if is_exempt || self.raft.is_hard_state_flushed() {
             self.release_message(to, message);
-        } else if self.held_messages.len() < MAX_HELD_MESSAGES {
+        } else if self.held_messages.len() < MAX_HELD_MESSAGES.get() {
             self.held_messages.push((self.raft.term(), to, message));
         }
     }

@@ -1,5 +1,6 @@
 //! A replica that has satisfied the restart rule: routes messages to its current role.
 
+use flushline_faults::{Limit, LimitName};
 use flushline_protocol::{ConsensusMessage, EntryLabel, ReplicaIndex, Role, Term, Timestamp};
 use flushline_store::StoreError;
 
@@ -12,7 +13,7 @@ use crate::restart::RestartQuery;
 use crate::{NodeError, NodeOutput};
 
 /// Bounds the time for which one call of `advance` delays heartbeats.
-const MAX_APPLIED_PER_ADVANCE: u64 = 4096;
+const MAX_APPLIED_PER_ADVANCE: Limit<u64> = Limit::new(LimitName::AppliedPerAdvance, 4096);
 
 pub struct Member {
     election: Election,
@@ -206,7 +207,7 @@ impl Member {
         context.report_configuration();
         self.leader.iter().for_each(|leader| leader.advance_frontier(context));
         let unapplied_count = context.raft.committed_lsn().0 - context.raft.applied_lsn().0;
-        for _ in 0..unapplied_count.min(MAX_APPLIED_PER_ADVANCE) {
+        for _ in 0..unapplied_count.min(MAX_APPLIED_PER_ADVANCE.get()) {
             let (position, label) = context.raft.apply_next_entry()?;
             let is_backup_cut = EntryLabel::is_backup_cut(&label);
             context.outputs.push_back(NodeOutput::Applied { position, label });

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use flushline_faults::CrashPoint;
+use flushline_faults::{CrashPoint, Limit, LimitName};
 use flushline_protocol::{
     Configuration, ConsensusMessage, LogPosition, ReplicaIndex, SnapshotChunk, Timestamp,
 };
@@ -15,8 +15,8 @@ use crate::context::Context;
 use crate::lineage::Lineage;
 
 /// The number of chunks that are sent but not yet consumed by the receiver's store.
-const WINDOW_CHUNKS: u64 = 8;
-const MAX_CHUNK_BYTES: usize = 256 << 10;
+const WINDOW_CHUNKS: Limit<u64> = Limit::new(LimitName::SnapshotWindowChunks, 8);
+const MAX_CHUNK_BYTES: Limit<usize> = Limit::new(LimitName::SnapshotChunkBytes, 256 << 10);
 
 pub struct SnapshotSender {
     snapshot: Snapshot,
@@ -62,7 +62,7 @@ impl SnapshotSender {
     pub fn can_read_chunk(&self) -> bool {
         self.next_index.is_some()
             && self.awaited_read.is_none()
-            && (self.window.len() as u64) < WINDOW_CHUNKS
+            && (self.window.len() as u64) < WINDOW_CHUNKS.get()
     }
 
     /// Reads at most one chunk, so that a transfer adds little to the latency of other work.
@@ -80,7 +80,7 @@ impl SnapshotSender {
 
     fn send_next_chunk(&mut self, context: &mut Context, peer: ReplicaIndex) {
         let Some(index) = self.next_index else { return };
-        let max_bytes = MAX_CHUNK_BYTES.min(context.config.store.table_bytes);
+        let max_bytes = MAX_CHUNK_BYTES.get().min(context.config.store.table_bytes);
         let content =
             match context.raft.store_mut().read_snapshot_chunk(&mut self.snapshot, max_bytes) {
                 Ok(content) => content,
@@ -156,7 +156,8 @@ impl SnapshotReceiver {
         if chunk.transfer_number == self.transfer_number {
             self.is_response_due = true;
             if let Some(install) = &mut self.install
-                && (install.next_index..install.next_index + WINDOW_CHUNKS).contains(&chunk.index)
+                && (install.next_index..install.next_index + WINDOW_CHUNKS.get())
+                    .contains(&chunk.index)
             {
                 install.window.insert(chunk.index, chunk);
             }

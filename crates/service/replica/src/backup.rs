@@ -5,7 +5,7 @@
 
 use std::ops::ControlFlow;
 
-use flushline_faults::Mutant;
+use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{
     AdminReply, BACKUP_SNAPSHOT_TIMEOUT, BackupReply, BackupRequest, ConnectionId, KeyRange,
     LogPosition, MAX_BACKUP_PAGE_BYTES, MAX_BACKUP_PAUSE, RecordPageBuilder, Timestamp,
@@ -19,7 +19,7 @@ use crate::host::Host;
 /// A further cut replaces the snapshot that is least likely to be read.
 const MAX_SNAPSHOTS: usize = 4;
 /// One step of a read takes about 0.3 ms.
-const MAX_STEP_BYTES: usize = 128 << 10;
+const MAX_STEP_BYTES: Limit<usize> = Limit::new(LimitName::BackupStepBytes, 128 << 10);
 
 impl Replica {
     /// Returns `None` if the reply follows later.
@@ -199,7 +199,7 @@ impl PageRead {
         snapshot: &mut Snapshot,
     ) -> Result<ControlFlow<()>, CacheMiss> {
         std::mem::swap(snapshot.unvisited_keys_mut(), &mut self.keys);
-        let step_bytes = self.remaining_bytes.min(MAX_STEP_BYTES);
+        let step_bytes = self.remaining_bytes.min(MAX_STEP_BYTES.get());
         let flow = store.visit_snapshot(snapshot, step_bytes, |key, value| {
             self.page.add_record(key, value);
             self.record_count += 1;

@@ -34,7 +34,7 @@ impl DeferredInputs {
         let id = input.as_request().map(|request| request.id);
         if let Some(&index) = id.and_then(|id| self.request_indexes.get(&id)) {
             self.inputs[index] = (now + WAITER_TIMEOUT, input);
-        } else if self.inputs.len() < MAX_WAITERS || matches!(input, Input::Disk(_)) {
+        } else if self.inputs.len() < MAX_WAITERS.get() || matches!(input, Input::Disk(_)) {
             self.request_indexes.extend(id.map(|id| (id, self.inputs.len())));
             self.inputs.push((now + WAITER_TIMEOUT, input));
         } else if let Some((requester, _)) = get_request(&input) {

@@ -26,8 +26,10 @@ pub use io::{Input, Output};
 pub use replica::Replica;
 pub use server_core::{Search, ServerCore, ServerInput};
 
+use flushline_faults::{Limit, LimitName};
+
 /// The most requests and messages that may be parked. Further requests are refused as overloaded.
-pub const MAX_WAITERS: usize = 1 << 16;
+pub const MAX_WAITERS: Limit<usize> = Limit::new(LimitName::Waiters, 1 << 16);
 
 /// A request that has been parked for this long is refused as interrupted.
 pub const WAITER_TIMEOUT: Duration = Duration::from_secs(30);

@@ -4,6 +4,7 @@
 use std::ops::ControlFlow;
 
 use flushline_consensus::{Node, ScrubNumber};
+use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::{Key, Table, count_internal_record};
 use flushline_namespace::value::decode_record;
 use flushline_protocol::{
@@ -15,9 +16,9 @@ use flushline_store::{CacheMiss, ReadToken, RecordDigest, Snapshot, Store};
 use crate::host::Host;
 
 /// A scan page ends after this many stored bytes, so that it fits in a frame.
-const MAX_PAGE_BYTES: usize = 512 << 10;
+const MAX_PAGE_BYTES: Limit<usize> = Limit::new(LimitName::ScanPageBytes, 512 << 10);
 /// One step of a digest takes about 1 ms.
-const MAX_DIGEST_STEP_BYTES: usize = 256 << 10;
+const MAX_DIGEST_STEP_BYTES: Limit<usize> = Limit::new(LimitName::DigestStepBytes, 256 << 10);
 
 /// At most one per admin connection.
 #[derive(Default)]
@@ -164,7 +165,7 @@ impl DigestScan {
             self.counts = InternalRecordCounts::default();
             Box::new((store.create_range_snapshot(self.keys.clone()), RecordDigest::default()))
         });
-        let flow = store.visit_snapshot(snapshot, MAX_DIGEST_STEP_BYTES, |key, value| {
+        let flow = store.visit_snapshot(snapshot, MAX_DIGEST_STEP_BYTES.get(), |key, value| {
             self.visited_bytes += (key.len() + value.len()) as u64;
             count_internal_record(&mut self.counts, key);
             digest.add_record(key, value)
@@ -185,7 +186,7 @@ fn read_page(node: &mut Node, start: &Key, limit: usize) -> Result<AdminReply, C
     let (mut records, mut byte_count, mut is_last, mut failure) = (Vec::new(), 0, true, None);
     let result = node.store_mut().scan(start, None, |key, value| {
         match decode_record(key, value) {
-            Ok(Some(record)) if records.len() < limit && byte_count < MAX_PAGE_BYTES => {
+            Ok(Some(record)) if records.len() < limit && byte_count < MAX_PAGE_BYTES.get() => {
                 byte_count += key.len() + value.len();
                 records.push(record);
                 return ControlFlow::Continue(());

@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use flushline_device::IoId;
+use flushline_faults::{Limit, LimitName};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +30,7 @@ const RETRY_ROUNDS: u64 = 8;
 /// How far protected blocks may exceed the capacity, if a read never completes.
 const MAX_EXCESS_BYTES: usize = 64 << 20;
 /// At this limit a miss waits for an existing read instead of starting its own.
-const MAX_PENDING_READS: usize = 2048;
+const MAX_PENDING_READS: Limit<usize> = Limit::new(LimitName::PendingReads, 2048);
 /// Only this many of the oldest reads can time out. The others may just be queued behind them.
 const MAX_TIMED_READS: usize = 256;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
@@ -172,7 +173,7 @@ impl BlockCache {
     }
 
     pub fn can_start_read(&self) -> bool {
-        self.pending.len() < MAX_PENDING_READS
+        self.pending.len() < MAX_PENDING_READS.get()
     }
 
     pub fn is_pending(&self, token: ReadToken) -> bool {

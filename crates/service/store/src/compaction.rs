@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use flushline_faults::{CrashPoint, Mutant};
+use flushline_faults::{CrashPoint, Limit, LimitName, Mutant};
 
 use crate::block::BlockBuilder;
 use crate::memtable::Memtable;
@@ -32,7 +32,7 @@ const MAX_RUN_COUNT: usize = 32;
 /// Bounds the cursors of a checkpoint that merges a backlog of memtables.
 const MAX_MEMTABLES_PER_CHECKPOINT: usize = 16;
 /// A long compaction commits a manifest, and so frees its inputs, after this many tables.
-const TABLES_PER_COMMIT: usize = 16;
+const TABLES_PER_COMMIT: Limit<usize> = Limit::new(LimitName::TablesPerCommit, 16);
 /// Probing one run's filter takes about as long as compacting this many bytes.
 const BYTES_PER_PROBE: u64 = 16;
 /// An estimate of the size of a tombstone and of the record that it hides.
@@ -264,7 +264,8 @@ impl Compactor {
             JobKind::Compaction { output_index } if is_exhausted || !job.tables.is_empty() => {
                 let next_key = (!is_exhausted).then_some(&progress.next_key[..]);
                 let table_count = job.extend_output(tree, output_index, next_key);
-                let is_commit_due = is_exhausted || table_count.is_multiple_of(TABLES_PER_COMMIT);
+                let is_commit_due =
+                    is_exhausted || table_count.is_multiple_of(TABLES_PER_COMMIT.get());
                 if is_commit_due || !volume.allocator.can_allocate_freely() {
                     volume.io.mark_crash_point(CrashPoint::CompactionTablesWritten);
                     return Ok(Some(CrashPoint::CompactionManifestWritten));

@@ -7,8 +7,10 @@
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 
+use flushline_faults::{Limit, LimitName};
+
 /// More ranges than this are all discarded.
-const MAX_RANGE_COUNT: usize = 1 << 16;
+const MAX_RANGE_COUNT: Limit<usize> = Limit::new(LimitName::EmptyRanges, 1 << 16);
 /// The ranges are discarded this many ticks after the last insertion, because they slow down puts.
 const RETENTION_TICKS: u32 = 10;
 
@@ -51,7 +53,7 @@ impl EmptyRanges {
     }
 
     fn insert_disjoint(&mut self, range: Range<Vec<u8>>) {
-        if self.start_by_end.len() == MAX_RANGE_COUNT {
+        if self.start_by_end.len() == MAX_RANGE_COUNT.get() {
             self.start_by_end.clear();
         }
         if !range.is_empty() {

@@ -2,6 +2,8 @@
 
 use std::ops::ControlFlow;
 
+use flushline_faults::{Limit, LimitName};
+
 use crate::tree::Tree;
 use crate::volume::Volume;
 use crate::{CacheMiss, ReadToken};
@@ -9,9 +11,9 @@ use crate::{CacheMiss, ReadToken};
 /// The read-ahead of a range scan, in blocks.
 const SCAN_READ_AHEAD_COUNT: usize = 7;
 /// All scans between two calls of `Store::advance` share this many tombstones: about 0.5 ms.
-const TOMBSTONES_PER_ROUND: usize = 16_384;
+const TOMBSTONES_PER_ROUND: Limit<usize> = Limit::new(LimitName::TombstonesPerRound, 16_384);
 /// Visiting fewer consecutive tombstones than this is cheaper than seeking past them.
-const MIN_SKIPPED_TOMBSTONES: usize = 32;
+const MIN_SKIPPED_TOMBSTONES: Limit<usize> = Limit::new(LimitName::SkippedTombstones, 32);
 
 impl Tree {
     /// After an error, the same call gets further.
@@ -30,10 +32,11 @@ impl Tree {
         let (mut empty_ranges, mut last_key) = (Vec::new(), None);
         let result = loop {
             let (mut skip_end, mut is_yielding) = (None, false);
-            let min_yield_count = TOMBSTONES_PER_ROUND.max(round_count + MIN_SKIPPED_TOMBSTONES);
+            let min_yield_count =
+                TOMBSTONES_PER_ROUND.get().max(round_count + MIN_SKIPPED_TOMBSTONES.get());
             let result = merge.visit_range(volume, &mut next_key, end, |key, value| {
                 if let Some(value) = value {
-                    if std::mem::take(&mut streak_length) >= MIN_SKIPPED_TOMBSTONES {
+                    if std::mem::take(&mut streak_length) >= MIN_SKIPPED_TOMBSTONES.get() {
                         empty_ranges.push(streak_start.clone()..key.to_vec());
                     }
                     let flow = visit(key, value);
@@ -46,7 +49,7 @@ impl Tree {
                 (streak_length, round_count) = (streak_length + 1, round_count + 1);
                 skip_end = self.empty_ranges.find_end(key);
                 is_yielding =
-                    round_count >= min_yield_count && streak_length >= MIN_SKIPPED_TOMBSTONES;
+                    round_count >= min_yield_count && streak_length >= MIN_SKIPPED_TOMBSTONES.get();
                 let should_stop = skip_end.is_some() || is_yielding;
                 if should_stop { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             });
@@ -55,12 +58,12 @@ impl Tree {
                 None if is_yielding => break Err(CacheMiss(ReadToken::NEXT_ROUND)),
                 None => break result.map(drop),
             }
-            streak_length += MIN_SKIPPED_TOMBSTONES;
+            streak_length += MIN_SKIPPED_TOMBSTONES.get();
         };
         self.scanned_tombstone_count = round_count;
         self.last_read_key = last_key.unwrap_or_default();
         if result.is_err() {
-            let is_long = streak_length >= MIN_SKIPPED_TOMBSTONES;
+            let is_long = streak_length >= MIN_SKIPPED_TOMBSTONES.get();
             empty_ranges.extend(is_long.then_some(streak_start..next_key));
             empty_ranges.into_iter().for_each(|range| self.empty_ranges.insert_range(range));
         }
@@ -68,11 +71,11 @@ impl Tree {
     }
 
     pub fn exhaust_scan_budget(&mut self) {
-        self.scanned_tombstone_count = TOMBSTONES_PER_ROUND;
+        self.scanned_tombstone_count = TOMBSTONES_PER_ROUND.get();
     }
 
     /// Whether a scan may be waiting for [`ReadToken::NEXT_ROUND`].
     pub fn is_scan_budget_exhausted(&self) -> bool {
-        self.scanned_tombstone_count >= TOMBSTONES_PER_ROUND
+        self.scanned_tombstone_count >= TOMBSTONES_PER_ROUND.get()
     }
 }

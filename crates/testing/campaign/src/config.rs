@@ -1,11 +1,12 @@
 //! The sections of a campaign. `docs/campaigns.md` is their reference.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
+use std::num::{NonZeroU16, NonZeroU32};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use flushline_dataset::{ConfigError, NamespaceConfig, check_range};
+use flushline_faults::LimitName;
 pub use flushline_protocol::ClusterConfig;
 use flushline_protocol::{Errno, MAX_SHARD_COUNT, OperationKind};
 use flushline_store::StoreConfig;
@@ -33,6 +34,9 @@ pub struct Campaign {
     pub store: StoreGeometry,
     pub network: NetworkConfig,
     pub cpu: Option<CpuConfig>,
+    /// Smaller values for limits of the service. Real processes ignore them.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub limits: BTreeMap<LimitName, NonZeroU16>,
     pub namespace: NamespaceConfig,
     pub load: LoadConfig,
     pub phases: Vec<PhaseConfig>,
@@ -378,6 +382,7 @@ impl Campaign {
             clock_uncertainty,
             min_full_sector,
             hop_time,
+            may_drop_sessions: self.limits.contains_key(&LimitName::CachedSessions),
         }
     }
 

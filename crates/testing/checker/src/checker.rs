@@ -46,6 +46,8 @@ pub struct Config {
     pub min_full_sector: u64,
     /// How long one flush and one message may take together: the sum of their configured p99s.
     pub hop_time: Duration,
+    /// Whether the cache of a leader can be too small for the sessions of the run.
+    pub may_drop_sessions: bool,
 }
 
 /// Checks one history, which starts with empty logs on the initial namespace.

@@ -56,6 +56,7 @@ pub(crate) struct ShardChecker {
     scans: BTreeMap<ReplicaId, ScanAudit>,
     /// With the number of the replica's process.
     leaders: FxHashMap<Term, (Timestamp, ReplicaId, u32)>,
+    may_drop_sessions: bool,
 }
 
 impl ShardChecker {
@@ -73,6 +74,7 @@ impl ShardChecker {
             resolutions: ResolutionAudit::default(),
             forced_starts: ForcedStartAudit::default(),
             leaders: FxHashMap::default(),
+            may_drop_sessions: config.may_drop_sessions,
         }
     }
 
@@ -266,9 +268,10 @@ impl ShardChecker {
     ) -> Findings {
         self.executor.check_remainder();
         // A leader that resolves its predecessor's transaction lacks the client's acknowledgement.
+        // So does one that has dropped the session from its cache during a transaction.
         let max_reply_count = max_reply_count
             + match self.leaders.len() as u64 {
-                0 | 1 => 0,
+                0 | 1 if !self.may_drop_sessions => 0,
                 leader_count => max_reply_count + leader_count,
             };
         let scans = members

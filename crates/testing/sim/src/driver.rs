@@ -10,6 +10,7 @@ use flushline_campaign::{
 };
 use flushline_client_core::Config;
 use flushline_dataset::Dataset;
+use flushline_faults::LimitName;
 use flushline_history::{HarnessEvent, RunDirectory};
 use flushline_protocol::{
     AdminReply, AdminRequest, FileTime, ReplicaId, ReplicaStatus, ShardId, Timestamp,
@@ -45,17 +46,19 @@ pub fn run_script(
 ) -> anyhow::Result<RunResults> {
     let dataset =
         Arc::new(Dataset::new(&campaign.namespace, campaign.cluster.shards, campaign.seed));
-    let mut simulation = Simulation {
-        campaign,
-        cluster: Cluster::new(campaign, dataset.clone(), output_directory)?,
-        dataset,
-        workloads: BTreeMap::new(),
-        load_timers: BTreeSet::new(),
-        poll_intervals: BTreeMap::new(),
-        next_poll_time: Timestamp(u64::MAX),
-    };
-    script(&mut simulation)?;
-    Ok(simulation.cluster.finish())
+    LimitName::shrink_during(&campaign.limits, || {
+        let mut simulation = Simulation {
+            campaign,
+            cluster: Cluster::new(campaign, dataset.clone(), output_directory)?,
+            dataset,
+            workloads: BTreeMap::new(),
+            load_timers: BTreeSet::new(),
+            poll_intervals: BTreeMap::new(),
+            next_poll_time: Timestamp(u64::MAX),
+        };
+        script(&mut simulation)?;
+        Ok(simulation.cluster.finish())
+    })
 }
 
 fn get_load_timer(core_index: usize, workload: &Workload) -> Option<(Timestamp, usize)> {

@@ -182,7 +182,7 @@ fn oldest_unresolved_mutation_holds_the_acknowledgement_and_the_window() {
     let mut fixture = Fixture::new();
     let oldest = fixture.submit_sync(build_mutation(0));
     let [oldest_request] = fixture.take_requests();
-    for _ in 1..MAX_UNACKNOWLEDGED_MUTATIONS {
+    for _ in 1..MAX_UNACKNOWLEDGED_MUTATIONS.get() {
         fixture.submit_sync(build_mutation(0));
         let [request] = fixture.take_requests();
         assert_eq!(request.acknowledged_below, oldest);

@@ -1,6 +1,7 @@
 //! Copies the snapshots of a cut: first the transaction records of all shards, from which the start
 //! of each file follows, and then the namespace.
 
+use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
     AdminReply, ClusterMap, KeyBound, KeyRange, LogPosition, ReplicaId, ShardId,
@@ -13,7 +14,7 @@ use super::{AttemptError, Output, release_snapshots};
 use crate::{ShardFileWriter, ShardSummary};
 
 /// The most shards that are read at once, and so the most pages in memory.
-const MAX_CONCURRENT_READS: usize = 32;
+const MAX_CONCURRENT_READS: Limit<usize> = Limit::new(LimitName::BackupReads, 32);
 
 pub struct SnapshotCopy {
     /// By shard, as is `writers`.
@@ -42,7 +43,9 @@ impl SnapshotCopy {
 
     pub fn send_requests(&mut self, links: &mut Links, page_bytes: u32) {
         let unread = self.sources.iter_mut().filter(|source| source.unread_keys.is_some());
-        unread.take(MAX_CONCURRENT_READS).for_each(|source| source.request_page(links, page_bytes));
+        unread
+            .take(MAX_CONCURRENT_READS.get())
+            .for_each(|source| source.request_page(links, page_bytes));
         for source in &mut self.sources {
             if self.writers.is_empty() || source.unread_keys.is_some() {
                 source.retain_snapshots(links);

@@ -14,6 +14,7 @@ mod replication;
 mod storage;
 
 use bytes::Bytes;
+use flushline_faults::{Limit, LimitName};
 use flushline_protocol::{
     Append, Configuration, LogPosition, Lsn, ReplicaIndex, Term, VoteRequest, VoteResponse,
 };
@@ -28,9 +29,9 @@ use crate::payload::decode_payload;
 use crate::{FlushedLsn, NodeConfig, NodeError, SavedPosition};
 
 /// An append exceeds this size only if it has a single entry.
-const MAX_APPEND_BYTES: u64 = 64 << 10;
+const MAX_APPEND_BYTES: Limit<u64> = Limit::new(LimitName::AppendBytes, 64 << 10);
 /// The leader sends a follower no more entries while this many appends are unacknowledged.
-const MAX_APPENDS_IN_FLIGHT: usize = 256;
+const MAX_APPENDS_IN_FLIGHT: Limit<usize> = Limit::new(LimitName::AppendsInFlight, 256);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ElectionPhase {
@@ -69,8 +70,8 @@ impl RaftAdapter {
         let raft_config = raft::Config {
             pre_vote: true,
             skip_bcast_commit: true,
-            max_size_per_msg: MAX_APPEND_BYTES,
-            max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
+            max_size_per_msg: MAX_APPEND_BYTES.get(),
+            max_inflight_msgs: MAX_APPENDS_IN_FLIGHT.get(),
             ..raft::Config::new(to_raft_id(config.index))
         };
         let store = Store::open(config.store, Some(config.to_disk_identity()));

@@ -1,12 +1,13 @@
 //! Presents the store's log to raft-rs.
 
+use flushline_faults::{Limit, LimitName};
 use flushline_protocol::{LogPosition, Lsn};
 use flushline_store::{LogEntry, Store};
 use raft::eraftpb::{ConfState, Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 /// A larger backlog is dropped, and the follower that needed it receives another snapshot.
-const MAX_BACKLOG_BYTES: usize = 256 << 20;
+const MAX_BACKLOG_BYTES: Limit<usize> = Limit::new(LimitName::SnapshotBacklogBytes, 256 << 20);
 /// No replica has this id.
 const ABSENT_VOTER_ID: u64 = u64::MAX;
 
@@ -65,7 +66,7 @@ impl LogStorage {
         let Some(backlog) = &mut self.backlog else { return };
         backlog.entries.push(applied.clone());
         backlog.size_bytes += size_of::<LogEntry>() + applied.payload.len();
-        if backlog.size_bytes > MAX_BACKLOG_BYTES {
+        if backlog.size_bytes > MAX_BACKLOG_BYTES.get() {
             self.drop_backlog();
         }
     }

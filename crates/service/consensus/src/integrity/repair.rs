@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 
+use flushline_faults::{Limit, LimitName};
 use flushline_protocol::{IntegrityMessage, RangeContent, RangeRequest, ReplicaIndex, Timestamp};
 use flushline_store::{CacheMiss, ReadToken};
 
 use super::{broadcast_message, send_message};
 use crate::context::Context;
 
-const MAX_PAGE_BYTES: usize = 256 << 10;
+const MAX_PAGE_BYTES: Limit<usize> = Limit::new(LimitName::RepairPageBytes, 256 << 10);
 
 #[derive(Default)]
 pub struct RangeFetcher {
@@ -98,7 +99,7 @@ impl RangeServer {
 
 impl PendingRequest {
     fn read_content(&mut self, context: &mut Context) -> Option<RangeContent> {
-        let max_bytes = MAX_PAGE_BYTES.min(context.config.store.table_bytes);
+        let max_bytes = MAX_PAGE_BYTES.get().min(context.config.store.table_bytes);
         let store = context.raft.store_mut();
         if store.applied_position().lsn < self.request.min_lsn
             || self.awaited_read.is_some_and(|token| store.is_read_pending(token))

@@ -7,7 +7,7 @@ mod peer;
 mod reconfiguration;
 
 use bytes::{Bytes, BytesMut};
-use flushline_faults::Mutant;
+use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{
     ConsensusMessage, FollowerStatus, LogPosition, Lsn, ReplicaIndex, Term, Timestamp,
 };
@@ -23,7 +23,7 @@ use crate::health::HandoverReason;
 use crate::snapshot::SnapshotSender;
 
 /// The number of proposed but unapplied entries at which `has_capacity` becomes false.
-const MAX_UNAPPLIED_ENTRIES: u64 = 1 << 16;
+const MAX_UNAPPLIED_ENTRIES: Limit<u64> = Limit::new(LimitName::UnappliedEntries, 1 << 16);
 /// In election timeouts: how long a leader continues without responses from a quorum.
 const QUORUM_TIMEOUT_FACTOR: u32 = 2;
 /// In election timeouts: how long a snapshot stays pinned for a follower that does not respond.
@@ -113,7 +113,7 @@ impl Leader {
         self.is_serving()
             && !context.raft.store().is_full()
             && self.next_position(context).lsn.0 - context.raft.applied_lsn().0
-                <= MAX_UNAPPLIED_ENTRIES
+                <= MAX_UNAPPLIED_ENTRIES.get()
     }
 
     pub fn next_position(&self, context: &Context) -> LogPosition {

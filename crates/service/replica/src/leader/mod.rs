@@ -18,7 +18,7 @@ mod watches;
 use std::time::Duration;
 
 use flushline_consensus::SavedPosition;
-use flushline_faults::Mutant;
+use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
     ClientId, ConnectionId, InDoubtTransaction, Refusal, ReplicaId, ReplicaStatus, Request,
@@ -52,7 +52,7 @@ const CLEANUP_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The most woken tasks that run between two turns of consensus, so that heartbeats stay on time
 /// and new requests do not queue behind all waiters of a released lock.
-const MAX_TASKS_PER_ADVANCE: usize = 128;
+const MAX_TASKS_PER_ADVANCE: Limit<usize> = Limit::new(LimitName::TasksPerAdvance, 128);
 
 /// The most lock waits and in-doubt transactions that a status lists.
 const MAX_STATUS_DETAILS: usize = 1000;
@@ -191,7 +191,7 @@ impl Leader {
             self.scheduler.wake_waiters(LogSpace);
         }
         self.run_spawned_tasks(host);
-        for _ in 0..MAX_TASKS_PER_ADVANCE + std::mem::take(&mut self.loaded_block_count) {
+        for _ in 0..MAX_TASKS_PER_ADVANCE.get() + std::mem::take(&mut self.loaded_block_count) {
             let Some((task_id, task)) = self.scheduler.take_woken() else { break };
             self.run_task(host, task_id, task);
             self.run_spawned_tasks(host);
@@ -212,7 +212,7 @@ impl Leader {
     }
 
     fn is_overloaded(&self, host: &Host) -> bool {
-        self.count_waiters(host) >= MAX_WAITERS
+        self.count_waiters(host) >= MAX_WAITERS.get()
     }
 
     pub fn count_waiters(&self, host: &Host) -> usize {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use flushline_faults::Mutant;
+use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{
     ClientId, ConnectionId, EntryChange, InodeId, Lock, LogPosition, Lsn, NoticeBatch, Object,
     Success,
@@ -16,10 +16,10 @@ use flushline_protocol::{
 use crate::gate::{Dependency, Gate, Message, Requester};
 
 /// Further subscriptions are refused as overloaded.
-const MAX_SUBSCRIPTIONS: usize = 1 << 16;
+const MAX_SUBSCRIPTIONS: Limit<usize> = Limit::new(LimitName::Subscriptions, 1 << 16);
 
 /// A further change ends the subscriptions to its directory, which their clients report as a gap.
-const MAX_DELAYED_CHANGES: usize = 1 << 16;
+const MAX_DELAYED_CHANGES: Limit<usize> = Limit::new(LimitName::DelayedChanges, 1 << 16);
 
 const MAX_BATCH_CHANGES: usize = 256;
 
@@ -63,7 +63,7 @@ impl Watches {
         let (key, connection) = ((directory, requester.id.client), requester.connection);
         match self.subscriptions.get(&key) {
             Some(subscription) if subscription.connection == connection => {}
-            None if self.subscriptions.len() >= MAX_SUBSCRIPTIONS => return None,
+            None if self.subscriptions.len() >= MAX_SUBSCRIPTIONS.get() => return None,
             _ => drop(
                 self.subscriptions
                     .insert(key, Subscription { connection, since: executed, notice_count: 0 }),
@@ -112,7 +112,7 @@ impl Watches {
         changes: Vec<(InodeId, EntryChange)>,
     ) {
         for (index, (directory, change)) in changes.into_iter().enumerate() {
-            if self.delayed_changes.len() >= MAX_DELAYED_CHANGES
+            if self.delayed_changes.len() >= MAX_DELAYED_CHANGES.get()
                 && self.find_oldest_prepare(directory).is_some_and(|lsn| lsn < first_lsn)
             {
                 self.subscriptions.extract_if(get_key_range(directory), |_, _| true).for_each(drop);
@@ -174,7 +174,8 @@ mod tests {
             watches.subscribe(directory, requester, LogPosition::default());
         }
         watches.prepares.insert((in_doubt, Lsn(1)));
-        let directories = std::iter::repeat_n(in_doubt, MAX_DELAYED_CHANGES + 1).chain([other]);
+        let directories =
+            std::iter::repeat_n(in_doubt, MAX_DELAYED_CHANGES.get() + 1).chain([other]);
         for (directory, lsn) in directories.zip((2..).map(Lsn)) {
             assert!(watches.is_watched(directory));
             let position = LogPosition { term: Term(1), lsn };
@@ -183,6 +184,9 @@ mod tests {
         }
         watches.send_notices(gate);
         assert_eq!([in_doubt, other].map(|id| watches.is_watched(id)), [false, true]);
-        assert_eq!((watches.delayed_changes.len(), gate.waiter_count()), (MAX_DELAYED_CHANGES, 1));
+        assert_eq!(
+            (watches.delayed_changes.len(), gate.waiter_count()),
+            (MAX_DELAYED_CHANGES.get(), 1)
+        );
     }
 }

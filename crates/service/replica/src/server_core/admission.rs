@@ -120,7 +120,7 @@ impl AdmissionQueue {
     /// An idle leader doubles its clients' credits in each round trip, one at its target keeps them, and
     /// one at three times its target halves them. Half of the room for waiters is a second target.
     pub fn compute_grant(&self, waiter_count: usize) -> CreditGrant {
-        let occupancy = 2.0 * waiter_count as f64 / MAX_WAITERS as f64;
+        let occupancy = 2.0 * waiter_count as f64 / MAX_WAITERS.get() as f64;
         let load = self.queue_delay.div_duration_f64(TARGET_DELAY).max(occupancy);
         CreditGrant {
             change_percent: (100.0 * (1.0 - load) / (1.0 + load)).round() as i8,

@@ -33,10 +33,13 @@ fn frozen_waiters_leave_with_their_connection_and_the_rest_succeed_at_the_thaw()
 
 #[test]
 fn frozen_waiters_are_bounded_in_number_and_time() {
-    let mut cluster = park_fsyncs(MAX_WAITERS);
+    let mut cluster = park_fsyncs(MAX_WAITERS.get());
     let excess = build_request(1, 3, Operation::Fsync { shard: ShardId(0) });
     assert_eq!(cluster.call(excess), [Err(Refusal::Overloaded)]);
-    assert_eq!(cluster.run_for(2 * WAITER_TIMEOUT), vec![Err(Refusal::Interrupted); MAX_WAITERS]);
+    assert_eq!(
+        cluster.run_for(2 * WAITER_TIMEOUT),
+        vec![Err(Refusal::Interrupted); MAX_WAITERS.get()]
+    );
     assert_eq!(cluster.get_status(0).waiter_count, 0);
 }
 

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use flushline_faults::{Limit, LimitName};
 use flushline_protocol::{KeyBound, KeyRange, Lsn, RangeContent, RangeDigest};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -12,7 +13,7 @@ use crate::merge::Merge;
 use crate::{CacheMiss, ReadToken};
 
 /// Bounds the time for which one step of a digest delays other work.
-const MAX_DIGEST_STEP_BYTES: usize = 128 << 10;
+const MAX_DIGEST_STEP_BYTES: Limit<usize> = Limit::new(LimitName::DigestStepBytes, 128 << 10);
 
 /// The hash of a sequence of records.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -116,10 +117,11 @@ impl Store {
         let mut job = self.digest_job.take_if(|job| {
             job.snapshot.is_some() && !job.awaited_read.is_some_and(|token| cache.is_pending(token))
         })?;
-        let result =
-            self.visit_snapshot(job.snapshot.as_mut()?, MAX_DIGEST_STEP_BYTES, |key, value| {
-                job.digest.add_record(key, value)
-            });
+        let result = self.visit_snapshot(
+            job.snapshot.as_mut()?,
+            MAX_DIGEST_STEP_BYTES.get(),
+            |key, value| job.digest.add_record(key, value),
+        );
         job.awaited_read = result.err().map(|CacheMiss(token)| token);
         match result {
             Ok(ControlFlow::Continue(())) => {

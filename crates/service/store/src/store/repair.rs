@@ -18,7 +18,7 @@
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 
-use flushline_faults::Mutant;
+use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_protocol::{KeyBound, KeyRange, Lsn, RangeContent, RangeRequest};
 use rustc_hash::FxHashSet;
 
@@ -32,7 +32,7 @@ use crate::{
 };
 
 /// Bounds the time for which one step of a comparison delays other work.
-const MAX_STEP_RECORDS: usize = 4096;
+const MAX_STEP_RECORDS: Limit<usize> = Limit::new(LimitName::StepRecords, 4096);
 /// Further malformed records count as beyond repair.
 const MAX_MALFORMED_RECORDS: usize = 1 << 16;
 
@@ -344,7 +344,7 @@ impl Store {
                 correct_record(key, expected.as_deref());
             }
             record_count += 1;
-            let should_stop = record_count == MAX_STEP_RECORDS;
+            let should_stop = record_count == MAX_STEP_RECORDS.get();
             if should_stop { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
         let page_end = (result == Ok(ControlFlow::Continue(()))).then(|| {

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use flushline_faults::{Limit, LimitName};
 use flushline_protocol::IntegrityStatus;
 use flushline_random::derive_seed;
 
@@ -17,7 +18,7 @@ use crate::space::Extent;
 use crate::{CacheMiss, DiskIdentity, ReadToken};
 
 const MAX_PENDING_TABLE_READS: usize = 4;
-const MAX_LOG_READ_BYTES: u64 = 1 << 20;
+const MAX_LOG_READ_BYTES: Limit<u64> = Limit::new(LimitName::ScrubReadBytes, 1 << 20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ScrubProgress {
@@ -153,7 +154,8 @@ impl Store {
     }
 
     fn scrub_log(&mut self, offsets: Range<u64>) -> u64 {
-        let boundaries = self.log_writer.list_frame_boundaries(offsets.clone(), MAX_LOG_READ_BYTES);
+        let boundaries =
+            self.log_writer.list_frame_boundaries(offsets.clone(), MAX_LOG_READ_BYTES.get());
         let [start, .., end] = boundaries[..] else { return 0 };
         self.scrubber.targets.push(Target::Log(end..offsets.end));
         let disk_offset = self.committer.superblock.ring.to_disk_offset(start);

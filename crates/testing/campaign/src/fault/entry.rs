@@ -9,8 +9,8 @@ use flushline_workload::MAX_OPS_PER_S;
 use serde::{Deserialize, Serialize};
 
 use super::{CrashPointPattern, Fault, PowerLoss, check_seconds, reject_key};
-use crate::Campaign;
 use crate::config::PERCENT;
+use crate::{Campaign, DiskContent};
 
 const MAX_FAULT_COUNT: u32 = 1_000_000;
 /// The keys that the description of one occurrence does not list as parameters.
@@ -187,6 +187,14 @@ impl FaultConfig {
         match &self.kind {
             Fault::PowerLoss(loss) => loss.clone(),
             _ => PowerLoss::default(),
+        }
+    }
+
+    /// Returns the disk with which a minority of the targets returns.
+    pub(crate) fn get_returned_disk(&self) -> DiskContent {
+        match self.kind {
+            Fault::DivergentLog { disk, .. } | Fault::RandomSequence { disk, .. } => disk,
+            _ => self.get_power_loss().disk.unwrap_or_default(),
         }
     }
 

@@ -349,13 +349,6 @@ impl Fault {
             Self::Duplicate(duplication) => {
                 check_message_types("message_type", std::slice::from_ref(&duplication.message_type))
             }
-            Self::DivergentLog { disk: DiskContent::Foreign, .. }
-            | Self::RandomSequence { disk: DiskContent::Foreign, .. } => {
-                reject_key("disk", "expected same, empty or old, found foreign")
-            }
-            Self::RandomSequence { disk: DiskContent::Old, damages_sectors: true, .. } => {
-                reject_key("damages_sectors", "expected only without an old disk")
-            }
             Self::LogGap {} | Self::AbandonedHistory {} if cluster.replicas == 1 => {
                 reject_key("kind", "expected only with 3 or 5 replicas")
             }

@@ -1,8 +1,9 @@
 //! Expands each fault kind into steps for the interpreter.
 
+mod random_sequence;
 mod sequences;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use flushline_drive::DriveFault;
@@ -102,9 +103,9 @@ impl Planner<'_> {
             }
             _ => self.plan_interval(),
         }
-        if self.fault.get_power_loss().disk == Some(DiskContent::Foreign) {
+        if self.fault.get_returned_disk() == DiskContent::Foreign {
             self.add_sleep(self.duration);
-            let damaged = self.select_damaged(DiskContent::Foreign);
+            let damaged = select_redundant_replicas(&self.targets, self.monitor);
             self.steps.extend(damaged.into_iter().flat_map(plan_disk_replacement));
         }
         self.plan_load_burst(true);
@@ -256,12 +257,17 @@ impl Planner<'_> {
     }
 
     /// The hardest case for the restart rule: the target was part of a bare majority that saved
-    /// the latest entries, and returns without them while the leader is down.
+    /// the latest entries, and returns without them while the leader is down. In a shard of five,
+    /// the other follower of that majority does the same in half of the cases.
     fn plan_return_without_leader(&mut self) {
         let target = self.targets[0];
         let replicas = self.monitor.get_shard(target.shard).rank_replicas();
         let others = replicas.iter().rev().copied().filter(|&replica| replica != target);
         let minority: Vec<_> = others.take(replicas.len() / 2).collect();
+        if self.random.sample_bool(0.5) {
+            let is_witness = |it: &&ReplicaId| **it != target && !minority.contains(it);
+            self.targets.extend(replicas[1..].iter().filter(is_witness));
+        }
         let peers = [EndpointSet::ReplicasExcept(minority.clone())];
         let partition = NetworkRule { loss_percent: 100, ..NetworkRule::default() };
 
@@ -276,25 +282,24 @@ impl Planner<'_> {
         self.restart_after(self.duration);
     }
 
-    /// Returns as many targets as may return with `disk`. An old one must be the only damage.
-    fn select_damaged(&self, disk: DiskContent) -> Vec<ReplicaId> {
-        let mut damaged = select_redundant_replicas(&self.targets, self.monitor);
-        if disk == DiskContent::Old {
-            let mut shards = std::collections::BTreeSet::new();
-            damaged.retain(|&target| {
-                let mut replicas = self.monitor.get_shard(target.shard).replicas.iter();
-                replicas.all(|it| it.id == target || !it.is_corrupted)
-                    && shards.insert(target.shard)
-            });
-        }
-        damaged
+    /// Returns as many targets as may return without their data, each with its disk. A shard tolerates
+    /// only one old disk, so a second damaged member of five returns with an empty one.
+    fn assign_disks(&self, disk: DiskContent) -> Vec<(ReplicaId, DiskContent)> {
+        let mut shards = BTreeSet::new();
+        let assign_disk = |replica: ReplicaId| match disk {
+            DiskContent::Old if !shards.insert(replica.shard) => (replica, DiskContent::Empty),
+            _ => (replica, disk),
+        };
+        select_redundant_replicas(&self.targets, self.monitor)
+            .into_iter()
+            .map(assign_disk)
+            .collect()
     }
 
     fn plan_damaged_return(&mut self) {
-        let damaged_disk = self.fault.get_power_loss().disk;
-        let redundant = self.select_damaged(damaged_disk.unwrap_or_default());
+        let disks = BTreeMap::from_iter(self.assign_disks(self.fault.get_returned_disk()));
         self.apply_to_targets(|replica| {
-            let disk = damaged_disk.filter(|_| redundant.contains(&replica)).unwrap_or_default();
+            let disk = disks.get(&replica).copied().unwrap_or_default();
             Action::PowerOn { replica, disk, crash_points: Vec::new() }
         });
     }

@@ -52,7 +52,10 @@ impl LivenessAudit {
             return;
         }
         let required = MAX_SERVICE_TIME.max(MAX_SERVICE_HOPS * self.hop_time);
-        let decision_time = self.backlog.find_last_older_decision(operation.invoked.time);
+        // A leader knows the age of a call only to a millisecond plus the delay of its request.
+        let age_error = self.hop_time + Duration::from_millis(1);
+        let decision_time =
+            self.backlog.find_last_older_decision(operation.invoked.time + age_error);
         let cause = if self.last_starved >= Some(start) {
             "while a load process was stopped or behind its schedule"
         } else if available < required {

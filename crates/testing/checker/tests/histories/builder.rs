@@ -363,6 +363,7 @@ impl History {
             clock_uncertainty: self.clock_uncertainty,
             hop_time: self.hop_time,
             min_full_sector: MIN_FULL_SECTOR,
+            may_drop_sessions: false,
         }
     }
 

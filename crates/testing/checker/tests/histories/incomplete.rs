@@ -118,16 +118,21 @@ fn timeout_in_a_starved_load_process_is_a_gap() {
 
 #[test]
 fn timeout_is_a_gap_only_while_older_transactions_are_decided() {
-    // Overload, a delay without locks, starvation, a leaked lock, and a repeated decision.
-    for (is_other_older, decision_times_s, has_other_waited, is_gap) in [
-        (true, &[19][..], true, true),
-        (true, &[19], false, false),
-        (false, &[19], true, false),
-        (true, &[10], true, false),
-        (true, &[10, 19], true, false),
+    // Overload, the same with equal ages, a delay without locks, starvation, a leaked lock, and a
+    // repeated decision.
+    for (is_other_older, distance_ms, decision_times_s, has_other_waited, is_gap) in [
+        (true, 2, &[19][..], true, true),
+        (false, 0, &[19], true, true),
+        (true, 2, &[19], false, false),
+        (false, 2, &[19], true, false),
+        (true, 2, &[10], true, false),
+        (true, 2, &[10, 19], true, false),
     ] {
         let mut history = History::new();
-        let ids = ["f", "g"].map(|name| history.invoke_sync(build_unlink(A, name)));
+        let ids = ["f", "g"].map(|name| {
+            history.advance_time(Duration::from_millis(distance_ms));
+            history.invoke_sync(build_unlink(A, name))
+        });
         let (id, request) = (ids[usize::from(is_other_older)], ids[usize::from(!is_other_older)]);
         if has_other_waited {
             let wait =

@@ -10,8 +10,8 @@ use flushline_campaign::{Action, Campaign, DiskContent};
 use flushline_dataset::Dataset;
 use flushline_drive::DriveFault;
 use flushline_protocol::{
-    Attributes, Durability, EndpointSet, FileKind, ImportedEntry, InodeId, NamespaceRecord,
-    NetworkRule, Operation, ReplicaId, RequestId, Timestamp,
+    Attributes, ClientId, Durability, EndpointSet, FileKind, ImportedEntry, InodeId,
+    NamespaceRecord, NetworkRule, Operation, ReplicaId, RequestId, Timestamp,
 };
 use flushline_sim::{InputTrace, RunInput};
 
@@ -28,6 +28,8 @@ struct Transcriber {
     delay_us: u64,
     parents: BTreeMap<InodeId, InodeId>,
     network_faults: BTreeSet<NetworkFault>,
+    /// Those that have called since the last death of a client.
+    connected_clients: BTreeSet<ClientId>,
 }
 
 /// `campaign` is resolved for the seed that produced `inputs`.
@@ -59,9 +61,9 @@ fn list_settings(campaign: &Campaign) -> Vec<String> {
     let table = toml::Table::try_from(campaign).expect("a campaign is a TOML table");
     let mut settings =
         vec![format!("load.operation_deadline_s={}", campaign.load.operation_deadline_s)];
-    for section in ["disk", "store", "network"] {
-        let keys = table[section].as_table().expect("a section is a TOML table");
-        settings.extend(keys.iter().map(|(key, value)| format!("{section}.{key}={value}")));
+    for section in ["disk", "store", "network", "limits"] {
+        let keys = table.get(section).and_then(toml::Value::as_table).into_iter().flatten();
+        settings.extend(keys.map(|(key, value)| format!("{section}.{key}={value}")));
     }
     settings
 }
@@ -111,13 +113,19 @@ impl Transcriber {
                 let mut words = vec![to_word("try")];
                 words.extend(self.translate_operation(operation));
                 words.extend((durability == Durability::Async).then(|| to_word("--async")));
+                self.connected_clients.insert(client);
                 self.add_step(Command::Client(client, words));
             }
             RunInput::Fsync(client) => {
                 self.add_step(Command::Client(client, vec![to_word("try fsync")]))
             }
             RunInput::ClientDeath(client) => {
-                self.add_step(Command::Client(client, vec![to_word("die")]))
+                self.connected_clients.remove(&client);
+                self.add_step(Command::Client(client, vec![to_word("die")]));
+                // In a campaign, a death closes the connections of the other clients too.
+                for client in std::mem::take(&mut self.connected_clients) {
+                    self.add_step(Command::Client(client, vec![to_word("reconnect")]));
+                }
             }
             RunInput::Backup { killed_at } => {
                 let option = format_option("kill-at", killed_at);

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::{Key, Table, decode_handle};
 use flushline_protocol::{
     Call, ClientId, ConnectionId, Credentials, EntryLabel, FileTime, InodeId, Operation, RequestId,
@@ -17,7 +18,7 @@ use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 use crate::leader::state::ExecutedState;
 
 /// The most handles or live clients that one run of the reclaiming task visits.
-const MAX_RECLAIM_STEPS: usize = 256;
+const MAX_RECLAIM_STEPS: Limit<usize> = Limit::new(LimitName::ReclaimSteps, 256);
 
 pub struct Evictor<'a> {
     pub host: &'a mut Host,
@@ -45,7 +46,7 @@ impl Evictor<'_> {
 
     pub fn reclaim_handles(&mut self, task_id: TaskId, cursor: &mut Key) -> TaskResult {
         let prefix = Key::new(Table::Handle);
-        for _ in 0..MAX_RECLAIM_STEPS {
+        for _ in 0..MAX_RECLAIM_STEPS.get() {
             let mut next_handle = None;
             self.state.overlay.scan(self.host.node.store_mut(), &prefix, cursor, |key, _| {
                 next_handle = Some(decode_handle(key)?);

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
+use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_protocol::{ClientId, EntryLabel, Lsn, SESSION_RELEASE_TIMEOUT, Timestamp};
 
@@ -18,7 +19,7 @@ use crate::leader::state::ExecutedState;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 /// The most sessions that one run of the releasing task visits.
-const MAX_RELEASE_STEPS: usize = 256;
+const MAX_RELEASE_STEPS: Limit<usize> = Limit::new(LimitName::ReleaseSteps, 256);
 
 /// The durable frontier at each interval of the last [`SESSION_RELEASE_TIMEOUT`].
 #[derive(Default)]
@@ -44,7 +45,7 @@ pub fn release_sessions(
     max_lsn: Lsn,
 ) -> TaskResult {
     let prefix = Key::new(Table::Session);
-    for _ in 0..MAX_RELEASE_STEPS {
+    for _ in 0..MAX_RELEASE_STEPS.get() {
         let mut next_client = None;
         state.overlay.scan(host.node.store_mut(), &prefix, cursor, |key, _| {
             next_client = Some(ClientId(decode_integer(key, 0)?));

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::ops::ControlFlow;
 
-use flushline_faults::Mutant;
+use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_protocol::{
     ClientId, LogPosition, Lsn, MAX_UNACKNOWLEDGED_MUTATIONS, Outcome, ReplyMode, Request,
@@ -24,8 +24,8 @@ use crate::leader::state::entry::DraftEntry;
 use crate::leader::state::overlay::Overlay;
 
 /// Above this many cached sessions, the next cleanup empties the cache.
-const MAX_CACHED_SESSIONS: usize = 1 << 17;
-const MAX_DELETED_SLOTS_PER_ENTRY: usize = 64;
+const MAX_CACHED_SESSIONS: Limit<usize> = Limit::new(LimitName::CachedSessions, 1 << 17);
+const MAX_DELETED_SLOTS_PER_ENTRY: Limit<usize> = Limit::new(LimitName::DeletedSlots, 64);
 /// A mutation may itself keep its client from acknowledging a predecessor, so it cannot wait for
 /// a free slot forever.
 const MAX_SLOT_DELAY_MS: u64 = 5000;
@@ -119,7 +119,7 @@ impl Session {
             || !host.lacks_reply_space(&request.call.operation)
             || matches!(request.mode, ReplyMode::Replay { .. } | ReplyMode::Cancel)
             || request.age_ms >= MAX_SLOT_DELAY_MS;
-        has_slot && self.replies.len() < MAX_UNACKNOWLEDGED_MUTATIONS
+        has_slot && self.replies.len() < MAX_UNACKNOWLEDGED_MUTATIONS.get()
             || request.id.sequence == self.acknowledged_below
     }
 
@@ -136,7 +136,7 @@ impl Session {
         let slots = (0..(self.replies.len() + self.free_slots.len()) as u64).rev();
         let surplus_slots = self.free_slots.split_last().map_or(&[][..], |(_, others)| others);
         let last_slots = surplus_slots.iter().zip(slots).take_while(|(free, last)| *free == last);
-        let deleted_count = last_slots.take(MAX_DELETED_SLOTS_PER_ENTRY).count();
+        let deleted_count = last_slots.take(MAX_DELETED_SLOTS_PER_ENTRY.get()).count();
         for slot in self.free_slots.drain(..deleted_count) {
             draft.delete(&build_session_key(client).with_integer(slot));
         }
@@ -280,7 +280,7 @@ impl Sessions {
 
     /// Drops idle sessions from memory, but not before those with open handles can be evicted.
     pub fn drop_idle(&mut self, now: Timestamp) {
-        let is_within_limit = self.loaded.len() <= MAX_CACHED_SESSIONS;
+        let is_within_limit = self.loaded.len() <= MAX_CACHED_SESSIONS.get();
         self.loaded.retain(|_, session| {
             session.replies.shrink_to(4 * session.replies.len().max(1));
             is_within_limit && now - session.active_at < SESSION_RELEASE_TIMEOUT

@@ -4,7 +4,7 @@
 //! back to an earlier mode never repeats one. Versions are not stored. About the time before its
 //! term, or before its oldest retained change, a leader claims nothing.
 
-use flushline_faults::Mutant;
+use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::Key;
 use flushline_namespace::value::decode_inode;
 use flushline_protocol::{
@@ -16,7 +16,7 @@ use super::indexed_queue::IndexedQueue;
 use super::overlay::{ObjectHash, ObjectHashes, Overlay};
 use crate::leader::scheduler::tasks::TaskResult;
 
-const MAX_RETAINED_CHANGES: u64 = 1 << 16;
+const MAX_RETAINED_CHANGES: Limit<u64> = Limit::new(LimitName::PathChanges, 1 << 16);
 
 struct Change {
     number: u64,
@@ -37,7 +37,7 @@ impl PathVersions {
             self.change_count += 1;
             self.changes.push_back(object.0, Change { number: self.change_count, lsn }, |_| true);
             self.changes.pop_front_while(|oldest| {
-                let is_dropped = oldest.number + MAX_RETAINED_CHANGES <= self.change_count;
+                let is_dropped = oldest.number + MAX_RETAINED_CHANGES.get() <= self.change_count;
                 if is_dropped {
                     self.dropped_lsn = oldest.lsn;
                 }
@@ -124,10 +124,10 @@ mod tests {
         let mut versions = PathVersions::default();
         versions.record_changes(Lsn(5), hash_parent(id));
         assert_eq!([4, 5].map(|lsn| is_unchanged(&versions, lsn)), [false, true]);
-        for lsn in 6..6 + MAX_RETAINED_CHANGES {
+        for lsn in 6..6 + MAX_RETAINED_CHANGES.get() {
             versions.record_changes(Lsn(lsn), hash_parent(InodeId(100 + lsn)));
         }
-        assert_eq!(versions.changes.item_count() as u64, MAX_RETAINED_CHANGES);
+        assert_eq!(versions.changes.item_count() as u64, MAX_RETAINED_CHANGES.get());
         assert_eq!([4, 5].map(|lsn| is_unchanged(&versions, lsn)), [false, true]);
     }
 }

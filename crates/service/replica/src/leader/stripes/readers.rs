@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use flushline_faults::{Limit, LimitName};
 use flushline_namespace::{check_listable, merge_attributes, merge_pages};
 use flushline_protocol::{
     Credentials, Errno, InodeId, LogPosition, Operation, Outcome, PageQuery, Request, RequestId,
@@ -13,7 +14,7 @@ use crate::leader::scheduler::tasks::TaskId;
 /// A batch is full once it asks each stripe for this many entries, which it scans while locked.
 pub const MAX_STRIPE_ENTRIES: u32 = 1024;
 /// A batch is also full once its results have this many entries or attributes.
-const MAX_RESULT_ITEMS: u32 = 16_384;
+const MAX_RESULT_ITEMS: Limit<u32> = Limit::new(LimitName::BatchResultItems, 16_384);
 /// Both limits grow by their own value for each such period that the oldest reader has waited. Outages
 /// may leave time for only one snapshot, which then has to answer all readers that they have delayed.
 const LIMIT_GROWTH_PERIOD_MS: u64 = 250;
@@ -68,7 +69,7 @@ impl Batch {
         let factor = (1 + age_ms / LIMIT_GROWTH_PERIOD_MS).min(max_factor) as u32;
         let (mut batch, mut stripe_entries, mut result_items) = (Self::default(), 0, 0);
         while stripe_entries < factor * MAX_STRIPE_ENTRIES
-            && result_items < factor * MAX_RESULT_ITEMS
+            && result_items < factor * MAX_RESULT_ITEMS.get()
             && let Some((task_id, reader)) = waiting.pop_first()
         {
             result_items += reader.listing.as_ref().map_or(1, |listing| listing.limit);

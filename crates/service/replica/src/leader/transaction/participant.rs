@@ -15,6 +15,7 @@ use flushline_faults::CrashPoint::{
     TransactionPrepareSaved, TransactionVoteSent,
 };
 use flushline_faults::Mutant;
+use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
     Decision, EntryLabel, Fact, Lock, Object, Prepare, Proposal, ServerEvent, TransactionId,
@@ -334,7 +335,7 @@ impl Participant<'_> {
     }
 
     pub fn load_transactions(&mut self, cursor: &mut Key) -> TaskResult {
-        const MAX_STEP_RECORDS: usize = 1024;
+        const MAX_STEP_RECORDS: Limit<usize> = Limit::new(LimitName::StepRecords, 1024);
         let (mut result, mut record_count, end) = (Ok(()), 0, [Table::ResolvedBelow as u8 + 1]);
         self.host.node.store_mut().scan(&cursor.clone(), Some(&end), |key, value| {
             let task_id = self.scheduler.allocate_id();
@@ -344,11 +345,11 @@ impl Participant<'_> {
             }
             *cursor = Key::from(key).into_successor();
             record_count += 1;
-            let is_step_full = record_count == MAX_STEP_RECORDS;
+            let is_step_full = record_count == MAX_STEP_RECORDS.get();
             if is_step_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
         result?;
-        if record_count == MAX_STEP_RECORDS {
+        if record_count == MAX_STEP_RECORDS.get() {
             return Err(self.host.node.store_mut().request_next_round().into());
         }
         if Mutant::PrepareLostAtTruncation.is_active() {

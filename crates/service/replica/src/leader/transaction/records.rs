@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_protocol::{
     Decision, Lsn, Prepare, Proposal, RequestId, ShardId, Timestamp, TransactionId, codec,
@@ -93,7 +94,7 @@ impl SlotAllocator {
 }
 
 /// The most decisions that one entry retires.
-const MAX_RETIRED_PER_ENTRY: usize = 8192;
+const MAX_RETIRED_PER_ENTRY: Limit<usize> = Limit::new(LimitName::RetiredDecisions, 8192);
 
 #[derive(Default)]
 pub struct Transactions {
@@ -203,7 +204,7 @@ impl Transactions {
             .decided
             .iter()
             .filter(|(_, decided)| self.iter_unresolved(&decided.decision).next().is_none());
-        retirable.map(|(id, _)| *id).take(MAX_RETIRED_PER_ENTRY).collect()
+        retirable.map(|(id, _)| *id).take(MAX_RETIRED_PER_ENTRY.get()).collect()
     }
 
     /// Replaces the decisions `ids` by the bounds that reject late votes for them.

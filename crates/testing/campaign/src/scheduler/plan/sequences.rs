@@ -3,23 +3,17 @@
 //! Every other fault starts on a healthy shard, so it never meets an election, a recovery or a log
 //! that an earlier fault has left divergent. These faults aim at exactly those states.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use flushline_drive::DriveFault;
 use flushline_protocol::{AdminRequest, EndpointSet, NetworkRule, ReplicaId};
 
 use super::{Planner, Step, plan_disk_replacement};
-use crate::{Action, Direction, DiskContent, Fault, FaultScope, Trigger, build_link_rules};
+use crate::scheduler::target::select_redundant_replicas;
+use crate::{Action, Direction, DiskContent, Trigger, build_link_rules};
 
 /// The ratio of the longest time in a random sequence to the shortest.
 const TIME_RANGE_FACTOR: f64 = 300.0;
-
-enum Change {
-    Apply(Vec<Action>),
-    /// Replaces the network rules of the part of the sequence that has this index.
-    SetRules(u16, Vec<NetworkRule>),
-}
 
 impl Planner<'_> {
     /// The hardest case for a vote. The leader keeps its clients but loses its quorum, so its log
@@ -28,7 +22,7 @@ impl Planner<'_> {
         let replicas = self.targets.clone();
         let (minority, majority) = replicas.split_at(replicas.len() / 2);
         self.targets = majority.to_vec();
-        let damaged = self.select_damaged(disk);
+        let damaged = self.assign_disks(disk);
         let witness = majority[majority.len() - 1];
 
         self.apply_to_drives(DriveFault::SaveImage);
@@ -44,7 +38,7 @@ impl Planner<'_> {
         self.add_sleep(self.duration);
         self.power_off(majority.to_vec(), Trigger::Now);
         self.steps.push_back(Step::SetNetworkRules(Vec::new()));
-        for replica in damaged {
+        for (replica, disk) in damaged {
             self.apply_action(Action::PowerOn { replica, disk, crash_points: Vec::new() });
         }
         let delay = if self.random.sample_bool(0.5) { self.duration } else { Duration::ZERO };
@@ -56,8 +50,7 @@ impl Planner<'_> {
     pub(super) fn plan_log_gap(&mut self) {
         let replicas = self.targets.clone();
         let (majority, minority) = replicas.split_at(replicas.len() / 2 + 1);
-        self.targets = majority[1..].to_vec();
-        self.targets = self.select_damaged(DiskContent::Empty);
+        self.targets = select_redundant_replicas(&majority[1..], self.monitor);
         let gaps = self.targets.iter().enumerate().map(|(index, &replica)| {
             let percents: &[u8] = if index == 0 { &[10, 90, 100] } else { &[10, 90, 90] };
             let percent = self.random.sample_choice(percents);
@@ -112,116 +105,18 @@ impl Planner<'_> {
         self.restart_after(3 * self.duration);
     }
 
-    /// Each part is a simple fault on some of the targets. Only one minority returns with `disk`,
-    /// or has sectors damaged.
-    pub(super) fn plan_random_sequence(
-        &mut self,
-        length: u16,
-        disk: DiskContent,
-        damages_sectors: bool,
-    ) {
-        self.random.shuffle(&mut self.targets);
-        let damaged = self.select_damaged(disk);
-        self.apply_to_drives(DriveFault::SaveImage);
-
-        // A sequence of few kinds repeats each of them more often than an even mix would.
-        let kinds = [
-            Fault::PowerLoss(Default::default()),
-            Fault::PowerLoss(Default::default()),
-            Fault::FlushStall {},
-            Fault::FlushStall {},
-            Fault::Kill {},
-            Fault::Pause {},
-            Fault::BlockedRead {},
-        ];
-        let kinds = [(); 4].map(|()| &kinds[self.random.sample_index(kinds.len())]);
-        let network_probability = self.random.sample_fraction() / 2.0;
-
-        let (mut changes, mut start) = (Vec::new(), Duration::ZERO);
-        for index in 0..length {
-            let (end, targets) = (start + self.sample_time(), &self.sample_targets());
-            let scope = FaultScope { cluster: self.cluster, targets, seed: self.random.next_u64() };
-            if damages_sectors && self.random.sample_bool(0.3) {
-                let fault = self.random.sample_choice(&[&Fault::BitFlip {}, &Fault::ReadError {}]);
-                let actions = fault.build_actions(FaultScope { targets: &damaged, ..scope });
-                changes.push((start, Change::Apply(actions)));
-            } else if self.random.sample_bool(network_probability) {
-                changes.push((start, Change::SetRules(index, self.sample_rules(targets))));
-                changes.push((end, Change::SetRules(index, Vec::new())));
-            } else {
-                let actions = self.random.sample_choice(&kinds).build_actions(scope);
-                let mut repairs: Vec<_> =
-                    actions.iter().flat_map(Action::list_undo_actions).collect();
-                for repair in &mut repairs {
-                    if let Action::PowerOn { replica, disk: content, .. } = repair
-                        && damaged.contains(replica)
-                        && self.random.sample_bool(0.5)
-                    {
-                        *content = disk;
-                    }
-                }
-                changes.extend([(start, Change::Apply(actions)), (end, Change::Apply(repairs))]);
-            }
-            start += self.sample_time();
-        }
-        self.plan_changes(changes);
-    }
-
-    fn plan_changes(&mut self, mut changes: Vec<(Duration, Change)>) {
-        changes.sort_by_key(|&(time, _)| time);
-        let (mut active_rules, mut previous_time) = (BTreeMap::new(), Duration::ZERO);
-        for (time, change) in changes {
-            self.add_sleep(time - std::mem::replace(&mut previous_time, time));
-            self.steps.push_back(match change {
-                Change::Apply(actions) => Step::Apply(actions),
-                Change::SetRules(index, rules) => {
-                    active_rules.insert(index, rules);
-                    let mut rules: Vec<_> = active_rules.values().flatten().cloned().collect();
-                    // Only the first matching rule of a fault applies, and no delay may bridge a cut.
-                    rules.sort_by_key(|rule| rule.loss_percent < 100);
-                    Step::SetNetworkRules(rules)
-                }
-            });
-        }
-    }
-
     /// Log-uniform, because the steps of the protocol take from a millisecond to seconds.
-    fn sample_time(&mut self) -> Duration {
+    pub(super) fn sample_time(&mut self) -> Duration {
         self.duration.div_f64(TIME_RANGE_FACTOR.powf(self.random.sample_fraction()))
-    }
-
-    fn sample_targets(&mut self) -> Vec<ReplicaId> {
-        let mut targets = self.targets.clone();
-        self.random.shuffle(&mut targets);
-        let count = 1 + self.random.sample_index(targets.len());
-        targets.truncate(if self.random.sample_bool(0.4) { 1 } else { count });
-        targets
-    }
-
-    fn sample_rules(&mut self, targets: &[ReplicaId]) -> Vec<NetworkRule> {
-        use Direction::*;
-        let direction = self.random.sample_choice(&[Both, Inbound, Outbound]);
-        match self.random.sample_below(3) {
-            0 => build_divergence_rules(targets),
-            1 => {
-                let peers = [EndpointSet::Replicas(self.sample_targets())];
-                build_link_rules(targets, &peers, direction, &build_cut())
-            }
-            _ => {
-                let max_delay = self.sample_time();
-                let effect = NetworkRule { duplicate_percent: 30, max_delay, ..Default::default() };
-                build_link_rules(targets, &[EndpointSet::All], direction, &effect)
-            }
-        }
     }
 }
 
-fn build_cut() -> NetworkRule {
+pub(super) fn build_cut() -> NetworkRule {
     NetworkRule { loss_percent: 100, ..NetworkRule::default() }
 }
 
 /// Leaves `replicas` with the clients, and their peers with each other.
-fn build_divergence_rules(replicas: &[ReplicaId]) -> Vec<NetworkRule> {
+pub(super) fn build_divergence_rules(replicas: &[ReplicaId]) -> Vec<NetworkRule> {
     let peers = EndpointSet::ShardPeers(replicas.to_vec());
     let mut rules =
         vec![NetworkRule { from: EndpointSet::Clients, to: peers.clone(), ..build_cut() }];
