@@ -13,13 +13,13 @@ use rustc_hash::FxBuildHasher;
 
 /// The bounds of the interval at which a server reads its clients. Each batch of requests costs a read
 /// round, an append and two flushes.
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(10);
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(9);
 const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(32);
-/// Peers and the disk are polled more often, because a transaction waits for a poll at each hop.
-const MIN_PEER_POLL_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_PEER_POLLS_PER_BATCH: u32 = 8;
+/// Other shards are polled more often, because a transaction waits for a poll at each hop.
+const MIN_PEER_POLL_INTERVAL: Duration = Duration::from_micros(4500);
+const MAX_PEER_POLLS_PER_BATCH: u32 = 4;
 /// For an endpoint without a listener, where an operation waits for two polls. Each costs only a wakeup.
-const CLIENT_POLLS_PER_BATCH: u32 = 10;
+const CLIENT_POLLS_PER_BATCH: u32 = 7;
 /// With fewer sessions than one per this time, batches would save too little to be worth their delay.
 const MAX_SESSION_GAP: Duration = Duration::from_millis(1);
 /// Batches grow while the thread waits for a core for more than this fraction of the time.
@@ -56,6 +56,8 @@ pub(super) struct Coalescer {
     is_active: bool,
     iteration_start: Timestamp,
     last_client_time: Timestamp,
+    /// Whether a delay has been interrupted since `last_client_time`.
+    is_interrupted: bool,
     /// The batch interval less its minimum.
     extra_interval: Duration,
     sample_start: Timestamp,
@@ -94,7 +96,7 @@ impl Coalescer {
             || has_backlog
             || self.iteration_start - self.last_client_time >= self.get_batch_interval();
         if is_due {
-            self.last_client_time = self.iteration_start;
+            (self.last_client_time, self.is_interrupted) = (self.iteration_start, false);
         }
         is_due
     }
@@ -102,7 +104,11 @@ impl Coalescer {
     /// Whether a follower's answer or a disk completion ends the delay. While CPU time is scarce only
     /// the first one after a batch does, for which all the reads of that batch wait.
     pub fn is_delay_interruptible(&self) -> bool {
-        self.extra_interval.is_zero() || self.last_client_time == self.iteration_start
+        self.extra_interval.is_zero() || !self.is_interrupted
+    }
+
+    pub fn record_interruption(&mut self) {
+        self.is_interrupted = true;
     }
 
     pub fn is_active(&self) -> bool {

@@ -84,6 +84,7 @@ pub struct Endpoint {
     waker: Waker,
     /// A duplicate of the argument of [`Self::register_descriptor`].
     descriptor: Option<OwnedFd>,
+    is_descriptor_ready: bool,
     listener: Option<Listener>,
     connections: FxHashMap<ConnectionId, Connection>,
     last_id: ConnectionId,
@@ -116,6 +117,7 @@ impl Endpoint {
             readiness_events: Events::with_capacity(MAX_READINESS_EVENTS),
             listener: None,
             descriptor: None,
+            is_descriptor_ready: false,
             connections: FxHashMap::default(),
             last_id: ConnectionId(0),
             input: InputState::new(),
@@ -186,7 +188,7 @@ impl Endpoint {
 
     /// Whether the last [`Self::wait`] reported a registered descriptor.
     pub fn is_descriptor_ready(&self) -> bool {
-        self.readiness_events.iter().any(|event| event.token() == DESCRIPTOR_TOKEN)
+        self.is_descriptor_ready
     }
 
     pub(crate) fn register_socket(&self, socket: BorrowedFd<'_>, key: u32) -> io::Result<()> {
@@ -327,9 +329,15 @@ impl Endpoint {
         self.flush();
         let has_client_backlog = self.input.has_client_backlog();
         let mut timeout = timeout.into_iter().chain(self.get_timeout()).min();
+        self.is_descriptor_ready = false;
         if timeout != Some(Duration::ZERO) {
             let delay = self.coalescer.compute_delay(read_clock(), self.listener.is_some());
-            self.sleep_for_batch(delay);
+            if self.sleep_for_batch(delay) {
+                self.readiness_events.clear();
+                self.coalescer.record_interruption();
+                self.input.start_iteration(false, true);
+                return Ok(());
+            }
             timeout = timeout.map(|timeout| timeout.saturating_sub(delay));
         }
         if self.input.has_client_input() {
@@ -343,6 +351,7 @@ impl Endpoint {
         let mut is_listener_ready = false;
         for event in &self.readiness_events {
             is_listener_ready |= event.token() == LISTENER_TOKEN;
+            self.is_descriptor_ready |= event.token() == DESCRIPTOR_TOKEN;
             let id = ConnectionId(event.token().0 as u64);
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.is_closing |= event.is_read_closed() || event.is_error();
@@ -360,10 +369,11 @@ impl Endpoint {
         Ok(())
     }
 
-    /// Neither clients nor other shards end this sleep.
-    fn sleep_for_batch(&self, delay: Duration) {
+    /// Returns true if the prioritized connections or the descriptor ended the sleep. The iteration
+    /// then reads only those: a message of another shard would start an append of its own.
+    fn sleep_for_batch(&mut self, delay: Duration) -> bool {
         if delay.is_zero() {
-            return;
+            return false;
         }
         let streams = self.prioritized_ids.iter().map(|id| self.connections[id].stream.as_fd());
         let sources = streams.chain(self.descriptor.as_ref().map(AsFd::as_fd));
@@ -371,7 +381,20 @@ impl Endpoint {
         let mut descriptors =
             Vec::from_iter(sources.map(|source| PollFd::from_borrowed_fd(source, PollFlags::IN)));
         // An error only shortens the sleep.
-        let _ = rustix::event::poll(&mut descriptors, Some(&delay.try_into().unwrap_or_default()));
+        let result =
+            rustix::event::poll(&mut descriptors, Some(&delay.try_into().unwrap_or_default()));
+        if result.unwrap_or(0) == 0 {
+            return false;
+        }
+        let ready_flags = Vec::from_iter(descriptors.iter().map(|it| !it.revents().is_empty()));
+        let (stream_flags, descriptor_flag) = ready_flags.split_at(self.prioritized_ids.len());
+        self.is_descriptor_ready = descriptor_flag == [true];
+        self.input.poll_time = read_clock();
+        for (id, _) in self.prioritized_ids.iter().zip(stream_flags).filter(|(_, flag)| **flag) {
+            let connection = self.connections.get_mut(id).expect("a prioritized id is open");
+            self.input.queue_read(*id, connection);
+        }
+        true
     }
 
     fn allocate_id(&mut self) -> ConnectionId {
