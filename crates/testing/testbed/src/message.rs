@@ -1,6 +1,7 @@
 //! The requests that the harness adds to those of an agent.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use flushline_agent::{AgentRequest, ProcessStatistics, define_requests};
@@ -12,6 +13,10 @@ use flushline_protocol::{NetworkRule, ReplicaId, Timestamp, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::{LoadProcessConfig, LoadRequest, LoadStatus};
+
+/// Once the trigger of a power loss has fired, its other targets get this long to submit a write.
+/// A server that batches its requests has none pending most of the time.
+pub(crate) const OTHER_WRITES_TIMEOUT: Duration = Duration::from_millis(20);
 
 define_requests! {
     TestRequest => |request| AgentRequest::Extension(codec::encode(&request).into());

@@ -14,7 +14,9 @@ use flushline_random::derive_seed;
 use flushline_transport::read_clock;
 
 use super::Testbed;
-use crate::message::{ApplyAction, CrashTarget, CutPower, GetNetworkRules, WithholdCompletions};
+use crate::message::{
+    ApplyAction, CrashTarget, CutPower, GetNetworkRules, OTHER_WRITES_TIMEOUT, WithholdCompletions,
+};
 
 /// Another fault may hit a new shard before it is opened.
 const GROWTH_TIMEOUT: Duration = Duration::from_secs(300);
@@ -119,9 +121,16 @@ impl Testbed {
         };
         let result = self.call_agent(agent, WithholdCompletions { replicas, trigger })?;
         if result == ActionResult::Applied {
-            self.call_many(groups.into_iter().map(|(agent, replicas)| {
-                (agent, WithholdCompletions { replicas, trigger: Trigger::Now })
-            }))?;
+            let timeout = OTHER_WRITES_TIMEOUT;
+            let trigger = match trigger {
+                Trigger::Now => Trigger::Now,
+                _ => Trigger::PendingWrites { count: 1, timeout, is_required: false },
+            };
+            self.call_many(
+                groups
+                    .into_iter()
+                    .map(|(agent, replicas)| (agent, WithholdCompletions { replicas, trigger })),
+            )?;
         }
         Ok(result)
     }

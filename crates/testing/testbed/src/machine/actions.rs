@@ -14,16 +14,16 @@ use flushline_agent::{
 };
 use flushline_campaign::{Action, ActionResult, DiskContent, ProcessState, Trigger};
 use flushline_disk::{CrashSummary, Strategy};
-use flushline_drive::DriveFault;
+use flushline_drive::{DriveFault, DriveStatus};
 use flushline_protocol::{AdminReply, AdminRequest, ReplicaId, ServerFault, Timestamp};
 use flushline_transport::{CallError, read_clock};
 use rustix::process::Signal;
 
 use super::TestExtension;
-use crate::message::CrashTarget;
+use crate::message::{CrashTarget, OTHER_WRITES_TIMEOUT};
 
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(20);
-const FREEZE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 impl TestExtension {
     /// Also returns a time that precedes every effect of `action`.
@@ -62,7 +62,24 @@ impl TestExtension {
         for &replica in replicas {
             self.get_target(machine, replica)?.withhold_completions(0)?;
         }
+        if trigger != Trigger::Now && replicas.len() > 1 {
+            self.wait_for_pending_writes(replicas)?;
+        }
         Ok(ActionResult::Applied)
+    }
+
+    /// Waits until each powered drive of `replicas` has a pending write, or for `OTHER_WRITES_TIMEOUT`.
+    fn wait_for_pending_writes(&self, replicas: &[ReplicaId]) -> anyhow::Result<()> {
+        let deadline = read_clock() + OTHER_WRITES_TIMEOUT;
+        for &replica in replicas {
+            let drive = self.get_drive(replica)?;
+            let lacks_write =
+                |status: DriveStatus| status.is_powered && status.pending_write_count == 0;
+            while lacks_write(drive.get_status()?) && read_clock() < deadline {
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        }
+        Ok(())
     }
 
     /// Ignores targets that have no power.
@@ -213,7 +230,7 @@ impl FaultTarget<'_> {
                     if read_clock() >= deadline || !self.server.is_running() {
                         return Ok(false);
                     }
-                    std::thread::sleep(FREEZE_POLL_INTERVAL);
+                    std::thread::sleep(POLL_INTERVAL);
                 }
             }
         }
