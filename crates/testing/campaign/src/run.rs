@@ -227,8 +227,8 @@ impl<D: Driver> CampaignRun<'_, D> {
             }
         }
         for shard in scheduler.cluster().list_shards() {
-            let is_faulted = scheduler.has_started() && scheduler.is_faulted(shard);
-            let interval = if is_faulted { FAULTED_POLL_INTERVAL } else { HEALTHY_POLL_INTERVAL };
+            let is_awaited = scheduler.awaits_status(shard);
+            let interval = if is_awaited { FAULTED_POLL_INTERVAL } else { HEALTHY_POLL_INTERVAL };
             driver.set_poll_interval(shard, interval);
         }
         driver.report_progress(scheduler);

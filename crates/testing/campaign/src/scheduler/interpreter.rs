@@ -239,6 +239,11 @@ impl RunningFault {
         }
     }
 
+    /// Whether the fault only waits for a time, and measures nothing meanwhile.
+    pub fn is_sleeping(&self) -> bool {
+        matches!(self.wait, Some(Wait::Time(_))) && self.frozen_status_times.is_empty()
+    }
+
     pub fn get_condition(&self) -> Option<Condition> {
         match self.wait? {
             Wait::Condition { condition, .. } => Some(condition),

@@ -246,6 +246,13 @@ impl Scheduler {
         shard.fault_count > 0 || !shard.is_healthy
     }
 
+    /// Whether the next step for `shard` may depend on a status, so that polls should be frequent.
+    pub fn awaits_status(&self, shard: ShardId) -> bool {
+        let faults = self.running.iter().filter(|fault| fault.terms.contains_key(&shard));
+        let is_sleeping = faults.map(RunningFault::is_sleeping).min().unwrap_or(false);
+        self.has_started && self.is_faulted(shard) && !is_sleeping
+    }
+
     /// Whether all faults and phases have ended and every shard is healthy, or a shard failed.
     pub fn is_finished(&self) -> bool {
         // Nothing but a period without an outage shows that external faults have ended.
