@@ -87,6 +87,10 @@ leave 1.1 GB; it was not run at full size.
 Other costs: `replay` of all 81 crashes takes 2.1 s of CPU time instead of 0.7, with a window of 128 MiB and a base in memory for
 each thread. Damage to an archive affects three disks. A later run loads a packed base image again instead of linking to it.
 
+The column encoder was removed after release 0.2.0, in the commit "Stop writing the column codec". It was 600 lines for a mode that
+was off by default, and a large history now stays on the agents, where nothing packed it. `all` therefore leaves 166 MB of the
+above (93 + 73) instead of 122. Only the decoder remains, for the runs of that release.
+
 ## Not solved
 
 - The peak size during a run is unchanged, and rises by the archives that are being written.

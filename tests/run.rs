@@ -508,10 +508,6 @@ fn packed_run_is_checked_replayed_and_explored() {
     let directory = RunDirectory::new(run.output_path());
     let base_path = directory.base_image_path(ShardId(1));
     assert!(!base_path.exists() && base_path.with_extension("archive").exists());
-    for path in directory.list_stream_paths().unwrap() {
-        let version = std::fs::read(&path).unwrap()[8];
-        assert_eq!(version, 2, "{} is not packed", path.display());
-    }
     run_command(&mut run.build_command("check"), 0);
     run_command(&mut run.build_command("replay"), 0);
     run_command(run.build_command("explore").args(["--states", "4"]), 0);

@@ -52,7 +52,7 @@ pub struct Arguments {
     record_inputs: bool,
 
     /// What to compress after a run without a failure: nothing, the crashes, or the
-    /// crashes and the history
+    /// crashes at a higher level
     #[arg(long, value_name = "MODE", default_value = "none")]
     #[arg(value_parser = PossibleValuesParser::new(Packing::VARIANTS).try_map(|name| name.parse::<Packing>()))]
     pack: Packing,

@@ -22,5 +22,5 @@ pub use log_mark::LogMark;
 pub use run_directory::RunDirectory;
 pub use stream::{
     HistoryReader, StreamCursor, StreamError, StreamErrorKind, StreamFollower, StreamReader,
-    StreamWriter, pack_stream,
+    StreamWriter,
 };

@@ -3,13 +3,14 @@ use std::{fs, iter, thread};
 use flushline_history::{
     ClientEvent, ClockMap, Completion, DiskEvent, Event, HarnessEvent, HistoryReader, Record,
     RunDirectory, SectorState, Source, StreamError, StreamErrorKind, StreamFollower, StreamReader,
-    StreamWriter, pack_stream,
+    StreamWriter,
 };
 use flushline_protocol::{
     ClientId, LogPosition, Lsn, RequestId, Sequence, Success, Term, Timestamp,
 };
 use tempfile::TempDir;
 
+const PACKED_STREAM_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/packed.stream");
 const SOURCE: Source = Source::Clients(0);
 const FIRST_BLOCK_OFFSET: usize = 64 << 10;
 
@@ -130,32 +131,10 @@ fn create_varied_record(index: u32) -> Record {
     Record { event, ..create_record(index) }
 }
 
-#[test]
-fn packed_stream_is_smaller_and_has_the_same_records() {
-    let (_guard, directory) = create_directory();
-    let path = directory.stream_path(SOURCE);
-    let expected = Vec::from_iter((0..90_000).map(create_varied_record));
-    let mut writer = StreamWriter::open(&directory, SOURCE).unwrap();
-    // If this replaced the unfinished file, the following records would be lost.
-    pack_stream(&path).unwrap();
-    expected.iter().for_each(|record| writer.append(record.time, &record.event).unwrap());
-    writer.finish().unwrap();
-    let original_bytes = path.metadata().unwrap().len();
-    let mut earlier_reader = StreamReader::open(&path).unwrap();
-    pack_stream(&path).unwrap();
-    assert!(path.metadata().unwrap().len() < original_bytes);
-    let error = StreamWriter::open(&directory, SOURCE).err().unwrap();
-    assert!(matches!(error.kind, StreamErrorKind::Packed));
-    assert!(read_stream(&directory).unwrap() == expected);
-    assert!(StreamReader::open(&path).unwrap().is_finished());
-    assert!(iter::from_fn(|| earlier_reader.read_record().unwrap()).eq(expected));
-}
-
 /// A failure here means that stored runs no longer open. Do not replace the file.
 #[test]
 fn golden_stream_pins_the_packed_format() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden/packed.stream");
-    let mut reader = StreamReader::open(path.as_ref()).unwrap();
+    let mut reader = StreamReader::open(PACKED_STREAM_PATH.as_ref()).unwrap();
     assert!(iter::from_fn(|| reader.read_record().unwrap()).eq((0..300).map(create_varied_record)));
 }
 
@@ -176,14 +155,11 @@ fn assert_damage_is_detected(is_packed: bool) {
     writer.finish().unwrap();
     let path = directory.stream_path(SOURCE);
     if is_packed {
-        pack_stream(&path).unwrap();
+        fs::copy(PACKED_STREAM_PATH, &path).unwrap();
     }
     let original = fs::read(&path).unwrap();
     let get_error = |bytes: &[u8]| {
         fs::write(&path, bytes).unwrap();
-        // Packing must neither hide the damage nor change the file.
-        let _ = pack_stream(&path);
-        assert!(fs::read(&path).unwrap() == bytes);
         read_stream(&directory).err().map(|error| error.kind)
     };
     for offset in (0..40).chain(FIRST_BLOCK_OFFSET..original.len()) {

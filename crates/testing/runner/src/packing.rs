@@ -2,11 +2,10 @@
 
 use flushline_campaign::RunResults;
 use flushline_disk::list_crash_groups;
-use flushline_history::pack_stream;
 use rayon::prelude::*;
 
 use crate::progress::Progress;
-use crate::run::{RunOptions, join_thread};
+use crate::run::RunOptions;
 
 /// What a run without a violation or an error compresses at its end. The default is nothing, because
 /// packing delays the verdict; use it where disk space is scarcer than cores. See
@@ -17,7 +16,7 @@ pub enum Packing {
     None,
     /// The base images and crash records. The nightly becomes a third smaller.
     Crashes,
-    /// Those at a higher level, and the history: another 30% smaller for three times the CPU time.
+    /// The same at a higher compression level, which saves another 3%.
     All,
 }
 
@@ -31,13 +30,9 @@ pub(crate) fn pack_directory(options: &RunOptions, progress: &Progress, results:
         return;
     }
     progress.print_line("packing the run directory");
-    std::thread::scope(|scope| {
-        for thread in [pack_history, pack_crashes].map(|pack| scope.spawn(move || pack(options))) {
-            if let Err(error) = join_thread(thread) {
-                progress.print_line(format_args!("some files stay unpacked: {error:#}"));
-            }
-        }
-    });
+    if let Err(error) = pack_crashes(options) {
+        progress.print_line(format_args!("some files stay unpacked: {error:#}"));
+    }
 }
 
 fn pack_crashes(options: &RunOptions) -> anyhow::Result<()> {
@@ -47,16 +42,5 @@ fn pack_crashes(options: &RunOptions) -> anyhow::Result<()> {
     groups.into_par_iter().with_max_len(1).try_for_each(|group| {
         options.check_interruption()?;
         Ok(group.pack_records(compression_level)?)
-    })
-}
-
-fn pack_history(options: &RunOptions) -> anyhow::Result<()> {
-    if options.packing != Packing::All {
-        return Ok(());
-    }
-    // A bridge starts the streams in order, and those of the clients are first and largest.
-    options.directory.list_stream_paths()?.iter().par_bridge().try_for_each(|path| {
-        options.check_interruption()?;
-        Ok(pack_stream(path)?)
     })
 }

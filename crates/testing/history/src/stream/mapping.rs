@@ -38,20 +38,14 @@ impl Extent {
 
 /// Returns the content of a stream file without records.
 pub fn encode_empty_stream(source: Source) -> Vec<u8> {
-    encode_header(source, Layout::Rows, FIRST_BLOCK_OFFSET, Timestamp(0))
+    encode_header(source, Layout::Rows)
 }
 
-/// Returns the bytes before the first block of a packed stream.
-pub fn encode_packed_header(source: Source, file_bytes: u64) -> Vec<u8> {
-    encode_header(source, Layout::Columns, file_bytes, Timestamp(u64::MAX))
-}
-
-fn encode_header(source: Source, layout: Layout, sealed_end: u64, watermark: Timestamp) -> Vec<u8> {
+fn encode_header(source: Source, layout: Layout) -> Vec<u8> {
     let mut bytes = [&MAGIC[..], &(layout as u32).to_le_bytes(), &codec::encode(&source)].concat();
     bytes.resize(SOURCE_RANGE.end, 0);
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
-    bytes.extend(Extent { sealed_end, staged_bytes: 0 }.to_word().to_le_bytes());
-    bytes.extend(watermark.0.to_le_bytes());
+    bytes.extend(Extent { sealed_end: FIRST_BLOCK_OFFSET, staged_bytes: 0 }.to_word().to_le_bytes());
     bytes.resize(FIRST_BLOCK_OFFSET as usize, 0);
     bytes
 }
@@ -77,7 +71,7 @@ impl Mapping {
         let layout = layout.ok_or(StreamErrorKind::UnsupportedVersion(version))?;
         let source = postcard::from_bytes(&header[SOURCE_RANGE]).ok();
         let source = source
-            .filter(|&source| encode_header(source, layout, 0, Timestamp(0)).starts_with(&header));
+            .filter(|&source| encode_header(source, layout).starts_with(&header));
         let source = source.ok_or(StreamErrorKind::InvalidHeader)?;
         let mut options = MmapOptions::new();
         options.len(FIRST_BLOCK_OFFSET as usize);

@@ -8,7 +8,6 @@ mod columns;
 mod follower;
 mod mapping;
 mod merge;
-mod packing;
 mod reader;
 mod writer;
 
@@ -17,7 +16,6 @@ use std::path::{Path, PathBuf};
 
 pub use follower::StreamFollower;
 pub use merge::HistoryReader;
-pub use packing::pack_stream;
 pub use reader::{StreamCursor, StreamReader};
 pub use writer::StreamWriter;
 
@@ -30,7 +28,7 @@ const MAX_BLOCK_BYTES: usize = 256 << 20;
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Layout {
     Rows = 1,
-    /// Written only by [`pack_stream`].
+    /// Only release 0.2.0 wrote it.
     Columns = 2,
 }
 

@@ -81,10 +81,6 @@ impl StreamReader {
         self.mapping.source
     }
 
-    pub(super) fn layout(&self) -> Layout {
-        self.mapping.layout
-    }
-
     pub fn path(&self) -> &Path {
         &self.path
     }
@@ -185,7 +181,7 @@ impl StreamReader {
         let body_offset = offset + BLOCK_HEADER_BYTES as u64;
         self.block = Some(self.read_bytes(body_offset, compressed_bytes as usize)?)
             .filter(|compressed| crc32c::crc32c(compressed) == checksum)
-            .and_then(|compressed| decode_block(&compressed, self.layout(), block_bytes as usize))
+            .and_then(|compressed| decode_block(&compressed, self.mapping.layout, block_bytes as usize))
             .filter(|block| block.len() == block_bytes as usize)
             .ok_or(StreamErrorKind::DamagedBlock { offset })?;
         self.next_block_offset = Some(body_offset + u64::from(compressed_bytes));

@@ -100,31 +100,25 @@ fn read_varint(input: &mut &[u8]) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
-    use flushline_protocol::codec;
-
-    use super::super::ColumnEncoder;
     use super::*;
-    use crate::{DiskEvent, Event};
+    use crate::stream::BLOCK_HEADER_BYTES;
+    use crate::stream::mapping::FIRST_BLOCK_OFFSET;
 
     #[test]
     fn malformed_columns_cause_no_panic_and_no_block_of_another_length() {
-        let (mut encoder, mut rows, mut input) = (ColumnEncoder::new(), Vec::new(), Vec::new());
-        for sector in [5, u64::MAX, 5] {
-            let event =
-                Event::Disk(DiskEvent::ReadCompleted { sector, checksums: vec![!0, 7, !0] });
-            encoder.append_record(sector, &event);
-            codec::encode_into(&(sector, event), &mut rows);
-        }
-        encoder.write_columns(&mut input).unwrap();
-        assert_eq!(decode_columns(&input, rows.len()).unwrap(), rows);
-        assert_eq!(decode_columns(&input, rows.len() + 1), None);
+        let file = include_bytes!("../../../tests/golden/packed.stream");
+        let (header, frame) = file[FIRST_BLOCK_OFFSET as usize..].split_at(BLOCK_HEADER_BYTES);
+        let block_bytes = u32::from_le_bytes(header.as_chunks().0[1]) as usize;
+        let input = zstd::decode_all(frame).unwrap();
+        assert!(decode_columns(&input, block_bytes).is_some());
+        assert_eq!(decode_columns(&input, block_bytes + 1), None);
         for index in 0..input.len() {
-            assert_eq!(decode_columns(&input[..index], rows.len()), None);
+            assert_eq!(decode_columns(&input[..index], block_bytes), None);
             let mut damaged = input.clone();
-            for byte in 0..=u8::MAX {
-                damaged[index] = byte;
-                let block = decode_columns(&damaged, rows.len());
-                assert!(block.is_none_or(|block| block.len() == rows.len()));
+            for bit in 0..u8::BITS {
+                damaged[index] = input[index] ^ 1 << bit;
+                let block = decode_columns(&damaged, block_bytes);
+                assert!(block.is_none_or(|block| block.len() == block_bytes));
             }
         }
     }

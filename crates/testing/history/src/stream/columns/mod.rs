@@ -1,4 +1,4 @@
-//! The columnar encoding of a block of records.
+//! Decodes the columnar blocks that `--pack all` of release 0.2.0 wrote.
 //!
 //! Each field of each kind of event has a column. The columns of a block form an automaton: a column
 //! names the column of the next field, and a column of enum tags names one for each tag. The block
@@ -6,19 +6,16 @@
 
 mod bits;
 mod decoder;
-mod encoder;
-mod serializer;
 
 pub use decoder::decode_columns;
-pub use encoder::ColumnEncoder;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 /// The column of the time, with which every record starts.
 const TIME_COLUMN: usize = 0;
 const DOMAIN_COUNT: usize = Domain::Other as usize + 1;
 
 /// How a column stores its values. `docs/formats.md` specifies each.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 enum Coding {
     /// A varint that selects the next column.
     Tag,
@@ -38,7 +35,7 @@ enum Coding {
 }
 
 /// A set of columns whose values repeat each other.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 enum Domain {
     Client,
     Inode,
@@ -47,7 +44,7 @@ enum Domain {
     Other,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct ColumnHeader {
     coding: Coding,
     /// The index of the next column, by tag. A column without tags has one.
@@ -56,17 +53,7 @@ struct ColumnHeader {
     literal_bytes: usize,
 }
 
-/// Returns the zigzag encoding of `value - previous`, and stores `value` in `previous`.
-fn encode_delta(previous: &mut u64, value: u64) -> u64 {
-    let delta = value.wrapping_sub(std::mem::replace(previous, value));
-    encode_zigzag(delta as i64)
-}
-
-fn encode_zigzag(value: i64) -> u64 {
-    (value << 1 ^ value >> 63) as u64
-}
-
-/// The inverse of [`encode_delta`].
+/// Adds the zigzag-encoded `delta` to `previous`, and returns the sum.
 fn decode_delta(previous: &mut u64, delta: u64) -> u64 {
     *previous = previous.wrapping_add(delta >> 1 ^ (delta & 1).wrapping_neg());
     *previous
