@@ -132,3 +132,24 @@ fn upgrade_stops_at_a_disk_of_another_shard_which_stays_foreign_afterwards() {
     cluster.run("cluster down");
     run_on_disks("cmp", "--bytes=80M wrong s0r2.disk");
 }
+
+/// Release 0.2.0 wrote this history with an inventory and `--pack all`. After the loss of an agent it
+/// kept only the audit streams of the replicas.
+#[test]
+fn packed_history_and_audit_streams_give_the_same_summary() {
+    let directory = TempDir::new().unwrap();
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/release-0.2.0-audits.tar.gz");
+    run_command(Command::new("tar").args(["-xzf", path]).current_dir(&directory), 0);
+    let assert_summary = || {
+        let output = run_in_directory(directory.path(), "check .");
+        assert!(output.starts_with("pass: checked 429 operations and 6 crashes in 6275 records"), "{output}");
+    };
+    assert_summary();
+    for entry in directory.path().join("history").read_dir().unwrap().map(Result::unwrap) {
+        let name = entry.file_name().into_string().unwrap();
+        if name.starts_with("server-") || name.starts_with("disk-") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    assert_summary();
+}

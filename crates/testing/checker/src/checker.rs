@@ -233,11 +233,11 @@ impl Checker {
         for stream in streams.iter().filter(|stream| stream.is_finished()) {
             audited.remove(&stream.source());
         }
-        for source in audited {
-            self.mark_incomplete(format!("the stream {source} was not downloaded to its end"));
-        }
-        for stream in streams.iter().filter(|stream| !is_audit(&stream.source())) {
-            self.add_stream(stream.source(), stream.path().to_owned());
+        for stream in streams {
+            let source = stream.source();
+            if is_audit(&source) == audited.contains(&to_partition_key(source)) {
+                self.add_stream(source, stream.path().to_owned());
+            }
         }
         self.stop_following();
         self.window_end = Timestamp(0);

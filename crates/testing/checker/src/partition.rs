@@ -6,7 +6,7 @@ use flushline_history::{ClockMap, Event, ServerEvent, Source, StreamError, Strea
 use flushline_protocol::{ReplicaId, Timestamp};
 
 use crate::Config;
-use crate::audit::{AuditEvent, ClusterEvent, ReplicaAudit};
+use crate::audit::{AuditEvent, ClusterEvent, ReplicaAudit, StoredAuditEvent};
 use crate::clients::ClientInput;
 use crate::merge::Batch;
 use crate::request::HistoryVersion;
@@ -36,18 +36,21 @@ pub(crate) struct Streams {
     /// That of the partition's key.
     main: StreamFollower,
     disk: StreamFollower,
+    /// Replaces the other two.
+    audit: StreamFollower,
 }
 
 impl Streams {
     pub fn add_stream(&mut self, source: Source, stream: StreamFollower) {
         match source {
             Source::Disk(_) => self.disk = stream,
+            Source::Audit(_) => self.audit = stream,
             _ => self.main = stream,
         }
     }
 
     pub fn stop_following(&mut self) {
-        for stream in [&mut self.main, &mut self.disk] {
+        for stream in [&mut self.main, &mut self.disk, &mut self.audit] {
             stream.stop_following();
         }
     }
@@ -168,7 +171,13 @@ impl Partition {
                 next_time.max(end)
             });
         }
-        streams.read_before(end, clock, |time, event| decoder.add_event(time, event))
+        let add_event = |time, event: StoredAuditEvent| match decoder.replica {
+            Some(replica) => decoder.outputs.add_audit_event(time, replica, event.into_event(time)),
+            None => decoder.reject_event(time),
+        };
+        let audit_time = streams.audit.read_before(end, clock, add_event)?;
+        let time = streams.read_before(end, clock, |time, event| decoder.add_event(time, event))?;
+        Ok(time.min(audit_time))
     }
 }
 

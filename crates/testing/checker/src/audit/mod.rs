@@ -16,6 +16,7 @@ mod replica;
 mod resolutions;
 mod restart;
 mod retirements;
+mod stored;
 mod transactions;
 
 pub(crate) use self::disk::DiskAudit;
@@ -29,3 +30,4 @@ pub(crate) use self::retirements::RetirementAudit;
 pub(crate) use self::transactions::TransactionAudit;
 pub use disk::find_flushed_positions;
 pub(crate) use forced_starts::ForcedStartAudit;
+pub(crate) use stored::StoredAuditEvent;

@@ -19,7 +19,6 @@ use crate::rule::Findings;
 use crate::spill::SpillContext;
 use crate::{Actor, Config, CrashSummary, Rule, Step, Violation};
 
-#[derive(Serialize, Deserialize)]
 pub(crate) enum AuditEvent {
     Shard(ShardEvent),
     Cluster(ClusterEvent),
