@@ -142,7 +142,10 @@ fn packed_history_and_audit_streams_give_the_same_summary() {
     run_command(Command::new("tar").args(["-xzf", path]).current_dir(&directory), 0);
     let assert_summary = || {
         let output = run_in_directory(directory.path(), "check .");
-        assert!(output.starts_with("pass: checked 429 operations and 6 crashes in 6275 records"), "{output}");
+        assert!(
+            output.starts_with("pass: checked 429 operations and 6 crashes in 6275 records"),
+            "{output}"
+        );
     };
     assert_summary();
     for entry in directory.path().join("history").read_dir().unwrap().map(Result::unwrap) {

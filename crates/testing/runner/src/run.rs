@@ -226,7 +226,10 @@ fn collect_results(
         if replays_crashes && !results.crashes.is_empty() && results.errors.is_empty() {
             progress.print_line("replaying the crashes");
             let _task = progress.watchdog.watch_agent_task("the replay of the crashes");
-            let replayed = deployment.replay_crashes().into_iter().flatten();
+            let replayed = deployment
+                .replay_crashes()
+                .into_iter()
+                .filter_map(|result| result.inspect_err(|error| progress.print_line(error)).ok());
             results.replayed_crash_count =
                 Some(replayed.filter(|it| results.crashes.contains(it)).count() as u64);
         }

@@ -229,6 +229,7 @@ impl Requirements {
             to_percent(operations.offered.saturating_sub(operations.refused), operations.scheduled);
         let losing = to_percent(report.count_crashes_losing_writes(), crash_count);
         let replayed = report.replayed_crash_count.and_then(|count| to_percent(count, crash_count));
+        let min_replayed = self.replayed_crashes_percent.or(replayed.map(|_| 100.0));
         let rename_count =
             *measurements.operations.by_kind.get(&OperationKind::Rename).unwrap_or(&0);
         let cross_shard = to_percent(measurements.operations.cross_shard_renames, rename_count);
@@ -242,7 +243,7 @@ impl Requirements {
             ("max_fault_delay_s", self.max_fault_delay_s, report.find_max_fault_delay_s()),
             ("offered_load_percent", self.offered_load_percent, offered),
             ("crashes_losing_writes_percent", self.crashes_losing_writes_percent, losing),
-            ("replayed_crashes_percent", self.replayed_crashes_percent, replayed),
+            ("replayed_crashes_percent", min_replayed, replayed),
             ("ops_per_s", self.ops_per_s, Some(operations.per_s)),
             ("renames_per_s", self.renames_per_s, Some(report.compute_rate(rename_count))),
             ("cross_shard_rename_percent", self.cross_shard_rename_percent, cross_shard),

@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
+use flushline_faults::Promise;
 use flushline_history::{EntryLabel, Sent, ServerEvent};
 use flushline_protocol::{
     ClientId, InodeId, LogPosition, Lsn, RecordKey, ReplicaId, ShardId, Term, Timestamp,
     TransactionId,
 };
-use flushline_faults::Promise;
 use serde::Deserialize;
 
 use super::messages::UnverifiedSend;
@@ -50,9 +50,18 @@ enum StoredClusterEvent {
     MisplacedRecord,
 }
 
-/// The fields of a [`Violation`]. An audit never adds its crash.
+/// The fields of a [`Violation`].
 #[derive(Deserialize)]
-struct StoredViolation(Promise, Rule, String, Timestamp, Option<ShardId>, u64, Vec<Step>, Option<()>);
+struct StoredViolation(
+    Promise,
+    Rule,
+    String,
+    Timestamp,
+    Option<ShardId>,
+    u64,
+    Vec<Step>,
+    Option<StoredCrash>,
+);
 
 /// The fields of a [`CrashSummary`] before `lost_writes`.
 #[derive(Deserialize)]
@@ -76,9 +85,11 @@ impl ClockOffset {
     }
 
     fn convert_violation(self, stored: StoredViolation) -> Violation {
-        let StoredViolation(promise, rule, message, time, shard, occurrence_count, steps, _) = stored;
+        let StoredViolation(promise, rule, message, time, shard, occurrence_count, steps, crash) =
+            stored;
         let (time, evidence) = (self.convert_time(time), self.convert_steps(steps));
-        Violation { promise, rule, message, time, shard, occurrence_count, evidence, crash: None }
+        let crash = crash.map(|crash| self.convert_crash(crash));
+        Violation { promise, rule, message, time, shard, occurrence_count, evidence, crash }
     }
 
     fn convert_crash(self, stored: StoredCrash) -> CrashSummary {
@@ -143,7 +154,10 @@ impl StoredClusterEvent {
                 ClusterEvent::Audited(Box::new(AuditSummary {
                     record_count,
                     complete_until: offset.convert_time(complete_until),
-                    violations: violations.into_iter().map(|it| offset.convert_violation(it)).collect(),
+                    violations: violations
+                        .into_iter()
+                        .map(|it| offset.convert_violation(it))
+                        .collect(),
                     crashes: crashes.into_iter().map(|it| offset.convert_crash(it)).collect(),
                 }))
             }

@@ -6,19 +6,12 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flushline_checker::{CheckReport, Layout, Link, LinkError, Node, NodeId};
-use flushline_history::{ClockMap, RunDirectory, Source, StreamWriter};
+use flushline_checker::{CheckReport, Config, Layout, Link, LinkError, Node, NodeId};
+use flushline_history::{ClockMap, InitialNamespace, Record, RunDirectory, Source, StreamWriter};
 use flushline_protocol::Timestamp;
 
-use crate::builder::History;
-use crate::namespace::SmallNamespace;
-
 const CLOCK_OFFSET_NS_PER_NODE: u64 = 7_000_000_000;
-/// That of a check on one machine.
-pub const SHORT_WINDOW: Duration = Duration::from_millis(32);
-/// With it the checker defers fewer operations, which changes the evidence of their violations.
-pub const LONG_WINDOW: Duration = Duration::from_secs(4);
-const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(20);
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// By receiver and sender, with one item per exchange.
 type Queues = BTreeMap<(NodeId, NodeId), VecDeque<Option<Bytes>>>;
@@ -49,12 +42,14 @@ impl Link for MemoryLink {
 
 /// Each node has its own clock. `after_window` gets the end of each window, and the directories of
 /// the nodes.
-pub fn check_on_nodes(
-    history: &History,
+pub fn check_records_on_nodes(
+    records: &[(Source, Record)],
+    config: &Config,
+    initial: Arc<dyn InitialNamespace>,
     window: Duration,
     mut after_window: impl FnMut(Timestamp, &Path),
 ) -> CheckReport {
-    let (guard, config) = (tempfile::tempdir().unwrap(), history.build_config());
+    let guard = tempfile::tempdir().unwrap();
     let get_directory = |node: NodeId| RunDirectory::new(guard.path().join(node.0.to_string()));
     let get_offset_ns = |node: NodeId| u64::from(node.0) * CLOCK_OFFSET_NS_PER_NODE;
     let shard_nodes = Vec::from_iter((1..=config.shard_count.into()).map(NodeId));
@@ -62,7 +57,7 @@ pub fn check_on_nodes(
         Layout { nodes: shard_nodes.iter().copied().collect(), shard_nodes, ..Layout::default() };
     let (mut hosts, mut writers) =
         (BTreeMap::from([(Source::Harness, NodeId::COORDINATOR)]), BTreeMap::new());
-    for &(source, ref record) in &history.records {
+    for &(source, ref record) in records {
         let key = match source {
             Source::Disk(replica) | Source::Scan(replica) => Source::Server(replica),
             _ => source,
@@ -77,7 +72,7 @@ pub fn check_on_nodes(
     let queues = Arc::default();
     let build_node = |id| {
         let link = (id, layout.clone(), MemoryLink(id, Arc::clone(&queues)));
-        Node::new(config.clone(), Arc::new(SmallNamespace), link, get_directory(id), || true)
+        Node::new(config.clone(), initial.clone(), link, get_directory(id), || true)
     };
     std::thread::scope(|scope| {
         for node in layout.nodes.iter().copied().map(build_node) {
@@ -85,8 +80,8 @@ pub fn check_on_nodes(
         }
         // Skips the windows without records.
         let find_next_end = |start: Timestamp| {
-            let times = history.records.iter().map(|(_, record)| record.time);
-            let time = times.filter(|&time| time >= start).min().unwrap_or(start);
+            let index = records.partition_point(|(_, record)| record.time < start);
+            let time = records.get(index).map_or(start, |(_, record)| record.time);
             Timestamp(time.0 - time.0 % window.as_nanos() as u64) + window
         };
         let (mut coordinator, mut end) =

@@ -13,8 +13,8 @@ use flushline_protocol::{
 
 use crate::builder::{FOLLOWER, History, to_position};
 use crate::namespace::*;
-use crate::nodes::{LONG_WINDOW, check_on_nodes};
 use crate::spill::list_temporary_files;
+use crate::streams::{LONG_WINDOW, check_on_nodes};
 
 const SPILL_DELAY: Duration = Duration::from_secs(1);
 /// The rows of each table exceed its cache.

@@ -1,6 +1,9 @@
 //! Histories that the checker reads from files.
 
 use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use flushline_checker::CheckReport;
 use flushline_history::{RunDirectory, Source, StreamWriter};
@@ -8,6 +11,12 @@ use flushline_protocol::Timestamp;
 
 use crate::builder::History;
 use crate::namespace::*;
+use crate::nodes::check_records_on_nodes;
+
+/// That of a check on one machine.
+pub const SHORT_WINDOW: Duration = Duration::from_millis(32);
+/// With it the checker defers fewer operations, which changes the evidence of their violations.
+pub const LONG_WINDOW: Duration = Duration::from_secs(4);
 
 fn write_streams(history: &History, directory: &RunDirectory) -> BTreeMap<Source, StreamWriter> {
     let mut writers = BTreeMap::new();
@@ -27,6 +36,15 @@ pub fn check_streams(history: &History) -> CheckReport {
     checker.add_finished_streams(&directory).unwrap();
     while checker.read_window().unwrap() {}
     checker.finish()
+}
+
+pub fn check_on_nodes(
+    history: &History,
+    window: Duration,
+    after_window: impl FnMut(Timestamp, &Path),
+) -> CheckReport {
+    let (config, initial) = (history.build_config(), Arc::new(SmallNamespace));
+    check_records_on_nodes(&history.records, &config, initial, window, after_window)
 }
 
 #[test]

@@ -45,7 +45,8 @@ fn encode_header(source: Source, layout: Layout) -> Vec<u8> {
     let mut bytes = [&MAGIC[..], &(layout as u32).to_le_bytes(), &codec::encode(&source)].concat();
     bytes.resize(SOURCE_RANGE.end, 0);
     bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
-    bytes.extend(Extent { sealed_end: FIRST_BLOCK_OFFSET, staged_bytes: 0 }.to_word().to_le_bytes());
+    bytes
+        .extend(Extent { sealed_end: FIRST_BLOCK_OFFSET, staged_bytes: 0 }.to_word().to_le_bytes());
     bytes.resize(FIRST_BLOCK_OFFSET as usize, 0);
     bytes
 }
@@ -70,8 +71,7 @@ impl Mapping {
         let layout = [Layout::Rows, Layout::Columns].into_iter().find(|&it| it as u32 == version);
         let layout = layout.ok_or(StreamErrorKind::UnsupportedVersion(version))?;
         let source = postcard::from_bytes(&header[SOURCE_RANGE]).ok();
-        let source = source
-            .filter(|&source| encode_header(source, layout).starts_with(&header));
+        let source = source.filter(|&source| encode_header(source, layout).starts_with(&header));
         let source = source.ok_or(StreamErrorKind::InvalidHeader)?;
         let mut options = MmapOptions::new();
         options.len(FIRST_BLOCK_OFFSET as usize);

@@ -181,7 +181,9 @@ impl StreamReader {
         let body_offset = offset + BLOCK_HEADER_BYTES as u64;
         self.block = Some(self.read_bytes(body_offset, compressed_bytes as usize)?)
             .filter(|compressed| crc32c::crc32c(compressed) == checksum)
-            .and_then(|compressed| decode_block(&compressed, self.mapping.layout, block_bytes as usize))
+            .and_then(|compressed| {
+                decode_block(&compressed, self.mapping.layout, block_bytes as usize)
+            })
             .filter(|block| block.len() == block_bytes as usize)
             .ok_or(StreamErrorKind::DamagedBlock { offset })?;
         self.next_block_offset = Some(body_offset + u64::from(compressed_bytes));

@@ -19,8 +19,7 @@ use flushline_protocol::Timestamp;
 use strum::IntoEnumIterator;
 
 use crate::builder::{History, build_immediate_spill};
-use crate::nodes::{LONG_WINDOW, SHORT_WINDOW, check_on_nodes};
-use crate::streams::check_streams;
+use crate::streams::{LONG_WINDOW, SHORT_WINDOW, check_on_nodes, check_streams};
 
 /// Turns each scenario into a test that runs it without and with its fault.
 macro_rules! define_scenarios {
