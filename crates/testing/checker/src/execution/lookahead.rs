@@ -6,6 +6,9 @@
 //! that whenever a new vote changes its own effects. At the fixed point the votes are those of the
 //! causal order, and only chains of dependent values have cost exchanges.
 //!
+//! Whether a shard votes on a transaction never depends on a value, so the first pass casts every vote
+//! that the window can have. Later passes only revise votes, or retract those that follow a missing one.
+//!
 //! The lookahead reports nothing. Re-execution follows it, and verifies each vote against the model.
 
 use std::time::Duration;
@@ -24,9 +27,10 @@ use crate::Rule;
 use crate::audit::Entry;
 use crate::cluster::Horizon;
 use crate::model::{Excerpt, Footprint, Overlay, StateView, evaluate_call};
+use crate::request::Request;
 
-/// After so many windows at one entry, a shard assumes no missing vote any more. It would otherwise
-/// repeat a growing backlog in every window.
+/// After so many windows at one entry, a pass ends with that entry. It would otherwise repeat a
+/// growing backlog in every window.
 const MAX_BLOCKED_WINDOWS: u32 = 4;
 
 type Outbox = Vec<(ShardId, TransactionMessage)>;
@@ -41,8 +45,6 @@ pub(super) struct Lookahead {
     voted: FxHashSet<Lsn>,
     /// The transactions whose effects or order may differ from those of the latest pass.
     changed: FxHashSet<Lsn>,
-    /// The transaction at which the latest pass stopped for lack of a vote.
-    awaited: Option<TransactionId>,
     blocked_window_count: u32,
 }
 
@@ -95,25 +97,22 @@ impl Executor {
 
     /// The first pass of a window. It assumes that the votes of the other members will arrive.
     pub fn cast_votes(&mut self) -> Outbox {
-        self.run_pass(self.lookahead.blocked_window_count < MAX_BLOCKED_WINDOWS)
+        self.run_pass(true)
     }
 
     /// Repeats the pass if the votes that arrived since, or failed to, invalidate it.
     pub fn revise_votes(&mut self) -> Outbox {
-        let Lookahead { transactions, changed, awaited, .. } = &mut self.lookahead;
+        let Lookahead { transactions, changed, .. } = &mut self.lookahead;
         let mut footprint = Footprint::default();
         let is_outdated = changed.drain().filter_map(|lsn| transactions.get(&lsn)).any(|it| {
             let Some(vote) = &it.own_vote else { return false };
             let local = vote.to_excerpt();
             it.predict_effects(&local, vote, &mut footprint);
-            let changes_overlay = match it.orders {
-                Some([before, after]) => {
-                    !it.has_all_votes()
-                        || it.join_votes(before) != after
-                        || footprint.effects != it.effects
-                }
-                None => it.has_all_votes() && *awaited == Some(it.id),
-            };
+            let changes_overlay = it.orders.is_some_and(|[before, after]| {
+                !it.has_all_votes()
+                    || it.join_votes(before) != after
+                    || footprint.effects != it.effects
+            });
             local.has_miss() || changes_overlay
         });
         if is_outdated { self.run_pass(false) } else { Outbox::new() }
@@ -124,8 +123,7 @@ impl Executor {
             return Outbox::new();
         }
         let mut lookahead = std::mem::take(&mut self.lookahead);
-        let previous = std::mem::take(&mut lookahead.voted);
-        lookahead.awaited = None;
+        let mut previous = std::mem::take(&mut lookahead.voted);
         let mut pass = Pass {
             executor: self,
             lookahead: &mut lookahead,
@@ -138,6 +136,11 @@ impl Executor {
         };
         pass.apply_entries();
         let (mut outbox, shard) = (pass.outbox, self.model.state.shard);
+        // The model omits the records that it cannot read, and the other nodes lack this error.
+        if self.model.state.get_spill_context().has_error() {
+            outbox.clear();
+            previous.extend(lookahead.voted.drain());
+        }
         for lsn in previous.difference(&lookahead.voted) {
             let transaction = lookahead.transactions.get_mut(lsn).expect("a pass removes nothing");
             transaction.own_vote = None;
@@ -193,7 +196,11 @@ impl Pass<'_> {
             self.cast_vote(&prepare.entry);
         }
         self.order.latest_invocation = log.latest_invocation.max(log.latest_read_invocation);
-        let ready_count = log.entries.partition_point(|entry| entry.position.lsn <= log.limit);
+        let mut ready_count = log.entries.partition_point(|entry| entry.position.lsn <= log.limit);
+        let is_last_window = log.limit == Lsn(u64::MAX);
+        if self.lookahead.blocked_window_count >= MAX_BLOCKED_WINDOWS && !is_last_window {
+            ready_count = ready_count.min(1);
+        }
         let needs_vote =
             |entry: &Entry| self.lookahead.transactions.contains_key(&entry.position.lsn);
         let Some(last) = log.entries.range(..ready_count).rposition(needs_vote) else { return };
@@ -220,7 +227,7 @@ impl Pass<'_> {
             EntryLabel::Executed(id) => {
                 let request = mutations.unexecuted.get(&id)?;
                 self.order_after(request.invoked, id);
-                _ = evaluate_call(&[&self.overlay], request, &mut self.footprint).ok()?;
+                self.evaluate_mutation(request);
                 if model.may_be_full
                     && log.out_of_space.contains(&entry.position)
                     && can_add_bytes(&request.call.operation, model.state.shard)
@@ -230,7 +237,7 @@ impl Pass<'_> {
             }
             EntryLabel::HandleReclaimed { inode, client, handle: sequence } => {
                 let request = build_reclaim(entry, inode, RequestId { client, sequence });
-                _ = evaluate_call(&[&self.overlay], &request, &mut self.footprint).ok()?;
+                self.evaluate_mutation(&request);
             }
             EntryLabel::IdsSkipped(count) => {
                 self.overlay.next_number += count;
@@ -258,6 +265,14 @@ impl Pass<'_> {
         }
         self.footprint.effects.drain(..).for_each(|effect| self.overlay.apply_effect(effect));
         Some(())
+    }
+
+    /// A call that needs another shard has no effects. The overlay may still lack those of a
+    /// transaction, so only re-execution can judge that.
+    fn evaluate_mutation(&mut self, request: &Request) {
+        if evaluate_call(&[&self.overlay], request, &mut self.footprint).is_err() {
+            self.footprint.effects.clear();
+        }
     }
 
     /// Does nothing unless `entry` prepares or decides a transaction that awaits its evaluation.
@@ -289,11 +304,10 @@ impl Pass<'_> {
     }
 
     fn apply_transaction(&mut self, lsn: Lsn) -> Option<()> {
-        let Lookahead { transactions, voted, changed, awaited, .. } = &mut *self.lookahead;
+        let Lookahead { transactions, voted, changed, .. } = &mut *self.lookahead;
         let transaction = transactions.get_mut(&lsn).filter(|_| voted.contains(&lsn))?;
         if !transaction.has_all_votes() {
             if !self.assumes_votes {
-                *awaited = Some(transaction.id);
                 return None;
             }
             changed.insert(lsn);
