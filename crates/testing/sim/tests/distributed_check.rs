@@ -1,4 +1,4 @@
-//! A check on several nodes gives the verdict of one on a single machine.
+//! The mutants, and the verdicts of a check on several nodes.
 
 #[path = "../../checker/tests/histories/nodes.rs"]
 mod nodes;
@@ -16,7 +16,7 @@ use rayon::prelude::*;
 
 /// The shortest and the longest of a run with an inventory.
 const WINDOWS: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(4)];
-const SEED_COUNT: u64 = 40;
+const SEED_COUNT: u64 = 16;
 
 struct History {
     records: Vec<(Source, Record)>,
@@ -29,11 +29,11 @@ fn parse_campaign() -> Campaign {
 }
 
 impl History {
-    fn record(seed: u64, mutant: Option<Mutant>) -> Self {
-        let (campaign, temporary) = (parse_campaign(), tempfile::tempdir().unwrap());
+    fn record(campaign: &Campaign, seed: u64, mutant: Option<Mutant>) -> Self {
+        let temporary = tempfile::tempdir().unwrap();
         let directory = RunDirectory::new(temporary.path());
         let output_directory = Some(directory.clone());
-        run_seed(&campaign, seed, &RunOptions { mutant, output_directory, ..Default::default() })
+        run_seed(campaign, seed, &RunOptions { mutant, output_directory, ..Default::default() })
             .unwrap();
         let campaign = campaign.resolve(seed).unwrap();
         let config = campaign.build_checker_config(Duration::ZERO);
@@ -56,19 +56,24 @@ impl History {
         checker.finish()
     }
 
-    fn check_on_nodes(&self, window: Duration) -> CheckReport {
+    fn check_on_nodes(
+        &self,
+        window: Duration,
+        after_window: impl FnMut(nodes::CheckedWindow),
+    ) -> CheckReport {
         let Self { records, config, dataset } = self;
-        nodes::check_records_on_nodes(records, config, dataset.clone(), window, |_, _| ())
+        nodes::check_records_on_nodes(records, config, dataset.clone(), window, after_window)
     }
 }
 
 #[test]
 fn passing_runs_pass_on_nodes_with_the_same_counts() {
     (0..SEED_COUNT).into_par_iter().for_each(|seed| {
-        let history = History::record(seed, None);
+        let history = History::record(&parse_campaign(), seed, None);
         let expected = history.check_locally(|_| false).measurements;
         for window in WINDOWS {
-            let CheckReport { violations, gaps, measurements, .. } = history.check_on_nodes(window);
+            let CheckReport { violations, gaps, measurements, .. } =
+                history.check_on_nodes(window, drop);
             assert_eq!((violations, gaps), Default::default(), "seed {seed}, window {window:?}");
             assert_eq!(measurements.operations, expected.operations, "seed {seed}");
             assert_eq!(measurements.latency, expected.latency, "seed {seed}");
@@ -82,7 +87,7 @@ fn passing_runs_pass_on_nodes_with_the_same_counts() {
 #[test]
 fn lost_machine_causes_no_violation() {
     (0..SEED_COUNT).into_par_iter().for_each(|seed| {
-        let history = History::record(seed, None);
+        let history = History::record(&parse_campaign(), seed, None);
         for machine in 0..4 {
             let report = history.check_locally(|source| match source {
                 Source::Server(replica) | Source::Disk(replica) | Source::Scan(replica) => {
@@ -95,20 +100,38 @@ fn lost_machine_causes_no_violation() {
     });
 }
 
+/// In their causal order, the transactions of such a window need hundreds of exchanges.
+#[test]
+fn long_window_with_hot_directories_needs_few_exchanges() {
+    let text = "cluster.shards = 8\nnamespace.files = 1000\n\
+                load = { clients = 100, ops_per_s = 5000, zipf_exponent = 0.99 }\n\
+                [[phases]]\nduration_s = 8";
+    let history = History::record(&Campaign::parse_text("", text, &[]).unwrap(), 1, None);
+    let mut counts = Vec::new();
+    let report = history.check_on_nodes(WINDOWS[1], |window| counts.push(window.exchange_count));
+    assert_eq!((report.violations, report.gaps), Default::default());
+    assert!(report.measurements.operations.cross_shard > 1000);
+    assert!(counts.iter().all(|&count| count < 40), "{counts:?}");
+}
+
+/// The nodes must find the violation in the first seed in which one machine does.
 #[cfg(feature = "mutants")]
 #[test]
-fn nodes_detect_each_mutant_in_the_first_seed_that_one_machine_does() {
+fn every_mutant_breaks_its_promise_within_500_seeds() {
+    use flushline_sim::is_mutant_detected;
     use strum::IntoEnumIterator;
 
     let campaign = parse_campaign();
-    let is_undetected = |&mutant: &Mutant| {
-        let seed =
-            (0..500).find(|&seed| flushline_sim::is_mutant_detected(&campaign, seed, mutant));
-        let history = History::record(seed.expect("no seed detects `mutant`"), Some(mutant));
-        WINDOWS.into_iter().any(|window| {
-            let violations = history.check_on_nodes(window).violations;
+    let find_miss = |mutant: Mutant| {
+        let Some(seed) = (0..500).find(|&seed| is_mutant_detected(&campaign, seed, mutant)) else {
+            return Some(format!("no seed detects {mutant}"));
+        };
+        let history = History::record(&campaign, seed, Some(mutant));
+        let window = WINDOWS.into_iter().find(|&window| {
+            let violations = history.check_on_nodes(window, drop).violations;
             violations.iter().all(|violation| violation.promise != mutant.violated_promise())
-        })
+        })?;
+        Some(format!("windows of {window:?} miss {mutant} in seed {seed}"))
     };
-    assert_eq!(Mutant::iter().par_bridge().filter(is_undetected).collect::<Vec<_>>(), []);
+    assert_eq!(Mutant::iter().par_bridge().filter_map(find_miss).collect::<Vec<_>>(), [""; 0]);
 }

@@ -143,17 +143,3 @@ fn stopped_client_does_not_replay_a_timed_out_mutation() {
     };
     assert_eq!([false, true].map(read_final_root_mode), [0o700, 0o777]);
 }
-
-#[cfg(feature = "mutants")]
-#[test]
-fn every_mutant_breaks_its_promise_within_500_seeds() {
-    use flushline_faults::Mutant;
-    use flushline_sim::is_mutant_detected;
-    use rayon::prelude::*;
-    use strum::IntoEnumIterator;
-
-    let campaign = read_campaign("simulation", &[]);
-    let is_undetected =
-        |&mutant: &Mutant| !(0..500).any(|seed| is_mutant_detected(&campaign, seed, mutant));
-    assert_eq!(Mutant::iter().par_bridge().filter(is_undetected).collect::<Vec<_>>(), []);
-}

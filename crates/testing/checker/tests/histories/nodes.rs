@@ -1,7 +1,7 @@
 //! Checks a history with one node for each shard, each replica and each load process.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
@@ -16,7 +16,16 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(120);
 /// By receiver and sender, with one item per exchange.
 type Queues = BTreeMap<(NodeId, NodeId), VecDeque<Option<Bytes>>>;
 
-struct MemoryLink(NodeId, Arc<(Mutex<Queues>, Condvar)>);
+/// The counter is that of the coordinator's exchanges.
+struct MemoryLink(NodeId, Arc<(Mutex<Queues>, Condvar, AtomicUsize)>);
+
+/// A window that has just been checked.
+#[allow(dead_code, reason = "the tests of two crates use different fields")]
+pub struct CheckedWindow {
+    pub end: Timestamp,
+    pub exchange_count: usize,
+    pub directories: Vec<RunDirectory>,
+}
 
 impl Link for MemoryLink {
     fn exchange_batches(
@@ -24,7 +33,8 @@ impl Link for MemoryLink {
         members: &BTreeSet<NodeId>,
         batches: Vec<(NodeId, Bytes)>,
     ) -> Result<Vec<Bytes>, LinkError> {
-        let (node, (queues, arrival)) = (self.0, &*self.1);
+        let (node, (queues, arrival, exchange_count)) = (self.0, &*self.1);
+        exchange_count.fetch_add(usize::from(node == NodeId::COORDINATOR), Ordering::Relaxed);
         let peers = [NodeId::COORDINATOR].into_iter().chain(members.iter().copied());
         let (mut batches, mut queues) = (BTreeMap::from_iter(batches), queues.lock().unwrap());
         for peer in peers.clone() {
@@ -40,14 +50,13 @@ impl Link for MemoryLink {
     }
 }
 
-/// Each node has its own clock. `after_window` gets the end of each window, and the directories of
-/// the nodes.
+/// Each node has its own clock.
 pub fn check_records_on_nodes(
     records: &[(Source, Record)],
     config: &Config,
     initial: Arc<dyn InitialNamespace>,
     window: Duration,
-    mut after_window: impl FnMut(Timestamp, &Path),
+    mut after_window: impl FnMut(CheckedWindow),
 ) -> CheckReport {
     let guard = tempfile::tempdir().unwrap();
     let get_directory = |node: NodeId| RunDirectory::new(guard.path().join(node.0.to_string()));
@@ -69,7 +78,7 @@ pub fn check_records_on_nodes(
         let writer = writers.entry(source).or_insert_with(open_writer);
         writer.append(Timestamp(record.time.0 + get_offset_ns(node)), &record.event).unwrap();
     }
-    let queues = Arc::default();
+    let queues = Arc::<(_, _, AtomicUsize)>::default();
     let build_node = |id| {
         let link = (id, layout.clone(), MemoryLink(id, Arc::clone(&queues)));
         Node::new(config.clone(), initial.clone(), link, get_directory(id), || true)
@@ -89,7 +98,9 @@ pub fn check_records_on_nodes(
         let get_clock =
             |node| ClockMap { samples: vec![(Timestamp(0), -(get_offset_ns(node) as i64))] };
         while coordinator.check_window(end, get_clock).unwrap() {
-            layout.nodes.iter().for_each(|&node| after_window(end, get_directory(node).path()));
+            let directories = layout.nodes.iter().copied().map(get_directory).collect();
+            let exchange_count = queues.2.swap(0, Ordering::Relaxed);
+            after_window(CheckedWindow { end, exchange_count, directories });
             end = find_next_end(end);
         }
         coordinator.finish().unwrap()

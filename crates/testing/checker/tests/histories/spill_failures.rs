@@ -179,10 +179,11 @@ fn read_failure_on_a_node_without_shards_is_a_gap() {
     history.record_disk(FOLLOWER, DiskEvent::PowerLost { crash_id: 1, sectors });
 
     for has_failure in [false, true] {
-        let report = check_on_nodes(&history, LONG_WINDOW, |end, directory| {
-            if has_failure && end > spill_time && directory.exists() {
-                truncate_temporary_files(directory);
-            }
+        let report = check_on_nodes(&history, LONG_WINDOW, |window| {
+            let paths = window.directories.iter().map(|directory| directory.path());
+            let paths =
+                paths.filter(|path| has_failure && window.end > spill_time && path.exists());
+            paths.for_each(truncate_temporary_files);
         });
         let has_gap = report.gaps.iter().any(|gap| gap.contains("temporary file"));
         assert_eq!((has_gap, report.violations), (has_failure, Vec::new()));

@@ -1,7 +1,6 @@
 //! Histories that the checker reads from files.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use flushline_protocol::Timestamp;
 
 use crate::builder::History;
 use crate::namespace::*;
-use crate::nodes::check_records_on_nodes;
+use crate::nodes::{CheckedWindow, check_records_on_nodes};
 
 /// That of a check on one machine.
 pub const SHORT_WINDOW: Duration = Duration::from_millis(32);
@@ -41,7 +40,7 @@ pub fn check_streams(history: &History) -> CheckReport {
 pub fn check_on_nodes(
     history: &History,
     window: Duration,
-    after_window: impl FnMut(Timestamp, &Path),
+    after_window: impl FnMut(CheckedWindow),
 ) -> CheckReport {
     let (config, initial) = (history.build_config(), Arc::new(SmallNamespace));
     check_records_on_nodes(&history.records, &config, initial, window, after_window)

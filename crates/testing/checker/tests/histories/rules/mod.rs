@@ -44,8 +44,8 @@ fn assert_detected(rule: Rule, write_scenario: fn(&mut History, bool)) {
         write_scenario(&mut history, is_faulty);
         let report = history.check_history();
         assert_eq!(check_streams(&history), report, "streams in files");
-        assert_eq!(check_on_nodes(&history, SHORT_WINDOW, |_, _| ()), report, "several nodes");
-        let long_report = check_on_nodes(&history, LONG_WINDOW, |_, _| ());
+        assert_eq!(check_on_nodes(&history, SHORT_WINDOW, drop), report, "several nodes");
+        let long_report = check_on_nodes(&history, LONG_WINDOW, drop);
         assert_eq!(list_rules(&long_report), list_rules(&report), "long windows");
         history.spill = Some(build_immediate_spill());
         assert_eq!(history.check_history(), report, "cold records");
