@@ -3,6 +3,10 @@
 #[path = "cluster/backup.rs"]
 mod backup;
 mod common;
+#[path = "cluster/damage.rs"]
+mod damage;
+#[path = "cluster/eras.rs"]
+mod eras;
 #[path = "cluster/growth.rs"]
 mod growth;
 #[path = "cluster/machines.rs"]

@@ -23,6 +23,7 @@ pin_encodings! {
     proposal: PrepareRecord,
     decision: Decision,
     configuration: Configuration,
+    invalidation: Invalidation,
 }
 
 /// Prints only the fields of a proposal that its stored form has.

@@ -1,10 +1,15 @@
-use std::io::{Write, stdout};
+use std::io::{self, Write, stdout};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use flushline_agent::Deployment;
-use flushline_operator::fsck::{ClusterError, check_cluster};
+use flushline_client::to_file_time;
+use flushline_operator::fsck::{
+    ClusterError, Problem, RepairEnvironment, check_cluster, repair_cluster,
+};
+use flushline_protocol::{Credentials, FileTime, InodeId};
 use flushline_transport::{ClusterDirectory, Identity};
 
-use super::client_options::ClientOptions;
+use super::client_options::{ClientOptions, block_on};
 use crate::exit::{Exit, reject_input};
 
 /// Verify every replica, and check that the namespace is one tree with correct counts
@@ -18,6 +23,9 @@ use crate::exit::{Exit, reject_input};
 pub struct Arguments {
     #[command(flatten)]
     options: ClientOptions,
+    /// Remove dangling names, recreate missing directories, name orphans and correct counts
+    #[arg(long)]
+    repair: bool,
 }
 
 impl Arguments {
@@ -29,7 +37,12 @@ impl Arguments {
             topology.map.merge(&deployment.get_state().topology);
         }
         let connector = directory.load_connector(Identity::Admin).map_err(reject_input)?;
-        let report = match check_cluster(&topology, &connector, self.options.timeout) {
+        let result = if self.repair {
+            repair_cluster(&topology, &connector, self.options.timeout, &mut Console(&self.options))
+        } else {
+            check_cluster(&topology, &connector, self.options.timeout)
+        };
+        let report = match result {
             Err(error @ ClusterError::Changing(_)) => {
                 writeln!(stdout(), "inconclusive: {error}")?;
                 return Ok(Exit::Inconclusive);
@@ -42,5 +55,30 @@ impl Arguments {
             (true, false) => Exit::Inconclusive,
             (true, true) => Exit::Success,
         })
+    }
+}
+
+struct Console<'a>(&'a ClientOptions);
+
+impl RepairEnvironment for Console<'_> {
+    fn get_time(&self) -> FileTime {
+        to_file_time(SystemTime::now())
+    }
+
+    /// The directory is new and private, because the permissions of the orphans' ancestors are unknown.
+    fn create_orphan_directory(&mut self) -> io::Result<InodeId> {
+        let path = format!("/lost+found-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_millis());
+        let result = block_on(async {
+            let client = self.0.connect_client()?.with_caller(Credentials::default());
+            Ok(client.create_directory(&path, 0o700, None).await?.value.id)
+        });
+        let id =
+            result.map_err(|error| io::Error::other(format!("cannot create {path}: {error}")))?;
+        println!("orphans get their inode ids as names in {path}");
+        Ok(id)
+    }
+
+    fn report_correction(&mut self, problem: &Problem) {
+        println!("corrected: {problem}");
     }
 }

@@ -46,6 +46,13 @@ pub enum Command {
         #[arg(long, required = true)]
         accept_data_loss: bool,
     },
+    /// Name the files of which no replica of a shard has a good copy, or give them up
+    DiscardDamage {
+        #[arg(long, value_name = "N")]
+        shard: u16,
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     /// Make a restarted replica join without the peers that it waits for
     ForceStart {
         #[command(flatten)]
@@ -119,7 +126,12 @@ impl Command {
             }
             Self::AcceptRollback { shard, .. } => {
                 operator.accept_rollback(ShardId(shard))?;
-                format!("shard {shard} serves; `flushline fsck` lists the remaining damage")
+                format!(
+                    "shard {shard} serves; `flushline fsck --repair` corrects the remaining damage"
+                )
+            }
+            Self::DiscardDamage { shard, accept_data_loss } => {
+                discard_damage(operator, ShardId(shard), accept_data_loss)?
             }
             Self::ForceStart { replica, .. } => {
                 format!("{} leads", operator.force_start(replica.to_id())?)
@@ -140,4 +152,35 @@ fn resume_shards(operator: &Operator, accepts_data_loss: bool) -> anyhow::Result
     }
     anyhow::ensure!(blocked.is_empty(), "{} shards remain stopped", blocked.len());
     Ok("every shard has a leader".into())
+}
+
+fn discard_damage(
+    operator: &Operator,
+    shard: ShardId,
+    accepts_data_loss: bool,
+) -> anyhow::Result<String> {
+    let plan = operator.plan_discard(shard)?;
+    plan.losses.iter().for_each(|loss| println!("{loss}"));
+    for replica in &plan.absent {
+        println!(
+            "{replica} is absent or has no data; any good copy on its disk would be discarded"
+        );
+    }
+    let range_count = plan.count_lost_ranges();
+    if range_count > 0 && !accepts_data_loss {
+        return Err(reject_input(format!(
+            "{range_count} key ranges of shard {shard} have no good copy. Nothing was changed; pass \
+             --accept-data-loss to give them up"
+        )));
+    }
+    if accepts_data_loss {
+        operator.discard_damage(shard, &plan)?;
+    }
+    Ok(match range_count {
+        0 => format!("every key range of shard {shard} has a good copy"),
+        _ => format!(
+            "gave up {range_count} key ranges of shard {shard}; run `flushline fsck --repair` on the \
+             idle cluster to remove the names of lost files and to recreate lost directories"
+        ),
+    })
 }

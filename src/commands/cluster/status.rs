@@ -123,7 +123,7 @@ fn list_details(id: ReplicaId, replica: &ReplicaReport) -> Vec<String> {
         details.push("is excluded, and counts in no quorum until it has caught up".into());
     }
     if let count @ 1.. = replica.integrity.damaged_count {
-        details.push(format!("has {count} damaged key ranges or structures that await repair"));
+        details.push(format!("has {count} damaged key ranges or structures that await repair; if that lasts, see `cluster discard-damage`"));
     }
     if replica.integrity.is_low_on_space {
         details.push("is low on space; grow its disk, or free space on its filesystem".into());

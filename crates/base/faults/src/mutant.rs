@@ -178,6 +178,8 @@ pub enum Mutant {
     LogGapEndsLog,
     /// A forced start continues with the terms that the abandoned history has used.
     ForcedStartKeepsEra,
+    /// A replica serves the key ranges that were damaged at the sender of its snapshot.
+    SnapshotHidesDamage,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -232,6 +234,7 @@ impl Mutant {
             | Self::StaleLogTail
             | Self::LogGapEndsLog
             | Self::ForcedStartKeepsEra
+            | Self::SnapshotHidesDamage
             | Self::FailedFlushCounts
             | Self::ForeignDiskAccepted
             | Self::NonVoterCounts

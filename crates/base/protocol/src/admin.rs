@@ -54,6 +54,13 @@ pub enum AdminRequest {
     AcceptRollback,
     Backup(crate::BackupRequest),
     GetClusterMap,
+    /// Makes a leader in the era `after` campaign in a later one. `Done` does not wait for that.
+    StartEra {
+        after: crate::Era,
+    },
+    Salvage(crate::SalvageRequest),
+    /// For the serving leader. `Done` means that all corrections are saved.
+    Correct(crate::CorrectionBatch),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +92,7 @@ pub enum AdminReply {
     Verification(Verification),
     Backup(crate::BackupReply),
     ClusterMap(Box<ClusterMap>),
+    Salvage(crate::SalvageReply),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,6 +21,9 @@ pub const SESSION_TIMEOUT: Duration = Duration::from_secs(60);
 /// A shard deletes the reply records of a client that has sent it nothing for this long.
 pub const SESSION_RELEASE_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// A shard forgets that a silent client's session timed out once this many later ones have.
+pub const RETAINED_EVICTIONS: u64 = 16_384;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a box would cost an allocation per request")]
 pub enum ClientMessage {

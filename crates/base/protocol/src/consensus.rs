@@ -176,6 +176,8 @@ pub struct SnapshotChunk {
     pub index: u64,
     pub data: Bytes,
     pub is_last: bool,
+    /// The sender has no good copy of these keys, so the receiver must repair them before it reads them.
+    pub damaged_ranges: Vec<crate::KeyRange>,
 }
 
 impl ConsensusMessage {

@@ -95,6 +95,11 @@ impl KeyRange {
     pub fn overlaps(&self, other: &Self) -> bool {
         self.end.is_above(&other.start) && other.end.is_above(&self.start)
     }
+
+    pub fn intersect(&self, other: &Self) -> Option<Self> {
+        let (start, end) = ((&self.start).max(&other.start), (&self.end).min(&other.end));
+        Some(Self { start: start.clone(), end: end.clone() }).filter(|keys| !keys.is_empty())
+    }
 }
 
 /// What a replica's process has found out about its stored data.

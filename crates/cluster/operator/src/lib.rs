@@ -9,6 +9,7 @@ mod metrics;
 mod placement;
 mod resumption;
 mod rollouts;
+pub mod salvage;
 mod status;
 pub mod verification;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flushline_agent::{AgentError, Deployment, RestartMode};
-use flushline_protocol::{AdminReply, AdminRequest, ClientId, ReplicaId, Role, ShardId};
+use flushline_protocol::{AdminReply, AdminRequest, ClientId, LogStatus, ReplicaId, Role, ShardId};
 use flushline_transport::read_running_clock;
 
 use crate::status::{Statuses, fetch_statuses, find_leader};
@@ -100,12 +100,34 @@ impl Operator<'_> {
 
     /// Makes `shard` serve again although it has lost saved entries.
     pub fn accept_rollback(&self, shard: ShardId) -> Result<(), AgentError> {
-        if shard.0 >= self.deployment.get_state().topology.shard_count() {
-            return Err(AgentError::InvalidRequest(format!("the cluster has no shard {shard}")));
-        }
+        self.check_shard(shard)?;
+        self.start_era(shard)?;
         self.wait_until(shard, "the shard to serve", |statuses| {
             let leader = find_leader(statuses, shard)?;
             self.try_request(leader, &AdminRequest::AcceptRollback).then_some(())
+        })
+    }
+
+    pub(crate) fn check_shard(&self, shard: ShardId) -> Result<(), AgentError> {
+        if shard.0 >= self.deployment.get_state().topology.shard_count() {
+            return Err(AgentError::InvalidRequest(format!("the cluster has no shard {shard}")));
+        }
+        Ok(())
+    }
+
+    /// Fences the disks that are absent. Returns once every voter that answers has applied an entry of
+    /// the new era, so that any later leader knows of it.
+    pub(crate) fn start_era(&self, shard: ShardId) -> Result<(), AgentError> {
+        let mut previous_era = None;
+        self.wait_until(shard, "the replicas to enter a new era", |statuses| {
+            let leader = find_leader(statuses, shard)?;
+            let log = &statuses[&leader].log;
+            let after = *previous_era.get_or_insert(log.term.era());
+            self.try_request(leader, &AdminRequest::StartEra { after });
+            let mut voters =
+                statuses.iter().filter(|(id, _)| log.membership.voters.contains(&id.index));
+            let has_entered = |log: &LogStatus| log.frontier.term.era() > after;
+            voters.all(|(_, it)| has_entered(&it.log) || it.log.role == Role::Foreign).then_some(())
         })
     }
 
@@ -190,7 +212,7 @@ impl Operator<'_> {
     }
 
     /// Returns whether `replica` reported success.
-    fn try_request(&self, replica: ReplicaId, request: &AdminRequest) -> bool {
+    pub(crate) fn try_request(&self, replica: ReplicaId, request: &AdminRequest) -> bool {
         let replies = self.deployment.call_servers([replica], request, CALL_TIMEOUT);
         replies.is_ok_and(|replies| replies.get(&replica) == Some(&AdminReply::Done))
     }

@@ -140,7 +140,7 @@ fn wrong_counts_are_named() {
 #[test]
 fn half_applied_operations_are_named() {
     let build = Namespace::new;
-    let dangling_entry = Defect::DanglingEntry { parent: INNER, name: to_name("link") };
+    let dangling_entry = Defect::DanglingEntry { parent: INNER, name: to_name("link"), kind: File };
     build().remove_record(RecordKey::Inode(FILE)).assert_problem(FILE, dangling_entry);
     build().remove_record(RecordKey::Inode(INNER)).assert_problem(INNER, Defect::StrayEntries(1));
     build()
@@ -149,7 +149,7 @@ fn half_applied_operations_are_named() {
     for link_count in [0, 1] {
         build()
             .set_inode(InodeId(9), File, link_count, 0)
-            .assert_problem(InodeId(9), Defect::Orphan);
+            .assert_problem(InodeId(9), Defect::Orphan(File));
     }
     let stale_pointer = Defect::ParentPointer { stored: Some(ROOT), expected: Some(OUTER) };
     build()

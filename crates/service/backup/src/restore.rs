@@ -180,7 +180,7 @@ impl Restorer<'_> {
 }
 
 /// Skips at most half of the remaining numbers, so that no chain of restores uses them up.
-fn skip_inode_numbers(next_number: u64) -> Option<u64> {
+pub fn skip_inode_numbers(next_number: u64) -> Option<u64> {
     let remaining_count = InodeId::GRANTED_NUMBER_LIMIT.checked_sub(next_number)?;
     let max_count = if Mutant::RestoreReusesIds.is_active() { 0 } else { SKIPPED_INODE_NUMBERS };
     Some(next_number + max_count.min(remaining_count / 2))

@@ -45,7 +45,6 @@ pub struct Context {
     pub erased_state: Option<ErasedState>,
     /// See [`crate::Node::set_batching`].
     pub is_batching: bool,
-    pub has_started_era: bool,
     pub health: Health,
     pub processes: ProcessTable,
     /// A vote or an acknowledgement counts only if it echoes this.
@@ -72,7 +71,6 @@ impl Context {
             has_data: false,
             is_batching: false,
             erased_state: None,
-            has_started_era: false,
             held_messages: Vec::new(),
         }
     }
@@ -121,7 +119,6 @@ impl Context {
         let era = Era(self.raft.term().era().0 + 1).max(self.config.min_new_era);
         tracing::warn!(%era, "starting an era; entries that its leader lacks are abandoned");
         self.raft.become_follower(era.first_term(), None);
-        self.has_started_era = true;
     }
 
     /// Returns every other member, whether it votes or not.

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use flushline_device::IoCompletion;
 use flushline_protocol::{
-    ConsensusMessage, Era, IntegrityMessage, LogPosition, LogStatus, Lsn, MembershipChange, Nonce,
-    ProcessList, ReadRound, ReplicaIndex, Role, Term, Timestamp,
+    ConsensusMessage, Era, IntegrityMessage, Invalidation, LogPosition, LogStatus, Lsn,
+    MembershipChange, Nonce, ProcessList, ReadRound, ReplicaIndex, Role, Term, Timestamp,
 };
 use flushline_store::{CacheMiss, Store, WriteBatch, WriteBatchBuilder};
 
@@ -18,7 +18,7 @@ use crate::health::{HandoverReason, Health};
 use crate::integrity::{Integrity, ScrubNumber, VerificationQuery};
 use crate::leader::Leader;
 use crate::member::Member;
-use crate::payload::{decode_payload, encode_payload};
+use crate::payload::{decode_payload, encode_invalidation, encode_payload};
 use crate::position::{ExecutedPosition, SavedPosition};
 use crate::restart::{RestartQuery, SpaceQuery};
 use crate::validation::is_well_formed;
@@ -323,17 +323,21 @@ impl Node {
         }
     }
 
-    /// Whether this process has started an era, which fences every history from before its start.
-    pub fn has_started_era(&self) -> bool {
-        self.context.has_started_era
-    }
-
     /// Stops serving and campaigns in a new era, so that no disk with another history can return.
     pub fn start_era(&mut self, now: Timestamp) {
         self.context.clock.advance_to(now);
         if let State::Joined(member) = &mut self.state {
             member.campaign_in_new_era(&mut self.context);
         }
+    }
+
+    /// Returns the position of the entry, or `None` if this replica cannot append it.
+    pub fn propose_invalidation(&mut self, invalidation: &Invalidation) -> Option<LogPosition> {
+        let payload = encode_invalidation(invalidation).filter(|_| self.has_capacity())?;
+        let leader = self.state.as_serving_leader()?;
+        let position = leader.next_position(&self.context);
+        leader.queue_proposal(payload);
+        Some(position)
     }
 
     /// On success, `MembershipChanged` or `StoppedServing` follows.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use flushline_faults::{CrashPoint, Limit, LimitName};
+use flushline_faults::{CrashPoint, Limit, LimitName, Mutant};
 use flushline_protocol::{
     Configuration, ConsensusMessage, LogPosition, ReplicaIndex, SnapshotChunk, Timestamp,
 };
@@ -54,7 +54,7 @@ impl SnapshotSender {
         self.awaited_read.take_if(|awaited| *awaited == token);
     }
 
-    /// A repair does not reach a snapshot that precedes it, so the transfer must start again.
+    /// The snapshot does not list damage that was found after its creation, so the transfer must start again.
     pub fn is_damaged(&self) -> bool {
         self.awaited_read == Some(ReadToken::REPAIR)
     }
@@ -98,6 +98,7 @@ impl SnapshotSender {
             index,
             data: content.data,
             is_last: content.is_last,
+            damaged_ranges: self.snapshot.damaged_ranges().to_vec(),
         };
         self.next_index = (!chunk.is_last).then_some(index + 1);
         self.last_progress_time = context.now();
@@ -209,6 +210,10 @@ impl SnapshotReceiver {
             context.report_crash_point(CrashPoint::SnapshotChunkReceived);
             if chunk.is_last {
                 context.raft.finish_install(install.position, *chunk.configuration);
+                if !Mutant::SnapshotHidesDamage.is_active() {
+                    let store = context.raft.store_mut();
+                    chunk.damaged_ranges.into_iter().for_each(|it| store.report_wrong_records(it));
+                }
                 (context.has_data, *lineage) = (true, Lineage::Shared);
                 context.report_crash_point(CrashPoint::SnapshotInstalled);
                 self.install = None;

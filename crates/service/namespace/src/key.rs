@@ -24,6 +24,8 @@ pub enum Table {
     ReleaseWatermark = 20,
     PeerLsn = 21,
     PeerCheck = 22,
+    GrantEra = 23,
+    EvictionCount = 24,
 }
 
 /// A key or a key prefix. All but those with very long names stay on the stack. At 128 bytes in

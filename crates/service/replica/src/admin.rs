@@ -59,10 +59,21 @@ impl Replica {
                 }
                 Err(error) => refuse(&error.to_string()),
             },
-            AdminRequest::AcceptRollback if is_serving && !host.node.has_started_era() => {
-                host.node.start_era(host.now);
-                refuse("the shard first elects a leader in a new era; repeat the request")
+            AdminRequest::StartEra { after } => {
+                if host.node.is_serving() && host.node.term().era() <= after {
+                    host.node.start_era(host.now);
+                }
+                AdminReply::Done
             }
+            AdminRequest::Salvage(request) => {
+                return self.scans.start_salvage(host, connection, request);
+            }
+            AdminRequest::Correct(batch) => match &mut self.leader {
+                Some(leader) if is_serving => {
+                    return leader.handle_corrections(host, connection, batch);
+                }
+                _ => refuse("this replica is not the serving leader"),
+            },
             AdminRequest::AcceptRollback => match &mut self.leader {
                 Some(leader) if is_serving => {
                     return leader.accept_rollback(host, Some(connection));

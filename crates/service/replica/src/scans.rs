@@ -9,7 +9,7 @@ use flushline_namespace::key::{Key, Table, count_internal_record};
 use flushline_namespace::value::decode_record;
 use flushline_protocol::{
     AdminReply, ConnectionId, InternalRecordCounts, KeyRange, MAX_SCAN_RECORDS, RecordKey,
-    StateDigest, Verification,
+    SalvageReply, SalvageRequest, StateDigest, Verification,
 };
 use flushline_store::{CacheMiss, ReadToken, RecordDigest, Snapshot, Store};
 
@@ -36,6 +36,7 @@ enum ScanKind {
         limit: usize,
     },
     Digest(DigestScan),
+    Salvage(SalvageRequest),
     /// Outlives its requests, each of which gets the progress so far.
     Verification {
         scrub: ScrubNumber,
@@ -65,6 +66,15 @@ impl Scans {
             connection,
             ScanKind::Digest(DigestScan { keys, ..Default::default() }),
         );
+    }
+
+    pub fn start_salvage(
+        &mut self,
+        host: &mut Host,
+        connection: ConnectionId,
+        request: SalvageRequest,
+    ) {
+        self.run_step(host, connection, ScanKind::Salvage(request));
     }
 
     pub fn poll_verification(&mut self, host: &mut Host, connection: ConnectionId) -> AdminReply {
@@ -117,6 +127,7 @@ impl Scans {
             ScanKind::Verification { .. } if !host.node.has_data() => return,
             _ if !host.node.has_data() => Ok(Some(refuse_without_data())),
             ScanKind::Page { start, limit } => read_page(&mut host.node, start, *limit).map(Some),
+            ScanKind::Salvage(request) => run_salvage_step(&mut host.node, request).map(Some),
             ScanKind::Digest(scan) => {
                 scan.run_step(host.node.store_mut()).map(|StateDigest { applied, digest }| {
                     Some(AdminReply::Digest { applied, digest, counts: scan.counts })
@@ -139,6 +150,33 @@ impl Scans {
                 self.0.push(Scan { connection, awaited_read, kind });
             }
         }
+    }
+}
+
+fn run_salvage_step(node: &mut Node, request: &SalvageRequest) -> Result<AdminReply, CacheMiss> {
+    let refuse = |reason: &str| AdminReply::Refused(reason.into());
+    let store = node.store_mut();
+    let result = match request {
+        SalvageRequest::Invalidate(invalidation) => {
+            Ok(match node.propose_invalidation(invalidation) {
+                Some(position) => AdminReply::Salvage(SalvageReply::Appended(position)),
+                None => refuse("this replica does not lead, or its log is full"),
+            })
+        }
+        SalvageRequest::ListDamage => Ok(AdminReply::Salvage(SalvageReply::Damage {
+            applied: store.applied_position().lsn,
+            ranges: store.list_damaged_ranges(),
+        })),
+        SalvageRequest::ReadSurvivors(keys) => {
+            store.read_survivors(keys).map(SalvageReply::Survivors).map(AdminReply::Salvage)
+        }
+        SalvageRequest::Discard { keys, replacements } => store
+            .run_discard_step(keys, replacements)
+            .map(|is_done| if is_done { AdminReply::Done } else { refuse("more steps remain") }),
+    };
+    match result {
+        Err(CacheMiss(ReadToken::REPAIR)) => Ok(refuse("this replica has found further damage")),
+        result => result,
     }
 }
 

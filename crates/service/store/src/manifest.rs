@@ -18,7 +18,7 @@ use crate::table::Run;
 use crate::{DiskIdentity, HardState, StoreConfig, StoreError};
 
 const MAGIC: [u8; 8] = *b"FLSTORE\0";
-/// Version 3 lacks the watermark.
+/// Version 3 lacks the watermark, and its log has no invalidations.
 const FORMAT_VERSION: u32 = 4;
 /// Only offline tools open a disk of this version. It lacks the identity and the configuration.
 const VERSION_WITHOUT_IDENTITY: u32 = 2;

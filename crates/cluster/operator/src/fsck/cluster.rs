@@ -7,8 +7,8 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use flushline_protocol::{
-    AdminReply, AdminRequest, Lsn, MAX_SCAN_RECORDS, NamespaceRecord, RecordKey, ReplicaStatus,
-    ShardId,
+    AdminReply, AdminRequest, Attributes, Correction, CorrectionBatch, FileTime, InodeId, Lsn,
+    MAX_SCAN_RECORDS, NamespaceRecord, RecordKey, ReplicaStatus, ShardId,
 };
 use flushline_transport::{BlockingConnection, CallError, Connector, Topology, read_running_clock};
 use rayon::prelude::*;
@@ -42,6 +42,18 @@ pub fn check_cluster(
     connector: &Connector,
     timeout: Duration,
 ) -> Result<Report, ClusterError> {
+    run_on_verified_cluster(topology, connector, timeout, |topology| {
+        run_on_leaders(topology, connector, timeout, check_records)
+    })
+}
+
+/// Runs `check` with the current topology, unless a replica has damage that would block its scans.
+pub(super) fn run_on_verified_cluster(
+    topology: &Topology,
+    connector: &Connector,
+    timeout: Duration,
+    check: impl FnOnce(&Topology) -> Result<Report, ClusterError>,
+) -> Result<Report, ClusterError> {
     let topology = &refresh_topology(topology, connector);
     let members =
         (0..topology.shard_count()).flat_map(|shard| topology.list_members(ShardId(shard)));
@@ -54,15 +66,26 @@ pub fn check_cluster(
     if report.has_unrepaired_replica() {
         return Ok(report);
     }
+    Ok(Report { replicas: report.replicas, ..check(topology)? })
+}
+
+/// Repeats `run` with the current leaders until it succeeds, or until `timeout`.
+pub(super) fn run_on_leaders<T>(
+    topology: &Topology,
+    connector: &Connector,
+    timeout: Duration,
+    mut run: impl FnMut(&Leaders) -> Result<T, ClusterError>,
+) -> Result<T, ClusterError> {
     let start = read_running_clock();
     loop {
+        let topology = &refresh_topology(topology, connector);
         let shards = (0..topology.shard_count()).into_par_iter().map(ShardId);
         let leaders: Result<_, _> =
             shards.map(|shard| find_leader(topology, connector, shard)).collect();
-        match leaders.and_then(|leaders| check_records(&Leaders(leaders))) {
+        match leaders.and_then(|leaders| run(&Leaders(leaders))) {
             Err(ClusterError::Call(error)) if is_rejection(&error) => return Err(error.into()),
             Err(_) if read_running_clock() - start < timeout => std::thread::sleep(RETRY_DELAY),
-            result => return Ok(Report { replicas: report.replicas, ..result? }),
+            result => return result,
         }
     }
 }
@@ -82,7 +105,7 @@ fn refresh_topology(topology: &Topology, connector: &Connector) -> Topology {
     topology
 }
 
-struct Leaders(Vec<Leader>);
+pub(super) struct Leaders(Vec<Leader>);
 
 struct Leader {
     shard: ShardId,
@@ -114,16 +137,55 @@ fn find_leader(
 }
 
 impl Leader {
+    fn call(&self, request: &AdminRequest) -> Result<AdminReply, CallError> {
+        self.connection.lock().expect("no scan panicked").call(request, SCAN_TIMEOUT)
+    }
+
     fn read_page(
         &self,
         after: Option<RecordKey>,
         limit: u32,
     ) -> Result<(Lsn, Vec<NamespaceRecord>, bool), ClusterError> {
-        let mut connection = self.connection.lock().expect("no scan panicked");
-        match connection.call(&AdminRequest::Scan { after, limit }, SCAN_TIMEOUT)? {
+        match self.call(&AdminRequest::Scan { after, limit })? {
             AdminReply::Records { applied, records, is_last } => Ok((applied, records, is_last)),
             reply => Err(ClusterError::Refused { shard: self.shard, reply }),
         }
+    }
+}
+
+impl Leaders {
+    /// Requires that `id` is not 0.
+    pub fn read_attributes(&self, id: InodeId) -> Result<Option<Attributes>, ClusterError> {
+        let Some(leader) = self.0.get(usize::from(id.shard().0)) else { return Ok(None) };
+        let (_, records, _) = leader.read_page(Some(RecordKey::Inode(InodeId(id.0 - 1))), 1)?;
+        Ok(match &records[..] {
+            [NamespaceRecord::Inode(inode)] if inode.attributes.id == id => Some(inode.attributes),
+            _ => None,
+        })
+    }
+
+    /// Returns once the corrections are saved. A shard refuses its own if it has changed since the scans.
+    pub fn apply_corrections(
+        &self,
+        corrections: &[Correction],
+        time: FileTime,
+    ) -> Result<(), ClusterError> {
+        // The scans have missed the records of a shard that was added meanwhile.
+        for leader in &self.0 {
+            match leader.call(&AdminRequest::GetClusterMap)? {
+                AdminReply::ClusterMap(map) if map.open_shard_count() <= self.shard_count() => {}
+                _ => return Err(ClusterError::Changing(leader.shard)),
+            }
+        }
+        self.0.iter().try_for_each(|leader| {
+            let own = corrections.iter().filter(|it| it.owner().shard() == leader.shard);
+            let scanned = leader.initial_status.log.frontier.lsn;
+            let batch = CorrectionBatch { scanned, time, corrections: own.cloned().collect() };
+            match leader.call(&AdminRequest::Correct(batch))? {
+                AdminReply::Done => Ok(()),
+                _ => Err(ClusterError::Changing(leader.shard)),
+            }
+        })
     }
 }
 

@@ -112,8 +112,8 @@ impl Evidence {
         }
         match &self.inode {
             Some(inode) => self.check_inode(inode, &mut defects),
-            None => defects.extend(self.references.iter().map(|(parent, name, _)| {
-                Defect::DanglingEntry { parent: *parent, name: name.clone() }
+            None => defects.extend(self.references.iter().map(|(parent, name, kind)| {
+                Defect::DanglingEntry { parent: *parent, name: name.clone(), kind: *kind }
             })),
         }
         let references = self.references.iter().filter(|(.., kind)| *kind == FileKind::Directory);
@@ -122,7 +122,7 @@ impl Evidence {
         let (stored, expected) = (self.parent_pointer, parents.first().copied());
         if parents.len() > 1 {
             defects.push(Defect::DirectoryHardLink(parents.len() as u64));
-        } else if stored != expected && !defects.contains(&Defect::Orphan) {
+        } else if stored != expected && !defects.iter().any(|it| matches!(it, Defect::Orphan(_))) {
             defects.push(Defect::ParentPointer { stored, expected });
         }
         defects
@@ -145,7 +145,7 @@ impl Evidence {
             && attributes.id.stripe_index() == 0
         {
             if stored_links > 0 || inode.open_count == 0 {
-                defects.push(Defect::Orphan);
+                defects.push(Defect::Orphan(attributes.kind));
             }
         } else if stored_links != expected_links {
             defects.push(Defect::LinkCount { stored: stored_links, expected: expected_links });

@@ -8,6 +8,7 @@ mod ancestry;
 mod balance;
 mod cluster;
 mod evidence;
+mod repair;
 mod report;
 mod stripes;
 
@@ -17,6 +18,7 @@ use rayon::prelude::*;
 use self::balance::Balances;
 pub use self::cluster::{ClusterError, check_cluster};
 use self::evidence::EvidenceTable;
+pub use self::repair::{RepairEnvironment, repair_cluster};
 pub use self::report::{Defect, MAX_PROBLEMS, Problem, Report};
 
 /// The records of a namespace.
@@ -36,6 +38,10 @@ pub trait RecordSource: Sync {
 }
 
 pub fn check_records<S: RecordSource>(source: &S) -> Result<Report, S::Error> {
+    find_problems(source, MAX_PROBLEMS)
+}
+
+fn find_problems<S: RecordSource>(source: &S, max_count: usize) -> Result<Report, S::Error> {
     let shards = (0..source.shard_count()).into_par_iter().map(ShardId);
     let balances = Balances::new();
     let scan_shard = |shard| {
@@ -68,8 +74,8 @@ pub fn check_records<S: RecordSource>(source: &S) -> Result<Report, S::Error> {
     let mut buckets = balances.list_unbalanced_buckets();
     if !buckets.is_empty() {
         source.check_unchanged()?;
-        report.is_truncated = buckets.len() > MAX_PROBLEMS;
-        buckets.truncate(MAX_PROBLEMS);
+        report.is_truncated = buckets.len() > max_count;
+        buckets.truncate(max_count);
         let evidence = EvidenceTable::new(buckets);
         shards.try_for_each(|shard| {
             source.scan_shard(shard, &mut |record| evidence.add_record(shard, record))
@@ -80,7 +86,6 @@ pub fn check_records<S: RecordSource>(source: &S) -> Result<Report, S::Error> {
     } else if !report.is_clean() {
         source.check_unchanged()?;
     }
-    report.is_truncated |= report.problems.len() > MAX_PROBLEMS;
-    report.problems.truncate(MAX_PROBLEMS);
+    report.truncate_problems(max_count);
     Ok(report)
 }

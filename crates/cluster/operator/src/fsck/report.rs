@@ -26,12 +26,18 @@ pub struct Problem {
     pub defect: Defect,
 }
 
+impl fmt::Display for Problem {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "inode {} (shard {}) {}", self.inode, self.inode.shard(), self.defect)
+    }
+}
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Defect {
     #[error("does not exist, but the entry {name:?} of directory {parent} refers to it")]
-    DanglingEntry { parent: InodeId, name: Name },
-    #[error("is an orphan: no entry refers to it")]
-    Orphan,
+    DanglingEntry { parent: InodeId, name: Name, kind: FileKind },
+    #[error("is an orphan: no entry refers to this {0}")]
+    Orphan(FileKind),
     #[error("is the root, but is not a linked directory")]
     MissingRoot,
     #[error("is a {stored}, but an entry calls it a {referenced}")]
@@ -78,6 +84,11 @@ impl Report {
         self.replicas.values().all(Result::is_ok)
     }
 
+    pub(super) fn truncate_problems(&mut self, max_count: usize) {
+        self.is_truncated |= self.problems.len() > max_count;
+        self.problems.truncate(max_count);
+    }
+
     /// The namespace is then not checked, because its scan could wait for the repair.
     pub(super) fn has_unrepaired_replica(&self) -> bool {
         self.replicas.values().any(|result| matches!(result, Err(VerificationError::Damaged(_))))
@@ -116,10 +127,11 @@ impl fmt::Display for Report {
             )?;
         }
         if self.has_unrepaired_replica() {
+            writeln!(formatter, "`flushline cluster discard-damage --shard N` names what is lost")?;
             return writeln!(formatter, "damaged: the namespace was not checked");
         }
-        for Problem { inode, defect } in &self.problems {
-            writeln!(formatter, "inode {inode} (shard {}) {defect}", inode.shard())?;
+        for problem in &self.problems {
+            writeln!(formatter, "{problem}")?;
         }
         if self.is_truncated {
             writeln!(formatter, "only the first {MAX_PROBLEMS} problems are listed")?;

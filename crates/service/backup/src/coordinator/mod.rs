@@ -79,7 +79,10 @@ pub enum AttemptError {
     UnsavedCut,
     #[error("no replica of shard {0} sends its snapshot")]
     NoSource(ShardId),
-    #[error("the replicas of shard {0} lost their snapshots, by a restart or for lack of space")]
+    #[error(
+        "the replicas of shard {0} lost their snapshots, by a restart, for lack of space or to damage; \
+         if `flushline cluster status` shows damage that stays, run `flushline cluster discard-damage --shard {0}`"
+    )]
     SnapshotsLost(ShardId),
     #[error("shard {0} was added")]
     ShardAdded(ShardId),

@@ -16,7 +16,8 @@ mod storage;
 use bytes::Bytes;
 use flushline_faults::{Limit, LimitName};
 use flushline_protocol::{
-    Append, Configuration, LogPosition, Lsn, ReplicaIndex, Term, VoteRequest, VoteResponse,
+    Append, Configuration, Invalidation, LogPosition, Lsn, ReplicaIndex, Term, VoteRequest,
+    VoteResponse,
 };
 use flushline_store::{HardState, LogEntry, Store};
 use raft::Raft;
@@ -25,7 +26,7 @@ use raft::eraftpb::{Entry, Message, MessageType};
 
 use self::configurations::ConfigurationLog;
 use self::storage::LogStorage;
-use crate::payload::decode_payload;
+use crate::payload::{decode_invalidation, decode_payload};
 use crate::{FlushedLsn, NodeConfig, NodeError, SavedPosition};
 
 /// An append exceeds this size only if it has a single entry.
@@ -190,12 +191,17 @@ impl RaftAdapter {
 
     /// Applies the first committed entry that is not yet applied. Returns its position and label.
     pub fn apply_next_entry(&mut self) -> Result<(SavedPosition, Bytes), NodeError> {
-        let log = &mut self.raft.raft_log;
+        let (own_id, log) = (self.raft.id, &mut self.raft.raft_log);
         assert!(log.applied < log.committed, "entry {} is not committed", log.applied + 1);
         log.applied += 1;
         let entry = log.store.get_entry(Lsn(log.applied)).expect("unapplied entries are retained");
         let entry = entry.clone();
         log.store.extend_backlog(&entry);
+        if let Some(Invalidation { keys, members }) = decode_invalidation(&entry.payload)
+            && members.into_iter().any(|member| to_raft_id(member) == own_id)
+        {
+            log.store.store.report_wrong_records(keys);
+        }
         let (label, batch) =
             decode_payload(entry.payload).ok_or(NodeError::MalformedEntry(entry.position))?;
         if let Some(configuration) = self.configurations.apply_entry(entry.position) {

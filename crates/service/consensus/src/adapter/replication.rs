@@ -122,7 +122,7 @@ impl RaftAdapter {
     /// Suspends appends to `peer`, and retains the entries after the returned snapshot.
     pub fn start_snapshot(&mut self, peer: ReplicaIndex) -> Snapshot {
         self.raft.mut_store().start_backlog();
-        let snapshot = self.store_mut().create_snapshot();
+        let snapshot = self.store_mut().create_snapshot_with_damage();
         self.discard_acknowledgements(peer);
         self.get_progress_mut(peer).become_snapshot(snapshot.position().lsn.0);
         snapshot

@@ -326,7 +326,7 @@ impl Leader {
                 }
             } else if (peer.has_requested_snapshot || context.raft.needs_snapshot(peer.index))
                 && peer.is_responsive(context)
-                && !context.raft.store().is_repairing()
+                && peer.can_take_snapshot(context)
             {
                 self.snapshot_count += 1;
                 let snapshot = context.raft.start_snapshot(peer.index);

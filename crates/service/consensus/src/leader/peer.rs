@@ -51,6 +51,14 @@ impl Peer {
         context.raft.get_acknowledged_lsn(self.index) >= base.max(Lsn(1))
     }
 
+    /// A learner gets no snapshot with damage, because the member that it replaces may have the last
+    /// good copy.
+    pub fn can_take_snapshot(&self, context: &Context) -> bool {
+        let store = context.raft.store();
+        let is_learner = context.membership().learners.contains_key(&self.index);
+        !store.is_repairing() || !is_learner && !store.has_unlocated_damage()
+    }
+
     /// Sends the new entries, or an empty append if only the read round is new. With `may_defer`, the
     /// entries of a follower that is current but not preferred wait for its next round.
     pub fn send_appends(&mut self, context: &mut Context, may_defer: bool) {

@@ -168,3 +168,41 @@ fn reads_continue_while_every_write_lacks_space() {
     (0..3).for_each(|index| cluster.apply_disk_fault(index, DriveFault::SetFull(false)));
     cluster.check_convergence();
 }
+
+#[test]
+fn snapshot_passes_on_a_range_without_a_good_copy_as_damage() {
+    let mut cluster = Cluster::new(10, 3, RECORD_COUNT);
+    cluster.wait_for_leader();
+    let invert_copies = |cluster: &mut Cluster| {
+        (0..2).for_each(|index| damage_table(cluster, index, 41, SectorDamage::Inverted))
+    };
+    invert_copies(&mut cluster);
+    cluster.power_off(2);
+    cluster.apply_disk_fault(2, DriveFault::Erase);
+    for _ in 0..2 {
+        cluster.start_all();
+        cluster.wait_until("the empty replica follows", |cluster| {
+            cluster.get_node(2).get_status().role == flushline_protocol::Role::Follower
+        });
+        assert!(get_integrity(&mut cluster, 2).damaged_count > 0);
+        cluster.check_progress();
+        cluster.power_off(2);
+    }
+    invert_copies(&mut cluster);
+    cluster.start_all();
+    cluster.check_convergence();
+}
+
+#[test]
+fn invalidation_makes_only_the_named_member_replace_its_records() {
+    let mut cluster = Cluster::start_serving(11, 3);
+    cluster.power_off(2);
+    let (keys, members) =
+        (KeyRange::for_key(b"initial150"), vec![cluster.replicas[2].config.index]);
+    let invalidation = flushline_protocol::Invalidation { keys, members };
+    cluster.get_node(0).propose_invalidation(&invalidation).unwrap();
+    cluster.start_all();
+    wait_for_repairs(&mut cluster, &[2]);
+    cluster.check_convergence();
+    assert_eq!([0, 1].map(|index| get_integrity(&mut cluster, index).repaired_count), [0, 0]);
+}

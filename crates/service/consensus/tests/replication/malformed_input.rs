@@ -71,6 +71,7 @@ impl MessageGenerator<'_> {
                 next_index: flag.then_some(index),
             },
             11 => ConsensusMessage::SnapshotChunk(SnapshotChunk {
+                damaged_ranges: Vec::new(),
                 term,
                 transfer_number: number,
                 position,

@@ -3,6 +3,7 @@
 //! Everything here is either unsaved or a cache of the store, and is dropped with the leadership.
 
 mod backup;
+mod corrections;
 mod exchanges;
 mod peers;
 mod reads;
@@ -21,8 +22,8 @@ use flushline_consensus::SavedPosition;
 use flushline_faults::{Limit, LimitName, Mutant};
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
-    ClientId, ConnectionId, InDoubtTransaction, Refusal, ReplicaId, ReplicaStatus, Request,
-    Timestamp,
+    ClientId, ConnectionId, CorrectionBatch, InDoubtTransaction, Refusal, ReplicaId, ReplicaStatus,
+    Request, Timestamp,
 };
 use flushline_store::ReadToken;
 
@@ -144,6 +145,16 @@ impl Leader {
         self.run_spawned_tasks(host);
     }
 
+    pub fn handle_corrections(
+        &mut self,
+        host: &mut Host,
+        connection: ConnectionId,
+        batch: CorrectionBatch,
+    ) {
+        self.scheduler.spawn_task(Task::Correct(connection, batch));
+        self.run_spawned_tasks(host);
+    }
+
     pub fn accept_rollback(&mut self, host: &mut Host, connection: Option<ConnectionId>) {
         self.scheduler.spawn_task(Task::AcceptRollback(connection));
         self.run_spawned_tasks(host);
@@ -241,6 +252,7 @@ impl Leader {
             Task::Evict(connection, client) => {
                 Evictor { host, state, scheduler }.run_eviction(*connection, *client)
             }
+            Task::Correct(connection, batch) => state.apply_corrections(host, *connection, batch),
             Task::ReclaimHandles { cursor } => {
                 Evictor { host, state, scheduler }.reclaim_handles(task_id, cursor)
             }
@@ -251,6 +263,7 @@ impl Leader {
                 let mut participant = self.as_participant(host);
                 let result = participant.start_peer_checks();
                 result
+                    .and_then(|()| participant.state.skip_abandoned_ids(participant.host))
                     .and_then(|()| participant.load_transactions(cursor))
                     .map(|()| self.is_loaded = true)
             }
@@ -366,9 +379,9 @@ impl Leader {
 fn interrupt_task(gate: &mut Gate, task: &Task) {
     match task {
         Task::Request(task) => gate.send_refusal(task.requester(), Refusal::Interrupted),
-        Task::Evict(connection, _) | Task::AcceptRollback(Some(connection)) => {
-            gate.interrupt_admin_request(*connection)
-        }
+        Task::Evict(connection, _)
+        | Task::Correct(connection, _)
+        | Task::AcceptRollback(Some(connection)) => gate.interrupt_admin_request(*connection),
         _ => {}
     }
 }

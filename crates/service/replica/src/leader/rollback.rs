@@ -13,7 +13,7 @@ use std::time::Duration;
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_namespace::value::decode_counter;
 use flushline_protocol::{
-    Effect, EntryLabel, InodeId, Lsn, MAX_GRANT_IDS, ReplicaId, Rollback, ShardId, Timestamp,
+    Effect, EntryLabel, Era, InodeId, Lsn, MAX_GRANT_IDS, ReplicaId, Rollback, ShardId, Timestamp,
     TransactionMessage, codec,
 };
 use flushline_random::derive_seed;
@@ -30,7 +30,7 @@ use crate::host::Host;
 
 /// Id grants wait only this long for the checks, so that an absent peer does not stop this shard.
 const GRANT_DELAY: Duration = Duration::from_secs(1);
-/// A leader that grants with a check pending first skips between this many ids and twice as many.
+/// A new era, or a grant with a check pending, skips between this many ids and twice as many.
 const MIN_SKIPPED_IDS: u64 = 1 << 38;
 /// From this inode number on, grants wait for the checks instead, so skips never use up the ids.
 const MAX_NUMBER_TO_SKIP: u64 = InodeId::GRANTED_NUMBER_LIMIT / 2;
@@ -143,13 +143,31 @@ impl ExecutedState {
         if Some(host.now) < detector.grant_time || next_number >= MAX_NUMBER_TO_SKIP {
             return Err(Stop::Wait(Wait::PeerCheck));
         }
-        // The count varies, because the lost entries may include a skip from the same number.
+        self.skip_random_ids(host, None)?;
+        self.rollback_detector.has_skipped_ids = true;
+        Ok(())
+    }
+
+    /// Once per era, skips the ids that an abandoned history may have granted. Clients that hold those
+    /// can then use them.
+    pub fn skip_abandoned_ids(&mut self, host: &mut Host) -> TaskResult {
+        let (era, key) = (host.node.term().era(), Key::new(Table::GrantEra));
+        if era == Era(0) || self.overlay.read_record(host.node.store_mut(), &key)? == Some(era) {
+            return Ok(());
+        }
+        self.skip_random_ids(host, Some(era))
+    }
+
+    /// The count varies, because the lost entries may include a skip from the same number.
+    fn skip_random_ids(&mut self, host: &mut Host, new_era: Option<Era>) -> TaskResult {
+        let next_number = self.read_next_number(host)?;
         let count = MIN_SKIPPED_IDS + derive_seed(host.now.0, 0) % MIN_SKIPPED_IDS;
+        let count = count.min(InodeId::GRANTED_NUMBER_LIMIT.saturating_sub(next_number) / 2);
         let effect =
             Effect::SetNextNumber { shard: host.config.shard, number: next_number + count };
-        let draft = self.draft_entry(host, &[effect])?;
+        let mut draft = self.draft_entry(host, &[effect])?;
+        new_era.inspect(|era| draft.put(&Key::new(Table::GrantEra), era));
         self.append_entry(host, &EntryLabel::IdsSkipped(count), draft);
-        self.rollback_detector.has_skipped_ids = true;
         Ok(())
     }
 

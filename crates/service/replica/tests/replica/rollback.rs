@@ -51,9 +51,6 @@ fn a_restored_shard_stops_until_the_operator_accepts_the_loss() {
             assert!(cluster.get_status(1 - shard).is_serving);
             cluster.restart_shard(shard);
         }
-        let reply = cluster.call_admin(shard, AdminRequest::AcceptRollback);
-        assert!(matches!(reply, Some(AdminReply::Refused(_))), "{reply:?}");
-        assert_eq!(cluster.get_status(shard).log.frontier.term.era().0, 1);
         assert_eq!(cluster.call_admin(shard, AdminRequest::AcceptRollback), Some(AdminReply::Done));
         assert!(create_directory(&mut cluster, 3) > lost_id);
         if shard == 1 {
@@ -113,4 +110,18 @@ fn a_restored_shard_repeats_no_id_while_its_peer_is_absent() {
         assert_eq!(request_id_grant(&mut cluster, client + 10).0, id.0 + 1);
         granted_ids.push(id);
     }
+}
+
+#[test]
+fn only_the_first_leader_of_an_era_skips_ids() {
+    let mut cluster = Cluster::start(2);
+    let first_id = request_id_grant(&mut cluster, 1);
+    for _ in 0..2 {
+        cluster.call_admin(1, AdminRequest::StartEra { after: Era(0) });
+        assert_eq!(cluster.get_status(1).log.frontier.term.era(), Era(1));
+    }
+    let second_id = request_id_grant(&mut cluster, 2);
+    assert!(second_id.0 - first_id.0 > 1 << 38);
+    cluster.restart_shard(1);
+    assert_eq!(request_id_grant(&mut cluster, 3).0, second_id.0 + 1);
 }

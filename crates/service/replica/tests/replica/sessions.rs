@@ -147,3 +147,26 @@ fn idle_sessions_are_released_and_late_copies_are_refused() {
     // This session was never released, so it accepts a request of any age.
     assert_succeeded(&cluster.call(build_request(2, 2, build_unlink("g"))));
 }
+
+#[test]
+fn only_the_oldest_evictions_for_a_timeout_are_forgotten() {
+    let (mut cluster, inode) = (Cluster::start(1), InodeId(10));
+    let build_open = |client| build_request(client, 2, Operation::Open { inode, access: 4 });
+    assert_succeeded(&cluster.call(build_request(1, 1, build_create(ROOT, "f", 10))));
+    for clients in [1..=2, 3..=RETAINED_EVICTIONS + 2] {
+        for client in clients {
+            let sent_after = Some(cluster.get_status(0).log.frontier.lsn);
+            assert_succeeded(&cluster.call(Request { sent_after, ..build_open(client) }));
+        }
+        cluster.run_for(2 * SESSION_TIMEOUT);
+        let reply = cluster.call_admin(0, AdminRequest::EvictClient(ClientId(2)));
+        assert_eq!(reply, Some(AdminReply::Done));
+    }
+    cluster.run_for(3 * SESSION_RELEASE_TIMEOUT);
+    let mut is_evicted = |client| {
+        cluster.call(build_request(client, 3, Operation::Getattr { inode }))
+            == [Err(Refusal::Evicted)]
+    };
+    assert_eq!([1, 2, 3].map(&mut is_evicted), [false, true, true]);
+    assert_eq!(cluster.call(build_open(1)), [Err(Refusal::Evicted)], "a late copy executed");
+}

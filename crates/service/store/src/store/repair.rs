@@ -15,6 +15,8 @@
 //! Blocks with overlapping ranges are repaired and dropped together: dropping only a
 //! newer one could expose an outdated record if the older one became readable again.
 
+mod discard;
+
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 
@@ -149,6 +151,15 @@ impl Store {
     /// Whether some reads wait for [`ReadToken::REPAIR`].
     pub fn is_repairing(&self) -> bool {
         self.repairs.count_damaged() > 0
+    }
+
+    /// Whether [`Self::list_damaged_ranges`] is incomplete for the moment.
+    pub fn has_unlocated_damage(&self) -> bool {
+        !self.repairs.unlocated.is_empty()
+    }
+
+    pub fn list_damaged_ranges(&self) -> Vec<KeyRange> {
+        self.repairs.iter_ranges().cloned().collect()
     }
 
     /// Returns the cause of a [`ReadToken::REPAIR`].

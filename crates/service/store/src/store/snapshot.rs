@@ -31,6 +31,7 @@ pub struct Snapshot {
     keys: KeyRange,
     /// An error if `keys` had records that are known to be wrong.
     readability: Result<(), CacheMiss>,
+    damaged_ranges: Vec<KeyRange>,
     chunk: BlockBuilder,
     chunk_count: u64,
 }
@@ -38,6 +39,11 @@ pub struct Snapshot {
 impl Snapshot {
     pub fn position(&self) -> LogPosition {
         self.position
+    }
+
+    /// The ranges in which records may be missing or outdated.
+    pub fn damaged_ranges(&self) -> &[KeyRange] {
+        &self.damaged_ranges
     }
 
     /// A snapshot of the whole tree can be visited again, in any range.
@@ -85,6 +91,16 @@ impl Store {
         self.create_range_snapshot(KeyRange::default())
     }
 
+    /// Like `create_snapshot`, but it skips the known damage instead of failing at it.
+    pub fn create_snapshot_with_damage(&mut self) -> Snapshot {
+        Snapshot {
+            dropped_blocks: self.collect_unreadable_blocks(),
+            readability: Ok(()),
+            damaged_ranges: self.list_damaged_ranges(),
+            ..self.create_snapshot()
+        }
+    }
+
     /// Like `create_snapshot` for the records in `keys`. It copies those of the memtable, and so
     /// causes no checkpoint.
     pub fn create_range_snapshot(&mut self, keys: KeyRange) -> Snapshot {
@@ -98,6 +114,7 @@ impl Store {
             dropped_blocks: self.tree.dropped_blocks.clone(),
             incarnation: self.committer.superblock.incarnation,
             readability: self.repairs.check_readable(|wrong| wrong.overlaps(&keys)),
+            damaged_ranges: Vec::new(),
             keys,
             chunk: BlockBuilder::default(),
             chunk_count: 0,

@@ -278,3 +278,38 @@ fn wrong_records_are_not_read_until_they_are_replaced() {
     store.run_until_idle().unwrap();
     assert_eq!(list_keys(&mut store), Ok(Vec::from_iter((0..10).chain([21]))));
 }
+
+/// The damaged block is in a small, newer run, so its range spans records that the older run has.
+#[test]
+fn discard_exposes_no_outdated_record_and_keeps_those_that_lookups_return() {
+    const NEW_VALUE: [u8; 16] = *b"overwritten-here";
+    let (mut store, mut batch) = (load_store(KEY_COUNT), WriteBatchBuilder::default());
+    let [first, deleted, last] = [10u64, 200, 390].map(u64::to_be_bytes);
+    batch.put(&first, &NEW_VALUE);
+    batch.delete(&deleted);
+    batch.put(&last, &NEW_VALUE);
+    crate::fixture::apply_batch(&mut store.store, batch);
+    store.store.request_checkpoint();
+    store.run_until_idle().unwrap();
+    let (mut tables, table_offset) = (vec![0; 1 << 20], 4096 + build_config().log_bytes);
+    store.device.read_at(table_offset, &mut tables).unwrap();
+    let index = tables.windows(NEW_VALUE.len()).position(|bytes| bytes == NEW_VALUE).unwrap();
+    flip_bit(&mut store.device, table_offset + index as u64);
+    let mut store = BlockingStore::open(store.device, build_config()).unwrap();
+    run_scrub(&mut store);
+    store.run_until_idle().unwrap();
+
+    let mut is_readable = |key: &u64| store.retry_read(|it| it.get(&key.to_be_bytes())).is_ok();
+    let readable_keys = Vec::from_iter((0..KEY_COUNT).filter(&mut is_readable));
+    assert!(readable_keys.len() > 380 && [10, 200, 390].iter().all(|key| !is_readable(key)));
+    let replacements = [last, 20u64.to_be_bytes()].map(|key| (key.to_vec(), VALUE.to_vec()));
+    while !store.retry_read(|it| it.run_discard_step(&KeyRange::default(), &replacements)).unwrap()
+    {
+        store.run_until_idle().unwrap();
+    }
+    store.run_until_idle().unwrap();
+    let mut store = BlockingStore::open(store.device, build_config()).unwrap();
+    let mut expected_keys = [readable_keys, vec![390]].concat();
+    expected_keys.sort_unstable();
+    assert_eq!(list_keys(&mut store), Ok(expected_keys));
+}

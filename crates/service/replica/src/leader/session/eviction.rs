@@ -9,6 +9,7 @@ use flushline_protocol::{
     SESSION_TIMEOUT,
 };
 
+use super::replies::read_eviction_count;
 use crate::gate::Message;
 use crate::host::Host;
 use crate::leader::scheduler::Scheduler;
@@ -20,6 +21,14 @@ use crate::leader::state::ExecutedState;
 /// The most handles or live clients that one run of the reclaiming task visits.
 const MAX_RECLAIM_STEPS: Limit<usize> = Limit::new(LimitName::ReclaimSteps, 256);
 
+#[derive(Clone, Copy, Debug)]
+enum Cause {
+    /// Only this eviction is permanent.
+    Operator,
+    /// The client has open handles, and has been silent for [`SESSION_TIMEOUT`].
+    Timeout,
+}
+
 pub struct Evictor<'a> {
     pub host: &'a mut Host,
     pub state: &'a mut ExecutedState,
@@ -28,19 +37,27 @@ pub struct Evictor<'a> {
 
 impl Evictor<'_> {
     pub fn run_eviction(&mut self, connection: ConnectionId, client: ClientId) -> TaskResult {
-        self.evict_client(client, "an operator requested it")?;
+        self.evict_client(client, Cause::Operator)?;
         self.host.send_when_all_saved(Message::AdminDone(connection));
         self.scheduler.start_reclaiming();
         Ok(())
     }
 
-    fn evict_client(&mut self, client: ClientId, reason: &str) -> TaskResult {
-        if !self.state.load_session(self.host, client)?.is_evicted {
-            let mut draft = self.state.draft_entry(self.host, &[])?;
-            self.state.sessions.record_eviction(&mut draft, client);
-            self.state.append_entry(self.host, &EntryLabel::Evicted(client), draft);
-            tracing::info!(%client, reason, "evicted a client");
-        }
+    fn evict_client(&mut self, client: ClientId, cause: Cause) -> TaskResult {
+        let session = self.state.load_session(self.host, client)?;
+        let label = match (session.is_evicted, session.eviction_number, cause) {
+            (false, ..) => EntryLabel::Evicted(client),
+            (true, Some(_), Cause::Operator) => EntryLabel::Internal,
+            (true, ..) => return Ok(()),
+        };
+        let eviction_number = match cause {
+            Cause::Operator => None,
+            Cause::Timeout => Some(read_eviction_count(self.host, &self.state.overlay)? + 1),
+        };
+        let mut draft = self.state.draft_entry(self.host, &[])?;
+        self.state.sessions.record_eviction(&mut draft, client, eviction_number);
+        self.state.append_entry(self.host, &label, draft);
+        tracing::info!(%client, ?cause, "evicted a client");
         Ok(())
     }
 
@@ -55,7 +72,7 @@ impl Evictor<'_> {
             let Some((client, inode, sequence)) = next_handle else { return Ok(()) };
             let session = self.state.load_session(self.host, client)?;
             if session.is_evicted || self.host.now - session.active_at >= SESSION_TIMEOUT {
-                self.evict_client(client, "it has open handles and its session timed out")?;
+                self.evict_client(client, Cause::Timeout)?;
                 self.close_handle(task_id, inode, RequestId { client, sequence })?;
                 *cursor = prefix.clone().with_integer(client.0).with_integer(inode.0);
             } else if let Some(next_client) = client.0.checked_add(1) {

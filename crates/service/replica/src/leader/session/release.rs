@@ -1,4 +1,4 @@
-//! Deletes the reply records of clients that have gone silent.
+//! Deletes the reply records of clients that have gone silent, and the oldest records of evictions.
 //!
 //! Invariant: every deleted record was written at or below the shard's release watermark. A request
 //! names an LSN below any record that it can have, so a session that began after a release refuses
@@ -10,9 +10,11 @@ use std::time::Duration;
 
 use flushline_faults::{Limit, LimitName};
 use flushline_namespace::key::{Key, Table, decode_integer};
-use flushline_protocol::{ClientId, EntryLabel, Lsn, SESSION_RELEASE_TIMEOUT, Timestamp};
+use flushline_protocol::{
+    ClientId, EntryLabel, Lsn, RETAINED_EVICTIONS, SESSION_RELEASE_TIMEOUT, Timestamp,
+};
 
-use super::replies::{Session, read_release_watermark};
+use super::replies::{Session, read_eviction_count, read_release_watermark};
 use crate::host::Host;
 use crate::leader::scheduler::tasks::{Stop, TaskResult, Wait};
 use crate::leader::state::ExecutedState;
@@ -54,10 +56,13 @@ pub fn release_sessions(
         let Some(client) = next_client else { return Ok(()) };
         if !state.sessions.is_cached(client) {
             let (session, last_lsn) = Session::read(host, &mut state.overlay, client)?;
-            if let Some(last_lsn) = last_lsn.filter(|lsn| *lsn <= max_lsn) {
+            let eviction_count = read_eviction_count(host, &state.overlay)?;
+            let is_retained =
+                session.eviction_number.is_some_and(|it| it + RETAINED_EVICTIONS > eviction_count);
+            if let Some(last_lsn) = last_lsn.filter(|lsn| *lsn <= max_lsn && !is_retained) {
                 let watermark = read_release_watermark(host, &state.overlay)?.max(last_lsn);
                 let mut draft = state.draft_entry(host, &[])?;
-                session.delete_all_slots(&mut draft, client);
+                session.delete_all_records(&mut draft, client);
                 draft.put(&Key::new(Table::ReleaseWatermark), &watermark);
                 state.append_entry(host, &EntryLabel::Released(client), draft);
             }

@@ -41,6 +41,8 @@ pub struct ReplyRecord {
 #[derive(Default)]
 pub struct Session {
     pub is_evicted: bool,
+    /// Counts the shard's evictions for a timeout up to this one. `None` if the eviction is permanent.
+    pub eviction_number: Option<u64>,
     /// The last request, or the time at which this leader loaded the session.
     pub active_at: Timestamp,
     acknowledged_below: Sequence,
@@ -52,7 +54,7 @@ pub struct Session {
 }
 
 impl Session {
-    /// Returns the stored session of `client`, and the LSN of its last reply record.
+    /// Returns the stored session of `client`, and the LSN of its last record that can be released.
     pub fn read(
         host: &mut Host,
         overlay: &mut Overlay,
@@ -123,7 +125,10 @@ impl Session {
             || request.id.sequence == self.acknowledged_below
     }
 
-    pub fn delete_all_slots(&self, draft: &mut DraftEntry, client: ClientId) {
+    pub fn delete_all_records(&self, draft: &mut DraftEntry, client: ClientId) {
+        if self.is_evicted {
+            draft.delete(&build_session_key(client));
+        }
         for slot in 0..self.replies.len() + self.free_slots.len() {
             draft.delete(&build_session_key(client).with_integer(slot as u64));
         }
@@ -168,6 +173,10 @@ impl SessionLoad {
         overlay.scan(host.node.store_mut(), &prefix, &cursor.clone(), |key, value| {
             if key == &*prefix {
                 session.is_evicted = true;
+                if !value.is_empty() {
+                    let (number, lsn): (u64, Lsn) = codec::decode(value)?;
+                    (session.eviction_number, *last_lsn) = (Some(number), Some(lsn));
+                }
             } else {
                 let record: ReplyRecord;
                 (record, session.release_watermark) = codec::decode_extended(value)?;
@@ -198,6 +207,10 @@ pub fn read_release_watermark(host: &mut Host, overlay: &Overlay) -> TaskResult<
     Ok(overlay
         .read_record(host.node.store_mut(), &Key::new(Table::ReleaseWatermark))?
         .unwrap_or_default())
+}
+
+pub fn read_eviction_count(host: &mut Host, overlay: &Overlay) -> TaskResult<u64> {
+    Ok(overlay.read_record(host.node.store_mut(), &Key::new(Table::EvictionCount))?.unwrap_or(0))
 }
 
 impl Sessions {
@@ -270,12 +283,24 @@ impl Sessions {
         session.insert_reply(slot, record);
     }
 
-    /// Adds to `draft` the permanent rejection of `client` and the removal of its reply records.
-    pub fn record_eviction(&mut self, draft: &mut DraftEntry, client: ClientId) {
-        let session = self.get_loaded(client);
-        session.delete_all_slots(draft, client);
-        draft.put(&build_session_key(client), &());
-        *session = Session { is_evicted: true, active_at: session.active_at, ..Session::default() };
+    /// Adds to `draft` the rejection of `client` and the removal of its reply records.
+    pub fn record_eviction(
+        &mut self,
+        draft: &mut DraftEntry,
+        client: ClientId,
+        eviction_number: Option<u64>,
+    ) {
+        let (session, key) = (self.get_loaded(client), build_session_key(client));
+        session.delete_all_records(draft, client);
+        match eviction_number {
+            Some(number) => {
+                draft.put(&key, &(number, draft.position.lsn));
+                draft.put(&Key::new(Table::EvictionCount), &number);
+            }
+            None => draft.put(&key, &()),
+        }
+        let active_at = session.active_at;
+        *session = Session { is_evicted: true, eviction_number, active_at, ..Session::default() };
     }
 
     /// Drops idle sessions from memory, but not before those with open handles can be evicted.

@@ -1,0 +1,84 @@
+//! Requests with which an operator gives up records that have no good copy, and then corrects the
+//! namespace around them. `docs/integrity.md` describes both steps.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Child, FileTime, InodeId, KeyRange, LogPosition, Lsn, Name, ReplicaIndex};
+
+/// A store key and its value.
+pub type StoredRecord = (Vec<u8>, Vec<u8>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SalvageRequest {
+    ListDamage,
+    /// Reads a prefix of the range, without the records that a damaged block may have replaced.
+    ReadSurvivors(KeyRange),
+    /// Does one step of a repair of `keys` from the replica's own survivors. `Done` means that `keys`
+    /// needs no further step. Each of `replacements` is stored if its key cannot be read.
+    Discard {
+        keys: KeyRange,
+        replacements: Vec<StoredRecord>,
+    },
+    /// For the leader. The reply does not wait for the entry to be saved.
+    Invalidate(Invalidation),
+}
+
+/// A log entry. Each of `members` that applies it replaces its records in `keys` by those of a peer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invalidation {
+    pub keys: KeyRange,
+    pub members: Vec<ReplicaIndex>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SalvageReply {
+    /// The ranges are disjoint.
+    Damage {
+        applied: Lsn,
+        ranges: Vec<KeyRange>,
+    },
+    Survivors(SurvivorPage),
+    Appended(LogPosition),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SurvivorPage {
+    pub keys: KeyRange,
+    pub records: Vec<StoredRecord>,
+}
+
+/// It is refused unless the shard has executed nothing since `scanned`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CorrectionBatch {
+    pub scanned: Lsn,
+    pub time: FileTime,
+    pub corrections: Vec<Correction>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Correction {
+    SetLinkCount(InodeId, u32),
+    SetSize(InodeId, u64),
+    SetParent(InodeId, Option<InodeId>),
+    /// Sets the mode, uid and gid of a directory or a stripe, and creates it if it does not exist.
+    PutDirectory(InodeId, (u16, u32, u32)),
+    /// Also updates the counts of `parent`, which is the stripe of `name`.
+    SetEntry {
+        parent: InodeId,
+        name: Name,
+        child: Option<Child>,
+    },
+}
+
+impl Correction {
+    /// Returns the inode whose shard stores the corrected records.
+    pub fn owner(&self) -> InodeId {
+        match *self {
+            Self::SetLinkCount(id, _)
+            | Self::SetSize(id, _)
+            | Self::SetParent(id, _)
+            | Self::PutDirectory(id, _)
+            | Self::SetEntry { parent: id, .. } => id,
+        }
+    }
+}

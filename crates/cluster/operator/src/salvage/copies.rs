@@ -1,0 +1,136 @@
+//! Reads a shard from whichever replica has each range intact.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use flushline_agent::AgentError;
+use flushline_protocol::{
+    AdminReply, AdminRequest, KeyBound, KeyRange, ReplicaId, SalvageReply, SalvageRequest, ShardId,
+};
+use flushline_transport::BlockingConnection;
+
+use crate::Operator;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub type Visitor<'a> = &'a mut dyn FnMut(&[u8], &[u8]);
+
+/// The replicas of one shard that answer and have data.
+pub struct ShardCopies {
+    /// The most advanced first.
+    members: Vec<Member>,
+    /// The member whose survivors stand for the lost ranges.
+    source_index: usize,
+}
+
+struct Member {
+    replica: ReplicaId,
+    connection: BlockingConnection,
+    damaged_ranges: Vec<KeyRange>,
+}
+
+impl Member {
+    fn scan_survivors(&mut self, mut keys: KeyRange, visit: Visitor) -> Result<(), AgentError> {
+        while !keys.is_empty() {
+            let request = AdminRequest::Salvage(SalvageRequest::ReadSurvivors(keys.clone()));
+            let page = match self.connection.call(&request, READ_TIMEOUT) {
+                Ok(AdminReply::Salvage(SalvageReply::Survivors(page))) => page,
+                result => {
+                    return Err(AgentError::Failed(format!(
+                        "{} answered a scan with {result:?}; repeat the command",
+                        self.replica
+                    )));
+                }
+            };
+            page.records.iter().for_each(|(key, value)| visit(key, value));
+            let KeyBound::Before(next_key) = page.keys.end else { break };
+            keys.start = next_key;
+        }
+        Ok(())
+    }
+
+    /// Returns whether `key` is damaged, and where that changes.
+    fn find_segment(&self, key: &[u8]) -> (bool, KeyBound) {
+        let later_ranges = self.damaged_ranges.iter().filter(|keys| keys.end.is_above(key));
+        match later_ranges.min_by_key(|keys| &keys.start) {
+            Some(keys) if keys.contains(key) => (true, keys.end.clone()),
+            Some(keys) => (false, KeyBound::Before(keys.start.clone())),
+            None => (false, KeyBound::Unbounded),
+        }
+    }
+}
+
+impl ShardCopies {
+    pub fn connect(operator: &Operator, shard: ShardId) -> Result<Self, AgentError> {
+        let request = AdminRequest::Salvage(SalvageRequest::ListDamage);
+        let replies = operator.deployment.call_servers(
+            operator.list_replicas(shard),
+            &request,
+            STATUS_TIMEOUT,
+        )?;
+        let mut members = Vec::new();
+        for (replica, reply) in replies {
+            if let AdminReply::Salvage(SalvageReply::Damage { applied, ranges }) = reply {
+                let connection = operator.deployment.create_server_connection(replica)?;
+                members.push((applied, Member { replica, connection, damaged_ranges: ranges }));
+            }
+        }
+        if members.is_empty() {
+            return Err(AgentError::Failed(format!(
+                "no replica of shard {shard} answers and has data; see `flushline cluster status`"
+            )));
+        }
+        members.sort_by_key(|(applied, _)| Reverse(*applied));
+        Ok(Self { members: members.into_iter().map(|(_, it)| it).collect(), source_index: 0 })
+    }
+
+    pub fn has_member(&self, replica: ReplicaId) -> bool {
+        self.members.iter().any(|member| member.replica == replica)
+    }
+
+    /// Returns the keys that are damaged on every member, in ascending order.
+    pub fn list_lost_ranges(&self) -> Vec<KeyRange> {
+        let mut lost_ranges = vec![KeyRange::default()];
+        for Member { damaged_ranges, .. } in &self.members {
+            let intersect_damage = |lost: KeyRange| {
+                damaged_ranges.iter().filter_map(move |keys| keys.intersect(&lost))
+            };
+            lost_ranges = lost_ranges.into_iter().flat_map(intersect_damage).collect();
+        }
+        lost_ranges.sort_by(|left, right| left.start.cmp(&right.start));
+        lost_ranges
+    }
+
+    /// Selects the member with the most survivors. A repeated command selects the same one.
+    pub fn select_source(&mut self, lost_ranges: &[KeyRange]) -> Result<ReplicaId, AgentError> {
+        let mut ranks = Vec::new();
+        for (index, member) in self.members.iter_mut().enumerate() {
+            let mut survivor_count = 0u64;
+            for keys in lost_ranges {
+                member.scan_survivors(keys.clone(), &mut |_, _| survivor_count += 1)?;
+            }
+            ranks.push((Reverse(survivor_count), member.replica, index));
+        }
+        let (_, replica, index) = ranks.into_iter().min().expect("members is not empty");
+        self.source_index = index;
+        Ok(replica)
+    }
+
+    /// Visits the records in `keys` that remain after a discard.
+    pub fn scan_range(&mut self, mut keys: KeyRange, visit: Visitor) -> Result<(), AgentError> {
+        while !keys.is_empty() {
+            let segments =
+                Vec::from_iter(self.members.iter().map(|it| it.find_segment(&keys.start)));
+            let intact_index = segments.iter().position(|(is_damaged, _)| !is_damaged);
+            let end =
+                segments.into_iter().map(|(_, end)| end).fold(keys.end.clone(), KeyBound::min);
+            let segment = KeyRange { start: keys.start, end: end.clone() };
+            self.members[intact_index.unwrap_or(self.source_index)]
+                .scan_survivors(segment, visit)?;
+            let KeyBound::Before(next_key) = end else { break };
+            keys.start = next_key;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,245 @@
+//! Translates the lost key ranges of one shard into the files and directories that they affect.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fmt;
+
+use flushline_agent::AgentError;
+use flushline_backup::skip_inode_numbers;
+use flushline_namespace::key::{Key, Table, decode_integer};
+use flushline_namespace::value::{decode_entry, decode_inode, encode_counters};
+use flushline_protocol::{
+    Child, FileKind, InodeId, KeyBound, KeyRange, Name, ShardId, StoredRecord, codec,
+};
+
+use super::copies::{ShardCopies, Visitor};
+use crate::Operator;
+
+#[derive(Debug)]
+pub enum Loss {
+    Inode {
+        path: String,
+        kind: FileKind,
+    },
+    /// The count is unknown if the directory's inode is lost too.
+    Names {
+        path: String,
+        count: Option<u64>,
+    },
+    InternalRecords,
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Inode { path, kind: FileKind::Directory } => {
+                write!(formatter, "lost the attributes of directory {path}")
+            }
+            Self::Inode { path, kind } => write!(formatter, "lost {kind} {path}"),
+            Self::Names { path, count: Some(count) } => {
+                write!(formatter, "lost {count} names in {path}")
+            }
+            Self::Names { path, count: None } => write!(formatter, "may have lost names in {path}"),
+            Self::InternalRecords => formatter.write_str(
+                "may have lost open handles, replies or transactions; restart all clients",
+            ),
+        }
+    }
+}
+
+pub(super) struct LossSurvey<'a> {
+    operator: &'a Operator<'a>,
+    shard: ShardId,
+    lost_ranges: &'a [KeyRange],
+    copies: BTreeMap<ShardId, ShardCopies>,
+    /// The inodes in `lost_ranges` that survive, in ascending order.
+    surviving_inodes: Vec<InodeId>,
+    paths: BTreeMap<InodeId, String>,
+}
+
+fn get_table_range(table: Table) -> KeyRange {
+    KeyRange { start: Key::new(table).to_vec(), end: KeyBound::Before(vec![table as u8 + 1]) }
+}
+
+fn get_directory_range(directory: InodeId) -> KeyRange {
+    let start = Key::for_directory(directory);
+    // No name is as long as this suffix.
+    KeyRange { start: start.to_vec(), end: KeyBound::after(&start.with_bytes(&[0xff; 256])) }
+}
+
+/// Returns the id after the table byte of a key or a bound, which may end early.
+fn decode_id(key: &[u8]) -> InodeId {
+    InodeId(decode_integer(&[key, &[0; 9]].concat(), 0).expect("the padding holds an integer"))
+}
+
+fn join_path(parent_path: &str, name: &Name) -> String {
+    format!("{}/{name}", parent_path.trim_end_matches('/'))
+}
+
+impl<'a> LossSurvey<'a> {
+    pub fn new(
+        operator: &'a Operator<'a>,
+        shard: ShardId,
+        mut copies: ShardCopies,
+        lost_ranges: &'a [KeyRange],
+    ) -> Result<Self, AgentError> {
+        let (inode_keys, mut surviving_inodes) = (get_table_range(Table::Inode), Vec::new());
+        for keys in lost_ranges.iter().filter_map(|keys| keys.intersect(&inode_keys)) {
+            copies.scan_range(keys, &mut |key, _| surviving_inodes.push(decode_id(key)))?;
+        }
+        let (copies, paths) = ([(shard, copies)].into(), [(InodeId::ROOT, "/".into())].into());
+        Ok(Self { operator, shard, lost_ranges, copies, surviving_inodes, paths })
+    }
+
+    pub fn list_losses(&mut self) -> Result<Vec<Loss>, AgentError> {
+        let (mut losses, lost_inodes) = (Vec::new(), self.find_lost_inodes()?);
+        for (path, child) in lost_inodes {
+            let has_lost_names = child.id.iter_stripes().any(|stripe| {
+                self.is_inode_lost(stripe) && self.overlaps_loss(&get_directory_range(stripe))
+            });
+            losses.push(Loss::Inode { path: path.clone(), kind: child.kind });
+            losses.extend(has_lost_names.then_some(Loss::Names { path, count: None }));
+        }
+        let entry_keys = get_table_range(Table::Entry);
+        let mut missing_counts = BTreeMap::new();
+        for keys in self.lost_ranges.iter().filter_map(|keys| keys.intersect(&entry_keys)) {
+            missing_counts.extend(self.count_missing_names(&keys)?);
+        }
+        for (stripe, count) in missing_counts {
+            losses.push(Loss::Names {
+                path: self.find_path(stripe.to_directory())?,
+                count: Some(count),
+            });
+        }
+        let internal_keys =
+            KeyRange { start: Key::new(Table::Handle).to_vec(), ..Default::default() };
+        losses.extend(self.overlaps_loss(&internal_keys).then_some(Loss::InternalRecords));
+        Ok(losses)
+    }
+
+    /// Returns values for the shard's counters, if those are in a lost range.
+    pub fn rebuild_counters(&mut self) -> Result<Vec<StoredRecord>, AgentError> {
+        let tables = [Table::NextNumber, Table::InodeCount];
+        if !tables.into_iter().any(|table| self.overlaps_loss(&get_table_range(table))) {
+            return Ok(Vec::new());
+        }
+        let (shard, mut max_number, mut inode_count) = (self.shard, 0, 0);
+        self.scan_range(shard, get_table_range(Table::Inode), &mut |key, _| {
+            let id = decode_id(key).to_directory();
+            max_number =
+                max_number.max(if id.shard() == shard { id.to_granted().number() } else { 0 });
+            inode_count += 1;
+        })?;
+        let next_number = skip_inode_numbers(max_number + 1).unwrap_or(max_number + 1);
+        Ok(encode_counters(next_number, inode_count)
+            .map(|(key, value)| (key.to_vec(), value))
+            .into())
+    }
+
+    fn overlaps_loss(&self, keys: &KeyRange) -> bool {
+        self.lost_ranges.iter().any(|lost| lost.overlaps(keys))
+    }
+
+    fn is_inode_lost(&self, id: InodeId) -> bool {
+        id.shard() == self.shard
+            && self.lost_ranges.iter().any(|keys| keys.contains(&Key::for_inode(id)))
+            && self.surviving_inodes.binary_search(&id).is_err()
+    }
+
+    /// Reads the entries of all shards, because any of them can refer to a lost inode.
+    fn find_lost_inodes(&mut self) -> Result<Vec<(String, Child)>, AgentError> {
+        let mut lost_inodes = Vec::new();
+        if !self.overlaps_loss(&get_table_range(Table::Inode)) {
+            return Ok(lost_inodes);
+        }
+        if self.is_inode_lost(InodeId::ROOT) {
+            lost_inodes.push(("/".into(), Child { id: InodeId::ROOT, kind: FileKind::Directory }));
+        }
+        for shard in self.operator.deployment.get_state().topology.config().list_shards() {
+            let (mut copies, mut entries) = (self.take_copies(shard)?, Vec::new());
+            copies.scan_range(get_table_range(Table::Entry), &mut |key, value| {
+                if let Ok(entry) = decode_entry(key, value)
+                    && entry.child.id.iter_stripes().any(|id| self.is_inode_lost(id))
+                {
+                    entries.push((decode_id(key).to_directory(), entry));
+                }
+            })?;
+            self.copies.insert(shard, copies);
+            for (parent, entry) in entries {
+                lost_inodes.push((join_path(&self.find_path(parent)?, &entry.name), entry.child));
+            }
+        }
+        Ok(lost_inodes)
+    }
+
+    /// Compares the size of each directory whose entries reach into `keys` with those that survive.
+    fn count_missing_names(
+        &mut self,
+        keys: &KeyRange,
+    ) -> Result<BTreeMap<InodeId, u64>, AgentError> {
+        let last_id = match keys.end.as_key() {
+            Some(end) if end[0] == Table::Entry as u8 => decode_id(end),
+            _ => InodeId(u64::MAX),
+        };
+        let first_id = decode_id(&keys.start);
+        let (start, end) = (Key::for_inode(first_id), KeyBound::after(&Key::for_inode(last_id)));
+        let mut counts = BTreeMap::new();
+        self.scan_range(self.shard, KeyRange { start: start.to_vec(), end }, &mut |key, value| {
+            let attributes = decode_inode(decode_id(key), value).map(|inode| inode.attributes);
+            let directory = attributes.ok().filter(|it| it.kind == FileKind::Directory);
+            counts.extend(directory.map(|directory| (directory.id, directory.size)));
+        })?;
+        let entry_keys =
+            KeyRange { end: get_directory_range(last_id).end, ..get_directory_range(first_id) };
+        self.scan_range(self.shard, entry_keys, &mut |key, _| {
+            counts.entry(decode_id(key)).and_modify(|count| *count = count.saturating_sub(1));
+        })?;
+        counts.retain(|_, count| *count > 0);
+        Ok(counts)
+    }
+
+    /// A path starts at the id of an ancestor whose own name or parent pointer is lost.
+    fn find_path(&mut self, directory: InodeId) -> Result<String, AgentError> {
+        let (mut ancestor, mut descendants) = (directory, Vec::new());
+        while let Entry::Vacant(entry) = self.paths.entry(ancestor) {
+            entry.insert(format!("<inode {ancestor}>"));
+            let Some((parent, name)) = self.find_name(ancestor)? else { break };
+            descendants.push((std::mem::replace(&mut ancestor, parent), name));
+        }
+        let mut path = self.paths[&ancestor].clone();
+        for (id, name) in descendants.into_iter().rev() {
+            path = join_path(&path, &name);
+            self.paths.insert(id, path.clone());
+        }
+        Ok(path)
+    }
+
+    fn find_name(&mut self, directory: InodeId) -> Result<Option<(InodeId, Name)>, AgentError> {
+        let (mut parent, mut name) = (None::<InodeId>, None);
+        let pointer_key = KeyRange::for_key(&Key::for_parent(directory));
+        self.scan_range(directory.shard(), pointer_key, &mut |_, value| {
+            parent = codec::decode(value).ok()
+        })?;
+        for stripe in parent.into_iter().flat_map(InodeId::iter_stripes) {
+            self.scan_range(stripe.shard(), get_directory_range(stripe), &mut |key, value| {
+                let entry = decode_entry(key, value).ok().filter(|it| it.child.id == directory);
+                name = entry.map(|entry| entry.name).or(name.take());
+            })?;
+        }
+        Ok(parent.zip(name))
+    }
+
+    fn take_copies(&mut self, shard: ShardId) -> Result<ShardCopies, AgentError> {
+        self.copies.remove(&shard).map_or_else(|| ShardCopies::connect(self.operator, shard), Ok)
+    }
+
+    fn scan_range(
+        &mut self,
+        shard: ShardId,
+        keys: KeyRange,
+        visit: Visitor,
+    ) -> Result<(), AgentError> {
+        let copies = self.take_copies(shard)?;
+        self.copies.entry(shard).or_insert(copies).scan_range(keys, visit)
+    }
+}

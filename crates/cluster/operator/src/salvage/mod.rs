@@ -1,0 +1,102 @@
+//! `cluster discard-damage`: names and gives up the records of which no replica has a good copy.
+
+mod copies;
+mod losses;
+
+use std::time::Duration;
+
+use flushline_agent::AgentError;
+use flushline_protocol::{
+    AdminReply, AdminRequest, Invalidation, KeyRange, LogPosition, ReplicaId, SalvageReply,
+    SalvageRequest, ShardId, StoredRecord,
+};
+
+use self::copies::ShardCopies;
+pub use self::losses::Loss;
+use self::losses::LossSurvey;
+use crate::Operator;
+use crate::status::find_leader;
+use crate::verification::verify_replicas;
+
+/// A repair that gets no records for this long is taken to have no source.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct DiscardPlan {
+    /// The replica whose survivors all others take. `None` if every range has a good copy.
+    source: Option<ReplicaId>,
+    ranges: Vec<KeyRange>,
+    replacements: Vec<StoredRecord>,
+    pub losses: Vec<Loss>,
+    /// The members whose disks are not considered, because they do not answer or hold no data.
+    pub absent: Vec<ReplicaId>,
+}
+
+impl DiscardPlan {
+    pub fn count_lost_ranges(&self) -> usize {
+        self.ranges.len()
+    }
+}
+
+impl Operator<'_> {
+    /// Changes nothing.
+    pub fn plan_discard(&self, shard: ShardId) -> Result<DiscardPlan, AgentError> {
+        self.check_shard(shard)?;
+        let members = self.list_replicas(shard);
+        let connections = members.map(|id| Ok((id, self.deployment.create_server_connection(id)?)));
+        verify_replicas(connections.collect::<Result<_, AgentError>>()?, STALL_TIMEOUT);
+
+        let mut copies = ShardCopies::connect(self, shard)?;
+        let absent = self.list_replicas(shard).filter(|&id| !copies.has_member(id)).collect();
+        let ranges = copies.list_lost_ranges();
+        let mut plan =
+            DiscardPlan { source: None, ranges, replacements: vec![], losses: vec![], absent };
+        if !plan.ranges.is_empty() {
+            plan.source = Some(copies.select_source(&plan.ranges)?);
+            let mut survey = LossSurvey::new(self, shard, copies, &plan.ranges)?;
+            (plan.losses, plan.replacements) = (survey.list_losses()?, survey.rebuild_counters()?);
+        }
+        Ok(plan)
+    }
+
+    /// Returns once no replica that answers has any damage left.
+    pub fn discard_damage(&self, shard: ShardId, plan: &DiscardPlan) -> Result<(), AgentError> {
+        let Some(source) = plan.source else { return Ok(()) };
+        for keys in &plan.ranges {
+            if !plan.absent.is_empty() {
+                let members = plan.absent.iter().map(|replica| replica.index).collect();
+                self.save_invalidation(shard, Invalidation { keys: keys.clone(), members })?;
+            }
+            let (keys, replacements) = (keys.clone(), plan.replacements.clone());
+            let request = AdminRequest::Salvage(SalvageRequest::Discard { keys, replacements });
+            self.wait_until(shard, &format!("{source} to discard a range"), |_| {
+                self.try_request(source, &request).then_some(())
+            })?;
+        }
+        self.wait_until(shard, "the replicas to finish their repairs", |statuses| {
+            statuses.values().all(|status| status.log.integrity.damaged_count == 0).then_some(())
+        })?;
+        // A lost counter may have been just past an earlier skip, which only a random one avoids.
+        if plan.replacements.is_empty() { Ok(()) } else { self.start_era(shard) }
+    }
+
+    /// The copies of the absent members would contradict the survivors.
+    fn save_invalidation(
+        &self,
+        shard: ShardId,
+        invalidation: Invalidation,
+    ) -> Result<(), AgentError> {
+        let request = AdminRequest::Salvage(SalvageRequest::Invalidate(invalidation));
+        let mut appended = None::<LogPosition>;
+        self.wait_until(shard, "a leader to invalidate the absent copies", |statuses| {
+            let leader = find_leader(statuses, shard)?;
+            let log = &statuses[&leader].log;
+            if appended.is_none_or(|position| position.term != log.term) {
+                appended = match self.deployment.call_server(leader, request.clone()) {
+                    Ok(AdminReply::Salvage(SalvageReply::Appended(position))) => Some(position),
+                    _ => None,
+                };
+            }
+            (log.frontier.term == appended?.term && log.frontier >= appended?).then_some(())
+        })
+    }
+}

@@ -1,0 +1,107 @@
+//! Logs the corrections of `fsck --repair`.
+//!
+//! They take no locks. The scan that found them saw no transaction in doubt, and they are refused as
+//! soon as any other entry follows that scan.
+
+use flushline_namespace::key::Key;
+use flushline_namespace::value::{decode_child, decode_inode};
+use flushline_protocol::{
+    Attributes, Child, ConnectionId, Correction, CorrectionBatch, Effect, EntryLabel, FileKind,
+    FileTime, Inode, InodeId,
+};
+
+use super::scheduler::tasks::TaskResult;
+use super::state::ExecutedState;
+use crate::gate::Message;
+use crate::host::Host;
+
+impl ExecutedState {
+    /// Appends one entry for each correction, and removes that from `batch`.
+    pub fn apply_corrections(
+        &mut self,
+        host: &mut Host,
+        connection: ConnectionId,
+        batch: &mut CorrectionBatch,
+    ) -> TaskResult {
+        while let Some(correction) = batch.corrections.first() {
+            let is_current = host.node.executed_position().lsn == batch.scanned;
+            let effects = self.list_effects(host, correction, batch.time)?;
+            let Some(effects) = effects.filter(|_| is_current) else {
+                host.gate.interrupt_admin_request(connection);
+                return Ok(());
+            };
+            let draft = self.draft_entry(host, &effects)?;
+            batch.scanned = self.append_entry(host, &EntryLabel::Internal, draft).lsn;
+            tracing::warn!(?correction, "corrected the namespace");
+            batch.corrections.remove(0);
+        }
+        host.send_when_all_saved(Message::AdminDone(connection));
+        Ok(())
+    }
+
+    /// Returns `None` if the inode that `correction` changes does not exist on this shard.
+    fn list_effects(
+        &self,
+        host: &mut Host,
+        correction: &Correction,
+        time: FileTime,
+    ) -> TaskResult<Option<Vec<Effect>>> {
+        let (id, store) = (correction.owner(), host.node.store_mut());
+        let stored = self.overlay.get(store, &Key::for_inode(id))?;
+        let stored = stored.map(|value| decode_inode(id, value)).transpose()?;
+        let update_inode = |mut inode: Inode, edit: &dyn Fn(&mut Attributes)| {
+            edit(&mut inode.attributes);
+            vec![Effect::UpdateInode(inode)]
+        };
+        Ok(Some(match (correction, stored) {
+            _ if id.shard() != host.config.shard => return Ok(None),
+            (&Correction::SetParent(_, parent), _) => {
+                vec![Effect::SetParent { directory: id, parent }]
+            }
+            (&Correction::PutDirectory(_, permissions), None) => {
+                vec![Effect::CreateInode(build_directory(id, permissions, time))]
+            }
+            (_, None) => return Ok(None),
+            (&Correction::PutDirectory(_, (mode, uid, gid)), Some(inode)) => {
+                update_inode(inode, &|it| (it.mode, it.uid, it.gid) = (mode & MODE_MASK, uid, gid))
+            }
+            (&Correction::SetLinkCount(_, link_count), Some(inode)) => {
+                update_inode(inode, &|it| it.link_count = link_count)
+            }
+            (&Correction::SetSize(_, size), Some(inode)) => {
+                update_inode(inode, &|it| it.size = size)
+            }
+            (&Correction::SetEntry { ref name, child, .. }, Some(_)) => {
+                let old = self.overlay.get(store, &Key::for_entry(id, name))?;
+                let old = old.map(|value| decode_child(id, value)).transpose()?;
+                let count_links = |child: Option<Child>| {
+                    i8::from(child.is_some_and(|child| child.kind == FileKind::Directory))
+                };
+                let size_change = i8::from(child.is_some()) - i8::from(old.is_some());
+                let link_change = count_links(child) - count_links(old);
+                vec![
+                    Effect::SetEntry { parent: id, name: name.clone(), child },
+                    Effect::UpdateContents { directory: id, time, size_change, link_change },
+                ]
+            }
+        }))
+    }
+}
+
+const MODE_MASK: u16 = 0o7777;
+
+fn build_directory(id: InodeId, (mode, uid, gid): (u16, u32, u32), time: FileTime) -> Inode {
+    Inode::from(Attributes {
+        id,
+        kind: FileKind::Directory,
+        mode: mode & MODE_MASK,
+        uid,
+        gid,
+        link_count: 2,
+        size: 0,
+        device: 0,
+        atime: time,
+        mtime: time,
+        ctime: time,
+    })
+}

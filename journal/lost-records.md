@@ -1,0 +1,31 @@
+# Giving up records without a good copy
+
+One block that was damaged on all three replicas stopped every snapshot and backup for good. Three decisions followed. The
+options were compared on paper, and the last of each table was built.
+
+| What remains of a lost range | Objection |
+|---|---|
+| Nothing | A block of a small, new run can span the whole tree, so one sector would cost the shard. |
+| Whatever is readable without the block | Older runs bring back outdated modes and deleted names. |
+| The records that a lookup still returns | The filter's false positives cost about 1% of the older records that the block spans. |
+
+| How the replicas agree on it | Objection |
+|---|---|
+| Each drops its own blocks | Their tables differ, so their records would too. |
+| A log entry with the range's content | It needs range deletes in the log, and their replay after a crash. |
+| One replica answers its own repair request, and the others repair from it | An absent replica with a good copy must be told to replace it, which a log entry does. |
+
+| How the namespace becomes consistent | Objection |
+|---|---|
+| The discard writes replacement records | It cannot reach records outside the range, such as the size of a directory that lost names. |
+| The command unlinks the lost files as a client | It could remove a new file of the same name, and cannot name orphans. |
+| `fsck --repair` logs corrections, guarded by the scanned LSN | It needs an idle cluster. It also serves `accept-rollback`. |
+
+An era was the first way to fence that absent copy. It failed in one of three test runs: the paused replica found the new leader's
+first append in its socket, its log matched, and it kept its records. Eras fence logs, and this difference is not in the log.
+
+Snapshots now list their damaged ranges. The first version sent those to learners too, and an existing test showed the
+loss: the learner was promoted, and replaced the member with the last good copy. A learner therefore still waits.
+
+The simulator has no fault that destroys all copies, because the checker's model cannot tell which records share a block.
+`tests/cluster/damage.rs` covers the commands on real disks, and the mutant `snapshot-hides-damage` covers the snapshots.
