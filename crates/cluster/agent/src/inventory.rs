@@ -154,7 +154,9 @@ pub(crate) fn assign_replicas(
             .sort_by_key(|domain| (domain.get_replica_load(), Reverse(domain.get_leader_load())));
         let min_load = domains[0].get_replica_load();
         let tied_count = domains.partition_point(|domain| domain.get_replica_load() == min_load);
-        domains[..tied_count].rotate_right(1);
+        if domains[tied_count - 1].get_leader_load() < domains[0].get_leader_load() {
+            domains[..tied_count].rotate_right(1);
+        }
         let take_agent = |domain: &mut Domain| {
             domain.replica_count += 1;
             domain.agent_indexes[(domain.replica_count - 1) % domain.agent_indexes.len()]
