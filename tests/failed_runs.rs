@@ -149,3 +149,49 @@ fn exploration_recovers_with_the_mutant_of_the_run() {
     let directory = record_failed_seed(Mutant::StaleLogTail);
     run_in_directory(&directory, "explore failed --states 50", 1);
 }
+
+#[test]
+fn exploration_of_a_scenario_fails_only_with_its_mutant() {
+    let directory = tempfile::tempdir().unwrap();
+    let scenario = "set cluster.shards=1
+        set cluster.replicas=1
+        set store.batch_mutations=1
+        s0: stall-flush
+        c1: create /a --async
+        c2: create /b --async
+        c3: create /c --async
+        s0: power-off";
+    std::fs::write(directory.path().join("tail.scenario"), scenario).unwrap();
+    let is_failing = |seed: &u64| {
+        let arguments =
+            format!("scenario tail.scenario --mutant stale-log-tail --seed {seed} --output {seed}");
+        build_command(&arguments).current_dir(&directory).output().unwrap().status.code() == Some(1)
+    };
+    let run_path = format!("{}/1-tail", (0..100).find(is_failing).unwrap());
+    run_in_directory(&directory, &format!("explore {run_path}"), 1);
+
+    let report_path = directory.path().join(&run_path).join("report.json");
+    let report = std::fs::read_to_string(&report_path).unwrap();
+    std::fs::write(report_path, report.replace(" --mutant stale-log-tail", "")).unwrap();
+    run_in_directory(&directory, &format!("explore {run_path}"), 0);
+}
+
+#[test]
+fn leaked_lock_has_a_short_reproducer() {
+    let directory = tempfile::tempdir().unwrap();
+    let campaign = "store.preset = 'tiny'
+        namespace.files = 10
+        load.clients = 6
+        load.ops_per_s = 600
+        load.conflict_percent = 90
+        load.cross_shard_percent = 90
+        load.mix_percent = { create = 20, mkdir = 30, rmdir = 20, rename = 30 }
+        schedule.min_healthy_s = 0.05
+        faults = [{ kind = 'flush-stall', target = 'shard', duration_s = 0.2, killed_clients = 1 }]";
+    std::fs::write(directory.path().join("deaths.toml"), campaign).unwrap();
+    let arguments = "sim deaths.toml --seeds 0..20 --mutant waiter-leaks-lock --output failed";
+    run_in_directory(&directory, arguments, 1);
+    let arguments = "minimize failed --violation not-idle --timeout 900";
+    let scenario = run_in_directory(&directory, arguments, 0);
+    assert!(scenario.split_once("\n\n").unwrap().1.lines().count() <= MAX_STEP_COUNT, "{scenario}");
+}

@@ -40,8 +40,11 @@ pub(crate) struct PathOperation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PathAction {
     Stat,
-    /// Creates the component that was missing.
-    Create,
+    /// Creates the component that was missing, if less than this much of the path is missing. So a
+    /// mkdir that fails, or that is still pending, ends the repetitions.
+    Create {
+        max_missing_bytes: usize,
+    },
     /// Removes the symlink in the directory.
     Unlink,
     /// Renames the subdirectory away and back.
@@ -54,7 +57,8 @@ impl Generator {
     pub fn build_path_operation(&mut self) -> Submission {
         use PathAction::*;
         let random = &mut self.targets.random;
-        let actions = [(Stat, 12.0), (Create, 6.0), (Unlink, 0.5), (Rename, 1.0), (Chmod, 1.0)];
+        let create = Create { max_missing_bytes: usize::MAX };
+        let actions = [(Stat, 12.0), (create, 6.0), (Unlink, 0.5), (Rename, 1.0), (Chmod, 1.0)];
         let action = sample_weighted(random, actions.into_iter());
         let mut components = vec!["/paths"];
         for _ in 0..random.sample_below(MAX_DEPTH) {
@@ -80,13 +84,15 @@ impl Generator {
         action: PathAction,
         resolution: &Resolution,
     ) -> Vec<Submission> {
+        let missing = resolution.missing_component.as_ref();
         let child = resolution.result.ok().map(|target| target.child);
         let directory = child.filter(|it| it.kind == FileKind::Directory && it.id != InodeId::ROOT);
         let operations =
             match (action, directory.map(|child| child.id)) {
-                (PathAction::Create, _) => Vec::from_iter(
-                    resolution.missing_component.as_ref().and_then(|it| self.build_component(it)),
-                ),
+                (PathAction::Create { max_missing_bytes }, _) => {
+                    let missing = missing.filter(|it| it.path_suffix.len() < max_missing_bytes);
+                    Vec::from_iter(missing.and_then(|it| self.build_component(it)))
+                }
                 (PathAction::Unlink, Some(parent)) => {
                     vec![Operation::Unlink { parent, name: to_name(SYMLINK_NAME) }]
                 }
@@ -108,7 +114,8 @@ impl Generator {
                 }
                 _ => Vec::new(),
             };
-        if let [mkdir @ Operation::Mkdir { .. }] = &operations[..] {
+        if let ([mkdir @ Operation::Mkdir { .. }], Some(missing)) = (&operations[..], missing) {
+            let action = PathAction::Create { max_missing_bytes: missing.path_suffix.len() };
             let delay =
                 Duration::from_micros(self.targets.random.sample_below(MAX_REPEAT_DELAY_US));
             let effect = Effect::Path(Box::new(PathOperation { call, action }));

@@ -97,7 +97,6 @@ impl<D: Driver> Interpreter<'_, D> {
     }
 
     pub(super) fn end_clients(&mut self) -> LineResult {
-        self.wait_until_drained()?;
         // Otherwise a subscription could be renewed, and still lack its result, when the run ends.
         for client in std::mem::take(&mut self.clients.live).into_values() {
             self.kill_client(client);
@@ -245,7 +244,7 @@ impl<D: Driver> Interpreter<'_, D> {
         }
     }
 
-    fn wait_until_drained(&mut self) -> LineResult {
+    pub(super) fn wait_until_drained(&mut self) -> LineResult {
         let cores: Vec<_> = self.clients.live.values().map(|client| client.core_index).collect();
         self.try_wait_until("every operation has a result", |this| {
             let load_count = this.driver.call_load(LoadRequest::GetStatus)?.pending_count;

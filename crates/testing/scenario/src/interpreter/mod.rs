@@ -113,11 +113,12 @@ impl<'a, D: Driver> Interpreter<'a, D> {
             let result = self.join_remaining_jobs().and_then(|()| self.join_backup());
             self.report_stop("end", result)?;
         }
-        let result = recovery.and_then(|()| self.end_clients());
-        let is_drained = result.is_ok();
+        let has_recovered = recovery.is_ok();
+        let result = recovery.and_then(|()| self.wait_until_drained());
         self.report_stop("end", result)?;
-        if is_drained {
-            let result = self.wait_until_idle();
+        // Operations may be pending because of a leak, which only the final state shows.
+        if has_recovered {
+            let result = self.end_clients().and_then(|()| self.wait_until_idle());
             self.report_stop("end", result)?;
             self.driver.record_final_state()?;
         }

@@ -20,6 +20,15 @@ const MIN_SUFFIX_LENGTH: usize = 32;
 /// The seeds per candidate in successive rounds.
 const ROUND_SEED_COUNTS: [u64; 3] = [1, 4, 16];
 
+/// A candidate with a leak would otherwise spend nearly all its time waiting for an idle cluster.
+const SHORT_IDLE_TIMEOUT_S: f64 = 4.0;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Timeouts {
+    Default,
+    Short,
+}
+
 /// Changes the steps in a range. Returns false if there is nothing to change.
 type StepEdit = fn(&mut Script, Range<usize>) -> bool;
 
@@ -38,7 +47,8 @@ impl Minimizer {
             suffix.steps.drain(setup_count..script.steps.len() - length);
             let seed_count = (REPRODUCTION_STEP_COUNT / suffix.steps.len())
                 .clamp(*REPRODUCTION_SEED_COUNTS.start(), *REPRODUCTION_SEED_COUNTS.end());
-            Some(self.find_failing(1, seed_count as u64, |_| Some(suffix.clone()))?.1)
+            let (_, found) = self.find_failing(1, seed_count as u64, |_| Some(suffix.clone()))?;
+            self.is_confirmed(&found).then_some(found)
         })
     }
 
@@ -128,12 +138,21 @@ impl Minimizer {
                 batch.par_iter().find_map_first(|&(index, seed_offset)| {
                     let mut candidate = build_candidate(index)?;
                     candidate.seed += seed_offset;
-                    self.breaks_rule(&candidate).then_some((index, candidate))
+                    self.breaks_rule(&candidate, Timeouts::Short).then_some((index, candidate))
                 })
             })
     }
 
-    fn breaks_rule(&self, script: &Script) -> bool {
+    /// Whether a script that the search has accepted also breaks the rule as `flushline scenario` runs it.
+    pub(crate) fn is_confirmed(&self, script: &Script) -> bool {
+        self.rule != Rule::NotIdle || self.breaks_rule(script, Timeouts::Default)
+    }
+
+    fn breaks_rule(&self, script: &Script, timeouts: Timeouts) -> bool {
+        let mut script = script.clone();
+        if self.rule == Rule::NotIdle && timeouts == Timeouts::Short {
+            script.settings.push(format!("schedule.recovery_timeout_s={SHORT_IDLE_TIMEOUT_S}"));
+        }
         // A script without steps, or with too few shards for them, is invalid.
         let Ok(cases) = parse_cases(Path::new("candidate"), &script.to_string()) else {
             return false;

@@ -111,10 +111,11 @@ impl Minimizer {
             report_event(reproducer.seed, SeedEvent::Reproduced { step_count });
         };
         report_progress(&reproducer.script);
-        let result = self.reduce_script(reproducer.script, max_pass_runs, report_progress);
+        let result = self.reduce_script(reproducer.script.clone(), max_pass_runs, report_progress);
         let has_timed_out = self.has_timed_out();
         let is_reduced = result.is_continue() && !has_timed_out;
         let (ControlFlow::Break(script) | ControlFlow::Continue(script)) = result;
+        let script = if self.is_confirmed(&script) { script } else { reproducer.script };
         Reproducer { script, has_timed_out, is_reduced, ..reproducer }
     }
 }

@@ -71,6 +71,7 @@ impl Evictor<'_> {
             })?;
             let Some((client, inode, sequence)) = next_handle else { return Ok(()) };
             let session = self.state.load_session(self.host, client)?;
+            session.has_owned_handles = true;
             if session.is_evicted || self.host.now - session.active_at >= SESSION_TIMEOUT {
                 self.evict_client(client, Cause::Timeout)?;
                 self.close_handle(task_id, inode, RequestId { client, sequence })?;

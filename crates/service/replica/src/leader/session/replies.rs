@@ -23,7 +23,7 @@ use crate::leader::scheduler::tasks::TaskResult;
 use crate::leader::state::entry::DraftEntry;
 use crate::leader::state::overlay::Overlay;
 
-/// Above this many cached sessions, the next cleanup empties the cache.
+/// Above this many cached sessions, the next cleanup drops all that own no handles.
 const MAX_CACHED_SESSIONS: Limit<usize> = Limit::new(LimitName::CachedSessions, 1 << 17);
 const MAX_DELETED_SLOTS_PER_ENTRY: Limit<usize> = Limit::new(LimitName::DeletedSlots, 64);
 /// A mutation may itself keep its client from acknowledging a predecessor, so it cannot wait for
@@ -45,6 +45,8 @@ pub struct Session {
     pub eviction_number: Option<u64>,
     /// The last request, or the time at which this leader loaded the session.
     pub active_at: Timestamp,
+    /// A full cache keeps such a session, because loading it again would restart its timeout.
+    pub has_owned_handles: bool,
     acknowledged_below: Sequence,
     /// The shard's watermark when the session began. Each reply record stores it.
     release_watermark: Lsn,
@@ -308,7 +310,8 @@ impl Sessions {
         let is_within_limit = self.loaded.len() <= MAX_CACHED_SESSIONS.get();
         self.loaded.retain(|_, session| {
             session.replies.shrink_to(4 * session.replies.len().max(1));
-            is_within_limit && now - session.active_at < SESSION_RELEASE_TIMEOUT
+            (is_within_limit || session.has_owned_handles)
+                && now - session.active_at < SESSION_RELEASE_TIMEOUT
         });
         self.loading.retain(|_, load| now - load.session.active_at < SESSION_RELEASE_TIMEOUT);
         self.loaded.shrink_to(2 * self.loaded.len());
