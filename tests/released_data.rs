@@ -1,5 +1,5 @@
-//! Everything that release 0.1.0 stored opens whole. That release wrote `data/release-0.1.0.tar.gz`,
-//! which must never be regenerated. The archive has no logs and no secrets.
+//! Everything that a release stored opens whole. Each release wrote its `data/release-VERSION.tar.gz`,
+//! which must never be regenerated. The archives have no logs and no secrets.
 
 mod common;
 
@@ -11,12 +11,32 @@ use common::{BackgroundProcess, TestCluster, build_command, run_command};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const ARCHIVE_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/data/release-0.1.0.tar.gz");
-const TOKEN_NAMES: &[&str] = &["admin.token", "client.token", "peer.token"];
+struct Release {
+    version: &'static str,
+    token_names: &'static [&'static str],
+    agent_address: &'static str,
+    /// The number of history records in the directories `run` and `simulation`.
+    record_counts: [usize; 2],
+}
 
-fn unpack_archive() -> TempDir {
-    let directory = TempDir::new().unwrap();
-    run_command(Command::new("tar").args(["-xzf", ARCHIVE_PATH]).current_dir(&directory), 0);
+const RELEASE_0_1: Release = Release {
+    version: "0.1.0",
+    token_names: &["admin.token", "client.token", "peer.token"],
+    agent_address: "127.255.0.1:17400",
+    record_counts: [23439, 10699],
+};
+const RELEASE_0_2: Release = Release {
+    version: "0.2.0",
+    token_names: &["admin.token", "client.token", "monitor.token", "peer.token"],
+    agent_address: "127.255.0.2:17400",
+    record_counts: [35094, 6251],
+};
+const RELEASES: [Release; 2] = [RELEASE_0_1, RELEASE_0_2];
+
+fn unpack_archive(release: &Release) -> TempDir {
+    let (directory, root) = (TempDir::new().unwrap(), env!("CARGO_MANIFEST_DIR"));
+    let path = format!("{root}/tests/data/release-{}.tar.gz", release.version);
+    run_command(Command::new("tar").args(["-xzf", &path]).current_dir(&directory), 0);
     directory
 }
 
@@ -24,36 +44,44 @@ fn run_in_directory(directory: &Path, arguments: &str) -> String {
     run_command(build_command(arguments).current_dir(directory), 0)
 }
 
-fn copy_secrets(archive: &Path, names: &[&str], target_directory: &Path) {
+fn copy_secrets(archive: &Path, target_directory: &Path, release: &Release, other_names: &[&str]) {
     if !archive.join("secrets").exists() {
         run_in_directory(archive, "cluster create-secrets --cluster secrets");
     }
-    for name in names {
+    for name in release.token_names.iter().chain(other_names) {
         fs::copy(archive.join("secrets").join(name), target_directory.join(name)).unwrap();
     }
 }
 
-fn assert_cluster_opens(name: &str) {
-    let (archive, cluster) = (unpack_archive(), TestCluster::create());
-    copy_secrets(archive.path(), TOKEN_NAMES, &archive.path().join(name));
+/// `expected_path` has the output of `fs stat` from the release. A copy may differ in `changed_keys`.
+fn assert_namespace(cluster: &TestCluster, expected_path: &Path, changed_keys: &[&str]) {
+    let expected_lines = fs::read_to_string(expected_path).unwrap();
+    let lines = cluster.run("fs stat / /a /b /a/linked /b/link /b/moved /b/symlink");
+    assert_eq!(lines.lines().count(), expected_lines.lines().count());
+    for (line, expected_line) in lines.lines().zip(expected_lines.lines()) {
+        let [actual, expected] = [line, expected_line].map(|line| line.parse::<Value>().unwrap());
+        let fields = expected.as_object().unwrap().iter();
+        for (key, value) in fields.filter(|(key, _)| !changed_keys.contains(&key.as_str())) {
+            // Release 0.1.0 printed 64-bit values as numbers.
+            let format_value = |value: &Value| value.to_string().replace('"', "");
+            assert_eq!(format_value(&actual[key]), format_value(value), "{key} in {line}");
+        }
+    }
+    assert_eq!(cluster.run("fs getxattr user.key /b/moved").trim(), "value");
+    assert_eq!(cluster.run("fs readlink /b/symlink").trim(), "../a/linked");
+    if cluster.run("fs ls /").contains("striped") {
+        assert_eq!(cluster.run("fs ls /striped"), "1\n2\n3\n4\n");
+    }
+}
+
+fn assert_cluster_opens(release: &Release, name: &str) {
+    let (archive, cluster) = (unpack_archive(release), TestCluster::create());
+    copy_secrets(archive.path(), &archive.path().join(name), release, &[]);
     fs::rename(archive.path().join(name), cluster.path()).unwrap();
-    let expected_lines = fs::read_to_string(archive.path().join(format!("{name}.jsonl"))).unwrap();
     // The second start reads what the first one migrated.
     for _ in 0..2 {
         cluster.run("cluster up");
-        let lines = cluster.run("fs stat / /a /b /a/linked /b/link /b/moved /b/symlink");
-        assert_eq!(lines.lines().count(), expected_lines.lines().count());
-        for (line, expected_line) in lines.lines().zip(expected_lines.lines()) {
-            let [actual, expected] =
-                [line, expected_line].map(|line| line.parse::<Value>().unwrap());
-            for (key, value) in expected.as_object().unwrap() {
-                // The release printed 64-bit values as numbers.
-                let format_value = |value: &Value| value.to_string().replace('"', "");
-                assert_eq!(format_value(&actual[key]), format_value(value), "{key} in {line}");
-            }
-        }
-        assert_eq!(cluster.run("fs getxattr user.key /b/moved").trim(), "value");
-        assert_eq!(cluster.run("fs readlink /b/symlink").trim(), "../a/linked");
+        assert_namespace(&cluster, &archive.path().join(format!("{name}.jsonl")), &[]);
         cluster.run("cluster down");
     }
     cluster.run("cluster up");
@@ -64,54 +92,82 @@ fn assert_cluster_opens(name: &str) {
 
 #[test]
 fn cluster_on_files_opens() {
-    assert_cluster_opens("file-cluster");
+    RELEASES.iter().for_each(|release| assert_cluster_opens(release, "file-cluster"));
 }
 
 #[test]
 fn cluster_on_simulated_disks_opens() {
-    assert_cluster_opens("simulated-cluster");
+    RELEASES.iter().for_each(|release| assert_cluster_opens(release, "simulated-cluster"));
 }
 
 #[test]
 fn agent_resumes_its_deployment() {
-    let (archive, cluster) = (unpack_archive(), TestCluster::create());
-    let agent_path = archive.path().join("agent");
-    fs::rename(archive.path().join("agent-cluster"), cluster.path()).unwrap();
-    let deployment = agent_path.join("deployments").read_dir().unwrap().next().unwrap().unwrap();
-    for directory in [&agent_path, &deployment.path(), cluster.path()] {
-        copy_secrets(archive.path(), &[TOKEN_NAMES, &["tls.crt", "tls.key"]].concat(), directory);
+    for release in &RELEASES {
+        let (archive, cluster) = (unpack_archive(release), TestCluster::create());
+        let agent_path = archive.path().join("agent");
+        fs::rename(archive.path().join("agent-cluster"), cluster.path()).unwrap();
+        let deployment =
+            agent_path.join("deployments").read_dir().unwrap().next().unwrap().unwrap();
+        for directory in [&agent_path, &deployment.path(), cluster.path()] {
+            copy_secrets(archive.path(), directory, release, &["tls.crt", "tls.key"]);
+        }
+        let mut command =
+            build_command(&format!("agent --listen {} --directory", release.agent_address));
+        let agent = BackgroundProcess::spawn(command.arg(&agent_path));
+        agent.read_line(common::TIMEOUT).expect("the agent did not start");
+        cluster.run("cluster up");
+        assert_eq!(cluster.run("fs ls /"), "resumed\n");
+        cluster.run("cluster down");
     }
-    let mut command = build_command("agent --listen 127.255.0.1:17400 --directory");
-    let agent = BackgroundProcess::spawn(command.arg(&agent_path));
-    agent.read_line(common::TIMEOUT).expect("the agent did not start");
-    cluster.run("cluster up");
-    assert_eq!(cluster.run("fs ls /"), "resumed\n");
-    cluster.run("cluster down");
+}
+
+#[test]
+fn backup_restores() {
+    let (archive, cluster) = (unpack_archive(&RELEASE_0_2), TestCluster::create());
+    cluster.run(&format!("cluster restore {}", archive.path().join("backup").display()));
+    assert_namespace(&cluster, &archive.path().join("file-cluster.jsonl"), &[]);
+    cluster.run("fsck");
+}
+
+#[test]
+fn listing_imports() {
+    let (archive, cluster) = (unpack_archive(&RELEASE_0_2), TestCluster::start("--shards 2"));
+    if !rustix::process::geteuid().is_root() {
+        return common::report_skipped_test("only root can import the files of root");
+    }
+    cluster.run(&format!("import {} /", archive.path().join("listing.jsonl").display()));
+    let changed_keys = ["id", "shard", "ctime_ns"];
+    assert_namespace(&cluster, &archive.path().join("file-cluster.jsonl"), &changed_keys);
+    assert_eq!(cluster.run("export /").lines().count(), 12);
 }
 
 #[test]
 fn run_directories_pass_and_replay() {
-    let archive = unpack_archive();
-    for (name, record_count) in [("run", 23439), ("simulation", 10699)] {
-        let run_subcommand =
-            |command| run_in_directory(archive.path(), &format!("{command} {name}"));
-        assert_eq!(run_subcommand("history").lines().count(), record_count);
-        run_subcommand("check");
-        run_subcommand("replay");
-        run_subcommand("explore --states 20");
+    for release in &RELEASES {
+        let archive = unpack_archive(release);
+        for (name, record_count) in ["run", "simulation"].into_iter().zip(release.record_counts) {
+            let run_subcommand =
+                |command| run_in_directory(archive.path(), &format!("{command} {name}"));
+            assert_eq!(run_subcommand("history").lines().count(), record_count);
+            run_subcommand("check");
+            run_subcommand("replay");
+            run_subcommand("explore --states 20");
+        }
     }
 }
 
 #[test]
 fn bundle_reproduces_its_violation() {
     let arguments = "bundle --verify violation.bundle --output unpacked";
-    assert!(run_in_directory(unpack_archive().path(), arguments).contains("divergent-logs"));
+    assert!(
+        run_in_directory(unpack_archive(&RELEASE_0_1).path(), arguments).contains("divergent-logs")
+    );
 }
 
 #[test]
 fn upgrade_stops_at_a_disk_of_another_shard_which_stays_foreign_afterwards() {
-    let (archive, cluster) = (unpack_archive(), TestCluster::create());
-    copy_secrets(archive.path(), TOKEN_NAMES, &archive.path().join("file-cluster"));
+    let (archive, cluster) = (unpack_archive(&RELEASE_0_1), TestCluster::create());
+    copy_secrets(archive.path(), &archive.path().join("file-cluster"), &RELEASE_0_1, &[]);
     fs::rename(archive.path().join("file-cluster"), cluster.path()).unwrap();
     let run_on_disks = |program: &str, arguments: &str| {
         let mut command = Command::new(program);
