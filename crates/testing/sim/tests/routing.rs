@@ -49,3 +49,20 @@ fn clients_replace_a_dead_relay_within_one_second() {
          faults = [{ kind = 'power-loss', target = 'follower', excuses_timeouts = false, count = 6 }]",
     );
 }
+
+#[test]
+fn a_busy_leader_whose_replies_are_lost_hands_over() {
+    let text = "cluster.shards = 1
+        load = { clients = 16, ops_per_s = 200, operation_deadline_s = 5 }
+        require.max_timeouts = 0
+        [[faults]]
+        kind = 'drop'
+        message_types = ['reply']
+        message_count = 1_000_000
+        excuses_timeouts = false
+        at_s = 1
+        duration_s = 7";
+    let campaign = Campaign::parse_text("", text, &[]).unwrap();
+    let sweep = run_seeds(&campaign, 0..8, &RunOptions::default(), |_| {}).unwrap();
+    assert_eq!(sweep.verdict, Verdict::Pass, "{sweep}");
+}

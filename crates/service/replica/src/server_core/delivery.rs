@@ -105,7 +105,8 @@ impl DeliveryMonitor {
         if is_first_attempt || self.samples.len() < MIN_SAMPLES {
             self.next_sample_time = now + SAMPLE_INTERVAL;
             if self.samples.len() == MAX_SAMPLES {
-                self.samples.remove(0);
+                // The oldest samples stay, because only an old request can prove a loss.
+                self.samples.remove(MIN_SAMPLES);
             }
             self.samples.push(Sample {
                 id: request.id,

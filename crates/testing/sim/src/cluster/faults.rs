@@ -96,6 +96,7 @@ impl<T> Cluster<T> {
         machine.process = None;
         machine.drive.fence_process();
         self.record_disk_events(replica);
+        self.network.handle_process_end();
         self.reset_connections(replica);
     }
 
@@ -164,6 +165,7 @@ impl<T> Cluster<T> {
             machine.process = None;
             let crash = machine.drive.power_off(crash_id, seed, strategy).expect(IN_MEMORY);
             self.recorder.record_crash(replica, crash);
+            self.network.handle_process_end();
             self.restart_agent_of(replica);
             self.record_disk_events(replica);
         }

@@ -149,6 +149,11 @@ impl Network {
         }
     }
 
+    /// A relay that stops sends no close for its clients, and in a large cluster any server may be one.
+    pub fn handle_process_end(&mut self) {
+        self.has_disturbed_envelope |= self.relay_config.is_grouped(self.shard_count);
+    }
+
     pub fn set_shard_count(&mut self, shard_count: u16) {
         self.shard_count = shard_count;
         if self.relay_config.is_grouped(shard_count) {
