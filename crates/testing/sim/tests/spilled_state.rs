@@ -52,8 +52,9 @@ fn spills_do_not_change_a_passing_report() {
 fn spills_do_not_change_the_violations_of_a_mutant() {
     use strum::IntoEnumIterator;
 
-    let is_detected =
-        |&mutant: &Mutant| !check_with_and_without_spills(1, Some(mutant)).violations.is_empty();
+    let is_detected = |&mutant: &Mutant| {
+        (1..4).any(|seed| !check_with_and_without_spills(seed, Some(mutant)).violations.is_empty())
+    };
     let detected_count = Mutant::iter().par_bridge().filter(is_detected).count();
     assert!(2 * detected_count > Mutant::iter().count(), "only {detected_count} were detected");
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    Call, Credentials, InodeId, Notice, Operation, SESSION_TIMEOUT, Sequence, ShardId, Success,
-    Timestamp,
+    Call, Credentials, Errno, InodeId, Notice, Operation, SESSION_TIMEOUT, Sequence, ShardId,
+    Success, Timestamp,
 };
 
 use super::{Session, Stage};
@@ -141,6 +141,11 @@ impl<T> Session<T> {
                 }
                 self.leases.handles.insert((inode, handle));
             }
+            // The caller knows that the handle is still open, and reclaiming it would evict the session.
+            (
+                Operation::Close { .. },
+                Err(Failure::Errno(Errno::EINVAL) | Failure::QueueFull | Failure::Unavailable),
+            ) => {}
             // If the close did not execute, the lack of keepalives lets the shard reclaim the handle.
             (&Operation::Close { inode, handle }, _) => {
                 self.leases.handles.remove(&(inode, handle));

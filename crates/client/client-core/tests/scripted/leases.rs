@@ -111,6 +111,20 @@ fn core_drains_without_a_leader_once_renewals_are_stopped() {
 }
 
 #[test]
+fn handle_is_kept_alive_after_a_rejected_close() {
+    let (mut fixture, inode) = (Fixture::new(), build_directory(1));
+    let handle = fixture.submit_sync(Operation::Open { inode, access: 4 });
+    let [request] = fixture.take_requests();
+    fixture.send_reply(&request, Outcome::Succeeded(Success::Opened { handle }));
+    fixture.submit_sync(Operation::Close { inode, handle });
+    let [request] = fixture.take_requests();
+    fixture.send_reply(&request, Outcome::Failed(Errno::EINVAL));
+    fixture.advance_ms(SESSION_TIMEOUT.as_millis() as u64 / 6);
+    let [keepalive] = fixture.take_requests();
+    assert_eq!(keepalive.call.operation.origin_shard(), inode.shard());
+}
+
+#[test]
 fn open_handle_is_kept_alive_until_it_is_closed() {
     let mut fixture = Fixture::new();
     let (inode, session_timeout_ms) = (build_directory(1), SESSION_TIMEOUT.as_millis() as u64);
