@@ -31,7 +31,6 @@ const WINDOW_NS: u64 = 32_000_000;
 const MAX_QUEUED_WINDOWS: usize = 8;
 /// Per window. A simulated scan takes no time, so a window would otherwise hold all scans at once.
 const MAX_PUSHED_SCAN_RECORDS: u64 = 4096;
-const BACKGROUND_NICENESS: i32 = 19;
 
 /// What the checker must know besides the history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,18 +140,9 @@ impl Checker {
         if thread_count < 2 {
             return self;
         }
-        self.with_pools(thread_count, 0)
-    }
-
-    /// Like [`Self::with_threads`], with at least two threads, which yield to the system under test.
-    pub fn with_background_threads(self, thread_count: usize) -> Self {
-        self.with_pools(thread_count.max(2), BACKGROUND_NICENESS)
-    }
-
-    fn with_pools(self, thread_count: usize, niceness: i32) -> Self {
         let limit = usize::from(self.config.shard_count);
         let [input_workers, workers] = [thread_count / 2, thread_count.div_ceil(2)]
-            .map(|count| Workers::new(count.min(limit), niceness));
+            .map(|count| Workers::new(count.min(limit)));
         Self { input_workers, workers, ..self }
     }
 

@@ -153,6 +153,8 @@ impl Rule {
                 | UnexpectedExecution
                 | IgnoredFreeze
                 | WrongRetirement
+                | InconsistentBackup
+                | WrongRestore
         ) || self.promise() == Promise::Liveness
     }
 }

@@ -11,11 +11,9 @@ pub(crate) struct Workers(Option<Arc<rayon::ThreadPool>>);
 
 impl Workers {
     /// Falls back to the calling thread if the system refuses to start threads.
-    pub fn new(thread_count: usize, niceness: i32) -> Self {
+    pub fn new(thread_count: usize) -> Self {
         let builder =
             rayon::ThreadPoolBuilder::new().thread_name(|index| format!("checker-{index}"));
-        // On Linux, this affects only the calling thread. A failure changes no result.
-        let builder = builder.start_handler(move |_| _ = rustix::process::nice(niceness));
         // The stage that waits for a task reports its panic.
         let builder = builder.num_threads(thread_count).panic_handler(drop);
         Self(builder.build().ok().map(Arc::new))

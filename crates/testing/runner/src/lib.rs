@@ -6,6 +6,7 @@
 
 mod action_order;
 mod backups;
+mod cpu_pressure;
 mod driver;
 mod live_check;
 mod load_group;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use flushline_campaign::Campaign;
 use flushline_checker::{CheckReport, Checker, SpillConfig};
@@ -10,6 +10,7 @@ use flushline_dataset::Dataset;
 use flushline_history::{RunDirectory, Source, StreamError};
 use flushline_testbed::{AgentCheck, Testbed};
 
+use crate::cpu_pressure::CpuPressure;
 use crate::load_group::find_peak_rate;
 use crate::progress::Progress;
 
@@ -18,6 +19,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CORES_PER_CHECKER_THREAD: usize = 4;
 /// The rate that one thread in each of the checker's two pools follows. Idle threads cost CPU time.
 const OPS_PER_THREAD_PAIR: f64 = 60_000.0;
+/// Under CPU pressure the checker pauses for this multiple of the time that a window took. It thus
+/// still follows a small load, and eventually finds an early violation in a large one.
+const PAUSE_FACTOR: u32 = 100;
 
 pub struct LiveCheck<'a> {
     pub campaign: &'a Campaign,
@@ -68,8 +72,7 @@ impl LiveCheck<'_> {
             2 * (find_peak_rate(self.campaign) / OPS_PER_THREAD_PAIR).ceil() as usize;
         let thread_count = needed_count.min(core_count.div_ceil(CORES_PER_CHECKER_THREAD));
         let spill = SpillConfig::new(Some(self.directory));
-        let mut checker =
-            Checker::new(config, dataset, spill).with_background_threads(thread_count);
+        let mut checker = Checker::new(config, dataset, spill).with_threads(thread_count);
         let read_window = |checker: &mut Checker| {
             let has_advanced = checker.read_window()?;
             task.record_progress();
@@ -77,9 +80,17 @@ impl LiveCheck<'_> {
             Ok::<_, StreamError>(has_advanced)
         };
         checker.follow_streams(self.directory, self.list_live_sources());
+        let (mut pressure, mut pause_end) = (CpuPressure::new(core_count), Instant::now());
         while !self.has_stopped.load(Ordering::SeqCst) {
-            if !read_window(&mut checker)? {
+            let start = Instant::now();
+            if !pressure.is_high() {
+                pause_end = start;
+            }
+            if start < pause_end || !read_window(&mut checker)? {
+                task.record_progress();
                 std::thread::sleep(POLL_INTERVAL);
+            } else {
+                pause_end = start + PAUSE_FACTOR * start.elapsed();
             }
         }
         checker = checker.with_threads(core_count);
