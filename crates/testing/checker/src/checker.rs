@@ -92,15 +92,14 @@ impl Checker {
     /// Unless `initial` has `config.initial_shard_count` shards. The model would otherwise start
     /// from another state than the servers, and report false violations.
     pub fn new(config: Config, initial: Arc<dyn InitialNamespace>, spill: SpillConfig) -> Self {
-        Self::for_node(config, initial, spill, Exchange::default())
+        Self::for_node(config, initial, spill, Default::default())
     }
 
-    /// With peers, the stages must stay on one thread, so that all nodes order their exchanges alike.
     pub(crate) fn for_node(
         config: Config,
         initial: Arc<dyn InitialNamespace>,
         spill: SpillConfig,
-        exchange: Exchange,
+        [exchange, shard_exchange]: [Exchange; 2],
     ) -> Self {
         assert_eq!(
             initial.count_shards(),
@@ -121,7 +120,7 @@ impl Checker {
             has_routed_window: false,
             queued_windows: Vec::new(),
             routing: Stage::new(Routing::new(&config, exchange.clone())),
-            cluster: Stage::new(Cluster::new(shards, exchange.clone(), config.clock_uncertainty)),
+            cluster: Stage::new(Cluster::new(shards, shard_exchange, config.clock_uncertainty)),
             progress: Progress::default(),
             expected_record_count: 0,
             are_streams_unfinished: false,
@@ -277,13 +276,13 @@ impl Checker {
         times.into_iter().try_fold(END_OF_TIME, |earliest, time| Ok(earliest.min(time?)))
     }
 
-    /// Takes the decoded records through all stages, together with the other nodes. On the
-    /// coordinator, returns whether any node `has_more_records`.
+    /// Routes the decoded records together with the other nodes, and starts the shards on them. On
+    /// the coordinator, returns whether any node `has_more_records`.
     pub(crate) fn process_window(&mut self, has_more_records: bool) -> bool {
         self.routing.wait_until_idle().has_more_records = has_more_records;
         self.partitions.iter_mut().for_each(|partition| partition.decoder.end_window());
         self.start_routing();
-        self.drain_pipeline();
+        self.pass_window_to_shards(0);
         self.routing.wait_until_idle().has_more_records
     }
 

@@ -1,6 +1,6 @@
 //! The only way in which the nodes of a check communicate.
 //!
-//! Every node runs the same sequence of exchanges. In each, it sends at most one batch to every other
+//! Every node runs the same sequence of exchanges on each of its links. In each, it sends at most one batch to every other
 //! node and then receives the batches addressed to it. A check on one machine has one node, which
 //! encodes nothing.
 
@@ -44,7 +44,18 @@ pub struct Layout {
     pub shard_nodes: Vec<NodeId>,
 }
 
-/// Carries the batches of one node.
+/// The stages that exchange batches. Each has its own link, so that they work on different windows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Channel {
+    Routing,
+    Shards,
+}
+
+impl Channel {
+    pub const ALL: [Self; 2] = [Self::Routing, Self::Shards];
+}
+
+/// Carries the batches of one node on one [`Channel`].
 pub trait Link: Send {
     /// Sends each of `batches` to its node. Once the coordinator and all `members` have made this
     /// call, returns the batches that they sent here, in the order of their senders.
@@ -65,9 +76,10 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
-    pub fn new(node: NodeId, layout: Layout, link: impl Link + 'static) -> Self {
-        let link: Arc<Mutex<dyn Link>> = Arc::new(Mutex::new(link));
-        Self { node, layout: layout.into(), link: Some(link), error: Arc::default() }
+    /// Returns one for each channel. They share their error.
+    pub fn from_links(node: NodeId, layout: Layout, links: [impl Link + 'static; 2]) -> [Self; 2] {
+        let shared = Self { node, layout: layout.into(), ..Self::default() };
+        links.map(|link| Self { link: Some(Arc::new(Mutex::new(link))), ..shared.clone() })
     }
 
     pub fn is_coordinator(&self) -> bool {
@@ -129,7 +141,7 @@ impl Exchange {
             for (node, group) in groups {
                 batches.push((node, compressor.compress(&codec::encode(&group))?.into()));
             }
-            let mut link = link.lock().expect("a node uses its link on one thread");
+            let mut link = link.lock().expect("a stage uses its link on one thread");
             let mut decompressor = zstd::bulk::Decompressor::new()?;
             for batch in link.exchange_batches(&self.list_members(scope), batches)? {
                 let length = zstd::zstd_safe::get_frame_content_size(&batch).ok().flatten();

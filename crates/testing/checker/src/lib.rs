@@ -41,7 +41,7 @@ mod workers;
 
 pub use audit::find_flushed_positions;
 pub use checker::{Checker, Config};
-pub use exchange::{Layout, Link, LinkError, NodeId};
+pub use exchange::{Channel, Layout, Link, LinkError, NodeId};
 pub use measure::WaitGraph;
 pub use node::{Node, NodeError};
 pub use report::*;

@@ -1,7 +1,8 @@
 //! Drives one node of a check that is divided among machines.
 //!
 //! The coordinator chooses the end of each window. A window costs about twenty exchanges however long
-//! it is, so a check that has fallen behind catches up with longer ones.
+//! it is, so a check that has fallen behind catches up with longer ones. The shards execute one window
+//! while the next is decoded and routed.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -38,18 +39,21 @@ pub struct Node {
 }
 
 impl Node {
-    /// Follows the streams of `directory` until `have_writers_stopped`.
+    /// Follows the streams of `directory` until `have_writers_stopped`. `links` has one item for each
+    /// [`Channel`](crate::Channel). Each of the two stages gets half of `thread_count`, and at least one.
     pub fn new(
         config: Config,
         initial: Arc<dyn InitialNamespace>,
-        (id, layout, link): (NodeId, Layout, impl Link + 'static),
+        (id, layout, links): (NodeId, Layout, [impl Link + 'static; 2]),
+        thread_count: usize,
         directory: RunDirectory,
         have_writers_stopped: impl Fn() -> bool + Send + 'static,
     ) -> Self {
-        let (exchange, spill) =
-            (Exchange::new(id, layout, link), SpillConfig::new(Some(&directory)));
+        let exchanges = Exchange::from_links(id, layout, links);
+        let (exchange, spill) = (exchanges[0].clone(), SpillConfig::new(Some(&directory)));
         Self {
-            checker: Checker::for_node(config, initial, spill, exchange.clone()),
+            checker: Checker::for_node(config, initial, spill, exchanges)
+                .with_threads(thread_count.max(2)),
             exchange,
             directory,
             known_paths: BTreeSet::new(),

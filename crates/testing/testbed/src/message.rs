@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flushline_agent::{AgentRequest, ProcessStatistics, define_requests};
 use flushline_campaign::{Action, ActionResult, Starvation, Trigger};
-use flushline_checker::{Config, Layout, NodeId};
+use flushline_checker::{Channel, Config, Layout, NodeId};
 use flushline_disk::{CrashSummary, Strategy};
 use flushline_history::{Source, StreamCursor};
 use flushline_protocol::{NetworkRule, ReplicaId, Timestamp, codec};
@@ -36,13 +36,14 @@ define_requests! {
     /// Records the final scan of every replica.
     ScanReplicas {} -> ();
     /// Starts a node of the checker in place of that of an earlier attempt. `sources` must come to
-    /// exist. Returns the node's first output.
+    /// exist. Returns an empty fragment.
     StartCheck {
         attempt: u32, config: Config, node: NodeId, layout: Layout, sources: Vec<Source>,
         has_stopped: bool
     } -> Fragment;
     /// After the last fragment of an input, or without one, returns the next fragment of the output.
-    ExchangeBatches { attempt: u32, input: Option<Fragment> } -> Fragment;
+    /// That is empty if the node has no output within a second.
+    ExchangeBatches { attempt: u32, channel: Channel, input: Option<Fragment> } -> Fragment;
     /// Tells the node that no stream grows any more, even if a process failed to finish its own.
     EndStreams {} -> ();
     ReplayCrashes {} -> Vec<Result<CrashSummary, String>>;

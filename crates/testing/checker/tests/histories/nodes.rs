@@ -6,7 +6,7 @@ use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use flushline_checker::{CheckReport, Config, Layout, Link, LinkError, Node, NodeId};
+use flushline_checker::{Channel, CheckReport, Config, Layout, Link, LinkError, Node, NodeId};
 use flushline_history::{ClockMap, InitialNamespace, Record, RunDirectory, Source, StreamWriter};
 use flushline_protocol::Timestamp;
 
@@ -19,7 +19,7 @@ type Queues = BTreeMap<(NodeId, NodeId), VecDeque<Option<Bytes>>>;
 /// The counter is that of the coordinator's exchanges.
 struct MemoryLink(NodeId, Arc<(Mutex<Queues>, Condvar, AtomicUsize)>);
 
-/// A window that has just been checked.
+/// A window that has just been routed. The count includes the shards' exchanges of the previous one.
 #[allow(dead_code, reason = "the tests of two crates use different fields")]
 pub struct CheckedWindow {
     pub end: Timestamp,
@@ -78,10 +78,10 @@ pub fn check_records_on_nodes(
         let writer = writers.entry(source).or_insert_with(open_writer);
         writer.append(Timestamp(record.time.0 + get_offset_ns(node)), &record.event).unwrap();
     }
-    let queues = Arc::<(_, _, AtomicUsize)>::default();
+    let channels = Channel::ALL.map(|_| Arc::<(_, _, AtomicUsize)>::default());
     let build_node = |id| {
-        let link = (id, layout.clone(), MemoryLink(id, Arc::clone(&queues)));
-        Node::new(config.clone(), initial.clone(), link, get_directory(id), || true)
+        let links = (id, layout.clone(), channels.clone().map(|queues| MemoryLink(id, queues)));
+        Node::new(config.clone(), initial.clone(), links, 2, get_directory(id), || true)
     };
     std::thread::scope(|scope| {
         for node in layout.nodes.iter().copied().map(build_node) {
@@ -99,7 +99,7 @@ pub fn check_records_on_nodes(
             |node| ClockMap { samples: vec![(Timestamp(0), -(get_offset_ns(node) as i64))] };
         while coordinator.check_window(end, get_clock).unwrap() {
             let directories = layout.nodes.iter().copied().map(get_directory).collect();
-            let exchange_count = queues.2.swap(0, Ordering::Relaxed);
+            let exchange_count = channels.iter().map(|it| it.2.swap(0, Ordering::Relaxed)).sum();
             after_window(CheckedWindow { end, exchange_count, directories });
             end = find_next_end(end);
         }

@@ -1,23 +1,20 @@
 //! Coordinates the checker's nodes on the agents.
-//!
-//! Their batches pass through the controller unopened, on the connections that it has anyway. A
-//! machine thus sends one message per exchange, and needs no link to another machine.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bytes::Bytes;
-use flushline_agent::{AgentRole, PendingReply};
-use flushline_checker::{CheckReport, Config, Layout, Link, LinkError, Node, NodeId, Progress};
+use flushline_agent::AgentRole;
+use flushline_checker::{Channel, CheckReport, Config, Layout, Node, NodeId, Progress};
 use flushline_history::Source;
-use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId, Timestamp, codec};
+use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId, Timestamp};
 use flushline_transport::read_clock;
 use parking_lot::Mutex;
 
 use super::Testbed;
-use crate::message::{ExchangeBatches, Fragment, StartCheck};
+use super::hub::{Failures, Hub, to_agent, to_node};
+use crate::message::StartCheck;
 
 /// Each round of votes waits for the slowest of these nodes, so more of them gain nothing.
 const MAX_SHARD_NODES: usize = 64;
@@ -39,84 +36,6 @@ pub struct AgentCheck {
     pub min_record_count: u64,
     /// Set once the processes have stopped and the controller's own streams are finished.
     pub has_stopped: Arc<AtomicBool>,
-}
-
-/// The error of each node that has failed.
-type Failures = BTreeMap<NodeId, String>;
-
-fn to_node(agent: usize) -> NodeId {
-    NodeId(agent as u32 + 1)
-}
-
-fn to_agent(node: NodeId) -> usize {
-    node.0 as usize - 1
-}
-
-struct Hub {
-    testbed: Arc<Testbed>,
-    attempt: u32,
-    /// What each node sends in its next exchange.
-    outputs: BTreeMap<NodeId, PendingReply<Fragment>>,
-    failures: Arc<Mutex<Failures>>,
-}
-
-impl Hub {
-    fn receive_batches(&mut self, node: NodeId) -> Result<Vec<(NodeId, Bytes)>, LinkError> {
-        let mut fragment =
-            self.outputs.remove(&node).ok_or("an earlier exchange failed")?.wait()?;
-        let mut bytes = Vec::from(fragment.bytes);
-        while !fragment.is_last {
-            let request = ExchangeBatches { attempt: self.attempt, input: None };
-            fragment = self.testbed.call_agent(to_agent(node), request)?;
-            bytes.extend_from_slice(&fragment.bytes);
-        }
-        Ok(codec::decode(&bytes)?)
-    }
-
-    fn send_batches(&mut self, node: NodeId, batches: Vec<Bytes>) -> Result<(), LinkError> {
-        let mut unsent = Bytes::from(codec::encode(&batches));
-        loop {
-            let request = ExchangeBatches {
-                attempt: self.attempt,
-                input: Some(Fragment::split_from(&mut unsent)),
-            };
-            let reply = self.testbed.start_call(to_agent(node), request);
-            if unsent.is_empty() {
-                self.outputs.insert(node, reply);
-                return Ok(());
-            }
-            reply.wait()?;
-        }
-    }
-}
-
-impl Link for Hub {
-    fn exchange_batches(
-        &mut self,
-        members: &BTreeSet<NodeId>,
-        mut batches: Vec<(NodeId, Bytes)>,
-    ) -> Result<Vec<Bytes>, LinkError> {
-        let start = read_clock();
-        for &node in members {
-            match self.receive_batches(node) {
-                Ok(received) => batches.extend(received),
-                Err(error) => _ = self.failures.lock().insert(node, error.to_string()),
-            }
-        }
-        if let Some(error) = self.failures.lock().values().next() {
-            return Err(error.as_str().into());
-        }
-        let byte_count: usize = batches.iter().map(|(_, batch)| batch.len()).sum();
-        tracing::debug!(node_count = members.len(), byte_count, wait = ?(read_clock() - start), "exchange");
-        let mut inputs = BTreeMap::<_, Vec<_>>::new();
-        batches.into_iter().for_each(|(node, batch)| inputs.entry(node).or_default().push(batch));
-        for &node in members {
-            self.send_batches(node, inputs.remove(&node).unwrap_or_default())?;
-        }
-        let own = inputs.remove(&NodeId::COORDINATOR).unwrap_or_default();
-        assert!(inputs.is_empty(), "a batch is addressed to a node outside `members`");
-        Ok(own)
-    }
 }
 
 impl Testbed {
@@ -148,7 +67,7 @@ impl Testbed {
             }
             tracing::warn!("restarting the check: {error:#}");
             if is_final {
-                lost_nodes.append(&mut failures.lock());
+                lost_nodes.extend(failures.lock().clone());
             }
             let restart_time = read_clock() + delay;
             while read_clock() < restart_time && !has_stopped() {
@@ -222,17 +141,20 @@ impl Testbed {
             };
             (node, self.start_call(to_agent(node), request))
         };
-        let hub = Hub {
+        let mut replies = layout.nodes.iter().map(start_node).collect();
+        let hubs = Channel::ALL.map(|channel| Hub {
             testbed: self.clone(),
             attempt,
-            outputs: layout.nodes.iter().map(start_node).collect(),
-            failures,
-        };
+            channel,
+            replies: std::mem::take(&mut replies),
+            failures: failures.clone(),
+        });
         let has_stopped = check.has_stopped.clone();
         let mut node = Node::new(
             check.config.clone(),
             Arc::new(self.config.build_dataset(self.config().cluster.shards)),
-            (NodeId::COORDINATOR, layout, hub),
+            (NodeId::COORDINATOR, layout, hubs),
+            rayon::current_num_threads(),
             self.directory.clone(),
             move || has_stopped.load(Ordering::SeqCst),
         );

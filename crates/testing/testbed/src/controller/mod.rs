@@ -4,6 +4,7 @@ mod actions;
 mod check;
 mod clocks;
 mod download;
+mod hub;
 mod remote;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -4,19 +4,25 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use bytes::Bytes;
 use flushline_agent::Machine;
-use flushline_checker::{Link, LinkError, Node, NodeError, NodeId};
+use flushline_checker::{Channel, Link, LinkError, Node, NodeId};
 use flushline_protocol::codec;
 use parking_lot::Mutex;
 
 use super::TestExtension;
-use crate::message::{Fragment, StartCheck};
+use crate::message::{ExchangeBatches, Fragment, StartCheck};
 
-type Output = Result<Vec<(NodeId, Bytes)>, NodeError>;
+/// A request that waited longer would keep an abandoned node alive.
+const OUTPUT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The checker shares the machine with servers or load processes.
+const CORES_PER_THREAD: usize = 2;
+
+type Output = Result<Vec<(NodeId, Bytes)>, String>;
 
 struct ChannelLink {
     outputs: Sender<Output>,
@@ -34,23 +40,41 @@ impl Link for ChannelLink {
     }
 }
 
-/// Dropping it ends the node at its next exchange.
-pub(super) struct RunningNode {
+/// The other end of a [`ChannelLink`].
+struct Port {
     inputs: Sender<Vec<Bytes>>,
     outputs: Receiver<Output>,
     received: Vec<u8>,
     unsent: Bytes,
 }
 
-impl RunningNode {
-    fn take_fragment(&mut self) -> anyhow::Result<Fragment> {
+impl Port {
+    fn exchange_fragment(&mut self, input: Option<Fragment>) -> anyhow::Result<Fragment> {
+        if let Some(Fragment { bytes, is_last }) = input {
+            self.received.extend_from_slice(&bytes);
+            if !is_last {
+                return Ok(Fragment::default());
+            }
+            let batches = codec::decode(&std::mem::take(&mut self.received))?;
+            // If the node has ended, its output says why.
+            _ = self.inputs.send(batches);
+        }
         if self.unsent.is_empty() {
-            let batches =
-                self.outputs.recv().context("the checker panicked; see the agent's log")??;
-            self.unsent = codec::encode(&batches).into();
+            self.unsent = match self.outputs.recv_timeout(OUTPUT_TIMEOUT) {
+                Ok(output) => codec::encode(&output.map_err(anyhow::Error::msg)?).into(),
+                Err(RecvTimeoutError::Timeout) => return Ok(Fragment::default()),
+                Err(_) => bail!("the checker panicked; see the agent's log"),
+            };
         }
         Ok(Fragment::split_from(&mut self.unsent))
     }
+}
+
+/// Dropping it ends the node at its next exchange.
+pub(super) struct RunningNode {
+    attempt: u32,
+    /// By channel.
+    ports: Vec<Mutex<Port>>,
 }
 
 impl TestExtension {
@@ -61,50 +85,42 @@ impl TestExtension {
     ) -> anyhow::Result<Fragment> {
         let StartCheck { attempt, config, node, layout, sources, has_stopped } = request;
         self.has_stopped.fetch_or(has_stopped, Ordering::SeqCst);
-        let ((input_sender, inputs), (outputs, output_receiver)) =
-            (mpsc::channel(), mpsc::channel());
-        let (link, has_stopped) =
-            (ChannelLink { outputs: outputs.clone(), inputs }, Arc::downgrade(&self.has_stopped));
+        let mut ports = Vec::new();
+        let links = Channel::ALL.map(|_| {
+            let (inputs, outputs) = (mpsc::channel(), mpsc::channel());
+            let (received, unsent) = Default::default();
+            ports.push(Mutex::new(Port { inputs: inputs.0, outputs: outputs.1, received, unsent }));
+            ChannelLink { outputs: outputs.0, inputs: inputs.1 }
+        });
+        let outputs = links.each_ref().map(|link| link.outputs.clone());
+        let has_stopped = Arc::downgrade(&self.has_stopped);
         let mut node = Node::new(
             config,
             Arc::new(self.build_dataset(machine)),
-            (node, layout, link),
+            (node, layout, links),
+            std::thread::available_parallelism()?.get() / CORES_PER_THREAD,
             self.directory.clone(),
             move || has_stopped.upgrade().is_none_or(|flag| flag.load(Ordering::SeqCst)),
         );
         node.require_streams(sources);
-        // The send fails if the controller has given up this attempt.
-        let run_node = move || _ = outputs.send(node.serve_coordinator().map(|()| Vec::new()));
+        let run_node = move || {
+            let output = node.serve_coordinator().map(|()| Vec::new()).map_err(|it| it.to_string());
+            // A send fails if the controller has given up this attempt.
+            outputs.iter().for_each(|sender| _ = sender.send(output.clone()));
+        };
         std::thread::Builder::new().name("checker".into()).spawn(run_node)?;
-        let (received, unsent) = Default::default();
-        let mut node =
-            RunningNode { inputs: input_sender, outputs: output_receiver, received, unsent };
-        let fragment = node.take_fragment();
         let mut slot = self.checker_node.lock();
-        if slot.as_ref().is_none_or(|(latest, _)| *latest < attempt) {
-            *slot = Some((attempt, Arc::new(Mutex::new(node))));
+        if slot.as_ref().is_none_or(|latest| latest.attempt < attempt) {
+            *slot = Some(Arc::new(RunningNode { attempt, ports }));
         }
-        fragment
+        Ok(Fragment::default())
     }
 
-    pub(super) fn exchange_batches(
-        &self,
-        attempt: u32,
-        input: Option<Fragment>,
-    ) -> anyhow::Result<Fragment> {
-        let node = self.checker_node.lock().clone().filter(|node| node.0 == attempt);
-        let (_, node) =
+    pub(super) fn exchange_batches(&self, request: ExchangeBatches) -> anyhow::Result<Fragment> {
+        let ExchangeBatches { attempt, channel, input } = request;
+        let node = self.checker_node.lock().clone().filter(|node| node.attempt == attempt);
+        let node =
             node.with_context(|| format!("attempt {attempt} of the check is not running"))?;
-        let mut node = node.lock();
-        if let Some(Fragment { bytes, is_last }) = input {
-            node.received.extend_from_slice(&bytes);
-            if !is_last {
-                return Ok(Fragment::default());
-            }
-            let batches = codec::decode(&std::mem::take(&mut node.received))?;
-            // If the node has ended, its output says why.
-            _ = node.inputs.send(batches);
-        }
-        node.take_fragment()
+        node.ports[channel as usize].lock().exchange_fragment(input)
     }
 }

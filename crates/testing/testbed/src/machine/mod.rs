@@ -54,8 +54,7 @@ struct TestExtension {
     initial_crash_points: Mutex<BTreeMap<ReplicaId, Vec<CrashPoint>>>,
     load_processes: Arc<Mutex<BTreeMap<u32, Arc<ManagedLoad>>>>,
     starvation_monitor: Mutex<Option<StarvationMonitor>>,
-    /// With the number of its attempt.
-    checker_node: Mutex<Option<(u32, Arc<Mutex<check::RunningNode>>)>>,
+    checker_node: Mutex<Option<Arc<check::RunningNode>>>,
     /// Whether every history stream has ended.
     has_stopped: Arc<AtomicBool>,
 }
@@ -188,7 +187,7 @@ impl Extension for TestExtension {
                 call.answer_with(|call| self.start_check(machine, call))
             }
             TestRequest::ExchangeBatches(call) => {
-                call.answer_with(|call| self.exchange_batches(call.attempt, call.input))
+                call.answer_with(|call| self.exchange_batches(call))
             }
             TestRequest::ReplayCrashes(call) => call.answer_with(|_| {
                 Ok(replay_crashes(directory, || machine.context.record_progress())?)
