@@ -94,8 +94,12 @@ impl Cluster {
     fn exchange_votes(&mut self, horizon: Horizon, workers: &Workers) -> bool {
         let uncertainty = self.clock_uncertainty;
         self.run_round(workers, |executor| executor.announce_requests(horizon, uncertainty));
-        !self.run_round(workers, Executor::cast_votes)
-            || (0..MAX_VOTE_ROUNDS).any(|_| !self.run_round(workers, Executor::revise_votes))
+        let has_votes = self.run_round(workers, Executor::cast_votes);
+        let mut has_changes = || {
+            self.run_round(workers, Executor::revise_votes)
+                || self.run_round(workers, Executor::confirm_votes)
+        };
+        !has_votes || (0..MAX_VOTE_ROUNDS).any(|_| !has_changes())
     }
 
     /// Returns whether a shard of any node has sent a message.

@@ -14,15 +14,13 @@
 use std::time::Duration;
 
 use flushline_history::EntryLabel;
-use flushline_protocol::{
-    InodeId, Lsn, Name, Operation, RequestId, ShardId, Timestamp, TransactionId,
-};
+use flushline_protocol::{InodeId, Lsn, Name, Operation, RequestId, Timestamp, TransactionId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Executor;
 use super::executor::{build_reclaim, is_overdue};
 use super::results::{Mismatch, can_add_bytes};
-use super::votes::{Order, Transaction, TransactionMessage, Vote};
+use super::votes::{Order, Outbox, Transaction, TransactionMessage, Vote};
 use crate::Rule;
 use crate::audit::Entry;
 use crate::cluster::Horizon;
@@ -32,8 +30,6 @@ use crate::request::Request;
 /// After so many windows at one entry, a pass ends with that entry. It would otherwise repeat a
 /// growing backlog in every window.
 const MAX_BLOCKED_WINDOWS: u32 = 4;
-
-type Outbox = Vec<(ShardId, TransactionMessage)>;
 
 #[derive(Default)]
 pub(super) struct Lookahead {
@@ -45,6 +41,9 @@ pub(super) struct Lookahead {
     voted: FxHashSet<Lsn>,
     /// The transactions whose effects or order may differ from those of the latest pass.
     changed: FxHashSet<Lsn>,
+    /// Whether a vote has gained records since the latest pass. They come from the model, so they
+    /// lack the window's changes.
+    has_extended_votes: bool,
     blocked_window_count: u32,
 }
 
@@ -100,22 +99,39 @@ impl Executor {
         self.run_pass(true)
     }
 
-    /// Repeats the pass if the votes that arrived since, or failed to, invalidate it.
+    /// Repeats the pass if the votes that arrived since, or failed to, change this shard's effects.
+    /// Otherwise it only adds the records that they lead to.
     pub fn revise_votes(&mut self) -> Outbox {
-        let Lookahead { transactions, changed, .. } = &mut self.lookahead;
-        let mut footprint = Footprint::default();
-        let is_outdated = changed.drain().filter_map(|lsn| transactions.get(&lsn)).any(|it| {
-            let Some(vote) = &it.own_vote else { return false };
-            let local = vote.to_excerpt();
+        let Lookahead { transactions, changed, has_extended_votes, .. } = &mut self.lookahead;
+        let (mut footprint, mut extensions) = (Footprint::default(), Vec::new());
+        for lsn in std::mem::take(changed) {
+            let Some(it) = transactions.get(&lsn) else { continue };
+            let Some(vote) = &it.own_vote else { continue };
+            let local = vote.to_excerpt().with_source(&self.model.state);
             it.predict_effects(&local, vote, &mut footprint);
-            let changes_overlay = it.orders.is_some_and(|[before, after]| {
+            if it.orders.is_some_and(|[before, after]| {
                 !it.has_all_votes()
                     || it.join_votes(before) != after
                     || footprint.effects != it.effects
-            });
-            local.has_miss() || changes_overlay
-        });
-        if is_outdated { self.run_pass(false) } else { Outbox::new() }
+            }) {
+                return self.run_pass(false);
+            }
+            extensions.extend(
+                local.has_miss().then(|| (lsn, Vote { values: local.into_values(), ..*vote })),
+            );
+        }
+        *has_extended_votes |= !extensions.is_empty();
+        let mut outbox = Outbox::new();
+        for (lsn, vote) in extensions {
+            transactions.entry(lsn).and_modify(|it| it.replace_vote(vote, &mut outbox));
+        }
+        outbox
+    }
+
+    /// Call it when no shard revises a vote any more. If no shard sends a message either, the votes
+    /// have reached their fixed point.
+    pub fn confirm_votes(&mut self) -> Outbox {
+        if self.lookahead.has_extended_votes { self.run_pass(false) } else { Outbox::new() }
     }
 
     fn run_pass(&mut self, assumes_votes: bool) -> Outbox {
@@ -123,6 +139,7 @@ impl Executor {
             return Outbox::new();
         }
         let mut lookahead = std::mem::take(&mut self.lookahead);
+        lookahead.has_extended_votes = false;
         let mut previous = std::mem::take(&mut lookahead.voted);
         let mut pass = Pass {
             executor: self,
@@ -288,18 +305,14 @@ impl Pass<'_> {
             claims_no_space: matches!(entry.label, EntryLabel::Decided { .. })
                 && log.out_of_space.contains(&entry.position),
         };
-        let local = Excerpt::from_source(&self.overlay);
+        let local = Excerpt::from_values(vote.shard, &[]).with_source(&self.overlay);
         if let Some(request) = &transaction.request {
             read_named_records(&request.call.operation, &local);
         }
         transaction.predict_effects(&local, &vote, &mut self.footprint);
         transaction.effects.clone_from(&self.footprint.effects);
         (vote.values, transaction.orders) = (local.into_values(), None);
-        if transaction.own_vote.as_ref() != Some(&vote) {
-            let build_message = |lsn| TransactionMessage::Vote(lsn, vote.clone());
-            self.outbox.extend(transaction.address_members(vote.shard, build_message));
-            transaction.own_vote = Some(vote);
-        }
+        transaction.replace_vote(vote, &mut self.outbox);
         self.lookahead.voted.insert(lsn);
     }
 

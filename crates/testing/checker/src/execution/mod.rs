@@ -16,6 +16,7 @@ mod deferred_reads;
 mod dependencies;
 mod entry_queue;
 mod executor;
+mod guess;
 mod lookahead;
 mod mutations;
 mod notices;

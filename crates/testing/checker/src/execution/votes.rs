@@ -5,6 +5,7 @@ use flushline_protocol::{Lsn, Prepare, RequestId, ShardId, TransactionId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::guess::Guess;
 use super::results::can_add_bytes;
 use super::verdicts::LatestInvocation;
 use crate::audit::Entry;
@@ -46,6 +47,8 @@ pub(crate) enum TransactionMessage {
     /// The sender does not reach the transaction in this window after all.
     Retraction(Lsn, ShardId),
 }
+
+pub(super) type Outbox = Vec<(ShardId, TransactionMessage)>;
 
 /// A committed transaction, as one of its members knows it.
 pub(super) struct Transaction {
@@ -111,6 +114,15 @@ impl Transaction {
         others.map(move |&(shard, lsn)| (shard, build_message(lsn)))
     }
 
+    /// Tells the other members, unless they have `vote` already.
+    pub fn replace_vote(&mut self, vote: Vote, outbox: &mut Outbox) {
+        if self.own_vote.as_ref() != Some(&vote) {
+            let build_message = |lsn| TransactionMessage::Vote(lsn, vote.clone());
+            outbox.extend(self.address_members(vote.shard, build_message));
+            self.own_vote = Some(vote);
+        }
+    }
+
     /// Adds to `order` what precedes the decision on the other members.
     pub fn join_votes(&self, order: Order) -> Order {
         self.votes.iter().fold(order, |order, vote| Order {
@@ -119,21 +131,23 @@ impl Transaction {
         })
     }
 
-    /// Sets `footprint.effects` to those on the shard of `local`, whose vote is `own_vote`. There are
-    /// none if a record is unknown.
+    /// Sets `footprint.effects` to those on the shard of `local`, whose vote is `own_vote`. It guesses
+    /// the records that the other votes lack.
     pub fn predict_effects(&self, local: &Excerpt, own_vote: &Vote, footprint: &mut Footprint) {
         footprint.effects.clear();
         let Some(request) = &self.request else { return };
-        let find_excerpt = |&(shard, _): &(ShardId, Lsn)| {
-            let vote = self.votes.iter().find(|vote| vote.shard == shard);
-            Excerpt::from_values(shard, vote.map_or(&[], |vote| &vote.values))
-        };
         let others = self.members.iter().filter(|member| member.0 != own_vote.shard);
-        let excerpts: SmallVec<[_; 3]> = others.map(find_excerpt).collect();
+        let guesses: SmallVec<[_; 3]> =
+            others.map(|&(shard, _)| Guess { shard, request }).collect();
+        let excerpts = guesses.iter().map(|guess| {
+            let vote = self.votes.iter().find(|vote| vote.shard == guess.shard);
+            Excerpt::from_values(guess.shard, vote.map_or(&[], |vote| &vote.values))
+                .with_source(guess)
+        });
+        let excerpts: SmallVec<[_; 3]> = excerpts.collect();
         let mut states: SmallVec<[_; 4]> = excerpts.iter().map(|it| it as &dyn StateView).collect();
         states.push(local);
-        let is_evaluated = evaluate_call(&states, request, footprint).is_ok()
-            && !excerpts.iter().any(Excerpt::has_miss);
+        let is_evaluated = evaluate_call(&states, request, footprint).is_ok();
         let mut votes = self.votes.iter().chain([own_vote]);
         let is_refused = votes.clone().any(|vote| vote.claims_no_space)
             && votes

@@ -145,11 +145,11 @@ impl<'a> Excerpt<'a> {
         Self { shard, values: RefCell::new(values.into()), source: None, has_miss: false.into() }
     }
 
-    pub fn from_source(source: &'a dyn StateView) -> Self {
-        Self { source: Some(source), ..Self::from_values(source.get_shard(), &[]) }
+    pub fn with_source(self, source: &'a dyn StateView) -> Self {
+        Self { source: Some(source), ..self }
     }
 
-    /// Whether an unknown record was read, which invalidates whatever was computed from it.
+    /// Whether a record was read that the initial `values` lack.
     pub fn has_miss(&self) -> bool {
         self.has_miss.get()
     }
@@ -165,12 +165,12 @@ impl<'a> Excerpt<'a> {
     ) -> T {
         let mut values = self.values.borrow_mut();
         let known = values.iter().find_map(&extract_value);
+        self.has_miss.set(self.has_miss.get() || known.is_none());
         let value = known.or_else(|| {
             let value = read_source(self.source?);
             values.to_mut().push(value);
             extract_value(values.last()?)
         });
-        self.has_miss.set(self.has_miss.get() || value.is_none());
         value.unwrap_or_default()
     }
 }
