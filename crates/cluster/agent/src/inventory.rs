@@ -148,15 +148,15 @@ pub(crate) fn assign_replicas(
     }
     let mut leader_counts = vec![0; agents.len()];
     let mut assignment = Vec::new();
+    // Cancels the first rotation below, so that shard 0 follows the order of the inventory.
+    domains.rotate_left(1);
     for shard in cluster.list_shards() {
         // Of equally loaded domains, the one that most needs a leader joins those that least need one.
         domains
             .sort_by_key(|domain| (domain.get_replica_load(), Reverse(domain.get_leader_load())));
         let min_load = domains[0].get_replica_load();
         let tied_count = domains.partition_point(|domain| domain.get_replica_load() == min_load);
-        if domains[tied_count - 1].get_leader_load() < domains[0].get_leader_load() {
-            domains[..tied_count].rotate_right(1);
-        }
+        domains[..tied_count].rotate_right(1);
         let take_agent = |domain: &mut Domain| {
             domain.replica_count += 1;
             domain.agent_indexes[(domain.replica_count - 1) % domain.agent_indexes.len()]
