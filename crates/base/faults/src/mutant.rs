@@ -180,6 +180,14 @@ pub enum Mutant {
     ForcedStartKeepsEra,
     /// A replica serves the key ranges that were damaged at the sender of its snapshot.
     SnapshotHidesDamage,
+    /// The client loses the credit of a request that it sends again to a new leader.
+    ResendLeaksCredit,
+    /// The client never repeats a request that the leader has acknowledged.
+    ParkedRequestNotRepeated,
+    /// The client refuses a queued operation although it has sent it to an earlier leader.
+    SentRequestRefused,
+    /// The client keeps refusing operations after its backlog has drained.
+    RefusalOutlastsBacklog,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -258,9 +266,10 @@ impl Mutant {
             Self::PrepareLostAtTruncation | Self::AbortOnTimeout | Self::UnsavedRetirement => {
                 Promise::Atomicity
             }
-            Self::ReplyNotPersisted | Self::LateCopyExecutes | Self::ReleasedCopyExecutes => {
-                Promise::ExactlyOnce
-            }
+            Self::ReplyNotPersisted
+            | Self::SentRequestRefused
+            | Self::LateCopyExecutes
+            | Self::ReleasedCopyExecutes => Promise::ExactlyOnce,
             Self::BackupOmitsAddedShard
             | Self::StaggeredBackupCut
             | Self::BackupTrustsPause
@@ -292,6 +301,9 @@ impl Mutant {
                 Promise::Barrier
             }
             Self::WaiterLeaksLock
+            | Self::ResendLeaksCredit
+            | Self::ParkedRequestNotRepeated
+            | Self::RefusalOutlastsBacklog
             | Self::TimeoutCountsPause
             | Self::NoDetour
             | Self::LostDatagramNeverUsesTcp

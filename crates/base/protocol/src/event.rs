@@ -104,6 +104,8 @@ pub enum Completion {
     TimedOut,
     /// The client was evicted. A mutation may have taken effect before the eviction.
     Evicted,
+    /// Like `NotSent`, because the client had a backlog. Release 0.2.0 recorded this as `NotSent`.
+    Refused,
 }
 
 impl Completion {

@@ -1,29 +1,43 @@
 //! The credits that one shard's leader has granted, and the requests that wait for one.
 //!
-//! A request holds a credit from its first attempt on a leader until its first result. There is always
-//! at least one credit, and its holder is retransmitted, so no lost message can stop a client.
+//! A request holds a credit from its first attempt on a leader until its first result or acknowledgement.
+//! There is always at least one credit, and its holder is retransmitted, so no lost message can stop a
+//! client.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use flushline_faults::Mutant;
 use flushline_protocol::{CreditGrant, RequestId, Timestamp};
 
 /// Credits grow only up to this multiple of those in use, which bounds the next burst.
 const MAX_UNUSED_FACTOR: f64 = 4.0;
 /// Requests that have waited for credits for this long without a pause form a standing queue.
 const MAX_BURST_TIME: Duration = Duration::from_millis(400);
+/// At 80% of a shard's capacity, the backlog of an outage drains in this multiple of its duration.
+/// Meanwhile that of a single client may grow.
+const DRAIN_TIME_FACTOR: u32 = 4;
 /// A standing queue may grow by the results of this time, and by `MIN_QUEUE_GROWTH`.
 const QUEUE_GROWTH_TIME: Duration = Duration::from_secs(1);
 const MIN_QUEUE_GROWTH: usize = 64;
+/// An operation that has queued for this fraction of its timeout, or for half of that in an overload, is
+/// not sent. It might time out with an unknown outcome after the leader has paid for it.
+const QUEUE_TIMEOUT_DIVISOR: u32 = 3;
 
-/// The scheduled time of a request, which orders the queue, and its id.
-pub(crate) type QueueEntry = (Timestamp, RequestId);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct QueueEntry {
+    pub(crate) scheduled_time: Timestamp,
+    pub(crate) id: RequestId,
+    pub(crate) is_mutation: bool,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CreditState {
     None,
     Queued,
     Held,
+    /// The leader has no room for this mutation. Its credit may serve a read, but no other mutation.
+    Refused,
 }
 
 #[derive(Default)]
@@ -32,20 +46,23 @@ pub(crate) struct Credits {
     pub(crate) initial_count: u32,
     granted_count: f64,
     used_count: u32,
-    queue: BTreeSet<QueueEntry>,
-    /// When a result last found the queue empty.
+    refused_count: u32,
+    /// The reads and the mutations.
+    queues: [BTreeSet<QueueEntry>; 2],
+    /// When the queue was last seen empty.
     queue_start: Timestamp,
     /// The longest time without a result since `queue_start`.
     longest_silence: Duration,
-    /// When the queue was last seen empty, or the shard unavailable.
-    burst_start: Timestamp,
+    /// Until this time, the backlog counts as that of a burst or of an outage.
+    burst_end: Timestamp,
     /// The pending operations at the end of that burst.
     burst_size: usize,
     /// No burst starts before this time, which each refusal postpones.
     overload_end: Timestamp,
-    /// The results of about the `QUEUE_GROWTH_TIME` before `last_result_time`.
+    /// The results of about the `QUEUE_GROWTH_TIME` before `silence_start`.
     recent_result_count: f64,
-    last_result_time: Timestamp,
+    /// The time of the last saved result, or of the operation that ended an idle period.
+    pub(crate) silence_start: Timestamp,
 }
 
 impl Credits {
@@ -55,39 +72,57 @@ impl Credits {
 
     /// Returns whether the request has a credit. Otherwise it is queued.
     pub(crate) fn acquire_credit(&mut self, state: &mut CreditState, entry: QueueEntry) -> bool {
-        if *state == CreditState::None && self.queue.is_empty() && self.has_free_credit() {
+        if *state != CreditState::None {
+            return *state != CreditState::Queued;
+        }
+        if self.has_free_credit(entry) && self.find_sendable_request().is_none() {
             self.used_count += 1;
             *state = CreditState::Held;
-        } else if *state == CreditState::None {
+        } else {
             self.queue_request(state, entry);
         }
         *state == CreditState::Held
     }
 
     pub(crate) fn queue_request(&mut self, state: &mut CreditState, entry: QueueEntry) {
-        self.release_credit(state, entry);
-        self.queue.insert(entry);
-        *state = CreditState::Queued;
+        if *state != CreditState::Queued {
+            if !Mutant::ResendLeaksCredit.is_active() {
+                self.release_credit(state, entry);
+            }
+            self.queues[usize::from(entry.is_mutation)].insert(entry);
+            *state = CreditState::Queued;
+        }
     }
 
     /// Also removes the request from the queue.
     pub(crate) fn release_credit(&mut self, state: &mut CreditState, entry: QueueEntry) {
         match std::mem::replace(state, CreditState::None) {
             CreditState::None => {}
-            CreditState::Queued => _ = self.queue.remove(&entry),
+            CreditState::Queued => _ = self.queues[usize::from(entry.is_mutation)].remove(&entry),
             CreditState::Held => self.used_count -= 1,
+            CreditState::Refused => self.refused_count -= 1,
         }
     }
 
-    pub(crate) fn can_pop_request(&self) -> bool {
-        !self.queue.is_empty() && self.has_free_credit()
+    pub(crate) fn handle_refused_mutation(&mut self, state: &mut CreditState) {
+        if *state == CreditState::Held {
+            (self.used_count, self.refused_count) = (self.used_count - 1, self.refused_count + 1);
+            *state = CreditState::Refused;
+        }
     }
 
-    /// Gives a free credit to the oldest queued request, whose state the caller sets to `Held`.
+    /// Returns the oldest queued request for which a credit is free.
+    pub(crate) fn find_sendable_request(&self) -> Option<QueueEntry> {
+        let oldest = self.queues.iter().filter_map(|queue| queue.first().copied());
+        oldest.filter(|&entry| self.has_free_credit(entry)).min()
+    }
+
+    /// Gives a free credit to a queued request, whose state the caller sets to `Held`.
     pub(crate) fn pop_request(&mut self) -> Option<RequestId> {
-        let (_, id) = self.has_free_credit().then(|| self.queue.pop_first())??;
+        let entry = self.find_sendable_request()?;
+        self.queues[usize::from(entry.is_mutation)].pop_first();
         self.used_count += 1;
-        Some(id)
+        Some(entry.id)
     }
 
     /// Each round trip adds one credit to the grants, so that competing clients converge on equal shares.
@@ -98,20 +133,40 @@ impl Credits {
         }
     }
 
-    /// Returns how long a request from `scheduled_time` has queued, less the longest outage.
-    pub(crate) fn get_wait_time(&self, now: Timestamp, scheduled_time: Timestamp) -> Duration {
-        let silence = self.longest_silence.max(now - self.last_result_time);
-        (now - scheduled_time.max(self.queue_start)).saturating_sub(silence)
+    /// Returns false if a request from `scheduled_time` has queued too long, not counting the longest outage.
+    pub(crate) fn admit_queued_request(
+        &mut self,
+        now: Timestamp,
+        scheduled_time: Timestamp,
+        timeout: Duration,
+    ) -> bool {
+        let silence = self.longest_silence.max(now - self.silence_start);
+        let wait_time = (now - scheduled_time.max(self.queue_start)).saturating_sub(silence);
+        let divisor = QUEUE_TIMEOUT_DIVISOR * if now < self.overload_end { 2 } else { 1 };
+        let is_late = wait_time > timeout / divisor;
+        if is_late {
+            self.overload_end = now + QUEUE_GROWTH_TIME;
+        }
+        !is_late
     }
 
     pub(crate) fn count_result(&mut self, now: Timestamp) {
-        let elapsed = now - std::mem::replace(&mut self.last_result_time, now);
-        self.longest_silence = self.longest_silence.max(elapsed);
-        if self.queue.is_empty() {
-            (self.queue_start, self.longest_silence) = (now, Duration::ZERO);
-        }
-        self.recent_result_count /= 1.0 + elapsed.div_duration_f64(QUEUE_GROWTH_TIME);
+        self.end_silence(now);
         self.recent_result_count += 1.0;
+    }
+
+    pub(crate) fn end_silence(&mut self, now: Timestamp) {
+        let silence = now - std::mem::replace(&mut self.silence_start, now);
+        self.recent_result_count /= 1.0 + silence.div_duration_f64(QUEUE_GROWTH_TIME);
+        if self.queues.iter().all(BTreeSet::is_empty) {
+            (self.queue_start, self.longest_silence) = (now, Duration::ZERO);
+            self.burst_end = now + MAX_BURST_TIME;
+        } else {
+            self.longest_silence = self.longest_silence.max(silence);
+            if silence > MAX_BURST_TIME {
+                self.burst_end = self.burst_end.max(now + DRAIN_TIME_FACTOR * silence);
+            }
+        }
     }
 
     /// Returns false if operations keep arriving faster than an available shard serves them. Neither a
@@ -120,24 +175,27 @@ impl Credits {
         &mut self,
         now: Timestamp,
         pending_count: usize,
-        is_available: bool,
+        is_mutation: bool,
     ) -> bool {
+        let is_burst = self.queues.iter().all(BTreeSet::is_empty)
+            || now < self.burst_end
+            || now - self.silence_start > MAX_BURST_TIME;
         // Otherwise each election during an overload would raise the limit.
         let is_overloaded = now < self.overload_end;
-        if !is_overloaded && (self.queue.is_empty() || !is_available) {
-            self.burst_start = now;
-        }
-        if now - self.burst_start < MAX_BURST_TIME {
+        if is_burst && !is_overloaded {
             self.burst_size = pending_count;
         }
         let limit = self.burst_size + self.recent_result_count as usize + MIN_QUEUE_GROWTH;
-        if pending_count >= limit {
+        let is_full = pending_count >= limit && !self.queues[usize::from(is_mutation)].is_empty()
+            || is_overloaded && Mutant::RefusalOutlastsBacklog.is_active();
+        if is_full {
             self.overload_end = now + QUEUE_GROWTH_TIME;
         }
-        pending_count < limit
+        !is_full
     }
 
-    fn has_free_credit(&self) -> bool {
-        f64::from(self.used_count + 1) <= self.granted_count
+    fn has_free_credit(&self, entry: QueueEntry) -> bool {
+        let refused_count = if entry.is_mutation { self.refused_count } else { 0 };
+        f64::from(self.used_count + refused_count + 1) <= self.granted_count
     }
 }

@@ -24,8 +24,6 @@ const MEMBER_QUERY_INTERVAL: Duration = Duration::from_secs(1);
 /// After a refusal or a broken connection, the probe interval is this fraction of the silence so
 /// far, so it prolongs a stall by at most 3%.
 const PROBE_INTERVAL_DIVISOR: u32 = 32;
-/// Retransmission only repairs a dropped message. Probes detect a failover much earlier.
-pub(crate) const MIN_RETRANSMIT_TIMEOUT: Duration = Duration::from_millis(400);
 /// A higher latency is that of a pause, which says nothing about the next request.
 const MAX_LATENCY_SAMPLE: Duration = Duration::from_secs(1);
 
@@ -49,7 +47,6 @@ pub(crate) struct LeaderTracker {
     pub(crate) credits: Credits,
     /// The smoothed time from a request to its first answer.
     latency: Duration,
-    silent_since: Timestamp,
     pub(crate) relay_delay: Duration,
     /// A saved LSN, and a time at which the frontier was not above it. The time is the driver's,
     /// because the shard goes on while this process is paused.
@@ -91,7 +88,8 @@ impl LeaderTracker {
     /// Returns whether another shard is to be asked for this one's members, and then counts that.
     pub(crate) fn start_member_query(&mut self, now: Timestamp) -> bool {
         let is_due = self.pending_count > 0
-            && now - self.silent_since.max(self.last_member_query) >= MEMBER_QUERY_INTERVAL;
+            && now - self.credits.silence_start.max(self.last_member_query)
+                >= MEMBER_QUERY_INTERVAL;
         if is_due {
             self.last_member_query = now;
         }
@@ -138,7 +136,7 @@ impl LeaderTracker {
 
     pub(crate) fn add_operation(&mut self, now: Timestamp) {
         if self.pending_count == 0 {
-            self.silent_since = now;
+            self.credits.end_silence(now);
         }
         self.pending_count += 1;
     }
@@ -147,10 +145,8 @@ impl LeaderTracker {
         self.pending_count -= 1;
     }
 
-    pub(crate) fn admit_operation(&mut self, now: Timestamp) -> bool {
-        let is_available = self.is_confirmed
-            && now - self.silent_since < MIN_RETRANSMIT_TIMEOUT + self.get_answer_delay();
-        self.credits.admit_operation(now, self.pending_count, is_available)
+    pub(crate) fn admit_operation(&mut self, now: Timestamp, is_mutation: bool) -> bool {
+        self.credits.admit_operation(now, self.pending_count, is_mutation)
     }
 
     pub(crate) fn record_latency(&mut self, latency: Duration) {
@@ -164,7 +160,6 @@ impl LeaderTracker {
 
     /// A provisional reply does not count: a leader without a quorum still sends those.
     pub(crate) fn handle_saved_result(&mut self, now: Timestamp) {
-        self.silent_since = now;
         self.credits.count_result(now);
     }
 
@@ -227,14 +222,16 @@ impl LeaderTracker {
         } else {
             Duration::ZERO
         };
-        let Some(last_probe) = probe.last_probe else { return self.silent_since + timeout };
+        let Some(last_probe) = probe.last_probe else {
+            return self.credits.silence_start + timeout;
+        };
         if probe.is_subscribed {
-            return last_probe.max(self.silent_since)
+            return last_probe.max(self.credits.silence_start)
                 + MAX_PROBE_INTERVAL
                 + self.get_answer_delay();
         }
-        let interval = (last_probe - self.silent_since) / PROBE_INTERVAL_DIVISOR;
+        let interval = (last_probe - self.credits.silence_start) / PROBE_INTERVAL_DIVISOR;
         let repeat_time = last_probe + interval.clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
-        repeat_time.max(self.silent_since + timeout)
+        repeat_time.max(self.credits.silence_start + timeout)
     }
 }

@@ -43,6 +43,10 @@ pub(crate) struct Session<T> {
     group: ConnectionGroup,
     next_sequence: Sequence,
     operations: BTreeMap<Sequence, Box<PendingOperation<T>>>,
+    /// Indexes `operations`. With this and `retransmissions`, a backlog makes no other work slower.
+    shard_sequences: BTreeSet<(ShardId, Sequence)>,
+    /// Has each operation with a `retry_time`, for that time or an earlier one, and outdated entries.
+    retransmissions: Vec<(Timestamp, Sequence)>,
     windows: FxHashMap<ShardId, MutationWindow>,
     /// Numbers the mutations that have returned provisionally or with an unknown outcome.
     next_ordinal: u64,
@@ -170,6 +174,8 @@ impl<T> Session<T> {
             group,
             next_sequence: Sequence(1),
             operations: BTreeMap::new(),
+            shard_sequences: BTreeSet::new(),
+            retransmissions: Vec::new(),
             windows: FxHashMap::default(),
             next_ordinal: 0,
             unsettled_ordinals: BTreeSet::new(),
@@ -243,6 +249,7 @@ impl<T> Session<T> {
         self.schedule_timer(shared, deadline.min(shared.now + RETRANSMIT_CHECK_INTERVAL));
         self.leases.handle_submission(&operation.call);
         self.operations.insert(id.sequence, operation);
+        self.shard_sequences.insert((shard, id.sequence));
         shared.add_operation(shard);
         self.start_operation(shared, id.sequence);
         if Mutant::PathTrustsOwnMkdir.is_active() {
@@ -348,7 +355,9 @@ impl<T> Session<T> {
         self.retry_due_operations(shared);
         self.complete_fsyncs(shared);
         self.renew_leases(shared);
-        if !self.operations.is_empty() {
+        if self.operations.is_empty() {
+            self.retransmissions = Vec::new();
+        } else {
             let deadlines = self.list_deadlines().map(|(_, deadline)| deadline);
             self.schedule_timer(shared, deadlines.take(1).fold(self.next_retry_scan, Ord::min));
         }
@@ -368,6 +377,7 @@ impl<T> Session<T> {
     ) -> Option<Box<PendingOperation<T>>> {
         let mut operation = self.operations.remove(&sequence)?;
         operation.release_credit(shared, RequestId { client: self.client, sequence });
+        self.shard_sequences.remove(&(operation.shard, sequence));
         shared.remove_operation(operation.shard);
         Some(operation)
     }
@@ -409,7 +419,8 @@ impl<T> Session<T> {
             Some(Failure::NoSuchShard)
         } else {
             shared.track_shard(operation.origin_shard());
-            let is_full = !shared.admit_operation(operation.origin_shard());
+            let is_full =
+                !shared.admit_operation(operation.origin_shard(), operation.is_mutation());
             (is_full && is_from_application).then_some(Failure::QueueFull)
         }
     }

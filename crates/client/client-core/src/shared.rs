@@ -134,17 +134,18 @@ impl<T> Shared<T> {
         }
     }
 
-    pub(crate) fn admit_operation(&mut self, shard: ShardId) -> bool {
+    pub(crate) fn admit_operation(&mut self, shard: ShardId, is_mutation: bool) -> bool {
         let now = self.now;
         self.pending_count < self.config.max_pending_operations
-            && self.leader_mut(shard).admit_operation(now)
+            && self.leader_mut(shard).admit_operation(now, is_mutation)
     }
 
     /// Applies `change`, and notes `shard` if one of its queued requests can then be sent.
     pub(crate) fn update_credits(&mut self, shard: ShardId, change: impl FnOnce(&mut Credits)) {
         let credits = &mut self.leader_mut(shard).credits;
         change(credits);
-        if credits.can_pop_request() && self.sendable_shards.last() != Some(&shard) {
+        if credits.find_sendable_request().is_some() && self.sendable_shards.last() != Some(&shard)
+        {
             self.sendable_shards.push(shard);
         }
     }

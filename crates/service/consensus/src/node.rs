@@ -340,6 +340,11 @@ impl Node {
         Some(position)
     }
 
+    /// Postpones the handover of a slow leader, because requests arrive faster than it executes them.
+    pub fn report_saturation(&mut self) {
+        self.context.health.record_saturation(self.context.clock.driver_time());
+    }
+
     /// On success, `MembershipChanged` or `StoppedServing` follows.
     pub fn change_membership(&mut self, change: MembershipChange) -> Result<(), MembershipError> {
         let leader = self.state.as_serving_leader().ok_or(MembershipError::NotServing)?;

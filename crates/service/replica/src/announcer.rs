@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use flushline_protocol::{ClusterMap, ConnectionId, LeaderHint, ReplicaId};
 
+use crate::MAX_WAITERS;
 use crate::host::Host;
 
-/// A leader divides these credits among the client processes that have asked for it.
-const INITIAL_CREDIT_COUNT: usize = 1024;
+/// A leader has one initial credit for this many waiters, and divides them among its client processes.
+const WAITERS_PER_CREDIT: usize = 64;
 
 #[derive(Default)]
 pub struct Announcer {
@@ -34,7 +35,7 @@ impl Announcer {
     fn send_hint(&self, host: &mut Host, connection: ConnectionId) {
         let hint = host.leader_hint();
         if hint.leader == Some(host.config.node.index) {
-            let credit_count = (INITIAL_CREDIT_COUNT / self.clients.len()).max(1);
+            let credit_count = (MAX_WAITERS.get() / WAITERS_PER_CREDIT / self.clients.len()).max(1);
             host.gate.send_initial_credits(connection, credit_count as u32);
         }
         host.gate.send_hint_to_client(connection, hint);

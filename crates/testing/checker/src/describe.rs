@@ -112,6 +112,7 @@ pub(crate) fn describe_completion(completion: &Completion) -> String {
         Completion::Finished { result, .. } => describe_result(result),
         Completion::Listed { page, .. } => describe_page(*page),
         Completion::Lost => "lost".into(),
+        Completion::Refused => "refused".into(),
         Completion::NotSent => "not sent".into(),
         Completion::TimedOut | Completion::Evicted => "outcome unknown".into(),
     }

@@ -196,7 +196,8 @@ impl<T> RecordedCore<T> {
             Failure::Lost => Completion::Lost,
             Failure::TimedOut => Completion::TimedOut,
             Failure::Evicted => Completion::Evicted,
-            Failure::QueueFull | Failure::Unavailable | Failure::NoSuchShard => Completion::NotSent,
+            Failure::QueueFull => Completion::Refused,
+            Failure::Unavailable | Failure::NoSuchShard => Completion::NotSent,
         }
     }
 }

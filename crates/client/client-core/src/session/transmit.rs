@@ -1,15 +1,16 @@
 //! Attempts: first sends, retransmissions, replays and the backoff after a refusal.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use flushline_faults::Mutant;
 use flushline_protocol::{
     Call, ClientMessage, Credentials, CreditGrant, Durability, FileTime, Operation, Refusal,
     ReplicaId, ReplyMode, Request, RequestId, Sequence, ShardId, Term, Timestamp,
 };
 
 use super::{PendingOperation, Resolution, Session, Stage};
-use crate::credits::CreditState;
-use crate::leader::MIN_RETRANSMIT_TIMEOUT;
+use crate::credits::{CreditState, QueueEntry};
 use crate::mutation_window::MutationWindow;
 use crate::shared::{Shared, Timer};
 use crate::{Failure, Output, Route};
@@ -21,14 +22,11 @@ pub(super) const RETRANSMIT_CHECK_INTERVAL: Duration = Duration::from_millis(200
 /// also fires at each deadline, and a scan per deadline would take quadratic time.
 const MAX_EAGERLY_SCANNED_OPERATIONS: usize = 256;
 
+/// Retransmission only repairs a dropped message. Probes detect a failover much earlier.
 const RETRANSMIT_BACKOFF: Backoff =
-    Backoff { initial: MIN_RETRANSMIT_TIMEOUT, max: Duration::from_secs(2) };
+    Backoff { initial: Duration::from_millis(400), max: Duration::from_secs(2) };
 const REFUSAL_BACKOFF: Backoff =
     Backoff { initial: Duration::from_millis(10), max: Duration::from_secs(1) };
-
-/// An operation that has queued for this fraction of its timeout is not sent, because it might time out
-/// with an unknown outcome after the leader has paid for it.
-const QUEUE_TIMEOUT_DIVISOR: u32 = 3;
 
 struct Backoff {
     initial: Duration,
@@ -52,8 +50,13 @@ impl<T> PendingOperation<T> {
         self.provisional.is_none() && (self.context.is_some() || self.deadline.is_none())
     }
 
+    fn to_queue_entry(&self, id: RequestId) -> QueueEntry {
+        let is_mutation = self.call.operation.is_mutation();
+        QueueEntry { scheduled_time: self.scheduled_time, id, is_mutation }
+    }
+
     pub(super) fn release_credit(&mut self, shared: &mut Shared<T>, id: RequestId) {
-        let entry = (self.scheduled_time, id);
+        let entry = self.to_queue_entry(id);
         shared
             .update_credits(self.shard, |credits| credits.release_credit(&mut self.credit, entry));
     }
@@ -128,7 +131,7 @@ impl<T> Session<T> {
         {
             return operation.release_credit(shared, id);
         }
-        let entry = (operation.scheduled_time, id);
+        let entry = operation.to_queue_entry(id);
         if operation.needs_credit() && !leader.credits.acquire_credit(&mut operation.credit, entry)
         {
             return;
@@ -147,6 +150,7 @@ impl<T> Session<T> {
         }
         operation.send_time = (operation.attempt_count == 1).then_some(shared.now);
         operation.schedule_retransmission(shared);
+        self.retransmissions.push((operation.retry_time, sequence));
         let mode = match (&operation.provisional, operation.durability) {
             _ if operation.is_sent_as_cancellation() => ReplyMode::Cancel,
             (Some(reply), _) => ReplyMode::Replay { expected: Box::new(reply.success.clone()) },
@@ -193,16 +197,16 @@ impl<T> Session<T> {
             return;
         }
         self.replay_mutations(shared, shard);
-        for sequence in self.find_operations(|operation| {
-            operation.shard == shard && operation.provisional.is_none()
-        }) {
+        let sequences =
+            self.shard_sequences.range((shard, Sequence(0))..=(shard, Sequence(u64::MAX)));
+        for (_, sequence) in Vec::from_iter(sequences.copied()) {
             let operation = self.operations.get_mut(&sequence).expect("it was just found");
             if operation.needs_credit() && operation.is_sendable() {
-                let entry = (operation.scheduled_time, RequestId { client: self.client, sequence });
+                let entry = operation.to_queue_entry(RequestId { client: self.client, sequence });
                 shared.update_credits(shard, |credits| {
                     credits.queue_request(&mut operation.credit, entry)
                 });
-            } else {
+            } else if operation.provisional.is_none() {
                 self.send_request(shared, sequence);
             }
         }
@@ -212,11 +216,10 @@ impl<T> Session<T> {
     pub(crate) fn handle_credit(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
         let operation = self.operations.get_mut(&sequence).expect("a queued request is pending");
         operation.credit = CreditState::Held;
-        let (now, max_wait_time) =
-            (shared.now, shared.config.operation_timeout / QUEUE_TIMEOUT_DIVISOR);
-        let credits = &shared.leader_mut(operation.shard).credits;
-        if !operation.is_sent()
-            && credits.get_wait_time(now, operation.scheduled_time) > max_wait_time
+        let (now, timeout) = (shared.now, shared.config.operation_timeout);
+        let credits = &mut shared.leader_mut(operation.shard).credits;
+        if (!operation.is_sent() || Mutant::SentRequestRefused.is_active())
+            && !credits.admit_queued_request(now, operation.scheduled_time, timeout)
         {
             self.resolve_operation(shared, sequence, Resolution::Failed(Failure::QueueFull));
         } else {
@@ -226,12 +229,18 @@ impl<T> Session<T> {
 
     pub(super) fn retry_due_operations(&mut self, shared: &mut Shared<T>) {
         let now = shared.now;
-        if self.operations.len() > MAX_EAGERLY_SCANNED_OPERATIONS && now < self.next_retry_scan {
+        if self.retransmissions.len() > MAX_EAGERLY_SCANNED_OPERATIONS && now < self.next_retry_scan
+        {
             return;
         }
         self.next_retry_scan = now + RETRANSMIT_CHECK_INTERVAL;
-        for sequence in self.find_operations(|operation| operation.retry_time <= now) {
+        let due = self.retransmissions.extract_if(.., |(time, _)| *time <= now);
+        for sequence in BTreeSet::from_iter(due.map(|(_, sequence)| sequence)) {
             self.retry_if_due(shared, sequence);
+            // Without a leader or a credit, it was not sent.
+            if self.operations.get(&sequence).is_some_and(|it| it.retry_time <= now) {
+                self.retransmissions.push((now, sequence));
+            }
         }
     }
 
@@ -259,11 +268,24 @@ impl<T> Session<T> {
             // The leader delays an acknowledgement on purpose.
             operation.send_time = None;
         }
+        if reason == Refusal::Overloaded && operation.call.operation.is_mutation() {
+            shared.update_credits(operation.shard, |credits| {
+                credits.handle_refused_mutation(&mut operation.credit)
+            });
+        }
         operation.handle_answer(shared, grant);
+        if reason == Refusal::Parked {
+            // It may wait for another shard, which must not delay the requests behind it.
+            operation.release_credit(shared, RequestId { client: self.client, sequence });
+        }
         match reason {
+            Refusal::Parked if Mutant::ParkedRequestNotRepeated.is_active() => {
+                operation.retry_time = Timestamp(u64::MAX);
+            }
             Refusal::Parked => {
                 operation.attempt_count += 1;
                 operation.schedule_retransmission(shared);
+                self.retransmissions.push((operation.retry_time, sequence));
             }
             Refusal::PositionRequired(lsn) => {
                 shared.leader_mut(operation.shard).record_saved_lsn(lsn, operation.submission_time);
@@ -319,6 +341,7 @@ impl<T> Session<T> {
             start + Duration::from_nanos(shared.random.sample_between(max_delay / 2, max_delay));
         if time < operation.retry_time {
             operation.retry_time = time;
+            self.retransmissions.push((time, sequence));
             shared.timers.insert((time, Timer::Retry(RequestId { client: self.client, sequence })));
         }
         operation.retry_time

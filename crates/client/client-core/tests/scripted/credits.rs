@@ -160,3 +160,18 @@ fn a_request_that_has_queued_for_a_third_of_its_timeout_is_not_sent() {
     assert!(matches!(last, Some(Observed::Failed(_, Failure::QueueFull))));
     assert_eq!(fixture.core.pending_count(), 0);
 }
+
+#[test]
+fn refused_mutations_delay_only_other_mutations() {
+    let mut fixture = build_fixture(2);
+    fixture.grant.change_percent = 100;
+    fixture.execute_provisional(0);
+    (0..1000).for_each(|_| _ = fixture.submit_sync(build_mutation(0)));
+    for request in fixture.take_all_requests() {
+        fixture.send_refusal(&request, Refusal::Overloaded);
+    }
+    let [] = fixture.take_requests();
+    submit_reads(&mut fixture, 1);
+    let [read] = fixture.take_requests();
+    assert_eq!(read.call.operation, build_read(0));
+}

@@ -33,6 +33,8 @@ const SLOWNESS_FACTOR: u32 = 4;
 const SLOWNESS_MARGIN: Duration = Duration::from_millis(25);
 /// How long a replica must be slow without interruption to become unfit.
 const MIN_SLOW_TIME: Duration = Duration::from_millis(800);
+/// The same for a leader with a standing queue of requests, which would make its successor slow too.
+const MIN_SATURATED_SLOW_TIME: Duration = Duration::from_secs(30);
 /// How long it must then be fast to become fit. One that is still slow this long after a handover
 /// was not just busy, and needs no hold-down.
 const RECOVERY_TIME: Duration = Duration::from_secs(3);
@@ -55,6 +57,7 @@ pub struct Health {
     report_deadline: Timestamp,
     slow_since: Option<Timestamp>,
     unfit_until: Timestamp,
+    saturated_until: Timestamp,
     hold_down: Option<HoldDown>,
 }
 
@@ -217,7 +220,13 @@ impl Health {
     }
 
     pub fn is_slow(&self, now: Timestamp) -> bool {
-        self.slow_since.is_some_and(|time| now - time >= MIN_SLOW_TIME)
+        let is_saturated = now < self.saturated_until;
+        let min_time = if is_saturated { MIN_SATURATED_SLOW_TIME } else { MIN_SLOW_TIME };
+        self.slow_since.is_some_and(|time| now - time >= min_time)
+    }
+
+    pub fn record_saturation(&mut self, now: Timestamp) {
+        self.saturated_until = now + RECOVERY_TIME;
     }
 
     pub fn is_fit(&self, now: Timestamp) -> bool {

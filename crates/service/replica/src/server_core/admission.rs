@@ -15,6 +15,7 @@ use crate::MAX_WAITERS;
 
 /// Credits grow below this queue delay, and shrink above it.
 const TARGET_DELAY: Duration = Duration::from_millis(100);
+const MIN_STANDING_DELAY: Duration = Duration::from_millis(5);
 /// The age of a call at its arrival counts by this fraction. In full, the long queue of one client would
 /// delay every other client by as much.
 const AGE_DIVISOR: u64 = 8;
@@ -47,8 +48,10 @@ pub struct AdmissionQueue {
     closed_connections: FxHashSet<ConnectionId>,
     arrival_count: u64,
     queued_bytes: usize,
+    /// Since this time, every admitted request has waited for at least `MIN_STANDING_DELAY`.
+    standing_since: Option<Timestamp>,
     /// Of the request that was admitted last.
-    pub queue_delay: Duration,
+    queue_delay: Duration,
 }
 
 impl AdmissionQueue {
@@ -58,6 +61,14 @@ impl AdmissionQueue {
 
     pub fn is_congested(&self) -> bool {
         self.queue_delay > TARGET_DELAY
+    }
+
+    /// Returns whether the queue has not drained for `TARGET_DELAY`. The backlog of a pause drains sooner.
+    pub fn record_delay(&mut self, now: Timestamp, queue_delay: Duration) -> bool {
+        self.queue_delay = queue_delay;
+        self.standing_since =
+            (queue_delay >= MIN_STANDING_DELAY).then(|| self.standing_since.unwrap_or(now));
+        self.standing_since.is_some_and(|time| now - time > TARGET_DELAY)
     }
 
     /// Returns false if the queue is full. A duplicate replaces the queued copy at its rank.

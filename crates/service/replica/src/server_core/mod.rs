@@ -224,7 +224,9 @@ impl ServerCore {
         let ArrivedRequest { connection, request, arrival_time } = arrived;
         let requester = Requester { connection, id: request.id };
         let is_mutation = request.call.operation.is_mutation();
-        self.admission.queue_delay = now - arrival_time;
+        if self.admission.record_delay(now, now - arrival_time) {
+            self.replica.host.node.report_saturation();
+        }
         self.iteration_cost += estimate_cost(&request.call.operation);
         self.batch_mutation_count += u32::from(is_mutation);
         // A retransmission that has waited here may have been sent before the reply.

@@ -93,6 +93,7 @@ pub(crate) enum CompletionSummary {
     Replied(LogPosition, Option<Errno>),
     Lost,
     NotSent,
+    Refused,
     TimedOut,
     Evicted,
 }
@@ -106,6 +107,7 @@ impl CompletionSummary {
             Completion::Listed { position, .. } => Self::Replied(position, None),
             Completion::Lost => Self::Lost,
             Completion::NotSent => Self::NotSent,
+            Completion::Refused => Self::Refused,
             Completion::TimedOut => Self::TimedOut,
             Completion::Evicted => Self::Evicted,
         }

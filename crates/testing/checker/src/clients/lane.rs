@@ -390,22 +390,28 @@ impl Lane {
         operation.update_exposure(session.blocked_until, faults);
         session.add_completion(&operation, now, completion, &mut self.findings);
         operation.ready = operation.ready.max(session.last_delayed_result);
-        if completion == CompletionSummary::NotSent {
+        let is_refused = completion == CompletionSummary::Refused;
+        let is_unsent = is_refused || completion == CompletionSummary::NotSent;
+        let mut is_behind_backlog = false;
+        if is_unsent {
             operation.ready = operation.ready.max(session.last_provisional_timeout);
         }
         let has_result = completion.get_position().is_some();
         if let Some(outbox) = self.outboxes.get_mut(usize::from(operation.invocation.shard.0)) {
             if has_result && now.time - operation.invoked.time >= MIN_BACKLOG_DELAY {
                 outbox.last_delayed_result = now.time;
-            } else if completion == CompletionSummary::NotSent {
+            } else if is_unsent {
+                is_behind_backlog =
+                    is_refused && outbox.last_delayed_result > operation.invoked.time;
                 operation.ready = operation.ready.max(outbox.last_delayed_result);
-                // A client knows a shard once that has answered, and any failure may explain later ones.
+                // A client knows a shard once that has answered, and a failure other than a refusal may explain
+                // later ones.
                 if self.unanswered_count == 1
                     && outbox.saved_lsn > Lsn(0)
                     && now.time - operation.invoked.time < MAX_REFUSAL_DELAY
                 {
                     let step = operation.explain_event(now.time, "is refused");
-                    let reason = "although every earlier operation of its process had a result";
+                    let reason = "although its process had no other operation pending";
                     self.findings.report_step(
                         Rule::UnjustifiedRefusal,
                         operation.invocation.shard,
@@ -416,7 +422,7 @@ impl Lane {
                 }
             }
         }
-        if operation.provisional.is_none() && completion != CompletionSummary::NotSent {
+        if operation.provisional.is_none() && !is_unsent {
             self.latency.record_result(
                 &operation.invocation,
                 now.time,
@@ -430,10 +436,10 @@ impl Lane {
             self.faulted_mutations.add_mutation(id, now.time);
         }
         self.counts.completed += u64::from(has_result);
-        self.unanswered_count -= u64::from(has_result);
+        self.unanswered_count -= u64::from(has_result || is_refused);
         self.counts.failed += u64::from(!has_result);
         match completion {
-            CompletionSummary::NotSent => self.counts.refused += 1,
+            CompletionSummary::NotSent | CompletionSummary::Refused => self.counts.refused += 1,
             CompletionSummary::Replied(_, errno) => {
                 let Invocation { kind, shard, other_shard, .. } = operation.invocation;
                 self.counts.cross_shard_renames +=
@@ -453,11 +459,10 @@ impl Lane {
                 self.events.push((now.time, LaneEvent::Evicted(id.client)))
             }
         }
-        // A client refuses an operation at once, or gives up at its deadline if it cannot send it.
+        // A client refuses an operation at once or behind a backlog that the shard is serving. It gives
+        // up at the deadline if it cannot send it.
         let is_late = now.time - operation.invoked.time > MAX_SCHEDULE_DELAY;
-        if completion == CompletionSummary::TimedOut
-            || completion == CompletionSummary::NotSent && is_late
-        {
+        if completion == CompletionSummary::TimedOut || is_unsent && is_late && !is_behind_backlog {
             if operation.invocation.lacks_id {
                 let grants = self.outboxes.iter().map(|outbox| outbox.last_grant);
                 operation.ready = grants.fold(operation.ready, Ord::max);

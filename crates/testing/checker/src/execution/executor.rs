@@ -132,7 +132,9 @@ impl Executor {
             read.request.completion = Some((time, completion));
             return self.complete_read(read);
         }
-        if completion == Completion::NotSent || self.verdicts.is_stopped {
+        if matches!(completion, Completion::NotSent | Completion::Refused)
+            || self.verdicts.is_stopped
+        {
             self.mutations.unexecuted.remove(&id);
         }
         let Some(request) = self.mutations.find_request(id) else { return };

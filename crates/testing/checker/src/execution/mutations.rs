@@ -143,7 +143,7 @@ pub(super) fn check_position(request: &Request, entry: &Entry) -> Result<(), Mis
     let is_origin = request.call.operation.origin_shard() == entry.replica.shard;
     let (rule, claim) = match (&request.completion, request.get_acknowledgement()) {
         (Some((_, Completion::Lost)), _) => (Rule::LostOperationExecuted, "reported lost".into()),
-        (Some((_, Completion::NotSent)), _) => {
+        (Some((_, Completion::NotSent | Completion::Refused)), _) => {
             (Rule::UnexpectedExecution, "reported as not sent".into())
         }
         (_, Some((_, position))) if position != actual && is_origin => {

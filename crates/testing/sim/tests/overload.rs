@@ -1,0 +1,52 @@
+//! Flow control on simulated machines that spend CPU time.
+
+use flushline_campaign::{Campaign, Verdict};
+use flushline_sim::{RunOptions, run_seed};
+
+/// The shard serves about 6,000 operations per second.
+const SLOW_SHARD: &str = "
+    cluster.shards = 1
+    cpu.slowdown = 5
+    network.client_processes = 20
+    namespace.files = 1000
+    load.clients = 20
+";
+
+#[track_caller]
+fn assert_campaign_passes(text: &str) {
+    let campaign = Campaign::parse_text("test.toml", text, &[]).unwrap();
+    let report = run_seed(&campaign, 1, &RunOptions::default()).unwrap();
+    assert_eq!(report.verdict, Verdict::Pass, "{text}\n{report}");
+}
+
+#[test]
+fn a_shard_at_five_times_its_capacity_serves_its_peak_and_recovers() {
+    assert_campaign_passes(&format!(
+        "{SLOW_SHARD}
+        load.ops_per_s = 400
+        phases = [
+            {{ duration_s = 3 }},
+            {{ duration_s = 3, ops_per_s = 5600 }},
+            {{ duration_s = 10, ops_per_s = 35_000 }},
+            {{ duration_s = 7 }},
+        ]
+        [require]
+        overload_factor = 5
+        overload_throughput_percent = 90
+        refused_operations = 1
+        max_overload_recovery_s = 5
+        max_spurious_elections = 0"
+    ));
+}
+
+#[test]
+fn nothing_is_refused_below_capacity_after_an_outage() {
+    assert_campaign_passes(&format!(
+        "{SLOW_SHARD}
+        load.ops_per_s = 3600
+        load.connections = 'isolated'
+        phases = [{{ duration_s = 25 }}]
+        faults = [{{ kind = 'power-loss', target = 'shard', duration_s = 5, at_s = 2 }}]
+        require.max_refused_operations = 0"
+    ));
+}
