@@ -52,11 +52,18 @@ impl LoadGroup<'_> {
 pub fn count_load_processes(campaign: &Campaign, agent_count: usize, descriptor_limit: u64) -> u32 {
     let load = &campaign.load;
     let replica_count = campaign.get_final_cluster().list_replicas().count() as u64;
-    // Failovers make a client connect to every replica. The core has one more set of connections.
     let descriptor_count = descriptor_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT);
-    let group_limit = descriptor_count / replica_count;
     let (max_rate, max_client_count) = match load.connections {
-        ConnectionMode::PerClient => (MAX_PER_CLIENT_OPS_PER_S, group_limit.max(2) - 1),
+        ConnectionMode::PerClient => {
+            // The core connects to every replica. A client has a UDP socket, and opens a connection
+            // only to a leader for which datagrams do not suffice. Half as many again allow for
+            // former leaders.
+            let shard_count = u64::from(campaign.get_final_cluster().shards);
+            let client_descriptor_count = 1 + (3 * shard_count).div_ceil(2);
+            let client_limit =
+                descriptor_count.saturating_sub(replica_count) / client_descriptor_count;
+            (MAX_PER_CLIENT_OPS_PER_S, client_limit.max(1))
+        }
         ConnectionMode::Isolated => {
             let client_limit =
                 descriptor_count / (replica_count + ISOLATED_CLIENT_DESCRIPTOR_COUNT);
@@ -85,7 +92,7 @@ mod tests {
     fn process_count_respects_descriptors_rate_and_agents() {
         let text = include_str!("../../../../campaigns/nightly.toml");
         let mut campaign = Campaign::parse_text("nightly", text, &[]).unwrap();
-        assert_eq!(count_load_processes(&campaign, 1, 20_000), 10);
+        assert_eq!(count_load_processes(&campaign, 1, 10_000), 11);
         assert_eq!(count_load_processes(&campaign, 1, 1 << 20), 6);
         assert_eq!(count_load_processes(&campaign, 4, 1 << 20), 8);
         campaign.load.clients = 2;
