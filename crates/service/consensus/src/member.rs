@@ -12,8 +12,8 @@ use crate::leader::{Leader, StepDownReason};
 use crate::restart::RestartQuery;
 use crate::{NodeError, NodeOutput};
 
-/// Bounds the time for which one call of `advance` delays heartbeats.
-const MAX_APPLIED_PER_ADVANCE: Limit<u64> = Limit::new(LimitName::AppliedPerAdvance, 4096);
+/// Bounds the time for which one call of `advance` delays heartbeats, and the memory of its outputs.
+const MAX_APPLIED_PER_ADVANCE: Limit<u64> = Limit::new(LimitName::AppliedPerAdvance, 1024);
 
 pub struct Member {
     election: Election,
