@@ -42,7 +42,16 @@ type InodeTail = (u32, u32, Bytes, BTreeMap<Bytes, Bytes>);
 const MODE_BITS: u32 = 12;
 
 pub fn encode_inode(inode: &Inode, buffer: &mut Vec<u8>) {
-    let attributes = &inode.attributes;
+    let Inode { attributes, open_count, symlink_target, xattrs } = inode;
+    encode_inode_head(attributes, buffer);
+    if (attributes.device, *open_count, symlink_target.len(), xattrs.len()) != (0, 0, 0, 0) {
+        codec::encode_into(&(attributes.device, open_count, symlink_target, xattrs), buffer);
+    }
+}
+
+/// This is the whole value of an inode that has nothing but `attributes`, and no device number.
+#[inline]
+pub fn encode_inode_head(attributes: &Attributes, buffer: &mut Vec<u8>) {
     let head = InodeHead {
         kind_and_mode: (attributes.kind as u16) << MODE_BITS | attributes.mode,
         uid: attributes.uid,
@@ -54,10 +63,6 @@ pub fn encode_inode(inode: &Inode, buffer: &mut Vec<u8>) {
         atime_after_mtime: attributes.atime.0.wrapping_sub(attributes.mtime.0),
     };
     codec::encode_into(&head, buffer);
-    let tail = (attributes.device, inode.open_count, &inode.symlink_target, &inode.xattrs);
-    if tail != (0, 0, &Bytes::new(), &BTreeMap::new()) {
-        codec::encode_into(&tail, buffer);
-    }
 }
 
 pub fn decode_inode(id: InodeId, value: &[u8]) -> Result<Inode, MalformedRecord> {

@@ -12,7 +12,7 @@ use crate::block::{BlockBuilder, RESTART_BYTES};
 use crate::cache::{BlockHandle, BlockId};
 use crate::encoding::{CHECKSUM_BYTES, append_checksum, write_varint};
 use crate::filter::{KeyHash, append_filter, compute_filter_bytes};
-use crate::key::{KeyPrefix, PrefixedKey};
+use crate::key::{KeyPrefix, PrefixedKey, compare_keys};
 use crate::space::{ALIGNMENT_BYTES, Allocator, Extent};
 use crate::{StoreConfig, StoreError};
 
@@ -118,7 +118,7 @@ impl TableBuilder {
 
     /// Whether `key` is greater than every key added so far.
     pub fn is_in_order(&self, key: &[u8]) -> bool {
-        !self.has_records || self.block.last_key() < key
+        !self.has_records || compare_keys(self.block.last_key(), key).is_lt()
     }
 
     pub fn add_record(&mut self, key: &[u8], value: Option<&[u8]>) {

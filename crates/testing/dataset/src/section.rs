@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use flushline_history::InitialNamespace;
 use flushline_namespace::key::{Key, Table};
-use flushline_namespace::value::{encode_child, encode_record};
+use flushline_namespace::value::{encode_child, encode_inode_head, encode_record};
 use flushline_protocol::{InodeId, NamespaceRecord, RecordKey, ShardId};
 
 use crate::Dataset;
@@ -170,6 +170,12 @@ impl<'a> Section<'a> {
                     encode_child(parent, listing.get_child(index), &mut value);
                     visit(key, &value);
                 });
+            } else if let Series::FileInodes(files) = series {
+                for attributes in indexes.map(|index| files.get_attributes(index)) {
+                    value.clear();
+                    encode_inode_head(&attributes, &mut value);
+                    visit(&Key::for_inode(attributes.id), &value);
+                }
             } else {
                 self.visit_span(series, indexes, |record| {
                     value.clear();
