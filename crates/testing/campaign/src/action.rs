@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flushline_disk::Strategy;
+use flushline_disk::{Image, Strategy};
 use flushline_drive::DriveFault::{self, *};
 use flushline_drive::SectorDamage;
 use flushline_faults::{ActionKind, CrashPoint, ProcessExit};
@@ -10,6 +10,7 @@ use flushline_history::HarnessEvent;
 use flushline_protocol::{
     AdminRequest, NetworkRule, ReplicaId, ReplicaIndex, ReplicaStatus, ServerFault, ShardId,
 };
+use flushline_store::DiskIdentity;
 use flushline_workload::LoadRequest;
 use serde::{Deserialize, Serialize};
 
@@ -299,6 +300,17 @@ pub enum DiskContent {
 pub fn select_foreign_disk(replica: ReplicaId, candidates: Vec<ReplicaId>) -> Option<ReplicaId> {
     let others = candidates.into_iter().filter(|&other| other != replica);
     others.max_by_key(|other| (other.shard != replica.shard, other.index == replica.index))
+}
+
+/// Whether the first sector of `image` names an owner other than `replica`.
+pub fn has_other_owner(image: &Image, replica: ReplicaId) -> bool {
+    let mut sector = [0; 512];
+    let identity =
+        image.read_at(0, &mut sector).ok().and_then(|()| DiskIdentity::from_first_sector(&sector));
+    identity.is_some_and(|identity| {
+        identity.shard != replica.shard
+            || identity.member.is_some_and(|index| index != replica.index)
+    })
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

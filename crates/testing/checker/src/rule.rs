@@ -90,6 +90,7 @@ pub enum Rule {
     NoticeOrder,
     UnjustifiedRefusal,
     UnfencedHistory,
+    ForeignDiskUsed,
 }
 
 impl Rule {
@@ -104,6 +105,7 @@ impl Rule {
             | WrongMembership
             | EarlyApply
             | EarlyErasure
+            | ForeignDiskUsed
             | UnfencedHistory
             | DivergentLogs
             | MissingOperation

@@ -467,6 +467,13 @@ impl Drive {
         self.events.push_back(DiskEvent::Replaced);
     }
 
+    /// Like [`Self::replace_image`], with the content of another replica's drive. That may be blank.
+    pub fn insert_foreign_image(&mut self, image: Image, has_other_owner: impl Fn(&Image) -> bool) {
+        let event = has_other_owner(&image).then_some(DiskEvent::Foreign);
+        self.replace_image(image);
+        self.events.extend(event);
+    }
+
     fn damage_sector(
         &mut self,
         damage: SectorDamage,

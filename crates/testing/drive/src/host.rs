@@ -100,10 +100,14 @@ impl DriveHost {
     }
 
     /// Swaps the medium for a copy of the durable content of `other`.
-    pub fn copy_image_from(&self, other: &Self) -> io::Result<()> {
+    pub fn copy_image_from(
+        &self,
+        other: &Self,
+        has_other_owner: impl Fn(&Image) -> bool,
+    ) -> io::Result<()> {
         let image = other.update_state(|state| Ok(state.drive.model().durable_image().clone()))?;
         self.update_state(|state| {
-            state.drive.replace_image(image);
+            state.drive.insert_foreign_image(image, has_other_owner);
             Ok(())
         })
     }

@@ -101,6 +101,8 @@ pub enum DiskEvent {
     FlushFailedDroppingWrites {
         id: u64,
     },
+    /// Follows `Replaced` if the new content names another replica as its owner.
+    Foreign,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -71,6 +71,8 @@ fn flush_failure_lasts_until_a_slow_flush_has_failed() {
         "faults=[{kind='flush-failure',duration_s=0.001,count=3}]",
         "disk.flush_latency_ms={median=30,p99=60}",
         "load.ops_per_s=10",
+        // A failover counts once its shard has saved a mutation.
+        "load.mix_percent={setattr=100}",
     ];
     let campaign = read_campaign("simulation", &overrides);
     let sweep = run_seeds(&campaign, 0..5, &RunOptions::default(), |_| {}).unwrap();

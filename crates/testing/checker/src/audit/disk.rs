@@ -91,6 +91,7 @@ impl DiskAudit {
                 self.verify_crash(time, crash_id, &sectors, findings);
                 self.log.abandon_pending_frames();
             }
+            DiskEvent::Foreign => {}
             DiskEvent::Replaced => {
                 self.trace = Trace::default();
                 self.image_checksums = SectorMap::default();

@@ -86,6 +86,8 @@ pub(crate) struct ReplicaAudit {
     pub spill: SpillContext,
     /// Absent once a write has exceeded it.
     min_full_sector: Option<u64>,
+    /// The disk names another replica as its owner.
+    has_foreign_disk: bool,
     findings: Findings,
     record_count: u64,
     process_count: u32,
@@ -99,6 +101,7 @@ impl ReplicaAudit {
             spill,
             output: OutputAudit::new(replica, config.replica_count),
             min_full_sector: Some(config.min_full_sector),
+            has_foreign_disk: false,
             findings: Findings::default(),
             record_count: 0,
             process_count: 0,
@@ -117,6 +120,19 @@ impl ReplicaAudit {
         self.last_disk_time = Some(time);
         match &event {
             DiskEvent::WriteSubmitted { sector, checksums, .. } => {
+                if std::mem::take(&mut self.has_foreign_disk) {
+                    let replica = self.output.replica;
+                    let step =
+                        Step::new(time, Actor::Server(replica), format!("writes sector {sector}"));
+                    let reason = "of a disk that belongs to another replica";
+                    self.findings.report_step(
+                        Rule::ForeignDiskUsed,
+                        replica.shard,
+                        step,
+                        reason,
+                        [],
+                    );
+                }
                 let end_sector = sector.saturating_add(checksums.len() as u64);
                 if self.min_full_sector.take_if(|limit| end_sector > *limit).is_some() {
                     emit(AuditEvent::Shard(ShardEvent::DiskMayBeFull));
@@ -131,7 +147,9 @@ impl ReplicaAudit {
             {
                 emit(AuditEvent::Shard(ShardEvent::DiskMayBeFull));
             }
+            DiskEvent::Foreign => self.has_foreign_disk = true,
             DiskEvent::Replaced | DiskEvent::Corrupted { .. } => {
+                self.has_foreign_disk = false;
                 emit(AuditEvent::Cluster(ClusterEvent::DiskDamaged));
             }
             _ => {}

@@ -2,7 +2,7 @@
 
 use flushline_campaign::{
     Action, ActionId, ActionResult, DiskContent, Observation, ProcessState, Trigger,
-    select_foreign_disk,
+    has_other_owner, select_foreign_disk,
 };
 use flushline_disk::Strategy;
 use flushline_drive::DriveFault;
@@ -183,7 +183,9 @@ impl<T> Cluster<T> {
             DiskContent::Foreign => {
                 if let Some(owner) = select_foreign_disk(replica, self.list_replicas()) {
                     let image = self.get_machine(owner).drive.model().durable_image().clone();
-                    self.get_machine_mut(replica).drive.replace_image(image);
+                    self.get_machine_mut(replica)
+                        .drive
+                        .insert_foreign_image(image, |image| has_other_owner(image, replica));
                 }
             }
             DiskContent::Old => self.inject_drive_fault(replica, DriveFault::RestoreSavedImage),

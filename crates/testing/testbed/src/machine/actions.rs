@@ -155,7 +155,9 @@ impl FaultTarget<'_> {
                             )
                         })?;
                     slot.kill_process()?;
-                    drive.copy_image_from(&*self.extension.get_drive(owner)?)?;
+                    drive.copy_image_from(&*self.extension.get_drive(owner)?, |image| {
+                        flushline_campaign::has_other_owner(image, replica)
+                    })?;
                 }
                 self.extension.initial_crash_points.lock().insert(replica, crash_points);
                 let is_empty = disk == DiskContent::Empty;

@@ -11,6 +11,7 @@ super::define_scenarios! {
     UnflushedClaim: acknowledge_write_after_flush_submission,
     UnflushedClaim: acknowledge_after_failed_flush,
     UnflushedClaim: acknowledge_dropped_write,
+    ForeignDiskUsed: write_to_foreign_disk,
     UnflushedClaim: acknowledge_overwritten_suffix,
     UnflushedClaim: acknowledge_divergent_suffix,
     UnflushedClaim: send_unflushed_vote,
@@ -61,6 +62,15 @@ fn acknowledge_after_failed_flush(history: &mut History, is_faulty: bool) {
     let id = history.submit_flush(FOLLOWER);
     history.record_disk(FOLLOWER, DiskEvent::Completed { id, is_success: !is_faulty });
     history.acknowledge_log(FOLLOWER);
+}
+
+fn write_to_foreign_disk(history: &mut History, is_faulty: bool) {
+    history.record_disk(FOLLOWER, DiskEvent::Replaced);
+    history.record_disk(FOLLOWER, DiskEvent::Foreign);
+    if !is_faulty {
+        history.record_disk(FOLLOWER, DiskEvent::Replaced);
+    }
+    history.write_sector(FOLLOWER, 0, None);
 }
 
 /// Only a repetition of the write lets a later flush cover it.
