@@ -264,6 +264,7 @@ impl<T> ClientCore<T> {
         while self.shared.timers.first().is_some_and(|&(deadline, _)| deadline <= now) {
             match self.shared.timers.pop_first().expect("a timer is due").1 {
                 Timer::Probe(shard) => self.shared.handle_probe_timer(shard),
+                Timer::Backlog(shard) => self.shared.sendable_shards.push(shard),
                 Timer::MapQuery => self.handle_map_query_timer(),
                 Timer::Session(client) => {
                     if let Some(session) = self.sessions.get_mut(&client) {
@@ -339,6 +340,7 @@ impl<T> ClientCore<T> {
         let deferred_sessions = std::mem::take(&mut leader.deferred_sessions);
         match confirmation {
             Confirmation::NewTerm => {
+                self.shared.start_term(sender.shard);
                 for (_, client) in &self.group_members {
                     let session = self.sessions.get_mut(client).expect("group members are open");
                     session.handle_interruption(&mut self.shared, sender.shard);
@@ -358,13 +360,14 @@ impl<T> ClientCore<T> {
     /// Runs the work that one session has caused for others.
     fn run_shared_work(&mut self) {
         self.process_grant_events();
+        let now = self.shared.now;
         while let Some(shard) = self.shared.sendable_shards.pop() {
             while self.shared.leader_mut(shard).is_confirmed()
-                && let Some(id) = self.shared.leader_mut(shard).credits.pop_request()
+                && let Some((id, credit)) = self.shared.leader_mut(shard).credits.pop_request(now)
             {
                 let session =
                     self.sessions.get_mut(&id.client).expect("a queued request is pending");
-                session.handle_credit(&mut self.shared, id.sequence);
+                session.handle_credit(&mut self.shared, id.sequence, credit);
             }
         }
     }

@@ -8,7 +8,10 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flushline_faults::Mutant;
-use flushline_protocol::{CreditGrant, RequestId, Timestamp};
+use flushline_protocol::{ClientId, CreditGrant, RequestId, Sequence, Timestamp};
+use flushline_random::Random;
+
+use crate::backlog_window::BacklogWindow;
 
 /// Credits grow only up to this multiple of those in use, which bounds the next burst.
 const MAX_UNUSED_FACTOR: f64 = 4.0;
@@ -35,7 +38,9 @@ pub(crate) struct QueueEntry {
 pub(crate) enum CreditState {
     None,
     Queued,
-    Held,
+    Held {
+        is_backlog: bool,
+    },
     /// The leader has no room for this mutation. Its credit may serve a read, but no other mutation.
     Refused,
 }
@@ -47,6 +52,7 @@ pub(crate) struct Credits {
     granted_count: f64,
     used_count: u32,
     refused_count: u32,
+    pub(crate) backlog: BacklogWindow,
     /// The reads and the mutations.
     queues: [BTreeSet<QueueEntry>; 2],
     /// When the queue was last seen empty.
@@ -66,22 +72,27 @@ pub(crate) struct Credits {
 }
 
 impl Credits {
-    pub(crate) fn start_term(&mut self) {
+    pub(crate) fn start_term(&mut self, now: Timestamp, random: &mut Random) {
+        self.backlog.start_term(now, self.initial_count, random);
         self.granted_count = self.initial_count.max(1).into();
     }
 
     /// Returns whether the request has a credit. Otherwise it is queued.
-    pub(crate) fn acquire_credit(&mut self, state: &mut CreditState, entry: QueueEntry) -> bool {
+    pub(crate) fn acquire_credit(
+        &mut self,
+        now: Timestamp,
+        state: &mut CreditState,
+        entry: QueueEntry,
+    ) -> bool {
         if *state != CreditState::None {
             return *state != CreditState::Queued;
         }
-        if self.has_free_credit(entry) && self.find_sendable_request().is_none() {
-            self.used_count += 1;
-            *state = CreditState::Held;
+        if self.has_free_credit(now, entry) && self.find_sendable_request(now).is_none() {
+            *state = self.take_credit(entry);
         } else {
             self.queue_request(state, entry);
         }
-        *state == CreditState::Held
+        *state != CreditState::Queued
     }
 
     pub(crate) fn queue_request(&mut self, state: &mut CreditState, entry: QueueEntry) {
@@ -99,30 +110,43 @@ impl Credits {
         match std::mem::replace(state, CreditState::None) {
             CreditState::None => {}
             CreditState::Queued => _ = self.queues[usize::from(entry.is_mutation)].remove(&entry),
-            CreditState::Held => self.used_count -= 1,
+            CreditState::Held { is_backlog } => {
+                self.used_count -= 1;
+                self.backlog.used_count -= u32::from(is_backlog);
+            }
             CreditState::Refused => self.refused_count -= 1,
         }
     }
 
-    pub(crate) fn handle_refused_mutation(&mut self, state: &mut CreditState) {
-        if *state == CreditState::Held {
-            (self.used_count, self.refused_count) = (self.used_count - 1, self.refused_count + 1);
+    pub(crate) fn handle_refused_mutation(&mut self, state: &mut CreditState, entry: QueueEntry) {
+        if let CreditState::Held { .. } = state {
+            self.release_credit(state, entry);
+            self.refused_count += 1;
             *state = CreditState::Refused;
         }
     }
 
     /// Returns the oldest queued request for which a credit is free.
-    pub(crate) fn find_sendable_request(&self) -> Option<QueueEntry> {
-        let oldest = self.queues.iter().filter_map(|queue| queue.first().copied());
-        oldest.filter(|&entry| self.has_free_credit(entry)).min()
+    pub(crate) fn find_sendable_request(&self, now: Timestamp) -> Option<QueueEntry> {
+        let oldest = self.queues.iter().filter_map(|queue| {
+            let first = *queue.first()?;
+            if first.scheduled_time >= self.backlog.end || self.backlog.has_room(now) {
+                return Some(first);
+            }
+            let id = RequestId { client: ClientId(0), sequence: Sequence(0) };
+            queue
+                .range(QueueEntry { scheduled_time: self.backlog.end, id, ..first }..)
+                .next()
+                .copied()
+        });
+        oldest.filter(|&entry| self.has_free_credit(now, entry)).min()
     }
 
-    /// Gives a free credit to a queued request, whose state the caller sets to `Held`.
-    pub(crate) fn pop_request(&mut self) -> Option<RequestId> {
-        let entry = self.find_sendable_request()?;
-        self.queues[usize::from(entry.is_mutation)].pop_first();
-        self.used_count += 1;
-        Some(entry.id)
+    /// Gives a free credit to a queued request, and returns that with its new state.
+    pub(crate) fn pop_request(&mut self, now: Timestamp) -> Option<(RequestId, CreditState)> {
+        let entry = self.find_sendable_request(now)?;
+        self.queues[usize::from(entry.is_mutation)].remove(&entry);
+        Some((entry.id, self.take_credit(entry)))
     }
 
     /// Each round trip adds one credit to the grants, so that competing clients converge on equal shares.
@@ -194,8 +218,16 @@ impl Credits {
         !is_full
     }
 
-    fn has_free_credit(&self, entry: QueueEntry) -> bool {
+    fn has_free_credit(&self, now: Timestamp, entry: QueueEntry) -> bool {
         let refused_count = if entry.is_mutation { self.refused_count } else { 0 };
         f64::from(self.used_count + refused_count + 1) <= self.granted_count
+            && (entry.scheduled_time >= self.backlog.end || self.backlog.has_room(now))
+    }
+
+    fn take_credit(&mut self, entry: QueueEntry) -> CreditState {
+        let is_backlog = entry.scheduled_time < self.backlog.end;
+        self.used_count += 1;
+        self.backlog.used_count += u32::from(is_backlog);
+        CreditState::Held { is_backlog }
     }
 }

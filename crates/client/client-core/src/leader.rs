@@ -187,9 +187,6 @@ impl LeaderTracker {
         {
             return None;
         }
-        if !is_known {
-            self.credits.start_term();
-        }
         self.claim = hint;
         self.is_confirmed = true;
         Some(if is_known { Confirmation::SameTerm } else { Confirmation::NewTerm })

@@ -4,6 +4,7 @@
 //! Applications use `flushline-client` instead. `docs/protocol.md` gives the rules.
 
 mod api;
+mod backlog_window;
 mod client_core;
 mod credits;
 mod id_pool;

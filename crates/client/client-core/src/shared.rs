@@ -25,6 +25,8 @@ pub(crate) enum Timer {
     /// The backoff after a refusal.
     Retry(RequestId),
     MapQuery,
+    /// The shard's backlog window opens.
+    Backlog(ShardId),
 }
 
 /// Work that one session causes for others. The core runs it before it returns to the driver.
@@ -142,11 +144,20 @@ impl<T> Shared<T> {
 
     /// Applies `change`, and notes `shard` if one of its queued requests can then be sent.
     pub(crate) fn update_credits(&mut self, shard: ShardId, change: impl FnOnce(&mut Credits)) {
-        let credits = &mut self.leader_mut(shard).credits;
+        let credits = &mut self.leaders[usize::from(shard.0)].credits;
         change(credits);
-        if credits.find_sendable_request().is_some() && self.sendable_shards.last() != Some(&shard)
+        if credits.find_sendable_request(self.now).is_some()
+            && self.sendable_shards.last() != Some(&shard)
         {
             self.sendable_shards.push(shard);
+        }
+    }
+
+    pub(crate) fn start_term(&mut self, shard: ShardId) {
+        let credits = &mut self.leaders[usize::from(shard.0)].credits;
+        credits.start_term(self.now, &mut self.random);
+        if credits.backlog.start_time > self.now {
+            self.timers.insert((credits.backlog.start_time, Timer::Backlog(shard)));
         }
     }
 

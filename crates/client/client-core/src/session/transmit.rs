@@ -63,7 +63,7 @@ impl<T> PendingOperation<T> {
 
     /// After a retransmission, an answer may be to either attempt. The queue delay is then the sample.
     pub(super) fn handle_answer(&mut self, shared: &mut Shared<T>, grant: CreditGrant) {
-        if self.credit == CreditState::Held {
+        if let CreditState::Held { .. } = self.credit {
             let queue_delay = Duration::from_millis(grant.queue_delay_ms.into());
             let latency = self.send_time.take().map_or(queue_delay, |time| shared.now - time);
             shared.leader_mut(self.shard).record_latency(latency);
@@ -120,7 +120,7 @@ impl<T> Session<T> {
             return;
         }
         let id = RequestId { client: self.client, sequence };
-        let (shard, driver_time) = (operation.shard, shared.clock.driver_time());
+        let (shard, now, driver_time) = (operation.shard, shared.now, shared.clock.driver_time());
         let leader = shared.leader_mut(shard);
         let Some(index) = leader.get_leader_or_defer(self.client) else { return };
         let (term, recent_lsn) = (leader.term(), leader.get_recent_lsn(driver_time));
@@ -132,7 +132,8 @@ impl<T> Session<T> {
             return operation.release_credit(shared, id);
         }
         let entry = operation.to_queue_entry(id);
-        if operation.needs_credit() && !leader.credits.acquire_credit(&mut operation.credit, entry)
+        if operation.needs_credit()
+            && !leader.credits.acquire_credit(now, &mut operation.credit, entry)
         {
             return;
         }
@@ -213,9 +214,14 @@ impl<T> Session<T> {
     }
 
     /// Sends the queued operation `sequence`, which has got a credit.
-    pub(crate) fn handle_credit(&mut self, shared: &mut Shared<T>, sequence: Sequence) {
+    pub(crate) fn handle_credit(
+        &mut self,
+        shared: &mut Shared<T>,
+        sequence: Sequence,
+        credit: CreditState,
+    ) {
         let operation = self.operations.get_mut(&sequence).expect("a queued request is pending");
-        operation.credit = CreditState::Held;
+        operation.credit = credit;
         let (now, timeout) = (shared.now, shared.config.operation_timeout);
         let credits = &mut shared.leader_mut(operation.shard).credits;
         if (!operation.is_sent() || Mutant::SentRequestRefused.is_active())
@@ -269,8 +275,9 @@ impl<T> Session<T> {
             operation.send_time = None;
         }
         if reason == Refusal::Overloaded && operation.call.operation.is_mutation() {
+            let entry = operation.to_queue_entry(RequestId { client: self.client, sequence });
             shared.update_credits(operation.shard, |credits| {
-                credits.handle_refused_mutation(&mut operation.credit)
+                credits.handle_refused_mutation(&mut operation.credit, entry)
             });
         }
         operation.handle_answer(shared, grant);

@@ -81,7 +81,7 @@ fn an_acknowledgement_grants_credits_and_postpones_the_retransmission() {
 
 #[test]
 fn replays_need_no_credit() {
-    let mut fixture = build_fixture(1);
+    let mut fixture = build_fixture(4);
     (0..5).for_each(|_| _ = fixture.execute_provisional(0));
     submit_reads(&mut fixture, 10);
     fixture.take_all_requests();
@@ -174,4 +174,21 @@ fn refused_mutations_delay_only_other_mutations() {
     submit_reads(&mut fixture, 1);
     let [read] = fixture.take_requests();
     assert_eq!(read.call.operation, build_read(0));
+}
+
+#[test]
+fn new_requests_pass_the_backlog_of_an_outage() {
+    let mut fixture = build_fixture(40);
+    submit_reads(&mut fixture, 1000);
+    fixture.advance_ms(100);
+    fixture.take_all_requests();
+    fixture.fail_over(0);
+    let backlog = fixture.take_requests::<10>();
+    submit_reads(&mut fixture, 1);
+    let [request] = fixture.take_requests();
+    assert_eq!(request.id.sequence.0, 1001);
+    fixture.send_success(&request);
+    let [] = fixture.take_requests();
+    fixture.send_success(&backlog[0]);
+    assert_eq!(fixture.take_requests().map(|request| request.id.sequence.0), [11]);
 }
