@@ -6,6 +6,7 @@ mod common;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Mutex;
 
 use common::{BackgroundProcess, TestCluster, build_command, run_command};
 use serde_json::Value;
@@ -32,6 +33,8 @@ const RELEASE_0_2: Release = Release {
     record_counts: [35094, 6251],
 };
 const RELEASES: [Release; 2] = [RELEASE_0_1, RELEASE_0_2];
+/// Copies of `file-cluster` have the same ports, so only one of them may run at a time.
+static FILE_CLUSTER_PORTS: Mutex<()> = Mutex::new(());
 
 fn unpack_archive(release: &Release) -> TempDir {
     let (directory, root) = (TempDir::new().unwrap(), env!("CARGO_MANIFEST_DIR"));
@@ -92,6 +95,7 @@ fn assert_cluster_opens(release: &Release, name: &str) {
 
 #[test]
 fn cluster_on_files_opens() {
+    let _guard = FILE_CLUSTER_PORTS.lock();
     RELEASES.iter().for_each(|release| assert_cluster_opens(release, "file-cluster"));
 }
 
@@ -166,6 +170,7 @@ fn bundle_reproduces_its_violation() {
 
 #[test]
 fn upgrade_stops_at_a_disk_of_another_shard_which_stays_foreign_afterwards() {
+    let _guard = FILE_CLUSTER_PORTS.lock();
     let (archive, cluster) = (unpack_archive(&RELEASE_0_1), TestCluster::create());
     copy_secrets(archive.path(), &archive.path().join("file-cluster"), &RELEASE_0_1, &[]);
     fs::rename(archive.path().join("file-cluster"), cluster.path()).unwrap();

@@ -75,7 +75,8 @@ fn assert_name_is_text(document: &str) {
 
 #[test]
 fn passing_run_shows_every_promise_chart_and_crash() {
-    let (directory, report) = run_simulation("--seed 3 --set schedule.sampled_faults=10", 0);
+    let (directory, report) =
+        run_simulation("--seed 3 --set vary={} --set schedule.sampled_faults=10", 0);
     let page = read_file(&directory, "report.html");
     assert_eq!(page.matches("no violation").count(), 10);
     assert_eq!(page.matches("role=\"img\"").count(), 4);

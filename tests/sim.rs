@@ -73,7 +73,11 @@ fn sweep_records_its_first_failed_seed() {
     let directory = tempfile::tempdir().unwrap();
     let report = run_simulation("--seeds 4..6 --mutant early-sync-reply", directory.path(), 1);
     assert_eq!((&report["seed"], &report["seed_count"]), (&"4".into(), &2.into()));
-    assert_eq!(report["violations"][0]["promise"], "durability");
+    let violations = report["violations"].as_array().unwrap();
+    let is_recorded = |violation: &serde_json::Value| {
+        violation["seed"] == "4" && violation["promise"] == "durability"
+    };
+    assert!(violations.iter().any(is_recorded), "{violations:?}");
     run_command(build_command("check").arg(directory.path()), 1);
 }
 
