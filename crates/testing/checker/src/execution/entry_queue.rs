@@ -36,11 +36,12 @@ impl EntryQueue {
         Some(entry)
     }
 
-    pub(super) fn truncate_entries(&mut self, end: LogPosition) {
-        self.entries.retain(|entry| entry.position <= end);
+    /// Returns the entries after `end` that had yet to execute.
+    pub(super) fn truncate_entries(&mut self, end: LogPosition) -> VecDeque<Entry> {
         self.term_starts.retain(|start| start.0 <= end);
         self.executed = self.executed.min(end);
         self.limit = self.limit.min(end.lsn);
+        self.entries.split_off(self.entries.partition_point(|entry| entry.position <= end))
     }
 
     pub(super) fn order_after(&mut self, invocation: LatestInvocation) {

@@ -1,6 +1,6 @@
 //! Takes the entries of one shard's log through the model and the audits that depend on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use flushline_history::{Completion, EntryLabel};
@@ -52,6 +52,8 @@ pub(crate) struct Executor {
     pub(super) lookahead: Lookahead,
     pub(super) reads: Reads,
     own_writes: OwnWriteAudit,
+    /// Each with the LSN whose state it has.
+    abandoned_cuts: VecDeque<(Lsn, Entry)>,
     scratch_footprint: Footprint,
     spill_timer: SpillTimer,
 }
@@ -74,6 +76,7 @@ impl Executor {
             lookahead: Lookahead::default(),
             reads: Reads::new(clock_uncertainty),
             own_writes: OwnWriteAudit::default(),
+            abandoned_cuts: VecDeque::new(),
             scratch_footprint: Footprint::default(),
             spill_timer: SpillTimer::new(spill),
         }
@@ -85,9 +88,19 @@ impl Executor {
         self.reads.add_bound(LowerBound { position, leader, time });
     }
 
-    /// A forced start has abandoned the entries after `end`, none of which changed the model.
+    /// A forced start has abandoned the entries after `end`, none of which changed the model. Whatever
+    /// still waits for one of them is therefore checked at `end`.
     pub fn truncate_log(&mut self, end: LogPosition) {
-        self.log.truncate_entries(end);
+        let (executed, abandoned) = (self.log.executed, self.log.truncate_entries(end));
+        self.reads.move_completed(end, |position| {
+            position == executed
+                || abandoned.binary_search_by_key(&position, |it| it.position).is_ok()
+        });
+        move_items(&mut self.facts, end.lsn);
+        self.notices.move_observations(end.lsn);
+        let cuts =
+            abandoned.into_iter().filter(|entry| matches!(entry.label, EntryLabel::BackupCut));
+        self.abandoned_cuts.extend(cuts.map(|entry| (end.lsn, entry)));
         self.reads.limit_bounds(end);
     }
 
@@ -254,6 +267,9 @@ impl Executor {
                 self.facts.extract_if(..=lsn, |_, _| true).filter(|facts| facts.0 == lsn);
             for facts in sent_facts.flat_map(|(_, facts)| facts) {
                 facts.compare_with_model(&self.model.state, &mut self.verdicts.findings);
+            }
+            while let Some((_, cut)) = self.abandoned_cuts.pop_front_if(|cut| cut.0 <= lsn) {
+                self.execute_entry(cut, &mut footprint);
             }
             let Some(entry) = self.take_ready_entry() else { break };
             self.execute_entry(entry, &mut footprint);
@@ -459,6 +475,12 @@ impl Executor {
         self.notices.discard_observations();
         while self.reads.take_completed(Lsn(u64::MAX)).is_some() {}
     }
+}
+
+/// Moves the items above `end` there.
+pub(super) fn move_items<T>(items: &mut BTreeMap<Lsn, Vec<T>>, end: Lsn) {
+    let moved = items.split_off(&Lsn(end.0 + 1)).into_values().flatten();
+    items.entry(end).or_default().extend(moved);
 }
 
 /// Whether an entry that was committed at `time` has stopped waiting for pending operations.

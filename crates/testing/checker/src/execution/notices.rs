@@ -19,6 +19,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::change_log::{Change, ChangeLog};
+use super::executor::move_items;
 use super::subscriptions::{Coverage, Subscriptions, WatchTransition};
 use crate::describe::{describe_child, describe_entry, describe_inode};
 use crate::request::{HistoryVersion, Request};
@@ -150,6 +151,10 @@ impl NoticeAudit {
         for (directory, change) in settled.flat_map(|(_, changes)| changes) {
             self.settled_changes.add_change(directory, Change { settled_lsn, ..change });
         }
+    }
+
+    pub fn move_observations(&mut self, end: Lsn) {
+        move_items(&mut self.observations, end);
     }
 
     pub fn discard_observations(&mut self) {

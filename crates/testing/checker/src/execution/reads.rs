@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use flushline_history::Completion;
 use flushline_protocol::{LogPosition, Lsn, ReplicaId, RequestId, Timestamp};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -81,6 +82,23 @@ impl Reads {
         let bounds = self.pending.values_mut().map(|read| &mut read.bound);
         for bound in bounds.chain(&mut self.uncertain_bounds).chain([&mut self.bound]) {
             bound.position = bound.position.min(end);
+        }
+    }
+
+    /// Gives the completed reads whose position `is_abandoned` the position `end`.
+    pub fn move_completed(&mut self, end: LogPosition, is_abandoned: impl Fn(LogPosition) -> bool) {
+        for (mut lsn, requests) in self.completed.split_off(&Lsn(end.lsn.0 + 1)) {
+            for mut request in requests {
+                if let Some((
+                    _,
+                    Completion::Finished { position, .. } | Completion::Listed { position, .. },
+                )) = &mut request.completion
+                {
+                    *position = if is_abandoned(*position) { end } else { *position };
+                    lsn = position.lsn;
+                }
+                self.queue_completed(lsn, request);
+            }
         }
     }
 

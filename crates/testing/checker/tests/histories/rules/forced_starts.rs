@@ -1,11 +1,12 @@
 //! Forced starts, and the histories that they abandon.
 
+use flushline_checker::Rule;
 use flushline_faults::ActionKind;
-use flushline_history::{Sent, ServerEvent};
-use flushline_protocol::{ConsensusClaim, Received, ReplicaIndex, Term};
+use flushline_history::{EntryLabel, Sent, ServerEvent};
+use flushline_protocol::{ConsensusClaim, Errno, LogPosition, Received, ReplicaIndex, Term};
 
 use crate::builder::{History, to_replica};
-use crate::namespace::S0;
+use crate::namespace::{A, S0, build_lookup};
 
 super::define_scenarios! {
     UnfencedHistory: vote_in_abandoned_era,
@@ -31,4 +32,21 @@ fn vote_in_abandoned_era(history: &mut History, is_faulty: bool) {
 
 fn claim_forced_start_without_operator(history: &mut History, is_faulty: bool) {
     vote_after_forced_start(history, Term(1_000_001), !is_faulty);
+}
+
+/// The model has not reached the entry, because all records are in one window.
+#[test]
+fn read_at_an_entry_that_is_abandoned_at_once_is_checked() {
+    for (errno, expected) in [(Errno::ENOENT, None), (Errno::EACCES, Some(Rule::WrongResult))] {
+        let (mut history, replica) = (History::new(), to_replica(S0, 2));
+        let abandoned = history.commit_entry(S0, EntryLabel::Internal);
+        history.run_read(build_lookup(A, "absent"), Err(errno));
+        history.apply_action(replica, ActionKind::ForceStart);
+        let position = LogPosition { term: Term(1_000_001), ..abandoned };
+        history
+            .record_server(replica, ServerEvent::Applied { position, entry: EntryLabel::Internal });
+        let mut rules = history.list_broken_rules().into_iter();
+        // The history omits the election of the new term.
+        assert_eq!(rules.find(|&rule| rule != Rule::EarlyApply), expected);
+    }
 }
