@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use flushline_faults::Promise;
 use flushline_history::{InitialNamespace, Source};
-use flushline_protocol::ShardId;
+use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::backups::check_backups;
@@ -166,14 +166,32 @@ impl FinalChecks {
             let streams =
                 self.router.stream_ends.iter().filter(|(source, _)| **source != Source::Harness);
             let complete_until = streams.map(|(_, &end)| end).min().unwrap_or_default();
+            let lacks_replica = self.lacks_replica();
             violations.retain(|violation| {
                 let is_before_loss =
                     violation.time + self.config.clock_uncertainty < complete_until;
-                violation.rule.needs_no_other_record()
-                    || (is_before_loss && !violation.rule.needs_every_stream())
+                let rule = violation.rule;
+                let is_independent = if lacks_replica {
+                    rule.is_send_time_rule()
+                } else {
+                    !rule.needs_every_stream()
+                };
+                rule.needs_no_other_record() || (is_before_loss && is_independent)
             });
         }
         violations
+    }
+
+    /// Whether a replica has no record at all. Only a leader records some inputs of the model, such as
+    /// a lack of space.
+    fn lacks_replica(&self) -> bool {
+        let list_replicas = |shard| {
+            let initial = (0..self.config.replica_count)
+                .map(move |index| ReplicaId { shard, index: ReplicaIndex(index) });
+            initial.chain(self.router.final_statuses.list_members(shard))
+        };
+        let mut replicas = (0..self.shard_count).map(ShardId).flat_map(list_replicas);
+        replicas.any(|replica| !self.router.stream_ends.contains_key(&Source::Server(replica)))
     }
 
     /// Adds the faults and the crash that preceded `violation` on its shard.

@@ -143,6 +143,21 @@ impl Rule {
             || self.promise() == Promise::Reachability
     }
 
+    /// Whether the rule concerns a message, and the streams of its sender decide it.
+    pub(crate) fn is_send_time_rule(self) -> bool {
+        use Rule::*;
+        matches!(
+            self,
+            EarlyReply
+                | EarlyResult
+                | EarlyNotice
+                | EarlyTransactionMessage
+                | EarlyGrant
+                | UnflushedClaim
+                | UnconfirmedRead
+        )
+    }
+
     /// Whether a stream that is missing altogether could make a correct run break the rule.
     pub(crate) fn needs_every_stream(self) -> bool {
         use Rule::*;

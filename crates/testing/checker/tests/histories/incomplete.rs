@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flushline_checker::Rule;
-use flushline_history::{Completion, Event, HarnessEvent, Sent, ServerEvent, Source};
+use flushline_history::{Completion, EntryLabel, Event, HarnessEvent, Sent, ServerEvent, Source};
 use flushline_protocol::{Errno, Operation};
 
 use crate::builder::{FOLLOWER, History, LEADER};
@@ -82,6 +82,21 @@ fn no_truncation_of_a_stream_causes_a_violation() {
         report_lost_agent(&mut history);
         assert_gap(&history, Some("agent lost"));
     }
+}
+
+#[test]
+fn lack_of_space_that_only_a_lost_replica_recorded_is_no_violation() {
+    let mut history = History::new();
+    let id = history.invoke_sync(build_create("g", 5).0);
+    let position = history.append_entry(S0, EntryLabel::Executed(id));
+    history.record_server(LEADER, ServerEvent::OutOfSpace { position });
+    history.commit_log(S0);
+    history.send_reply(id, position, Err(Errno::ENOSPC));
+    history.run_transaction(build_rename(A, "f", B, "g"), MOVED);
+    let lost_sources = [Source::Server(LEADER), Source::Disk(LEADER)];
+    history.records.retain(|(source, _)| !lost_sources.contains(source));
+    report_lost_agent(&mut history);
+    assert_gap(&history, Some("agent lost"));
 }
 
 #[test]
