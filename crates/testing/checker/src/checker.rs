@@ -19,6 +19,7 @@ use crate::merge::take_batch;
 use crate::model::ShardState;
 use crate::partition::{END_OF_TIME, Partition, to_partition_key};
 use crate::routing::Routing;
+use crate::scan::ScanDigester;
 use crate::shard::ShardChecker;
 use crate::spill::{SpillConfig, SpillContext};
 use crate::workers::{Stage, Workers};
@@ -107,8 +108,11 @@ impl Checker {
             "the shard count of the initial namespace must equal config.initial_shard_count"
         );
         let spill = SpillContext::new(spill);
-        let build_state = |shard| ShardState::new(ShardId(shard), initial.clone(), spill.clone());
-        let build_shard = |shard| ShardChecker::new(build_state(shard), &config);
+        let build_shard = |shard| {
+            let mut state = ShardState::new(ShardId(shard), initial.clone(), spill.clone());
+            state.digest = exchange.has_peers().then(Default::default);
+            ShardChecker::new(state, &config)
+        };
         let is_local = |&shard: &u16| exchange.find_node(ShardId(shard)) == exchange.node;
         let shards = (0..config.shard_count).filter(is_local).map(build_shard).collect();
         Self {
@@ -176,6 +180,31 @@ impl Checker {
         for source in sources {
             self.add_stream(source, directory.stream_path(source));
         }
+    }
+
+    /// Reads the scan of `replica` for its digest only.
+    pub(crate) fn digest_scan(&mut self, directory: &RunDirectory, replica: ReplicaId) {
+        let initial = ShardState::new(replica.shard, self.initial.clone(), self.spill.clone());
+        self.add_streams(directory, [Source::Scan(replica)]);
+        let decoder = &mut self.find_partition(Source::Scan(replica)).decoder;
+        decoder.digester = Some(ScanDigester::new(initial).into());
+    }
+
+    /// Makes the nodes read those scans again, with their records, whose digests are wrong. Returns
+    /// whether there is any.
+    pub(crate) fn repeat_differing_scans(&mut self, directory: &RunDirectory) -> bool {
+        let shards = self.cluster.wait_until_idle().shards.iter_mut();
+        let replicas = Vec::from_iter(shards.flat_map(ShardChecker::remove_differing_scans));
+        let replicas = self.exchange.broadcast_messages(Scope::All, &replicas);
+        for source in replicas.iter().copied().map(Source::Scan) {
+            if let Some(Partition { decoder, .. }) =
+                self.partitions.iter_mut().find(|it| it.key == source)
+            {
+                (decoder.digester, decoder.is_repetition) = (None, true);
+                self.add_streams(directory, [source]);
+            }
+        }
+        !replicas.is_empty()
     }
 
     /// Returns whether the streams of a new member have appeared.

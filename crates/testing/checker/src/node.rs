@@ -12,7 +12,8 @@ use std::time::Duration;
 use flushline_history::{
     ClockMap, InitialNamespace, RunDirectory, Source, StreamError, StreamReader,
 };
-use flushline_protocol::Timestamp;
+use flushline_protocol::{ReplicaId, Timestamp};
+use serde::{Deserialize, Serialize};
 
 use crate::exchange::{Exchange, Layout, Link, NodeId, Scope};
 use crate::partition::END_OF_TIME;
@@ -28,13 +29,21 @@ pub enum NodeError {
     Link(String),
 }
 
+/// What the coordinator asks the other nodes to do next. No command ends the history.
+#[derive(Serialize, Deserialize)]
+enum Command {
+    /// With what the node lacks of its clock map.
+    ProcessWindow(Timestamp, ClockMap),
+    RepeatDifferingScans,
+}
+
 pub struct Node {
     checker: Checker,
     exchange: Exchange,
     directory: RunDirectory,
     known_paths: BTreeSet<PathBuf>,
     /// They are added when all other streams have ended, since they need the final state.
-    scans: Vec<Source>,
+    scans: Vec<ReplicaId>,
     have_writers_stopped: Box<dyn Fn() -> bool + Send>,
 }
 
@@ -86,24 +95,38 @@ impl Node {
         end: Timestamp,
         mut get_clock_suffix: impl FnMut(NodeId) -> ClockMap,
     ) -> Result<bool, NodeError> {
+        self.send_commands(|node| Command::ProcessWindow(end, get_clock_suffix(node)));
+        if self.process_window(end)? {
+            return Ok(true);
+        }
+        self.send_commands(|_| Command::RepeatDifferingScans);
+        Ok(self.checker.repeat_differing_scans(&self.directory))
+    }
+
+    fn send_commands(&self, mut build_command: impl FnMut(NodeId) -> Command) {
         let nodes = self.exchange.list_nodes(Scope::All).skip(1);
-        let plans = nodes.map(|node| (node, (end, get_clock_suffix(node))));
-        self.exchange.send_to_nodes(Scope::All, plans);
-        self.process_window(end)
+        self.exchange.send_to_nodes(Scope::All, nodes.map(|node| (node, build_command(node))));
     }
 
     /// For the coordinator, after the last window.
     pub fn finish(self) -> Result<CheckReport, NodeError> {
-        self.exchange.send_to_nodes::<()>(Scope::All, []);
+        self.exchange.send_to_nodes::<Command>(Scope::All, []);
         let report = self.checker.finish();
         check_link(&self.exchange).map(|()| report)
     }
 
     /// For any other node: takes part in every window, and in the final checks.
     pub fn serve_coordinator(mut self) -> Result<(), NodeError> {
-        while let Some((end, clock)) = self.exchange.send_to_nodes(Scope::All, []).pop() {
-            self.checker.clock.append_suffix(clock);
-            self.process_window(end)?;
+        while let Some(command) = self.exchange.send_to_nodes(Scope::All, []).pop() {
+            match command {
+                Command::ProcessWindow(end, clock) => {
+                    self.checker.clock.append_suffix(clock);
+                    self.process_window(end)?
+                }
+                Command::RepeatDifferingScans => {
+                    self.checker.repeat_differing_scans(&self.directory)
+                }
+            };
         }
         check_link(&self.exchange)?;
         self.checker.finish();
@@ -125,7 +148,9 @@ impl Node {
             let next_time = self.checker.read_records(end)?;
             let has_ended = has_stopped && next_time == END_OF_TIME;
             if has_ended && !self.scans.is_empty() {
-                self.checker.add_streams(&self.directory, self.scans.drain(..));
+                for replica in self.scans.drain(..) {
+                    self.checker.digest_scan(&self.directory, replica);
+                }
             } else if next_time >= end {
                 break !has_ended;
             } else {
@@ -142,7 +167,7 @@ impl Node {
         let paths = paths.map_err(|error| StreamError { path: directory, kind: error.into() })?;
         for path in paths.into_iter().flatten().filter(|it| self.known_paths.insert(it.clone())) {
             match StreamReader::open(&path)?.source() {
-                source @ Source::Scan(_) => self.scans.push(source),
+                Source::Scan(replica) => self.scans.push(replica),
                 source => self.checker.add_streams(&self.directory, [source]),
             }
         }

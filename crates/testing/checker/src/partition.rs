@@ -11,6 +11,7 @@ use crate::clients::ClientInput;
 use crate::merge::Batch;
 use crate::request::HistoryVersion;
 use crate::router::RouterInput;
+use crate::scan::ScanDigester;
 use crate::shard::ShardInput;
 use crate::spill::SpillContext;
 
@@ -88,6 +89,10 @@ pub(crate) struct Decoder {
     /// Present for a replica or a scan within the topology.
     pub replica: Option<ReplicaId>,
     audit: Option<Box<ReplicaAudit>>,
+    /// Present while a scan is read for its digest.
+    pub digester: Option<Box<ScanDigester>>,
+    /// Whether the stream is read for the second time, so that its records are counted already.
+    pub is_repetition: bool,
     /// Of the current window, without those that `audit` counts.
     pub record_count: u64,
     last_time: Timestamp,
@@ -143,6 +148,8 @@ impl Partition {
             key,
             replica,
             audit: audit.map(|replica| Box::new(ReplicaAudit::new(replica, config, spill.clone()))),
+            digester: None,
+            is_repetition: false,
             record_count: 0,
             last_time: Timestamp(0),
             version: HistoryVersion::First,
@@ -162,7 +169,7 @@ impl Partition {
         clock: &ClockMap,
     ) -> Result<Timestamp, StreamError> {
         let Self { streams, decoder, .. } = self;
-        if let Some(limit) = self.scan_limit {
+        if let Some(limit) = self.scan_limit.filter(|_| decoder.digester.is_none()) {
             let add_event = |time, event| decoder.add_event(time, event);
             let next_time = streams.main.read_at_most(limit, end, clock, add_event)?;
             return Ok(if decoder.outputs.shard.len() < limit {
@@ -199,14 +206,28 @@ impl Decoder {
                 outputs.clients.extend(input.map(|input| (time, input)));
             }
             (Source::Scan(_), Some(replica), _, Event::Scan(event)) => {
-                outputs.shard.push((time, ShardInput::Scan(replica, Box::new(event))));
+                let Some(digester) = &mut self.digester else {
+                    outputs.shard.push((time, ShardInput::Scan(replica, Box::new(event))));
+                    return self.count_record(time);
+                };
+                if let Some(event) = digester.add_event(event) {
+                    outputs.shard.push((time, ShardInput::Scan(replica, Box::new(event))));
+                    outputs
+                        .shard
+                        .push((time, ShardInput::ScanDigest(replica, digester.get_digest())));
+                }
             }
             (Source::Harness, _, _, Event::Harness(event)) => {
                 outputs.router.push((time, RouterInput::Harness(Box::new(event))));
             }
             _ => self.reject_event(time),
         }
-        self.record_count += 1;
+        self.count_record(time);
+    }
+
+    #[inline]
+    fn count_record(&mut self, time: Timestamp) {
+        self.record_count += u64::from(!self.is_repetition);
         self.last_time = time;
     }
 

@@ -1,4 +1,7 @@
 //! Compares the final scan of one replica with the model.
+//!
+//! On several machines, a scan is first reduced to a digest where it is stored. Its records are sent
+//! only if that differs from the model's.
 
 use flushline_history::ScanEvent;
 use flushline_protocol::{
@@ -9,9 +12,37 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::describe::{describe_key, describe_record, remove_equal_fields};
 use crate::execution::Executor;
-use crate::model::Object;
+use crate::model::{Object, ShardState, StateDigest};
 use crate::rule::Findings;
 use crate::{Actor, Rule, Step};
+
+/// Reduces the records of one scan.
+pub(crate) struct ScanDigester {
+    initial: ShardState,
+    digest: StateDigest,
+}
+
+impl ScanDigester {
+    pub fn new(initial: ShardState) -> Self {
+        Self { initial, digest: StateDigest::default() }
+    }
+
+    /// Returns `event` unless it is about a record.
+    pub fn add_event(&mut self, event: ScanEvent) -> Option<ScanEvent> {
+        let (key, record) = match event {
+            ScanEvent::Changed(record) => (record.to_key(), Some(record)),
+            ScanEvent::Missing(key) => (key, None),
+            _ => return Some(event),
+        };
+        let is_local = to_object(&key).shard() == self.initial.shard;
+        self.digest.replace_record(self.initial.get_record(&key).filter(|_| is_local), record);
+        None
+    }
+
+    pub fn get_digest(&self) -> u64 {
+        self.digest.records.0
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct ScanAudit {
@@ -19,6 +50,8 @@ pub(crate) struct ScanAudit {
     /// Events that wait for the model to catch up with the log.
     queue: Vec<ScanEvent>,
     time: Timestamp,
+    /// Replaces the events about records.
+    pub record_digest: Option<u64>,
     /// The hashes of the keys.
     reported: FxHashSet<u64>,
     /// The last change of the model when the comparison began.
@@ -55,6 +88,11 @@ impl ScanAudit {
     pub fn add_event(&mut self, time: Timestamp, event: ScanEvent) {
         self.time = time;
         self.queue.push(event);
+    }
+
+    pub fn has_wrong_digest(&self, executor: &Executor) -> bool {
+        let expected = executor.model.state.digest.map(|digest| digest.records.0);
+        self.record_digest.is_some() && self.record_digest != expected
     }
 
     pub fn compare_events(&mut self, executor: &Executor) {
@@ -192,6 +230,18 @@ pub(crate) fn finish_scans(
     });
     compare_digests(&scans, &mut findings);
     scans.iter_mut().for_each(|scan| scan.check_counts(executor, max_reply_count));
+    // The model can have changed since the records of the scans with wrong digests were requested.
+    for mut scan in scans.extract_if(.., |scan| scan.record_digest.is_some()) {
+        if scan.has_wrong_digest(executor) {
+            let step = Step::new(scan.time, Actor::Server(scan.replica), "ends its final scan");
+            let reason = "whose digest differs from that of the model";
+            scan.findings.report_step(Rule::WrongScan, scan.replica.shard, step, reason, []);
+        }
+        findings.merge_findings(scan.findings);
+    }
+    if scans.is_empty() {
+        return findings;
+    }
     let initial = executor.model.state.build_initial_state();
     let is_unreported = |key: &RecordKey| {
         let hash = hash_key(key);

@@ -38,6 +38,8 @@ pub(crate) enum ShardInput {
     Replica(ReplicaId, ShardEvent),
     Action(ReplicaId, ActionKind),
     Scan(ReplicaId, Box<ScanEvent>),
+    /// Of the records that the scan has reported so far.
+    ScanDigest(ReplicaId, u64),
 }
 
 pub(crate) struct ShardChecker {
@@ -147,12 +149,24 @@ impl ShardChecker {
             ShardInput::Action(replica, action) => {
                 self.executor.sessions.add_action(time, replica, action)
             }
-            ShardInput::Scan(replica, event) => self
-                .scans
-                .entry(replica)
-                .or_insert_with(|| ScanAudit::new(replica))
-                .add_event(time, *event),
+            ShardInput::Scan(replica, event) => self.find_scan(replica).add_event(time, *event),
+            ShardInput::ScanDigest(replica, digest) => {
+                self.find_scan(replica).record_digest = Some(digest)
+            }
         }
+    }
+
+    fn find_scan(&mut self, replica: ReplicaId) -> &mut ScanAudit {
+        self.scans.entry(replica).or_insert_with(|| ScanAudit::new(replica))
+    }
+
+    /// Forgets the scans whose digests differ from the model's, and yields their replicas.
+    pub fn remove_differing_scans(&mut self) -> impl Iterator<Item = ReplicaId> {
+        let executor = &self.executor;
+        let is_wrong = |_: &_, scan: &mut ScanAudit| {
+            !executor.verdicts.is_stopped && scan.has_wrong_digest(executor)
+        };
+        self.scans.extract_if(.., is_wrong).map(|(replica, _)| replica)
     }
 
     fn handle_replica_event(&mut self, time: Timestamp, replica: ReplicaId, event: ShardEvent) {

@@ -4,13 +4,15 @@
 //! share a misreading of the specification. It starts from a valid initial namespace, and so
 //! examines only what changed.
 
-use flushline_protocol::{Child, FileKind, Inode, InodeId, Timestamp};
+use std::num::Wrapping;
+
+use flushline_protocol::{Child, FileKind, InodeId, Timestamp};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::describe::describe_inode;
-use crate::exchange::Exchange;
-use crate::model::ShardState;
+use crate::exchange::{Exchange, Scope};
+use crate::model::{ShardState, count_contents, count_names};
 use crate::rule::Findings;
 use crate::workers::Workers;
 use crate::{Actor, Rule, Step};
@@ -54,7 +56,15 @@ pub(crate) fn check_tree(
         ShardCheck { state, end, inbox, outbox, name_changes, connected, waiting, defects }
     };
     let mut checks: Vec<_> = states.iter().map(start_check).collect();
-    workers.map_items(&mut checks, ShardCheck::check_directories);
+    let balances = Vec::from_iter(states.iter().map(|state| Some(state.digest?.balance)));
+    let balances = exchange.broadcast_messages(Scope::Shards, &balances).into_iter();
+    let needs_recount = balances.sum::<Option<Wrapping<u64>>>() != Some(Wrapping(0));
+    workers.map_items(&mut checks, |check| {
+        check.ask_written_parents();
+        if needs_recount {
+            check.check_directories();
+        }
+    });
     while let Some(received) = exchange.send_to_shards(
         checks.iter_mut().flat_map(|check| check.outbox.drain(..)).map(|it| (it.0.shard(), it)),
     ) {
@@ -64,7 +74,9 @@ pub(crate) fn check_tree(
         workers.map_items(&mut checks, ShardCheck::handle_inbox);
     }
     workers.map_items(&mut checks, |check| {
-        check.check_name_counts();
+        if needs_recount {
+            check.check_name_counts();
+        }
         for directory in std::mem::take(&mut check.waiting).into_keys() {
             check.report_inode(Rule::TreeShape, directory, "is not below the root".into());
         }
@@ -74,41 +86,26 @@ pub(crate) fn check_tree(
     findings
 }
 
-/// Returns the entries and the subdirectories that the attributes of a directory claim.
-fn count_contents(inode: Option<Inode>) -> (i64, i64) {
-    inode.map_or((0, 0), |Inode { attributes, .. }| {
-        let subdirectory_count =
-            if attributes.link_count == 0 { 0 } else { i64::from(attributes.link_count) - 2 };
-        (attributes.size as i64, subdirectory_count)
-    })
-}
-
-/// Returns how many entries refer to an inode, according to its link count.
-fn count_names(inode: Option<Inode>) -> i64 {
-    inode.map_or(0, |Inode { attributes, .. }| match attributes.kind {
-        FileKind::Directory => {
-            i64::from(attributes.link_count > 0 && attributes.id.stripe_index() == 0)
-        }
-        _ => i64::from(attributes.link_count),
-    })
-}
-
 impl ShardCheck<'_> {
-    fn check_directories(&mut self) {
+    fn ask_written_parents(&mut self) {
         let state = self.state;
         for directory in
             state.iterate_written_parents().filter(|&id| state.get_parent(id).is_some())
         {
             self.ask_parent(directory);
         }
-        let mut contents = FxHashMap::default();
+    }
+
+    fn check_directories(&mut self) {
+        let (state, mut contents) = (self.state, FxHashMap::default());
         for (directory, name, child) in state.iterate_written_entries() {
             let initial_child = state.initial.get_entry(directory, &name);
             // The tombstone of a cold entry, which the next spill would remove.
             if initial_child.is_none() && child.is_none() {
                 continue;
             }
-            let count_initial = || count_contents(state.initial.get_inode(directory));
+            let count_initial =
+                || state.initial.get_inode(directory).as_ref().map_or((0, 0), count_contents);
             let expected = contents.entry(directory).or_insert_with(count_initial);
             for (child, change) in [(initial_child, -1), (child, 1)] {
                 let Some(Child { id, kind }) = child else { continue };
@@ -121,7 +118,7 @@ impl ShardCheck<'_> {
             }
         }
         for (directory, expected) in contents {
-            let actual = count_contents(state.get_inode(directory));
+            let actual = state.get_inode(directory).as_ref().map_or((0, 0), count_contents);
             if actual != expected {
                 let text =
                     format!("has {expected:?} entries and subdirectories, but counts {actual:?}");
@@ -179,8 +176,8 @@ impl ShardCheck<'_> {
         let mut changes = std::mem::take(&mut self.name_changes);
         state.iterate_written_inodes().for_each(|id| _ = changes.entry(id).or_default());
         for (id, change) in changes {
-            let expected = count_names(state.initial.get_inode(id)) + change;
-            let actual = count_names(state.get_inode(id));
+            let expected = state.initial.get_inode(id).as_ref().map_or(0, count_names) + change;
+            let actual = state.get_inode(id).as_ref().map_or(0, count_names);
             if actual != expected {
                 let text = format!("has {expected} names, but its link count implies {actual}");
                 self.report_inode(Rule::LinkCount, id, text);
@@ -227,11 +224,13 @@ mod tests {
     /// `build_effects` receives a subdirectory of the root.
     fn list_messages(build_effects: fn(DirectoryEntry) -> Vec<Effect>) -> Vec<String> {
         let mut state = build_state();
+        state.digest = Some(Default::default());
         let entry = state.list_entries(InodeId::ROOT, None, 1).remove(0);
         build_effects(entry).into_iter().for_each(|effect| state.apply_effect(effect));
         let hot = check_tree(&[&state], Timestamp(0), &Exchange::default(), &Workers::default())
             .take_violations();
         state.spill_records();
+        state.digest = None;
         let cold = check_tree(&[&state], Timestamp(0), &Exchange::default(), &Workers::default())
             .take_violations();
         assert_eq!(cold, hot);
@@ -263,6 +262,17 @@ mod tests {
     #[test]
     fn directory_without_a_name_is_reported() {
         assert_reported("has 0 names", |entry| change_entry(InodeId::ROOT, &entry, -1));
+    }
+
+    #[test]
+    fn wrong_parent_pointer_is_reported() {
+        assert_reported("which is not its parent", |entry| {
+            let mut entries = build_state().list_entries(entry.child.id, None, 99).into_iter();
+            let old = entries.find(|it| it.child.kind == FileKind::Directory).unwrap();
+            let moved = DirectoryEntry { name: Name::new("moved").unwrap(), ..old };
+            [change_entry(entry.child.id, &old, -1), change_entry(InodeId::ROOT, &moved, 1)]
+                .concat()
+        });
     }
 
     #[test]

@@ -6,6 +6,7 @@
 
 mod attributes;
 mod cold_records;
+mod digest;
 mod entries;
 mod evaluation;
 mod import;
@@ -22,6 +23,7 @@ use flushline_protocol::{Attributes, Child, Inode, InodeId, Name, RecordKey, Req
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::digest::{StateDigest, count_contents, count_names};
 pub(crate) use self::evaluation::{ForeignShard, evaluate_call};
 pub(crate) use self::restored::RestoredChange;
 pub(crate) use self::state::ShardState;

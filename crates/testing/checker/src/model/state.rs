@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::cold_records::ColdRecords;
 use super::pages::{build_page, iterate_pages};
-use super::{Effect, Object};
+use super::{Effect, Object, StateDigest};
 use crate::spill::{ColdTable, SpillContext};
 
 /// An [`Inode`] in half the space, since few have more than attributes.
@@ -70,6 +70,8 @@ pub(crate) struct ShardState {
     pub handles: FxHashSet<(InodeId, RequestId)>,
     pub inode_count: u64,
     pub next_number: u64,
+    /// Present on the nodes of a distributed check. Elsewhere it would cost more than it saves.
+    pub digest: Option<StateDigest>,
 }
 
 impl ShardState {
@@ -81,6 +83,7 @@ impl ShardState {
             handles: FxHashSet::default(),
             inode_count: initial.count_inodes(shard),
             next_number: initial.get_next_number(shard),
+            digest: None,
             initial,
         }
     }
@@ -204,6 +207,17 @@ impl ShardState {
     }
 
     pub fn apply_effect(&mut self, effect: Effect) {
+        let Some((mut digest, key)) = self.digest.and_then(|it| Some((it, effect.to_key()?)))
+        else {
+            return self.store_effect(effect);
+        };
+        let old = self.get_record(&key);
+        self.store_effect(effect);
+        digest.replace_record(old, self.get_record(&key));
+        self.digest = Some(digest);
+    }
+
+    fn store_effect(&mut self, effect: Effect) {
         // A deletion leaves a tombstone only if the record existed at the last spill.
         let (hot, cold, initial) = (&mut self.hot, &self.cold, &self.initial);
         let get_spilled_entry = |parent, name: &Name| {

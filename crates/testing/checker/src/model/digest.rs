@@ -1,0 +1,87 @@
+//! Sums over the changes of a state, which follow each effect. Comparing them takes constant time, so
+//! the nodes of a check exchange and visit the changed records only if a sum is wrong.
+
+use std::num::Wrapping;
+
+use flushline_protocol::{FileKind, Inode, InodeId, NamespaceRecord, codec};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Returns the entries and the subdirectories that the attributes of a directory claim.
+pub(crate) fn count_contents(Inode { attributes, .. }: &Inode) -> (i64, i64) {
+    let subdirectory_count =
+        if attributes.link_count == 0 { 0 } else { i64::from(attributes.link_count) - 2 };
+    (attributes.size as i64, subdirectory_count)
+}
+
+/// Returns how many entries refer to an inode, according to its link count.
+pub(crate) fn count_names(Inode { attributes, .. }: &Inode) -> i64 {
+    match attributes.kind {
+        FileKind::Directory => {
+            i64::from(attributes.link_count > 0 && attributes.id.stripe_index() == 0)
+        }
+        _ => i64::from(attributes.link_count),
+    }
+}
+
+/// What an inode has, according to both an entry and another record.
+#[derive(Clone, Copy)]
+enum Fact {
+    Name,
+    Entry,
+    Subdirectory,
+    Parent,
+}
+
+fn hash_fact(fact: Fact, id: InodeId, parent: InodeId) -> Wrapping<u64> {
+    let bytes = [id.0, parent.0].map(u64::to_le_bytes);
+    Wrapping(xxh3_64_with_seed(bytes.as_flattened(), fact as u64))
+}
+
+/// An entry adds each of its facts, and the record that claims the fact subtracts it.
+fn compute_balance(record: &NamespaceRecord) -> Wrapping<u64> {
+    let weigh_fact = |fact, id, count: i64| hash_fact(fact, id, id) * Wrapping(count as u64);
+    match *record {
+        NamespaceRecord::Entry { parent, ref entry } => {
+            let id = entry.child.id;
+            let mut sum = weigh_fact(Fact::Name, id, 1) + weigh_fact(Fact::Entry, parent, 1);
+            if entry.child.kind == FileKind::Directory {
+                sum += weigh_fact(Fact::Subdirectory, parent, 1);
+                sum += hash_fact(Fact::Parent, id, parent.to_directory());
+            }
+            sum
+        }
+        NamespaceRecord::Inode(ref inode) => {
+            let id = inode.attributes.id;
+            let mut sum = weigh_fact(Fact::Name, id, count_names(inode));
+            if inode.attributes.kind == FileKind::Directory {
+                let (entry_count, subdirectory_count) = count_contents(inode);
+                sum += weigh_fact(Fact::Entry, id, entry_count);
+                sum += weigh_fact(Fact::Subdirectory, id, subdirectory_count);
+            }
+            -sum
+        }
+        NamespaceRecord::Parent { directory, parent } => {
+            -hash_fact(Fact::Parent, directory, parent)
+        }
+    }
+}
+
+/// The default is that of the initial namespace.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StateDigest {
+    /// Equal for equal records.
+    pub records: Wrapping<u64>,
+    /// Sums to zero over all shards if their counts and parent pointers agree with their entries.
+    pub balance: Wrapping<u64>,
+}
+
+impl StateDigest {
+    pub fn replace_record(&mut self, old: Option<NamespaceRecord>, new: Option<NamespaceRecord>) {
+        for (record, sign) in [(old, -Wrapping(1u64)), (new, Wrapping(1))] {
+            if let Some(record) = record {
+                self.records += sign * Wrapping(xxh3_64(&codec::encode(&record)));
+                self.balance += sign * compute_balance(&record);
+            }
+        }
+    }
+}
