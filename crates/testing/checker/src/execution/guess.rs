@@ -5,16 +5,22 @@
 
 use flushline_history::Completion;
 use flushline_protocol::{
-    Attributes, Child, FileKind, Inode, InodeId, Name, Operation, RequestId, ShardId, Success,
+    Attributes, Child, FileKind, Inode, InodeId, Name, Operation, OperationResult, RequestId, ShardId, Success,
 };
 
-use crate::model::StateView;
+use crate::model::{SETGID, StateView};
 use crate::request::Request;
 
 /// A state of `shard` in which `request` probably has its real effects on the other shards.
 pub(super) struct Guess<'a> {
     pub shard: ShardId,
     pub request: &'a Request,
+}
+
+/// Returns the result that the client has received, if it has.
+pub(super) fn get_result(request: &Request) -> Option<&OperationResult> {
+    let (_, Completion::Finished { result, .. }) = request.completion.as_ref()? else { return None };
+    Some(result)
 }
 
 impl StateView for Guess<'_> {
@@ -29,12 +35,17 @@ impl StateView for Guess<'_> {
             Operation::Link { inode, .. } if inode == id => FileKind::File,
             _ => FileKind::Directory,
         };
+        // A new directory inherits the group and the setgid bit of its parent.
+        let (mode, gid) = match get_result(self.request) {
+            Some(Ok(Success::Attributes(new))) => (new.mode & SETGID, new.gid),
+            _ => (0, call.caller.gid),
+        };
         Some(Inode::from(Attributes {
             id,
             kind,
-            mode: 0o777,
+            mode: mode | 0o777,
             uid: call.caller.uid,
-            gid: call.caller.gid,
+            gid,
             link_count: 2,
             size: 0,
             device: 0,
@@ -45,10 +56,7 @@ impl StateView for Guess<'_> {
     }
 
     fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
-        let (_, Completion::Finished { result, .. }) = self.request.completion.as_ref()? else {
-            return None;
-        };
-        let (id, kind) = match (&self.request.call.operation, result.as_ref().ok()?) {
+        let (id, kind) = match (&self.request.call.operation, get_result(self.request)?.as_ref().ok()?) {
             (Operation::Rmdir { .. }, &Success::Removed(id)) => (id, FileKind::Directory),
             (_, &Success::Removed(id)) => (id, FileKind::File),
             (

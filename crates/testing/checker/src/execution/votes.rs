@@ -5,7 +5,7 @@ use flushline_protocol::{Lsn, Prepare, RequestId, ShardId, TransactionId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::guess::Guess;
+use super::guess::{Guess, get_result};
 use super::results::can_add_bytes;
 use super::verdicts::LatestInvocation;
 use crate::audit::Entry;
@@ -147,7 +147,9 @@ impl Transaction {
         let excerpts: SmallVec<[_; 3]> = excerpts.collect();
         let mut states: SmallVec<[_; 4]> = excerpts.iter().map(|it| it as &dyn StateView).collect();
         states.push(local);
-        let is_evaluated = evaluate_call(&states, request, footprint).is_ok();
+        let has_failed = get_result(request).is_some_and(Result::is_err);
+        let is_evaluated = evaluate_call(&states, request, footprint).is_ok()
+            && !(has_failed && excerpts.iter().any(Excerpt::has_miss));
         let mut votes = self.votes.iter().chain([own_vote]);
         let is_refused = votes.clone().any(|vote| vote.claims_no_space)
             && votes

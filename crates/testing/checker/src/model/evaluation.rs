@@ -14,7 +14,7 @@ pub(super) const READ: u16 = 4;
 pub(super) const WRITE: u16 = 2;
 pub(super) const EXECUTE: u16 = 1;
 pub(super) const SETUID: u16 = 0o4000;
-pub(super) const SETGID: u16 = 0o2000;
+pub(crate) const SETGID: u16 = 0o2000;
 pub(super) const STICKY: u16 = 0o1000;
 
 /// The result depends on a shard that did not take part in the operation.

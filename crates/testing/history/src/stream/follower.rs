@@ -62,16 +62,16 @@ impl StreamFollower {
         clock: &ClockMap,
         mut handle_event: impl FnMut(Timestamp, T),
     ) -> Result<Timestamp, StreamError> {
+        let next_time = self.find_next_time(clock)?;
+        let Some(reader) = self.reader.as_mut().filter(|_| next_time < end) else {
+            return Ok(next_time);
+        };
         for _ in 0..limit {
-            let next_time = self.find_next_time(clock)?;
-            let Some(reader) = self.reader.as_mut().filter(|_| next_time < end) else {
-                return Ok(next_time);
-            };
-            let time = match reader.peek_time()?.map(|time| clock.convert_time(time)) {
-                None => return Ok(next_time),
-                Some(time) if time >= end => return Ok(time),
-                Some(time) => time,
-            };
+            let Some(time) = reader.peek_time()? else { break };
+            let time = clock.convert_time(time);
+            if time >= end {
+                return Ok(time);
+            }
             if let Some((_, event, _)) = reader.read_event()? {
                 handle_event(time, event);
             }
