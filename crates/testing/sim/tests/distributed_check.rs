@@ -59,7 +59,7 @@ impl History {
     fn check_on_nodes(
         &self,
         window: Duration,
-        after_window: impl FnMut(nodes::CheckedWindow),
+        after_window: impl FnMut(nodes::CheckedWindow) + Send,
     ) -> CheckReport {
         let Self { records, config, dataset } = self;
         nodes::check_records_on_nodes(records, config, dataset.clone(), window, after_window)

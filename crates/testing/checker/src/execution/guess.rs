@@ -5,7 +5,8 @@
 
 use flushline_history::Completion;
 use flushline_protocol::{
-    Attributes, Child, FileKind, Inode, InodeId, Name, Operation, OperationResult, RequestId, ShardId, Success,
+    Attributes, Child, FileKind, Inode, InodeId, Name, Operation, OperationResult, RequestId,
+    ShardId, Success,
 };
 
 use crate::model::{SETGID, StateView};
@@ -19,7 +20,9 @@ pub(super) struct Guess<'a> {
 
 /// Returns the result that the client has received, if it has.
 pub(super) fn get_result(request: &Request) -> Option<&OperationResult> {
-    let (_, Completion::Finished { result, .. }) = request.completion.as_ref()? else { return None };
+    let (_, Completion::Finished { result, .. }) = request.completion.as_ref()? else {
+        return None;
+    };
     Some(result)
 }
 
@@ -56,18 +59,19 @@ impl StateView for Guess<'_> {
     }
 
     fn get_entry(&self, parent: InodeId, name: &Name) -> Option<Child> {
-        let (id, kind) = match (&self.request.call.operation, get_result(self.request)?.as_ref().ok()?) {
-            (Operation::Rmdir { .. }, &Success::Removed(id)) => (id, FileKind::Directory),
-            (_, &Success::Removed(id)) => (id, FileKind::File),
-            (
-                Operation::Rename { parent: source, name: source_name, .. },
-                &Success::Renamed { moved, replaced },
-            ) => {
-                let is_source = (source.find_stripe(name), source_name) == (parent, name);
-                (if is_source { moved } else { replaced? }, FileKind::File)
-            }
-            _ => return None,
-        };
+        let (id, kind) =
+            match (&self.request.call.operation, get_result(self.request)?.as_ref().ok()?) {
+                (Operation::Rmdir { .. }, &Success::Removed(id)) => (id, FileKind::Directory),
+                (_, &Success::Removed(id)) => (id, FileKind::File),
+                (
+                    Operation::Rename { parent: source, name: source_name, .. },
+                    &Success::Renamed { moved, replaced },
+                ) => {
+                    let is_source = (source.find_stripe(name), source_name) == (parent, name);
+                    (if is_source { moved } else { replaced? }, FileKind::File)
+                }
+                _ => return None,
+            };
         Some(Child { id, kind })
     }
 

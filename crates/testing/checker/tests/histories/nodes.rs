@@ -56,7 +56,7 @@ pub fn check_records_on_nodes(
     config: &Config,
     initial: Arc<dyn InitialNamespace>,
     window: Duration,
-    mut after_window: impl FnMut(CheckedWindow),
+    mut after_window: impl FnMut(CheckedWindow) + Send,
 ) -> CheckReport {
     let guard = tempfile::tempdir().unwrap();
     let get_directory = |node: NodeId| RunDirectory::new(guard.path().join(node.0.to_string()));
@@ -83,10 +83,7 @@ pub fn check_records_on_nodes(
         let links = (id, layout.clone(), channels.clone().map(|queues| MemoryLink(id, queues)));
         Node::new(config.clone(), initial.clone(), links, 2, get_directory(id), || true)
     };
-    std::thread::scope(|scope| {
-        for node in layout.nodes.iter().copied().map(build_node) {
-            scope.spawn(|| node.serve_coordinator().unwrap());
-        }
+    let coordinate_windows = || {
         // Skips the windows without records.
         let find_next_end = |start: Timestamp| {
             let index = records.partition_point(|(_, record)| record.time < start);
@@ -104,5 +101,12 @@ pub fn check_records_on_nodes(
             end = find_next_end(end);
         }
         coordinator.finish().unwrap()
+    };
+    std::thread::scope(|scope| {
+        for node in layout.nodes.iter().copied().map(build_node) {
+            scope.spawn(|| node.serve_coordinator().unwrap());
+        }
+        // On a thread of a pool, the coordinator would run other tests while it waits.
+        scope.spawn(coordinate_windows).join().unwrap()
     })
 }

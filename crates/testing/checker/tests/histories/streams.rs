@@ -40,7 +40,7 @@ pub fn check_streams(history: &History) -> CheckReport {
 pub fn check_on_nodes(
     history: &History,
     window: Duration,
-    after_window: impl FnMut(CheckedWindow),
+    after_window: impl FnMut(CheckedWindow) + Send,
 ) -> CheckReport {
     let (config, initial) = (history.build_config(), Arc::new(SmallNamespace));
     check_records_on_nodes(&history.records, &config, initial, window, after_window)
