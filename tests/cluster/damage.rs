@@ -87,7 +87,9 @@ fn discard_and_repair(cluster: &TestCluster) -> Vec<String> {
     };
     let preview = cluster.build_command("cluster discard-damage --shard 0").output().unwrap();
     assert_eq!(preview.status.code(), Some(2), "{preview:?}");
-    let losses = list_losses(&cluster.run("cluster discard-damage --shard 0 --accept-data-loss"));
+    let output = cluster.run("cluster discard-damage --shard 0 --accept-data-loss");
+    assert!(!output.contains("names in /a/0"), "a file has no names: {output}");
+    let losses = list_losses(&output);
     assert_eq!(losses, list_losses(&String::from_utf8(preview.stdout).unwrap()));
     cluster.run("fsck --repair");
     cluster.run("cluster down");
@@ -157,7 +159,8 @@ fn lost_counters_are_rebuilt_above_every_id() {
     cluster.run(&format!("fs setxattr user.a {MARKER} /last"));
     let old_number = get_number("/a/1499-with-a-name-of-some-length");
     damage_all_copies(&cluster, 1);
-    discard_and_repair(&cluster);
+    let losses = discard_and_repair(&cluster);
+    assert!(losses.contains(&"lost file /a/1499-with-a-name-of-some-length".into()), "{losses:?}");
     cluster.run("fs create /a/new");
     assert!(get_number("/a/new") > old_number + (1 << 42));
 }

@@ -9,7 +9,8 @@ use flushline_backup::skip_inode_numbers;
 use flushline_namespace::key::{Key, Table, decode_integer};
 use flushline_namespace::value::{decode_entry, decode_inode, encode_counters};
 use flushline_protocol::{
-    Child, FileKind, InodeId, KeyBound, KeyRange, Name, ShardId, StoredRecord, codec,
+    Child, DirectoryEntry, FileKind, InodeId, KeyBound, KeyRange, Name, ShardId, StoredRecord,
+    codec,
 };
 
 use super::copies::{ShardCopies, Visitor};
@@ -54,6 +55,8 @@ pub(super) struct LossSurvey<'a> {
     copies: BTreeMap<ShardId, ShardCopies>,
     /// The inodes in `lost_ranges` that survive, in ascending order.
     surviving_inodes: Vec<InodeId>,
+    /// The parent and the name of each directory whose parent pointer may be lost.
+    names: BTreeMap<InodeId, (InodeId, Name)>,
     paths: BTreeMap<InodeId, String>,
 }
 
@@ -88,15 +91,24 @@ impl<'a> LossSurvey<'a> {
             copies.scan_range(keys, &mut |key, _| surviving_inodes.push(decode_id(key)))?;
         }
         let (copies, paths) = ([(shard, copies)].into(), [(InodeId::ROOT, "/".into())].into());
-        Ok(Self { operator, shard, lost_ranges, copies, surviving_inodes, paths })
+        Ok(Self {
+            operator,
+            shard,
+            lost_ranges,
+            copies,
+            surviving_inodes,
+            names: BTreeMap::new(),
+            paths,
+        })
     }
 
     pub fn list_losses(&mut self) -> Result<Vec<Loss>, AgentError> {
         let (mut losses, lost_inodes) = (Vec::new(), self.find_lost_inodes()?);
         for (path, child) in lost_inodes {
-            let has_lost_names = child.id.iter_stripes().any(|stripe| {
-                self.is_inode_lost(stripe) && self.overlaps_loss(&get_directory_range(stripe))
-            });
+            let has_lost_names = child.kind == FileKind::Directory
+                && child.id.iter_stripes().any(|stripe| {
+                    self.is_inode_lost(stripe) && self.overlaps_loss(&get_directory_range(stripe))
+                });
             losses.push(Loss::Inode { path: path.clone(), kind: child.kind });
             losses.extend(has_lost_names.then_some(Loss::Names { path, count: None }));
         }
@@ -140,34 +152,45 @@ impl<'a> LossSurvey<'a> {
         self.lost_ranges.iter().any(|lost| lost.overlaps(keys))
     }
 
+    fn is_in_lost_range(&self, owner: InodeId, key: &Key) -> bool {
+        owner.shard() == self.shard && self.lost_ranges.iter().any(|keys| keys.contains(key))
+    }
+
     fn is_inode_lost(&self, id: InodeId) -> bool {
-        id.shard() == self.shard
-            && self.lost_ranges.iter().any(|keys| keys.contains(&Key::for_inode(id)))
+        self.is_in_lost_range(id, &Key::for_inode(id))
             && self.surviving_inodes.binary_search(&id).is_err()
     }
 
-    /// Reads the entries of all shards, because any of them can refer to a lost inode.
+    /// Reads the entries of all shards, because any of them can refer to a lost inode. It also fills
+    /// `names`, so it must precede every `find_path`.
     fn find_lost_inodes(&mut self) -> Result<Vec<(String, Child)>, AgentError> {
-        let mut lost_inodes = Vec::new();
-        if !self.overlaps_loss(&get_table_range(Table::Inode)) {
-            return Ok(lost_inodes);
+        let tables = [Table::Inode, Table::Parent];
+        if !tables.into_iter().any(|table| self.overlaps_loss(&get_table_range(table))) {
+            return Ok(Vec::new());
         }
-        if self.is_inode_lost(InodeId::ROOT) {
-            lost_inodes.push(("/".into(), Child { id: InodeId::ROOT, kind: FileKind::Directory }));
-        }
+        let (mut entries, mut names) = (Vec::new(), BTreeMap::new());
         for shard in self.operator.deployment.get_state().topology.config().list_shards() {
-            let (mut copies, mut entries) = (self.take_copies(shard)?, Vec::new());
+            let mut copies = self.take_copies(shard)?;
             copies.scan_range(get_table_range(Table::Entry), &mut |key, value| {
-                if let Ok(entry) = decode_entry(key, value)
-                    && entry.child.id.iter_stripes().any(|id| self.is_inode_lost(id))
+                let Ok(DirectoryEntry { name, child }) = decode_entry(key, value) else { return };
+                let parent = decode_id(key).to_directory();
+                if child.kind == FileKind::Directory
+                    && self.is_in_lost_range(child.id, &Key::for_parent(child.id))
                 {
-                    entries.push((decode_id(key).to_directory(), entry));
+                    names.insert(child.id, (parent, name.clone()));
+                }
+                if child.id.iter_stripes().any(|id| self.is_inode_lost(id)) {
+                    entries.push((parent, name, child));
                 }
             })?;
             self.copies.insert(shard, copies);
-            for (parent, entry) in entries {
-                lost_inodes.push((join_path(&self.find_path(parent)?, &entry.name), entry.child));
-            }
+        }
+        self.names = names;
+        let root = Child { id: InodeId::ROOT, kind: FileKind::Directory };
+        let mut lost_inodes =
+            Vec::from_iter(self.is_inode_lost(root.id).then(|| ("/".into(), root)));
+        for (parent, name, child) in entries {
+            lost_inodes.push((join_path(&self.find_path(parent)?, &name), child));
         }
         Ok(lost_inodes)
     }
@@ -198,7 +221,7 @@ impl<'a> LossSurvey<'a> {
         Ok(counts)
     }
 
-    /// A path starts at the id of an ancestor whose own name or parent pointer is lost.
+    /// A path starts at the id of an ancestor whose own name is lost.
     fn find_path(&mut self, directory: InodeId) -> Result<String, AgentError> {
         let (mut ancestor, mut descendants) = (directory, Vec::new());
         while let Entry::Vacant(entry) = self.paths.entry(ancestor) {
@@ -215,6 +238,9 @@ impl<'a> LossSurvey<'a> {
     }
 
     fn find_name(&mut self, directory: InodeId) -> Result<Option<(InodeId, Name)>, AgentError> {
+        if let Some(name) = self.names.remove(&directory) {
+            return Ok(Some(name));
+        }
         let (mut parent, mut name) = (None::<InodeId>, None);
         let pointer_key = KeyRange::for_key(&Key::for_parent(directory));
         self.scan_range(directory.shard(), pointer_key, &mut |_, value| {
