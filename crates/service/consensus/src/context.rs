@@ -160,6 +160,11 @@ impl Context {
             | ConsensusMessage::HealthReport(_)
             | ConsensusMessage::Superseded
             | ConsensusMessage::Removed(_) => true,
+            // These promise nothing. After a restart, a full log has no space for a new term until the
+            // leader has sent its frontier or a snapshot, for which it needs them.
+            ConsensusMessage::AppendRejection { .. }
+            | ConsensusMessage::SnapshotRequest { .. }
+            | ConsensusMessage::SnapshotResponse { .. } => !self.raft.store().has_log_space(),
             ConsensusMessage::VoteResponse(_) => Mutant::UnflushedVote.is_active(),
             _ => false,
         };

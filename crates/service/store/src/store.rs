@@ -367,6 +367,11 @@ impl Store {
             || end_offset - self.log_writer.start_offset() > 3 * quarter_bytes
     }
 
+    /// If false, no change of the log becomes durable before a checkpoint or an install frees space.
+    pub fn has_log_space(&self) -> bool {
+        self.log_writer.has_space()
+    }
+
     /// Applies the committed entry at `position`, which need not be flushed locally.
     pub fn apply(&mut self, position: LogPosition, batch: &WriteBatch) {
         self.assert_open();

@@ -244,3 +244,32 @@ fn shard_that_lost_every_disk_does_not_start_afresh() {
         assert_eq!(cluster.replicas[0].fatal_error, expected_error);
     }
 }
+
+#[test]
+fn follower_that_restarts_with_a_full_log_rejoins_in_a_later_term() {
+    let mut cluster = Cluster::start_serving(3, 3);
+    cluster.kill_process(2);
+    cluster.replicas[2].config.store.retained_log_bytes = 0;
+    cluster.start_all();
+    cluster.check_convergence();
+    // Compactions cannot read, so checkpoints stop once the tree has too many runs.
+    cluster.apply_disk_fault(2, DriveFault::BlockReads);
+    let load_interval = cluster.load_interval.replace(std::time::Duration::from_micros(200));
+    cluster.wait_until("the log is full", |it| !it.get_node(2).store().has_log_space());
+    cluster.kill_process(2);
+    cluster.apply_disk_fault(2, DriveFault::ResumeReads);
+    cluster.load_interval = load_interval;
+    let now = cluster.now;
+    cluster.get_node(0).transfer_leadership(now, flushline_protocol::ReplicaIndex(1)).unwrap();
+    cluster.wait_until("another replica leads", |cluster| cluster.find_leader() == Some(1));
+    // The frames of a few recoveries take what the last entries have left of the log.
+    cluster.isolate_replica(2);
+    for _ in 0..10 {
+        cluster.start_replica(2);
+        cluster.wait_until("the store opens", |cluster| cluster.get_node(2).has_data());
+        cluster.kill_process(2);
+    }
+    cluster.network.blocked_links.clear();
+    cluster.start_all();
+    cluster.check_convergence();
+}
