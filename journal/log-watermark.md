@@ -17,4 +17,4 @@ Three replicas hide the bug, because they tolerate one old disk. Five tolerate t
 The first version of the fault zeroed the last frames of both followers, and lost saved entries in 2 of 100 seeds without the
 mutant: a checkpoint and the last watermark coincided, so both disks looked old, and five replicas tolerate only one old disk.
 No watermark closes that window, unless every acknowledgement waits for a second flush. The fault now takes the last frames
-from one replica only, at five times the load, and exposes the mutant in 13 of seeds 0 to 29.
+from one replica only, at five times the load, and exposes the mutant in 33 of seeds 0 to 47.

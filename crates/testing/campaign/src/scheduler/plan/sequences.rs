@@ -51,9 +51,9 @@ impl Planner<'_> {
         let replicas = self.targets.clone();
         let (majority, minority) = replicas.split_at(replicas.len() / 2 + 1);
         self.targets = select_redundant_replicas(&majority[1..], self.monitor);
+        let max_percent = self.random.sample_choice(&[10, 90, 90, 100, 100, 100, 100]);
         let gaps = self.targets.iter().enumerate().map(|(index, &replica)| {
-            let percents: &[u8] = if index == 0 { &[10, 90, 100] } else { &[10, 90, 90] };
-            let percent = self.random.sample_choice(percents);
+            let percent = if index == 0 { max_percent } else { max_percent.min(90) };
             Action::Drive(replica, DriveFault::ZeroLog { percent })
         });
         let gaps = Step::Apply(gaps.collect());
