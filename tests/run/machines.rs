@@ -34,8 +34,8 @@ struct ExternalRun {
 
 impl ExternalRun {
     fn start(options: &str) -> Self {
-        let [server, load] = ["roles = ['server']", "roles = ['load']"];
-        let agents = TestAgents::start_with_keys(&[server, server, server, load]);
+        let [server, load, check] = ["roles = ['server']", "roles = ['load']", "roles = ['check']"];
+        let agents = TestAgents::start_with_keys(&[server, server, server, load, check]);
         let options = format!("--inventory {} {options}", agents.inventory_path().display());
         let external = Self { run: TestRun::start(Some(EXTERNAL_CAMPAIGN), &options), agents };
         external.wait_for_progress();

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
-use flushline_control::{AgentEntry, AgentRole, check_reachability, list_all_roles};
+use flushline_control::{AgentEntry, AgentRole, check_reachability, list_default_roles};
 use flushline_protocol::ClusterConfig;
 use flushline_transport::{ClusterDirectory, FileError, Secrets, read_toml};
 use serde::{Deserialize, Deserializer};
@@ -43,7 +43,7 @@ fn deserialize_address<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Age
 struct InventoryEntry {
     #[serde(rename = "address", deserialize_with = "deserialize_address")]
     resolved: AgentEntry,
-    #[serde(default = "list_all_roles")]
+    #[serde(default = "list_default_roles")]
     roles: Vec<AgentRole>,
     domain: Option<String>,
     first_server_port: Option<u16>,

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 pub enum AgentRole {
     Server,
     Load,
+    /// The agent checks one shard of a run by itself.
+    Check,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,7 +22,7 @@ pub struct AgentEntry {
     pub address: SocketAddr,
     /// The name from which `address` was resolved, and through which a new one is found.
     pub host_name: Option<String>,
-    #[serde(default = "list_all_roles")]
+    #[serde(default = "list_default_roles")]
     pub roles: Vec<AgentRole>,
     /// Without one, the machine is its own failure domain.
     pub domain: Option<String>,
@@ -35,7 +37,7 @@ impl AgentEntry {
         Self {
             address,
             host_name: None,
-            roles: list_all_roles(),
+            roles: list_default_roles(),
             domain: None,
             first_server_port: None,
             secrets: None,
@@ -47,7 +49,7 @@ impl AgentEntry {
     }
 }
 
-pub fn list_all_roles() -> Vec<AgentRole> {
+pub fn list_default_roles() -> Vec<AgentRole> {
     vec![AgentRole::Server, AgentRole::Load]
 }
 

@@ -11,7 +11,7 @@ mod growth;
 mod rebuild;
 mod state;
 
-pub use agent_entry::{AgentEntry, AgentRole, check_reachability, list_all_roles};
+pub use agent_entry::{AgentEntry, AgentRole, check_reachability, list_default_roles};
 pub use control_core::{ControlCall, ControlConfig, ControlCore, ControlReply, LocalStatuses};
 pub use growth::{DiskDisposal, Growth, GrowthStep, select_disk_disposal};
 pub use rebuild::{Capacity, RebuildBlocker};

@@ -169,7 +169,9 @@ impl Testbed {
         let is_available =
             |&agent: &usize| !self.may_restart(agent) && !lost_nodes.contains_key(&to_node(agent));
         let agents = (0..self.agents().len()).filter(is_available);
-        let loads = agents.clone().filter(|&it| self.agents()[it].roles.contains(&AgentRole::Load));
+        let iter_with_role =
+            |role| agents.clone().filter(move |&it| self.agents()[it].roles.contains(&role));
+        let (loads, checkers) = (iter_with_role(AgentRole::Load), iter_with_role(AgentRole::Check));
         // The replica after the preferred leader is usually a follower, with time to spare.
         let cluster = self.config().cluster;
         let followers = (0..cluster.shards).rev().map(|shard| ReplicaId {
@@ -178,10 +180,12 @@ impl Testbed {
         });
         let hosts = followers.flat_map(|it| self.find_agent(it)).filter(is_available);
         let hosts: Vec<_> = hosts.chain(loads.clone()).take(MAX_SHARD_NODES).map(to_node).collect();
+        // A skewed load is heaviest on the lowest shards.
+        let shard_nodes = checkers.map(to_node).chain(hosts.into_iter().cycle());
         Layout {
-            nodes: agents.map(to_node).collect(),
+            nodes: agents.clone().map(to_node).collect(),
             lane_nodes: loads.map(to_node).collect(),
-            shard_nodes: hosts.into_iter().cycle().take(shard_count.into()).collect(),
+            shard_nodes: shard_nodes.take(shard_count.into()).collect(),
         }
     }
 }
