@@ -24,7 +24,7 @@ impl Generator {
         if self.early_rename_count == 0 {
             let Some(pattern) = self.sample_pattern() else { return false };
             let sources = self.list_sources(pattern, directory.shard());
-            *submissions = match self.take_sources(&sources) {
+            *submissions = match self.take_sources(pattern, &sources) {
                 Ok(entries) => self.build_pattern(pattern, entries),
                 Err(creations) => creations,
             };
@@ -76,12 +76,18 @@ impl Generator {
     /// Takes all `sources`, or else none, and returns the operations that create the missing ones.
     fn take_sources(
         &mut self,
+        pattern: RenamePattern,
         sources: &[(ShardId, FileKind)],
     ) -> Result<Vec<Entry>, Vec<Submission>> {
         let (mut entries, mut creations) = (Vec::new(), Vec::new());
         for &(shard, kind) in sources {
             let directory = self.targets.sample_directory_on(shard);
-            match self.targets.take_tracked(directory.shard(), kind) {
+            let source = match pattern {
+                // A popular directory decides its own transactions, and its readers abort those that wait.
+                RenamePattern::OrderedChain => self.targets.take_cold_file(directory.shard()),
+                _ => self.targets.take_tracked(directory.shard(), kind),
+            };
+            match source {
                 Some(entry) => entries.push(entry),
                 None => creations.push(self.build_unique_creation(kind, directory)),
             }

@@ -25,6 +25,9 @@ const REMOVABLE_FILE_INTERVAL: u64 = 8;
 const INITIAL_REMOVAL_PERCENT: f64 = 10.0;
 /// The share of reads and attribute changes that address a tracked file.
 const TRACKED_ACCESS_PERCENT: f64 = 25.0;
+/// This many of the most popular directories of each shard do not count as cold.
+const WARM_DIRECTORY_COUNT: u64 = 16;
+const MAX_COLD_DRAWS: usize = 32;
 /// For each added shard.
 const MAX_ADDED_LEAVES: usize = 8;
 
@@ -204,6 +207,21 @@ impl Targets {
 
     pub fn take_tracked(&mut self, shard: ShardId, kind: FileKind) -> Option<Entry> {
         self.pools[usize::from(shard.0)][kind as usize].take_element(&mut self.random)
+    }
+
+    /// Like [`Self::take_tracked`], but prefers a file in a directory that few operations use.
+    pub fn take_cold_file(&mut self, shard: ShardId) -> Option<Entry> {
+        let warm_ids = Vec::from_iter(
+            (0..WARM_DIRECTORY_COUNT).map(|index| self.get_directory(shard, index).inode.id),
+        );
+        for _ in 1..MAX_COLD_DRAWS {
+            let entry = self.take_tracked(shard, FileKind::File)?;
+            if !warm_ids.contains(&entry.key.parent.id) {
+                return Some(entry);
+            }
+            self.track_entry(entry);
+        }
+        self.take_tracked(shard, FileKind::File)
     }
 
     /// Takes a file or a symlink of `shard`, to rename or remove it.
