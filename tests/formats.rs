@@ -32,7 +32,10 @@ struct PrepareRecord(flushline_protocol::StoredProposal);
 
 impl std::fmt::Debug for PrepareRecord {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(&format!("{:?}", self.0.0).replace("sent_after: None, ", ""))
+        let route = format!(", route: {:?}", self.0.0.route);
+        formatter.write_str(
+            &format!("{:?}", self.0.0).replace("sent_after: None, ", "").replace(&route, ""),
+        )
     }
 }
 

@@ -166,6 +166,12 @@ pub enum Mutant {
     UnconfirmedProvisionalTraverse,
     /// A backup covers only the shards of a stale cluster map.
     BackupOmitsAddedShard,
+    /// A transaction keeps its locks while it waits out of shard order, so it can deadlock.
+    NoWound,
+    /// A participant asks for an abort before its prepare is saved.
+    EarlyWound,
+    /// The deciding shard of parallel prepares executes on predicted instead of locked values.
+    MergeKeepsPredictions,
     /// An added shard starts on a used disk that is at its path.
     UsedDiskAdopted,
     /// In a large cluster, a sender keeps a relay that has failed.
@@ -258,6 +264,7 @@ impl Mutant {
             | Self::EarlyNotice
             | Self::DependentSurvivesLoss
             | Self::EarlyVote
+            | Self::EarlyWound
             | Self::EarlyDecision
             | Self::EarlyFacts
             | Self::EarlyStripeRead
@@ -289,6 +296,7 @@ impl Mutant {
             | Self::PathTrustsCache
             | Self::NoticesInLogOrder
             | Self::PathTrustsOwnMkdir
+            | Self::MergeKeepsPredictions
             | Self::UnconfirmedProvisionalTraverse
             | Self::ChangeTimeOnlyGrows
             | Self::ImportChangesMtime
@@ -306,6 +314,7 @@ impl Mutant {
             | Self::RefusalOutlastsBacklog
             | Self::TimeoutCountsPause
             | Self::NoDetour
+            | Self::NoWound
             | Self::LostDatagramNeverUsesTcp
             | Self::DeadRelayKept
             | Self::ServerIgnoresAddedShards

@@ -36,16 +36,20 @@ pub enum TransactionMessage {
     Fetch {
         request: RequestId,
         objects: Vec<Object>,
+        /// An attempt has aborted, so the answer waits while one of `objects` has an overdue holder.
+        is_retry: bool,
     },
     Fetched {
         request: RequestId,
         facts: Vec<Fact>,
         /// A saved entry of the sender whose state has these values.
         position: LogPosition,
+        /// About how many calls have named the objects in the last second.
+        access_count: u32,
     },
     /// From the origin shard to the first participant. The position is as in `Fetched`.
     Begin(Proposal, LogPosition),
-    /// From a participant to the next one: its prepare, the last of `prepares`, is saved.
+    /// From a participant to the next ones: its prepare, the last of `prepares`, is saved.
     Vote(Proposal),
     /// From the last participant to the others.
     Decision(Decision),
@@ -69,6 +73,9 @@ pub enum TransactionMessage {
     Pong,
     StripeRequest(crate::StripeRequest),
     StripeResponse(crate::StripeResponse),
+    /// Asks the deciding shard to abort the transaction unless it has decided. The sender's prepare, the
+    /// last of `prepares`, is saved and blocks other calls.
+    Wound(Proposal),
 }
 
 /// A unit of locking and of dependency tracking.
@@ -132,7 +139,16 @@ pub struct Prepare {
     pub position: LogPosition,
 }
 
-/// A transaction on its way through the shards of `locks`, in ascending order.
+/// How a proposal visits its participants. The default is one at a time, in ascending order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// The participant that comes last instead of the highest one.
+    pub deciding_shard: Option<ShardId>,
+    /// The participants between the first and the last one prepare at the same time.
+    pub is_parallel: bool,
+}
+
+/// A transaction on its way through the shards of `locks`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     pub request: Request,
@@ -144,6 +160,7 @@ pub struct Proposal {
     pub prepares: Vec<Prepare>,
     /// The operation would add a record to a shard in `prepares` that is low on space.
     pub lacks_space: bool,
+    pub route: Route,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

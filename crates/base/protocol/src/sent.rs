@@ -193,7 +193,7 @@ impl Sent {
 
     fn from_transaction_message(to: ShardId, message: &TransactionMessage) -> Self {
         match message {
-            TransactionMessage::Vote(proposal) => {
+            TransactionMessage::Vote(proposal) | TransactionMessage::Wound(proposal) => {
                 let prepare = proposal.prepares.last().expect("a vote names its sender's prepare");
                 Self::Vote { to, request: proposal.request.id, position: prepare.position }
             }

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError};
-use crate::{Call, Fact, Lock, Lsn, Prepare, Proposal, ReplyMode, Request, RequestId, Sequence};
+use crate::{
+    Call, Fact, Lock, Lsn, Prepare, Proposal, ReplyMode, Request, RequestId, Route, Sequence,
+};
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Request", rename = "Request")]
@@ -28,9 +30,11 @@ struct ProposalLayout {
     facts: Vec<Fact>,
     prepares: Vec<Prepare>,
     lacks_space: bool,
+    #[serde(skip)]
+    route: Route,
 }
 
-/// A [`Proposal`] without `sent_after`.
+/// A [`Proposal`] without `sent_after` and `route`.
 #[derive(Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct StoredProposal(#[serde(with = "ProposalLayout")] pub Proposal);
@@ -38,13 +42,48 @@ pub struct StoredProposal(#[serde(with = "ProposalLayout")] pub Proposal);
 impl Proposal {
     pub fn as_record(&self) -> impl Serialize {
         #[derive(Serialize)]
-        struct Record<'a>(#[serde(with = "ProposalLayout")] &'a Proposal, Option<Lsn>);
-        Record(self, self.request.sent_after)
+        struct Record<'a>(#[serde(with = "ProposalLayout")] &'a Proposal, Option<Lsn>, Route);
+        Record(self, self.request.sent_after, self.route)
     }
 
+    /// A record of release 0.2.0 ends before the route, and one of disk format 2 before `sent_after`.
     pub fn from_record(value: &[u8]) -> Result<Self, DecodeError> {
-        let (StoredProposal(mut proposal), sent_after) = codec::decode_extended(value)?;
-        proposal.request.sent_after = sent_after;
+        let decode_oldest =
+            |_| codec::decode(value).map(|stored| ((stored, None), Route::default()));
+        let ((StoredProposal(mut proposal), sent_after), route) =
+            codec::decode_extended(value).or_else(decode_oldest)?;
+        (proposal.request.sent_after, proposal.route) = (sent_after, route);
         Ok(proposal)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{FileTime, InodeId, Operation, ShardId};
+
+    #[test]
+    fn records_of_earlier_releases_decode_with_defaults() {
+        let operation = Operation::Getattr { inode: InodeId::ROOT };
+        let request = Request {
+            id: RequestId::default(),
+            acknowledged_below: Sequence(1),
+            after: None,
+            sent_after: Some(Lsn(7)),
+            mode: ReplyMode::Sync,
+            age_ms: 0,
+            call: Call { caller: Default::default(), time: FileTime(0), operation },
+        };
+        let route = Route { deciding_shard: Some(ShardId(3)), is_parallel: true };
+        let (locks, facts, prepares) = Default::default();
+        let mut proposal =
+            Proposal { request, attempt: 0, locks, facts, prepares, lacks_space: false, route };
+        let stored = StoredProposal(proposal.clone());
+        let decode_record = |record: &[u8]| Proposal::from_record(record).unwrap();
+        assert_eq!(decode_record(&codec::encode(&proposal.as_record())), proposal);
+        proposal.route = Route::default();
+        assert_eq!(decode_record(&codec::encode(&(&stored, Some(Lsn(7))))), proposal);
+        proposal.request.sent_after = None;
+        assert_eq!(decode_record(&codec::encode(&stored)), proposal);
     }
 }

@@ -11,9 +11,8 @@ use crate::Job;
 use crate::generator::Submission;
 use crate::targets::{OwnedInode, Targets};
 
-/// A nested directory is on the next shard after this many levels. The final move needs one attempt
-/// for each shard of the chain, and starts again if one of them fails, so the chain spans only two.
-const LEVELS_PER_SHARD: usize = MAX_DIRECTORY_DEPTH - 64;
+/// A nested directory is on the next shard after this many levels.
+const LEVELS_PER_SHARD: usize = 512;
 
 /// The progress of one worker. It acts as root.
 pub(crate) enum JobState {

@@ -4,7 +4,7 @@ use flushline_consensus::ExecutedPosition;
 use flushline_protocol::{EntryLabel, ShardId};
 
 use super::Leader;
-use super::transaction::records::find_deciding_shard;
+use super::transaction::route::find_highest_shard;
 use crate::host::Host;
 
 impl Leader {
@@ -19,7 +19,7 @@ impl Leader {
     /// shard that is in use, however stale the cluster maps are.
     pub fn find_last_peer(&self) -> ShardId {
         let prepares = self.transactions.prepared.values();
-        let deciders = prepares.map(|prepared| find_deciding_shard(&prepared.proposal));
-        deciders.chain(self.state.rollback_detector.find_last_peer()).max().unwrap_or_default()
+        let peers = prepares.map(|prepared| find_highest_shard(&prepared.proposal));
+        peers.chain(self.state.rollback_detector.find_last_peer()).max().unwrap_or_default()
     }
 }

@@ -24,7 +24,8 @@ const MAX_RETRANSMIT_DELAY: Duration = Duration::from_secs(1);
 pub enum Exchange {
     /// A fetch or a begin.
     Request(RequestId),
-    Vote(TransactionId),
+    Vote(TransactionId, ShardId),
+    Wound(TransactionId),
     PeerCheck(ShardId),
     /// Only the latest one is repeated.
     GrantReport,
@@ -52,7 +53,7 @@ pub struct Exchanges {
     hints: FxHashMap<ShardId, LeaderHint>,
     last_message_times: FxHashMap<ShardId, Timestamp>,
     next_probe_times: BTreeMap<ReplicaId, Timestamp>,
-    /// At most one for each parked request and each prepared transaction.
+    /// At most one for each parked request, and a vote and a wound for each prepared transaction.
     unanswered: BTreeMap<Exchange, Unanswered>,
 }
 

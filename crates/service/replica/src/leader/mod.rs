@@ -40,7 +40,8 @@ pub use self::state::overlay::IndependenceProof;
 use self::stripes::run_stripe_step;
 use self::transaction::origin::Prediction;
 use self::transaction::participant::Participant;
-use self::transaction::records::{ProposalKey, Transactions, find_deciding_shard};
+use self::transaction::records::Transactions;
+use self::transaction::route::find_deciding_shard;
 use crate::gate::{Gate, Message, Requester};
 use crate::host::Host;
 use crate::{MAX_WAITERS, WAITER_TIMEOUT};
@@ -116,6 +117,7 @@ impl Leader {
         } else if self.is_overloaded(host) {
             host.gate.send_refusal(requester, Refusal::Overloaded);
         } else {
+            self.state.access_counts.record_operation(&request.call.operation);
             let task =
                 RequestTask { connection, request, deadline, prediction: Prediction::default() };
             self.run_spawned_tasks(host);
@@ -174,6 +176,7 @@ impl Leader {
             }
             if self.is_loaded {
                 self.as_participant(host).mark_overdue_prepares();
+                self.as_participant(host).wound_blocking_prepares();
                 // A second's worth of decisions can exceed the reserve of a small disk.
                 if host.node.is_low_on_space() {
                     self.as_participant(host).retire_decisions();
@@ -182,6 +185,7 @@ impl Leader {
         }
         if host.now >= self.cleanup_deadline {
             self.cleanup_deadline = host.now + CLEANUP_INTERVAL;
+            self.state.access_counts.halve_counts();
             if self.is_loaded {
                 self.as_participant(host).retire_decisions();
                 self.state.sessions.drop_idle(host.now);
@@ -278,9 +282,10 @@ impl Leader {
                     }
                 })
             }
-            Task::Fetch { from, request, objects, .. } => {
-                self.as_participant(host).run_fetch(*from, *request, objects)
+            Task::Fetch { from, request, objects, is_retry, .. } => {
+                self.as_participant(host).run_fetch(task_id, *from, *request, objects, *is_retry)
             }
+            Task::Abort(id, proposal) => self.as_participant(host).abort_transaction(*id, proposal),
             Task::Participate(proposal, checks) => {
                 self.as_participant(host).run_participant(task_id, proposal, checks)
             }
@@ -319,10 +324,8 @@ impl Leader {
                 self.exchanges.end_exchange(Exchange::Request(task.request.id));
                 self.scheduler.wake_waiters(Wait::Completion(task_id));
             }
-            Task::Participate(proposal, _) if !self.scheduler.locks.is_holding(task_id) => {
-                self.scheduler
-                    .active_proposals
-                    .remove(&ProposalKey::new(proposal, host.config.shard));
+            Task::Participate(proposal, _) => {
+                self.scheduler.finish_proposal(host, task_id, proposal)
             }
             Task::ReclaimHandles { .. } => self.scheduler.is_reclaiming = false,
             Task::ReleaseSessions { .. } => self.scheduler.is_releasing = false,

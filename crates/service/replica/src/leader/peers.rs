@@ -5,19 +5,19 @@ use std::time::Duration;
 
 use flushline_faults::Mutant;
 use flushline_protocol::{
-    EntryLabel, LeaderHint, Lock, LockMode, Object, Proposal, ReplicaId, RequestId, ShardId,
-    TransactionMessage,
+    EntryLabel, LeaderHint, Proposal, ReplicaId, ShardId, TransactionMessage,
 };
 
 use super::Leader;
 use super::exchanges::Exchange;
 use super::requests::build_reply_lock;
 use super::scheduler::locks::DecisionDelay;
-use super::scheduler::tasks::{Task, TaskResult, Wait};
+use super::scheduler::tasks::{Task, Wait};
 use super::stripes::StripeTask;
 use super::transaction::origin::handle_fetched;
 use super::transaction::participant::Participant;
-use super::transaction::records::list_participants;
+use super::transaction::records::get_transaction_id;
+use super::transaction::route::{find_deciding_shard, follows_route, list_next_shards};
 use crate::gate::{Dependency, Message};
 use crate::host::Host;
 
@@ -30,13 +30,14 @@ const DECISION_LONG_OVERDUE_AGE: Duration = Duration::from_secs(5);
 /// A decision that cannot retire after this long suggests that a participant has a new leader.
 const RETIREMENT_OVERDUE_AGE: Duration = Duration::from_secs(2);
 
-/// Whether `proposal` has visited the right shards, and this one is next.
-fn is_valid_proposal(host: &Host, proposal: &Proposal) -> bool {
-    let participants = list_participants(proposal);
-    let visited = proposal.prepares.iter().map(|prepare| prepare.shard).chain([host.config.shard]);
-    participants.len() >= 2
-        && participants.starts_with(&visited.collect::<Vec<_>>())
-        && participants.iter().all(|shard| shard.0 < host.config.shard_count)
+/// Whether `proposal` has visited the right shards, and this one is next or, for a wound, last.
+fn is_valid_proposal(host: &Host, proposal: &Proposal, is_wound: bool) -> bool {
+    let receivers =
+        if is_wound { vec![find_deciding_shard(proposal)] } else { list_next_shards(proposal) };
+    follows_route(proposal)
+        && receivers.contains(&host.config.shard)
+        && !(is_wound && proposal.prepares.is_empty())
+        && proposal.locks.iter().all(|lock| lock.object.shard().0 < host.config.shard_count)
         && proposal.locks.contains(&build_reply_lock(&proposal.request))
 }
 
@@ -52,6 +53,7 @@ impl Leader {
         self.scheduler.wake_waiters(Wait::Pong(from.shard));
         let (is_overloaded, detector) =
             (self.is_overloaded(host), &mut self.state.rollback_detector);
+        let is_wound = matches!(message, TransactionMessage::Wound(_));
         match message {
             // The origin repeats these. Later steps are always accepted, because they free locks.
             TransactionMessage::Fetch { .. } | TransactionMessage::Begin(..) if is_overloaded => {}
@@ -85,25 +87,44 @@ impl Leader {
                 }
                 self.scheduler.spawn_task(Task::FinishPeerCheck(from.shard, lsn))
             }
-            TransactionMessage::Fetch { request, objects } => self
-                .scheduler
-                .spawn_task(Task::Fetch { from, request, objects, arrival_time: host.now }),
-            TransactionMessage::Fetched { request, facts, .. } => {
-                handle_fetched(&mut self.scheduler, &mut self.exchanges, request, facts)
+            TransactionMessage::Fetch { request, objects, is_retry } => {
+                self.scheduler.spawn_task(Task::Fetch {
+                    from,
+                    request,
+                    objects,
+                    is_retry,
+                    arrival_time: host.now,
+                })
             }
-            TransactionMessage::Begin(proposal, _) | TransactionMessage::Vote(proposal) => {
-                if is_valid_proposal(host, &proposal) {
+            TransactionMessage::Fetched { request, facts, access_count, .. } => handle_fetched(
+                &mut self.scheduler,
+                &mut self.exchanges,
+                request,
+                facts,
+                access_count,
+            ),
+            TransactionMessage::Begin(proposal, _)
+            | TransactionMessage::Vote(proposal)
+            | TransactionMessage::Wound(proposal) => {
+                if is_valid_proposal(host, &proposal, is_wound) {
                     for prepare in &proposal.prepares {
                         detector.record_peer_lsn(prepare.shard, prepare.position.lsn);
                     }
-                    self.scheduler.admit_proposal(host, proposal);
+                    match get_transaction_id(&proposal).filter(|_| is_wound) {
+                        Some(id) => self.scheduler.spawn_task(Task::Abort(id, proposal)),
+                        None => self.as_participant(host).handle_proposal(proposal),
+                    }
                 } else {
                     tracing::warn!(%from, request = %proposal.request.id, "dropped an invalid proposal");
                 }
             }
             TransactionMessage::Decision(decision) => {
                 detector.record_peer_lsn(from.shard, decision.position.lsn);
-                self.as_participant(host).handle_decision(decision.transaction, Some(decision))
+                if self.transactions.prepared.contains_key(&decision.transaction) {
+                    self.as_participant(host).handle_decision(decision.transaction, Some(decision))
+                } else {
+                    self.as_participant(host).handle_early_abort(&decision)
+                }
             }
             TransactionMessage::Retired(id) => self.as_participant(host).handle_decision(id, None),
             TransactionMessage::QueryResolved => {
@@ -132,19 +153,6 @@ impl Leader {
 }
 
 impl Participant<'_> {
-    pub fn run_fetch(&mut self, from: ReplicaId, id: RequestId, objects: &[Object]) -> TaskResult {
-        let reads: Vec<_> = objects
-            .iter()
-            .map(|object| Lock { object: object.clone(), mode: LockMode::Shared })
-            .collect();
-        let facts = self.state.read_facts(self.host, &reads)?;
-        let position = self.state.overlay.find_read_position(self.host.node.frontier(), &reads);
-        let answer = Box::new(TransactionMessage::Fetched { request: id, facts, position });
-        let dependency = Dependency::Entry(position.lsn).drop_if_active(Mutant::EarlyFacts);
-        self.host.gate.send_when_saved(dependency, Message::Transaction(from, answer));
-        Ok(())
-    }
-
     /// Lets the tasks that wait for an overdue transaction give up their other queue positions.
     pub fn mark_overdue_prepares(&mut self) {
         let overdue_age = DECISION_OVERDUE_AGE + self.host.config.relay_delay;

@@ -117,6 +117,8 @@ fn readdir_waits_only_for_in_doubt_entries_that_affect_its_page() {
     // Only `is_last` of this page depends on the removal.
     assert_eq!(cluster.call(build_readdir(5, None, 2)), []);
 
+    // While these listings are recent, shard 0 would decide the link instead of preparing it.
+    assert_eq!(cluster.run_for(Duration::from_secs(2)), []);
     let link = Operation::Link { parent: ROOT, name: build_name("inserted"), inode: REPLACED };
     // The link prepares once that waiter has yielded to the overdue rename.
     cluster.send_request(build_request(6, 1, link));

@@ -7,8 +7,8 @@
 //! A `readdir` narrows its lock on a directory's contents to a [`NameRange`], so it neither waits for
 //! nor delays a transaction on other names.
 //!
-//! There is no deadlock: a waiter holds nothing on this shard and waits for a holder or an earlier
-//! waiter, and a holder waits only on later shards.
+//! A waiter holds nothing on this shard, and waits for a holder or an earlier waiter. So every deadlock
+//! has a holder that waits on a lower shard, and a wound aborts that holder.
 
 use std::collections::BTreeSet;
 
@@ -133,6 +133,13 @@ pub fn is_covered(locks: &[Lock], required: &Lock) -> bool {
     })
 }
 
+pub fn have_conflict(first: &[Lock], second: &[Lock]) -> bool {
+    first.iter().any(|lock| {
+        let modes = list_conflicting_modes(lock.mode);
+        second.iter().any(|other| other.object == lock.object && modes.contains(&other.mode))
+    })
+}
+
 impl LockTable {
     /// Returns the task that `task` must wait for. It is the closest one ahead in some queue, so a
     /// release wakes one successor and not the whole queue.
@@ -218,7 +225,17 @@ impl LockTable {
         self.owners.get(&task).is_some_and(|owner| owner.state == OwnerState::Holding)
     }
 
-    /// Returns whether the holder `task` had another decision_delay before.
+    /// Whether an overdue holder conflicts with `lock`.
+    pub fn has_overdue_holder(&self, lock: &Lock) -> bool {
+        let Some(queue) = self.queues.get(&lock.object) else { return false };
+        list_conflicting_modes(lock.mode).iter().any(|&mode| {
+            let to_position = |task| (OwnerState::Holding, mode as u8, task);
+            let mut holders = queue.range(to_position(TaskId::MIN)..to_position(TaskId::MAX));
+            holders.any(|(.., task)| self.owners[task].decision_delay > DecisionDelay::OnTime)
+        })
+    }
+
+    /// Returns whether the holder `task` had another `decision_delay` before.
     pub fn set_decision_delay(&mut self, task: TaskId, decision_delay: DecisionDelay) -> bool {
         let owner = self.owners.get_mut(&task).expect("a prepared transaction holds locks");
         std::mem::replace(&mut owner.decision_delay, decision_delay) != decision_delay

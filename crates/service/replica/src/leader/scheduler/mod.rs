@@ -7,13 +7,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use flushline_namespace::key::{Key, Table};
-use flushline_protocol::{ConnectionId, Lsn, Proposal, RequestId, ServerEvent, Timestamp};
+use flushline_protocol::{
+    ConnectionId, Lock, Lsn, Proposal, RequestId, ServerEvent, Timestamp, TransactionId,
+};
 use rustc_hash::FxHashMap;
 
 use self::locks::{LockDuration, LockSet, LockTable};
 use self::tasks::{NANOS_PER_MILLI, Stop, Task, TaskId, TaskResult, Wait};
 use super::requests::RequestTask;
-use super::transaction::records::ProposalKey;
+use super::transaction::records::{ProposalKey, get_transaction_id};
 use crate::host::Host;
 
 /// An origin repeats its begin at least once a second, for as long as its client waits.
@@ -27,6 +29,7 @@ const STARVATION_AGE_MS: u64 = 500;
 pub struct Scheduler {
     pub locks: LockTable,
     pub parked_requests: FxHashMap<RequestId, TaskId>,
+    parked_votes: FxHashMap<TransactionId, TaskId>,
     /// The proposals that are parked or prepared here, and when their last copy arrived.
     pub active_proposals: FxHashMap<ProposalKey, Timestamp>,
     pub is_reclaiming: bool,
@@ -66,8 +69,12 @@ impl Scheduler {
     }
 
     pub fn park(&mut self, id: TaskId, task: Task, wait: Wait) {
-        if let Task::Request(task) = &task {
-            self.parked_requests.insert(task.request.id, id);
+        match &task {
+            Task::Request(task) => _ = self.parked_requests.insert(task.request.id, id),
+            Task::Participate(proposal, _) => {
+                self.parked_votes.extend(get_transaction_id(proposal).map(|vote| (vote, id)))
+            }
+            _ => {}
         }
         self.parked.insert(id, task);
         if wait != Wait::Message {
@@ -87,6 +94,10 @@ impl Scheduler {
             }
             self.woken.extend(ids);
         }
+    }
+
+    pub fn iter_waiters(&self, wait: Wait) -> impl Iterator<Item = &Task> {
+        self.waiting.get(&wait).into_iter().flatten().filter_map(|id| self.parked.get(id))
     }
 
     pub fn has_runnable(&self) -> bool {
@@ -116,6 +127,8 @@ impl Scheduler {
             }
             // An origin that still waits has repeated its fetch by then.
             Task::Fetch { arrival_time, .. } => host.now - *arrival_time >= BEGIN_TIMEOUT,
+            // Its sender repeats it.
+            Task::Abort(..) => true,
             Task::Stripe(task) => host.now - task.arrival_time >= BEGIN_TIMEOUT,
             Task::Evict(connection, _) => is_closed(*connection),
             _ => false,
@@ -149,6 +162,26 @@ impl Scheduler {
         let key = ProposalKey::new(&proposal, host.config.shard);
         if self.active_proposals.insert(key, host.now).is_none() {
             self.spawn_task(Task::Participate(proposal, Default::default()));
+        }
+    }
+
+    /// Drops the parked vote of the aborted transaction `id`, if there is one.
+    pub fn cancel_vote(&mut self, host: &mut Host, id: TransactionId) {
+        if let Some(&task_id) = self.parked_votes.get(&id)
+            && let Some(Task::Participate(proposal, _)) = self.parked.remove(&task_id)
+        {
+            self.leave_lock_queues(host, task_id);
+            self.finish_proposal(host, task_id, &proposal);
+        }
+    }
+
+    /// A prepared `proposal` stays active until it is resolved.
+    pub fn finish_proposal(&mut self, host: &Host, task_id: TaskId, proposal: &Proposal) {
+        if let Some(id) = get_transaction_id(proposal) {
+            self.parked_votes.remove(&id);
+        }
+        if !self.locks.is_holding(task_id) {
+            self.active_proposals.remove(&ProposalKey::new(proposal, host.config.shard));
         }
     }
 
@@ -187,6 +220,20 @@ impl Scheduler {
             self.wake_waiters(Wait::LockRelease(task_id));
         }
         Err(Stop::Wait(wait))
+    }
+
+    /// Queues the task only while a holder that conflicts with `locks` is overdue.
+    pub fn wait_for_overdue_holders(
+        &mut self,
+        host: &mut Host,
+        task_id: TaskId,
+        request: RequestId,
+        locks: &[Lock],
+    ) -> TaskResult {
+        if !locks.iter().any(|lock| self.locks.has_overdue_holder(lock)) {
+            return Ok(());
+        }
+        self.acquire_locks(host, task_id, request, LockSet::new(locks), LockDuration::Instant)
     }
 
     pub fn leave_lock_queues(&mut self, host: &mut Host, task_id: TaskId) {

@@ -44,10 +44,13 @@ pub enum Task {
         from: ReplicaId,
         request: RequestId,
         objects: Vec<Object>,
+        is_retry: bool,
         arrival_time: flushline_protocol::Timestamp,
     },
     /// Prepares the transaction, or decides it on its last participant.
     Participate(Proposal, AvailabilityChecks),
+    /// Answers a wound on the deciding shard.
+    Abort(TransactionId, Proposal),
     /// Ends a prepare. Without a decision that applies to it, the prepare aborts.
     Resolve(TransactionId, Option<Decision>),
     Evict(ConnectionId, ClientId),

@@ -23,6 +23,7 @@ use super::scheduler::locks::{NameRange, merge_lock};
 use super::scheduler::tasks::{Stop, TaskResult};
 use super::session::replies::{Session, Sessions};
 use super::stripes::Stripes;
+use super::transaction::contention::AccessCounts;
 use super::watches::Watches;
 use crate::host::Host;
 
@@ -39,6 +40,7 @@ pub struct Evaluation {
 /// The store as it will be once every appended entry is saved.
 #[derive(Default)]
 pub struct ExecutedState {
+    pub access_counts: AccessCounts,
     pub overlay: Overlay,
     pub path_versions: PathVersions,
     pub sessions: Sessions,

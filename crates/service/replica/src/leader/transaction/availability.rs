@@ -1,6 +1,6 @@
 //! Keeps a transaction from taking locks while one of its later participants is down.
 //!
-//! A prepare cannot be withdrawn, so it would hold its locks for the whole outage. A new call has just
+//! Only the deciding shard can withdraw a prepare, so its locks could last for the whole outage. A new call has just
 //! fetched from its participants, but one that has waited has not, and among the waiters for a popular
 //! name there is one for every outage.
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 use flushline_protocol::{Proposal, Timestamp};
 
 use super::participant::Participant;
-use super::records::list_participants;
+use super::route::list_later_shards;
 use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult, Wait};
 
 /// A shard that sent a message this recently counts as available.
@@ -37,7 +37,7 @@ impl Participant<'_> {
             return Ok(());
         }
         let list_silent_shards = |start: Timestamp| {
-            let mut shards = list_participants(proposal).split_off(proposal.prepares.len() + 1);
+            let mut shards = list_later_shards(proposal);
             let is_stale = |time| start - time > max_silence;
             shards
                 .retain(|&shard| self.exchanges.get_last_message_time(shard).is_none_or(is_stale));

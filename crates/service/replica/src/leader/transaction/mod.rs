@@ -1,6 +1,11 @@
 //! Mutations that span shards.
 
 pub mod availability;
+pub mod contention;
+mod fetch;
 pub mod origin;
 pub mod participant;
 pub mod records;
+pub mod route;
+mod votes;
+mod wounds;

@@ -1,11 +1,15 @@
 //! The origin shard's part in a transaction: predict the lock set, begin, and begin again after an
 //! abort. None of this is stored. If it is lost, the client's retry starts it anew.
 
+use std::collections::BTreeMap;
+
 use flushline_namespace::list_named_objects;
-use flushline_protocol::{Fact, Object, Proposal, Refusal, RequestId, TransactionMessage};
+use flushline_protocol::{
+    Fact, Object, Proposal, Refusal, RequestId, Route, ShardId, TransactionMessage,
+};
 
 use super::participant::list_local_locks;
-use super::records::list_participants;
+use super::route::{choose_route, list_participants};
 use crate::gate::Dependency;
 use crate::leader::exchanges::{Exchange, Exchanges};
 use crate::leader::requests::{RequestExecutor, RequestTask, build_reply_lock};
@@ -17,6 +21,7 @@ use crate::leader::state::Evaluation;
 pub struct Prediction {
     /// Unlocked values from other shards.
     facts: Vec<Fact>,
+    access_counts: BTreeMap<ShardId, u32>,
     phase: Phase,
     attempt: u32,
 }
@@ -69,7 +74,8 @@ impl RequestExecutor<'_> {
                 objects = vec![missing.clone()];
             }
             task.prediction.phase = Phase::Fetching(missing);
-            let fetch = TransactionMessage::Fetch { request: request.id, objects };
+            let is_retry = task.prediction.attempt > 0;
+            let fetch = TransactionMessage::Fetch { request: request.id, objects, is_retry };
             self.exchanges.send_until_answered(self.host, exchange, shard, dependency, fetch);
             return Err(Stop::Wait(Wait::Message));
         }
@@ -83,16 +89,21 @@ impl RequestExecutor<'_> {
             facts: facts.clone(),
             prepares: Vec::new(),
             lacks_space: false,
+            route: Route::default(),
         };
         // A call that fails early has not read every fetched inode, and those may not fit in a prepare.
         proposal.facts.retain(|fact| {
             fact.value.is_none() || proposal.locks.iter().any(|lock| lock.object == fact.object)
         });
+        let local_locks = list_local_locks(self.host, &proposal.locks);
+        let access_count =
+            self.state.access_counts.sum_counts(local_locks.iter().map(|lock| &lock.object));
+        task.prediction.access_counts.insert(self.host.config.shard, access_count);
+        proposal.route = choose_route(&proposal, &task.prediction.access_counts);
         let first_shard = list_participants(&proposal)[0];
         if first_shard == self.host.config.shard {
             self.scheduler.admit_proposal(self.host, proposal);
         } else {
-            let local_locks = list_local_locks(self.host, &proposal.locks);
             proposal.facts.extend(self.state.read_facts(self.host, &local_locks)?);
             let begin = TransactionMessage::Begin(proposal, position);
             self.exchanges.send_until_answered(self.host, exchange, first_shard, dependency, begin);
@@ -107,11 +118,14 @@ pub fn handle_fetched(
     exchanges: &mut Exchanges,
     request: RequestId,
     facts: Vec<Fact>,
+    access_count: u32,
 ) {
     if let Some((task_id, RequestTask { prediction, .. })) = scheduler.find_parked_request(request)
         && let Phase::Fetching(missing) = &prediction.phase
         && facts.iter().any(|fact| fact.object == *missing)
     {
+        let count = prediction.access_counts.entry(missing.shard()).or_default();
+        *count = count.saturating_add(access_count);
         prediction.facts.extend(facts);
         prediction.phase = Phase::Evaluating;
         exchanges.end_exchange(Exchange::Request(request));

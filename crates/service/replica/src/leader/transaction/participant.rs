@@ -16,6 +16,7 @@ use flushline_faults::CrashPoint::{
 };
 use flushline_faults::Mutant;
 use flushline_faults::{Limit, LimitName};
+use flushline_namespace::Execution;
 use flushline_namespace::key::{Key, Table};
 use flushline_protocol::{
     Decision, EntryLabel, Fact, Lock, Object, Prepare, Proposal, ServerEvent, TransactionId,
@@ -24,16 +25,15 @@ use flushline_protocol::{
 
 use super::availability::AvailabilityChecks;
 use super::origin::resume_request;
-use super::records::{
-    ProposalKey, Transactions, find_deciding_shard, get_transaction_id, list_participants,
-};
+use super::records::{ProposalKey, Transactions, get_transaction_id};
+use super::route::{find_deciding_shard, list_later_shards, list_next_shards, list_participants};
 use crate::gate::Dependency;
 use crate::host::Host;
 use crate::leader::exchanges::{Exchange, Exchanges};
 use crate::leader::requests::{build_reply_lock, fail_for_space, has_conflict, is_for_other_term};
 use crate::leader::scheduler::Scheduler;
 use crate::leader::scheduler::locks::LockDuration::{Instant, UntilResolved};
-use crate::leader::scheduler::locks::{LockSet, is_covered, merge_lock};
+use crate::leader::scheduler::locks::{is_covered, merge_lock};
 use crate::leader::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
 use crate::leader::state::ExecutedState;
 
@@ -69,8 +69,7 @@ impl Participant<'_> {
         checks: &mut AvailabilityChecks,
     ) -> TaskResult {
         let shard = self.host.config.shard;
-        let participants = list_participants(proposal);
-        let is_last = participants.last() == Some(&shard);
+        let is_last = find_deciding_shard(proposal) == shard;
         let id = get_transaction_id(proposal);
         let (request, client) = (&proposal.request, proposal.request.id.client);
         let is_settled = is_origin(self.host, proposal)
@@ -86,11 +85,12 @@ impl Participant<'_> {
             _ => {
                 // The state may have changed since the prediction. Correcting the lock set here
                 // saves an abort, unless the correction concerns an earlier or a new shard.
+                let later_shards = list_later_shards(proposal);
                 let (call, facts) = (&request.call, &proposal.facts);
                 for lock in
                     self.state.evaluate_call(self.host, request.id, call, facts, true)?.locks
                 {
-                    if participants[proposal.prepares.len()..].contains(&lock.object.shard()) {
+                    if lock.object.shard() == shard || later_shards.contains(&lock.object.shard()) {
                         merge_lock(&mut proposal.locks, lock);
                     }
                 }
@@ -99,7 +99,7 @@ impl Participant<'_> {
         }
     }
 
-    fn wait_for_peer_checks(&self, proposal: &Proposal) -> TaskResult {
+    pub(super) fn wait_for_peer_checks(&self, proposal: &Proposal) -> TaskResult {
         let detector = &self.state.rollback_detector;
         let is_checked = proposal.locks.iter().all(|lock| detector.is_checked(lock.object.shard()))
             && detector.find_rollback().is_none();
@@ -131,8 +131,7 @@ impl Participant<'_> {
         self.state.stripes.fences.wait_until_unfenced(proposal)?;
         let (shard, request) = (self.host.config.shard, proposal.request.id);
         let locks = list_local_locks(self.host, &proposal.locks);
-        let lock_set = LockSet::new(&locks);
-        self.scheduler.acquire_locks(self.host, task_id, request, lock_set, UntilResolved)?;
+        self.acquire_or_wound(task_id, proposal, &locks, UntilResolved)?;
         self.wait_for_later_participants(task_id, proposal, checks)?;
         let facts = self.state.read_facts(self.host, &locks)?;
         let mut draft = self.state.draft_entry(self.host, &[])?;
@@ -168,20 +167,16 @@ impl Participant<'_> {
         }
         self.scheduler.active_proposals.insert(ProposalKey::new(proposal, shard), self.host.now);
 
-        let next_shard = list_participants(proposal)[proposal.prepares.len()];
         let is_first = proposal.prepares.len() == 1;
         let mutant = if is_first { Mutant::EarlyVote } else { Mutant::HopChecksExecutedLsn };
         let dependency = entry.drop_if_active(mutant);
         let scope = self.host.gate.outbox.get_crash_scope(proposal);
         self.host.reach_crash_point(entry, TransactionPrepareSaved, scope);
-        let vote = TransactionMessage::Vote(proposal.clone());
-        self.exchanges.send_until_answered(
-            self.host,
-            Exchange::Vote(id),
-            next_shard,
-            dependency,
-            vote,
-        );
+        for next_shard in list_next_shards(proposal) {
+            let (exchange, vote) =
+                (Exchange::Vote(id, next_shard), TransactionMessage::Vote(proposal.clone()));
+            self.exchanges.send_until_answered(self.host, exchange, next_shard, dependency, vote);
+        }
         self.host.reach_crash_point(dependency, TransactionVoteSent, scope);
     }
 
@@ -203,8 +198,7 @@ impl Participant<'_> {
         let shard = self.host.config.shard;
         let (local_locks, remote_locks): (Vec<_>, Vec<_>) =
             evaluation.locks.into_iter().partition(|lock| lock.object.shard() == shard);
-        let local_locks = LockSet::new(&local_locks);
-        self.scheduler.acquire_locks(self.host, task_id, request.id, local_locks, Instant)?;
+        self.acquire_or_wound(task_id, proposal, &local_locks, Instant)?;
 
         let may_execute = !is_settled
             && !facts.iter().any(|fact| matches!(fact.object, Object::Reply(..)))
@@ -216,6 +210,18 @@ impl Participant<'_> {
         let is_out_of_space = (proposal.lacks_space
             || self.host.lacks_space(&request.call.operation))
             && fail_for_space(request, &mut execution);
+        self.append_decision(transaction, proposal, execution, is_out_of_space)
+    }
+
+    /// Without `execution` the decision is an abort.
+    pub(super) fn append_decision(
+        &mut self,
+        transaction: TransactionId,
+        proposal: &Proposal,
+        execution: Option<Execution>,
+        is_out_of_space: bool,
+    ) -> TaskResult {
+        let (Proposal { request, prepares, .. }, shard) = (proposal, self.host.config.shard);
         let (outcome, mut effects) = match execution {
             Some(execution) => (Some(execution.result.into()), execution.effects),
             None => (None, Vec::new()),
@@ -247,9 +253,9 @@ impl Participant<'_> {
         let scope = self.host.gate.outbox.get_crash_scope(proposal);
         self.host.reach_crash_point(entry, TransactionDecisionSaved, scope);
         let dependency = entry.drop_if_active(Mutant::EarlyDecision);
-        for prepare in prepares {
+        for other in list_participants(proposal).into_iter().filter(|&other| other != shard) {
             let message = TransactionMessage::Decision(decision.clone());
-            self.exchanges.send_once(self.host, prepare.shard, dependency, message);
+            self.exchanges.send_once(self.host, other, dependency, message);
             self.host.reach_crash_point(dependency, TransactionDecisionSent, scope);
         }
         self.host.reach_crash_point(Dependency::None, TransactionDecisionExecuted, scope);
@@ -258,7 +264,7 @@ impl Participant<'_> {
     }
 
     /// Returns false if the transaction `id` has never been decided.
-    fn answer_repeated_vote(&mut self, id: TransactionId, prepares: &[Prepare]) -> bool {
+    pub(super) fn answer_repeated_vote(&mut self, id: TransactionId, prepares: &[Prepare]) -> bool {
         let (dependency, answer) = match self.transactions.decided.get(&id) {
             Some(decided) => (
                 Dependency::Entry(decided.decision.position.lsn),
@@ -324,7 +330,10 @@ impl Participant<'_> {
         // gate holds back its reply or vote.
         self.scheduler.locks.release(prepared.task);
         self.scheduler.wake_waiters(Wait::LockRelease(prepared.task));
-        self.exchanges.end_exchange(Exchange::Vote(transaction));
+        for next_shard in list_next_shards(&prepared.proposal) {
+            self.exchanges.end_exchange(Exchange::Vote(transaction, next_shard));
+        }
+        self.exchanges.end_exchange(Exchange::Wound(transaction));
         let key = ProposalKey::new(&prepared.proposal, self.host.config.shard);
         self.scheduler.active_proposals.remove(&key);
         if is_origin {

@@ -14,18 +14,6 @@ use flushline_protocol::{
 use crate::leader::scheduler::tasks::{Stop, TaskId, TaskResult};
 use crate::leader::state::entry::DraftEntry;
 
-/// Returns the shards of `proposal` in the order in which it visits them.
-pub fn list_participants(proposal: &Proposal) -> Vec<ShardId> {
-    let mut shards: Vec<_> = proposal.locks.iter().map(|lock| lock.object.shard()).collect();
-    shards.sort_unstable();
-    shards.dedup();
-    shards
-}
-
-pub fn find_deciding_shard(proposal: &Proposal) -> ShardId {
-    proposal.locks.iter().map(|lock| lock.object.shard()).max().unwrap_or_default()
-}
-
 /// Returns `None` until the first participant has prepared.
 pub fn get_transaction_id(proposal: &Proposal) -> Option<TransactionId> {
     proposal
@@ -100,6 +88,9 @@ const MAX_RETIRED_PER_ENTRY: Limit<usize> = Limit::new(LimitName::RetiredDecisio
 pub struct Transactions {
     pub prepared: BTreeMap<TransactionId, Box<PreparedTransaction>>,
     pub decided: BTreeMap<TransactionId, Box<DecidedTransaction>>,
+    /// The votes so far of each undecided parallel route. Their senders repeat them for a new leader.
+    pub merged_votes: BTreeMap<TransactionId, Proposal>,
+    ids_by_task: BTreeMap<TaskId, TransactionId>,
     /// For each other shard, an LSN below which all its prepares are resolved.
     resolved_below: BTreeMap<ShardId, Lsn>,
     /// The values of `resolved_below` that are in this shard's log.
@@ -122,6 +113,7 @@ impl Transactions {
             let proposal = Proposal::from_record(value)?;
             let id = get_transaction_id(&proposal).ok_or(Stop::Malformed)?;
             let slot = self.prepare_slots.reserve(number);
+            self.ids_by_task.insert(task, id);
             self.prepared.insert(id, PreparedTransaction::new(proposal, task, now, slot));
         } else if key[0] == Table::Decision as u8 {
             let decision: Decision = codec::decode(value)?;
@@ -148,6 +140,7 @@ impl Transactions {
     ) {
         let slot = self.prepare_slots.allocate();
         draft.put(&Key::new(Table::Prepare).with_integer(slot), &proposal.as_record());
+        self.ids_by_task.insert(task, id);
         self.prepared.insert(id, PreparedTransaction::new(proposal, task, now, slot));
     }
 
@@ -158,17 +151,27 @@ impl Transactions {
     ) -> Box<PreparedTransaction> {
         let prepared = self.prepared.remove(&id).expect("only one task resolves a prepare");
         draft.delete(&Key::new(Table::Prepare).with_integer(prepared.slot));
+        self.ids_by_task.remove(&prepared.task);
         self.prepare_slots.free.push(prepared.slot);
         prepared
     }
 
     pub fn record_decision(&mut self, draft: &mut DraftEntry, decision: Decision, now: Timestamp) {
+        self.merged_votes.remove(&decision.transaction);
         let slot = self.decision_slots.allocate();
         draft.put(&Key::new(Table::Decision).with_integer(slot), &decision);
         self.decided.insert(
             decision.transaction,
             Box::new(DecidedTransaction { decision, decided_at: now, slot }),
         );
+    }
+
+    pub fn find_prepare_by_task(
+        &self,
+        task: TaskId,
+    ) -> Option<(TransactionId, &PreparedTransaction)> {
+        let id = *self.ids_by_task.get(&task)?;
+        Some((id, self.prepared.get(&id)?))
     }
 
     pub fn find_oldest_prepare(&self) -> Option<Lsn> {

@@ -1,0 +1,66 @@
+//! Estimates how many calls have named an object in about the last second.
+
+use flushline_protocol::{Object, Operation};
+
+use crate::leader::state::overlay::ObjectHash;
+
+const COUNTER_COUNT: usize = 4096;
+
+pub struct AccessCounts {
+    counters: Box<[u32; COUNTER_COUNT]>,
+    total: u32,
+}
+
+impl Default for AccessCounts {
+    fn default() -> Self {
+        Self { counters: Box::new([0; COUNTER_COUNT]), total: 0 }
+    }
+}
+
+fn get_counter_index(object: &Object) -> usize {
+    ObjectHash::new(object).0 as usize % COUNTER_COUNT
+}
+
+impl AccessCounts {
+    /// Covers the frequent operations that a transaction on their entry or inode would block.
+    pub fn record_operation(&mut self, operation: &Operation) {
+        self.record_access(&match *operation {
+            Operation::Lookup { parent, ref name }
+            | Operation::Traverse { parent, ref name, .. }
+            | Operation::Create { parent, ref name, .. }
+            | Operation::Mkdir { parent, ref name, .. }
+            | Operation::Link { parent, ref name, .. }
+            | Operation::Unlink { parent, ref name }
+            | Operation::Rmdir { parent, ref name }
+            | Operation::Rename { parent, ref name, .. } => {
+                Object::Entry(parent.find_stripe(name), name.clone())
+            }
+            Operation::Getattr { inode }
+            | Operation::Setattr { inode, .. }
+            | Operation::Readdir { directory: inode, .. } => Object::Inode(inode),
+            _ => return,
+        });
+    }
+
+    pub fn record_access(&mut self, object: &Object) {
+        self.counters[get_counter_index(object)] += 1;
+        self.total += 1;
+    }
+
+    pub fn halve_counts(&mut self) {
+        self.counters.iter_mut().for_each(|count| *count /= 2);
+        self.total /= 2;
+    }
+
+    /// Subtracts twice the mean of the counters, because other objects share each one.
+    pub fn sum_counts<'a>(&self, objects: impl IntoIterator<Item = &'a Object>) -> u32 {
+        let noise = self.total / COUNTER_COUNT as u32 * 2;
+        let counts = objects.into_iter().map(|object| match object {
+            Object::Entry(..) | Object::Inode(_) => {
+                self.counters[get_counter_index(object)].saturating_sub(noise)
+            }
+            _ => 0,
+        });
+        counts.fold(0, u32::saturating_add)
+    }
+}

@@ -1,0 +1,58 @@
+//! The unlocked values from which another shard predicts the locks of a transaction.
+
+use flushline_faults::Mutant;
+use flushline_namespace::key::Key;
+use flushline_protocol::{
+    InodeId, Lock, LockMode, MAX_DIRECTORY_DEPTH, Object, ReplicaId, RequestId, TransactionMessage,
+};
+
+use super::participant::Participant;
+use crate::gate::{Dependency, Message};
+use crate::leader::scheduler::tasks::{TaskId, TaskResult};
+
+impl Participant<'_> {
+    pub fn run_fetch(
+        &mut self,
+        task_id: TaskId,
+        from: ReplicaId,
+        request: RequestId,
+        objects: &[Object],
+        is_retry: bool,
+    ) -> TaskResult {
+        let ancestors = match objects {
+            [pointer @ Object::Parent(_)] => self.list_local_ancestors(pointer)?,
+            _ => Vec::new(),
+        };
+        let reads = objects.iter().cloned().chain(ancestors);
+        let reads = Vec::from_iter(reads.map(|object| Lock { object, mode: LockMode::Shared }));
+        if is_retry {
+            self.scheduler.wait_for_overdue_holders(self.host, task_id, request, &reads)?;
+        }
+        let facts = self.state.read_facts(self.host, &reads)?;
+        let counts = &mut self.state.access_counts;
+        // No request to this shard names the target of a rename.
+        let entries = objects.iter().filter(|object| matches!(object, Object::Entry(..)));
+        entries.for_each(|entry| counts.record_access(entry));
+        let access_count = counts.sum_counts(objects);
+        let position = self.state.overlay.find_read_position(self.host.node.frontier(), &reads);
+        let answer =
+            Box::new(TransactionMessage::Fetched { request, facts, position, access_count });
+        let dependency = Dependency::Entry(position.lsn).drop_if_active(Mutant::EarlyFacts);
+        self.host.gate.send_when_saved(dependency, Message::Transaction(from, answer));
+        Ok(())
+    }
+
+    /// Returns the parent pointers on this shard that a cycle check would fetch after `pointer`.
+    fn list_local_ancestors(&mut self, pointer: &Object) -> TaskResult<Vec<Object>> {
+        let (mut pointers, store) = (Vec::new(), self.host.node.store_mut());
+        while pointers.len() < MAX_DIRECTORY_DEPTH
+            && let Some(key) = Key::for_object(pointers.last().unwrap_or(pointer))
+            && let Some(parent) = self.state.overlay.read_record::<InodeId>(store, &key)?
+            && parent != InodeId::ROOT
+            && parent.shard() == self.host.config.shard
+        {
+            pointers.push(Object::Parent(parent));
+        }
+        Ok(pointers)
+    }
+}

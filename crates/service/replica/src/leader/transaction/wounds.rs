@@ -1,0 +1,110 @@
+//! Aborts a transaction that blocks other calls while it waits for a lock or for a failed participant.
+//!
+//! Only the deciding shard may abort, and it needs no vote for that. So a lock outlasts its wound only
+//! while the deciding shard is down. Timers choose when to ask, never the outcome.
+
+use std::time::Duration;
+
+use flushline_faults::Mutant;
+use flushline_protocol::{Decision, Lock, Proposal, Route, TransactionId, TransactionMessage};
+
+use super::origin::resume_request;
+use super::participant::Participant;
+use super::records::PreparedTransaction;
+use super::route::{count_remaining_stages, find_deciding_shard};
+use crate::gate::Dependency;
+use crate::leader::exchanges::Exchange;
+use crate::leader::scheduler::locks::{LockDuration, LockSet, have_conflict};
+use crate::leader::scheduler::tasks::{Stop, Task, TaskId, TaskResult, Wait};
+
+/// How long a prepare may block others for each remaining stage. Each further attempt gets that much
+/// more, so that a transaction on slow disks or links finishes.
+const STAGE_TIMEOUT: Duration = Duration::from_millis(100);
+
+impl Participant<'_> {
+    /// Queues the task if `locks` are taken. If that wait may complete a deadlock, it wounds at once.
+    pub(super) fn acquire_or_wound(
+        &mut self,
+        task_id: TaskId,
+        proposal: &Proposal,
+        locks: &[Lock],
+        duration: LockDuration,
+    ) -> TaskResult {
+        let (request, set) = (proposal.request.id, LockSet::new(locks));
+        let result = self.scheduler.acquire_locks(self.host, task_id, request, set, duration);
+        match result {
+            // Without a prepare, the transaction holds nothing.
+            _ if proposal.prepares.is_empty() => {}
+            // A parallel route locks busy shards in no order, and would lose to new calls at every attempt.
+            Err(_) if proposal.route.is_parallel => self.wound_prepares_if(|_, other| {
+                other.task > task_id && have_conflict(locks, &other.proposal.locks)
+            }),
+            Err(Stop::Wait(Wait::LockRelease(blocker))) => {
+                if let Some((id, other)) = self.transactions.find_prepare_by_task(blocker)
+                    && find_deciding_shard(&other.proposal) < self.host.config.shard
+                {
+                    self.send_wound(id);
+                }
+            }
+            _ => {}
+        }
+        result
+    }
+
+    pub fn wound_blocking_prepares(&mut self) {
+        self.wound_prepares_if(Self::needs_wound);
+    }
+
+    fn needs_wound(&self, prepared: &PreparedTransaction) -> bool {
+        let mut waiters = self.scheduler.iter_waiters(Wait::LockRelease(prepared.task)).peekable();
+        if waiters.peek().is_none() {
+            return false;
+        }
+        let proposal = &prepared.proposal;
+        let factor = (count_remaining_stages(proposal) as u32).saturating_add(proposal.attempt);
+        let timeout = (STAGE_TIMEOUT + self.host.config.relay_delay).saturating_mul(factor);
+        if self.host.now - prepared.prepared_at < timeout {
+            return false;
+        }
+        // Transactions in ascending order cannot deadlock, and aborts would only shuffle their queue.
+        proposal.route != Route::default()
+            || waiters.any(|task| matches!(task, Task::Request(_) | Task::Stripe(_)))
+    }
+
+    fn wound_prepares_if(&mut self, predicate: impl Fn(&Self, &PreparedTransaction) -> bool) {
+        let prepares = self.transactions.prepared.iter();
+        let ids = prepares.filter(|(_, prepared)| predicate(self, prepared)).map(|(&id, _)| id);
+        Vec::from_iter(ids).into_iter().for_each(|id| self.send_wound(id));
+    }
+
+    fn send_wound(&mut self, id: TransactionId) {
+        let (exchange, prepared) = (Exchange::Wound(id), &self.transactions.prepared[&id]);
+        if self.exchanges.get_destination(exchange).is_none() && !Mutant::NoWound.is_active() {
+            // The receiver takes the prepare as saved, and would report its loss as a rollback.
+            let dependency = Dependency::Entry(prepared.own_prepare().position.lsn)
+                .drop_if_active(Mutant::EarlyWound);
+            let shard = find_deciding_shard(&prepared.proposal);
+            let wound = TransactionMessage::Wound(prepared.proposal.clone());
+            self.exchanges.send_until_answered(self.host, exchange, shard, dependency, wound);
+        }
+    }
+
+    /// Runs on the deciding shard. `proposal` has only the prepares up to that of the wound's sender.
+    pub fn abort_transaction(&mut self, id: TransactionId, proposal: &Proposal) -> TaskResult {
+        if self.answer_repeated_vote(id, &proposal.prepares) {
+            return Ok(());
+        }
+        self.wait_for_peer_checks(proposal)?;
+        self.append_decision(id, proposal, None, false)?;
+        self.scheduler.cancel_vote(self.host, id);
+        Ok(())
+    }
+
+    /// Handles the `decision` of a transaction that this shard has not prepared.
+    pub fn handle_early_abort(&mut self, decision: &Decision) {
+        self.scheduler.cancel_vote(self.host, decision.transaction);
+        if decision.prepares.iter().all(|prepare| prepare.shard != self.host.config.shard) {
+            resume_request(self.scheduler, self.exchanges, decision.request);
+        }
+    }
+}
