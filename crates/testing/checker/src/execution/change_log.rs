@@ -28,6 +28,16 @@ fn build_key(directory: InodeId, lsn: Lsn, number: u64) -> ColdKey {
     ColdKey::new([directory.0, lsn.0, number], &[])
 }
 
+/// Like `partition_point`, but its cost depends only on the distance from the end, where most searches
+/// stop.
+fn search_from_end(changes: &[Change], is_before: impl Fn(&Change) -> bool) -> usize {
+    let (mut start, mut end, mut step) = (changes.len(), changes.len(), 1);
+    while start > 0 && !is_before(&changes[start - 1]) {
+        (end, start, step) = (start - 1, start.saturating_sub(step), step * 2);
+    }
+    start + changes[start..end].partition_point(is_before)
+}
+
 pub(super) struct ChangeLog {
     /// Returns the LSN by which the changes are ordered and found.
     get_lsn: fn(&Change) -> Lsn,
@@ -50,7 +60,7 @@ impl ChangeLog {
     /// Yields the changes up to `end`, the latest first.
     pub fn iterate_changes(&self, directory: InodeId, end: Lsn) -> impl Iterator<Item = Change> {
         let hot = self.hot.get(&directory).map_or(&[][..], Vec::as_slice);
-        let hot = &hot[..hot.partition_point(|change| (self.get_lsn)(change) <= end)];
+        let hot = &hot[..search_from_end(hot, |change| (self.get_lsn)(change) <= end)];
         let cold = std::iter::once_with(move || {
             let keys = build_key(directory, Lsn(0), 0)..=build_key(directory, end, u64::MAX);
             self.cold.iterate_rows_backward(keys).map(|(_, change)| change)
@@ -70,5 +80,29 @@ impl ChangeLog {
                 Row::new(build_key(directory, get_lsn(&change), change.number), Some(change))
             })
         }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn search_from_the_end_finds_every_boundary() {
+        let build_change = |number| Change {
+            position: LogPosition::default(),
+            first_lsn: Lsn(0),
+            settled_lsn: Lsn(0),
+            invoked: Timestamp(0),
+            acknowledged: None,
+            number,
+            digest: 0,
+        };
+        for count in 0..40 {
+            let changes = Vec::from_iter((0..count).map(build_change));
+            for expected in 0..=count {
+                assert_eq!(search_from_end(&changes, |it| it.number < expected) as u64, expected);
+            }
+        }
     }
 }

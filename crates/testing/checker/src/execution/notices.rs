@@ -14,7 +14,7 @@ use flushline_history::Completion;
 use flushline_protocol::{
     Child, ClientId, InodeId, LogPosition, Lsn, Name, Notice, Operation, Success, Timestamp,
 };
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -49,6 +49,8 @@ pub(crate) struct NoticeAudit {
     unsettled_changes: BTreeMap<Lsn, Vec<(InodeId, Change)>>,
     /// The others, by their first LSN.
     settled_changes: ChangeLog,
+    /// Caches the number of `changes` before each subscription, which may be old and on disk.
+    uncovered_counts: FxHashMap<(InodeId, Lsn), u64>,
     /// By the LSN that the model must reach first.
     observations: BTreeMap<Lsn, Vec<Observation>>,
 }
@@ -61,6 +63,7 @@ impl NoticeAudit {
             changes: ChangeLog::new(spill.clone(), |change| change.position.lsn),
             unsettled_changes: BTreeMap::new(),
             settled_changes: ChangeLog::new(spill, |change| change.first_lsn),
+            uncovered_counts: FxHashMap::default(),
             observations: BTreeMap::new(),
         }
     }
@@ -164,15 +167,19 @@ impl NoticeAudit {
     pub fn spill_changes(&mut self) {
         self.changes.spill_changes();
         self.settled_changes.spill_changes();
+        self.uncovered_counts.clear();
     }
 
-    /// Counts the changes of a subscription from `since` up to those of the entry of `change`.
+    /// Counts the changes up to those of the entry of `change`, as a subscription from `since` orders
+    /// them.
     fn count_numbered_changes(&self, directory: InodeId, since: Lsn, change: &Change) -> u64 {
+        let count = self.settled_changes.count_changes(directory, change.first_lsn);
+        if since <= change.first_lsn {
+            return count;
+        }
         let uncovered = self.changes.iterate_changes(directory, since);
         let uncovered = uncovered.take_while(|other| other.position.lsn > change.first_lsn);
-        let overtaken_count = uncovered.filter(|other| other.first_lsn > change.first_lsn).count();
-        (self.settled_changes.count_changes(directory, change.first_lsn) + overtaken_count as u64)
-            .saturating_sub(self.changes.count_changes(directory, since))
+        count + uncovered.filter(|other| other.first_lsn > change.first_lsn).count() as u64
     }
 
     /// Yields the changes that had their numbers at `lsn`, the latest first.
@@ -227,12 +234,13 @@ impl NoticeAudit {
     }
 
     fn check_notice(
-        &self,
+        &mut self,
         time: Timestamp,
         notice: &Notice,
         coverage: Option<Coverage>,
         findings: &mut Findings,
     ) {
+        let result = self.verify_notice(notice);
         let check_sequence = |change| {
             let gap =
                 self.find_gap(notice, &change, coverage?).map(|reason| (Rule::HiddenGap, reason));
@@ -240,8 +248,7 @@ impl NoticeAudit {
                 Some((Rule::NoticeOrder, self.find_inversion(notice, &change, coverage?)?))
             })
         };
-        let Some((rule, reason)) = self.verify_notice(notice).map_or_else(Some, check_sequence)
-        else {
+        let Some((rule, reason)) = result.map_or_else(Some, check_sequence) else {
             return;
         };
         if self.changes.cold.context.has_error() {
@@ -301,7 +308,7 @@ impl NoticeAudit {
         Some(format!("neither the change at {} nor a gap was reported", missed.position))
     }
 
-    fn verify_notice(&self, notice: &Notice) -> Result<Change, (Rule, String)> {
+    fn verify_notice(&mut self, notice: &Notice) -> Result<Change, (Rule, String)> {
         let (directory, lsn) = (notice.directory, notice.position.lsn);
         if !self.subscriptions.has_watched(notice.client, directory) {
             return Err((Rule::WrongNotice, "it never watched that directory".into()));
@@ -318,11 +325,14 @@ impl NoticeAudit {
         }
         // The notices of one entry may be in any order.
         let numbers = notice.number..notice.number.saturating_add(changes.len() as u64);
-        let count = self.count_numbered_changes(directory, notice.since.lsn, &change);
+        let since = notice.since.lsn;
+        let count_uncovered = || self.changes.count_changes(directory, since);
+        let uncovered_count =
+            *self.uncovered_counts.entry((directory, since)).or_insert_with(count_uncovered);
+        let count =
+            self.count_numbered_changes(directory, since, &change).saturating_sub(uncovered_count);
         // The order of positions, which stored histories have, skips no change either.
-        let applied_count = changes[0]
-            .number
-            .saturating_sub(self.changes.count_changes(directory, notice.since.lsn));
+        let applied_count = changes[0].number.saturating_sub(uncovered_count);
         if !numbers.contains(&count) && !numbers.contains(&applied_count) {
             return Err((
                 Rule::SkippedNotice,
