@@ -269,7 +269,7 @@ impl Mutant {
             | Self::EarlyFacts
             | Self::EarlyStripeRead
             | Self::HopChecksExecutedLsn => Promise::Dependency,
-            Self::EarlyIdGrant => Promise::UniqueIds,
+            Self::EarlyIdGrant | Self::UsedDiskAdopted => Promise::UniqueIds,
             Self::PrepareLostAtTruncation | Self::AbortOnTimeout | Self::UnsavedRetirement => {
                 Promise::Atomicity
             }
@@ -284,9 +284,7 @@ impl Mutant {
             Self::BackupSplitsTransaction | Self::RestoreKeepsOrphans | Self::RestoreReusesIds => {
                 Promise::Durability
             }
-            Self::UsedDiskAdopted | Self::NoCycleCheck | Self::RmdirIgnoresStripes => {
-                Promise::Namespace
-            }
+            Self::NoCycleCheck | Self::RmdirIgnoresStripes => Promise::Namespace,
             Self::StaleRead
             | Self::ReadJoinsSentRead
             | Self::SearchOutlivesCheckpoint

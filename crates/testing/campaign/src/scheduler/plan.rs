@@ -228,6 +228,8 @@ impl Planner<'_> {
         let followers = EndpointSet::ShardPeers(vec![decider]);
         self.steps.push_back(isolate_decider(followers, lost_successor_messages));
         self.apply_action(Action::Resume(decider));
+        // Its periodic queries to other shards would otherwise be due only after it has stepped down.
+        self.apply_action(Action::JumpClock { replica: decider, forward: Duration::from_secs(1) });
         self.add_sleep(self.duration / 10);
         // The participant's next leader does not know who leads the deciding shard.
         self.apply_action(Action::Kill(participant));
