@@ -202,7 +202,8 @@ impl RequestExecutor<'_> {
         let is_out_of_space = self.host.lacks_space(&task.request.call.operation)
             && fail_for_space(&task.request, &mut execution);
         let provisional = match (&task.request.mode, &execution) {
-            (ReplyMode::Provisional { .. }, Some(execution)) => {
+            // No read waits for a mutation without effects, although its replay could have some.
+            (ReplyMode::Provisional { .. }, Some(execution)) if !execution.effects.is_empty() => {
                 execution.to_provisional(&task.request.call.operation)
             }
             _ => None,
