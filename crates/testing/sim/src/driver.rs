@@ -35,11 +35,6 @@ pub struct Simulation<'a> {
     /// Each shard is polled at the multiples of its interval.
     poll_intervals: BTreeMap<ShardId, Duration>,
     next_poll_time: Timestamp,
-    /// When each transition between two abstract states of a shard was first polled.
-    pub reached_states: BTreeMap<u64, Timestamp>,
-    last_states: BTreeMap<ShardId, u64>,
-    /// At each of these times, the cluster continues with another random seed.
-    pub branches: BTreeMap<Timestamp, u64>,
 }
 
 /// Starts the cluster of the resolved `campaign`, lets `script` drive it, and checks the history.
@@ -60,9 +55,6 @@ pub fn run_script(
             load_timers: BTreeSet::new(),
             poll_intervals: BTreeMap::new(),
             next_poll_time: Timestamp(u64::MAX),
-            reached_states: BTreeMap::new(),
-            last_states: BTreeMap::new(),
-            branches: BTreeMap::new(),
         };
         script(&mut simulation)?;
         Ok(simulation.cluster.finish())
@@ -73,51 +65,15 @@ fn get_load_timer(core_index: usize, workload: &Workload) -> Option<(Timestamp, 
     Some((workload.next_deadline()?, core_index))
 }
 
-/// Digests the roles and conditions of a shard's replicas, whatever their indexes are.
-fn digest_shard_state(events: &[ClusterEvent]) -> u64 {
-    let statuses = events.iter().filter_map(|event| match event {
-        ClusterEvent::Observation(Observation::Status { status, .. }) => Some(status),
-        _ => None,
-    });
-    let max_term = statuses.clone().map(|status| status.log.term).max();
-    let digests = statuses.map(|status| {
-        let log = &status.log;
-        let conditions = [
-            status.is_serving,
-            status.is_frozen,
-            status.in_doubt_count > 0,
-            status.parked_fsync_count > 0,
-            !status.bad_links.is_empty(),
-            Some(log.term) < max_term,
-            log.flushed_position.term < log.term,
-            !log.awaited_replicas.is_empty(),
-            !log.membership.excluded.is_empty(),
-            log.installed_chunk_count > 0,
-            log.is_unfit_to_lead,
-        ];
-        let bits = conditions.into_iter().fold(0, |bits, is_set| bits << 1 | u64::from(is_set));
-        flushline_random::derive_seed(log.role as u64, bits)
-    });
-    digests.fold(0, u64::wrapping_add)
-}
-
 impl Simulation<'_> {
     fn poll_statuses(&mut self, events: &mut Vec<ClusterEvent>) {
         for (&shard, interval) in &self.poll_intervals {
             if self.next_poll_time.0.is_multiple_of(interval.as_nanos() as u64) {
-                let first_index = events.len();
                 events.extend(self.cluster.list_members(shard).into_iter().filter_map(|replica| {
                     let status = Box::new(self.get_status(replica)?);
                     Some(ClusterEvent::Observation(Observation::Status { replica, status }))
                 }));
-                let state = digest_shard_state(&events[first_index..]);
-                let previous = self.last_states.insert(shard, state).unwrap_or_default();
-                let transition = flushline_random::derive_seed(previous, state);
-                self.reached_states.entry(transition).or_insert(self.next_poll_time);
             }
-        }
-        if let Some(seed) = self.branches.remove(&self.next_poll_time) {
-            self.cluster.random = flushline_random::Random::new(seed);
         }
         self.schedule_next_poll();
     }

@@ -76,7 +76,7 @@ pub struct Cluster<T> {
     map: Arc<ClusterMap>,
     dataset: Arc<Dataset>,
     queue: EventQueue<Event>,
-    pub(crate) random: Random,
+    random: Random,
     network: Network,
     /// By shard and member index, including removed members.
     machines: Vec<Vec<Machine>>,
