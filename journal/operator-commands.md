@@ -15,3 +15,7 @@ A review found nine ways in which a command reported a false success or left a c
 `tests/cluster/random_commands.rs` kills random commands and repeats them. It found two races that reading had missed. A
 repeated `upgrade` met an agent that was still restarting, and now waits for it. An agent saw a killed `up` disconnect only
 after its repetition had connected, and ended the deployment; the newest connection now owns it.
+
+Seeds 1 to 200 found two more. A killed `rebalance` had stored its moves without sending them, and its repetition waited for
+moves that no agent knew of (seeds 30 and 150). The commit of a killed `add-shards` arrived after its repetition had read the
+state, which then failed instead of continuing.

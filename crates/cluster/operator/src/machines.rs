@@ -54,6 +54,8 @@ impl Operator<'_> {
     /// Moves replicas until none could go to a machine that has at least two fewer. Returns the
     /// number of moves.
     pub fn rebalance_replicas(&self) -> Result<usize, AgentError> {
+        // An interrupted call may have stored moves that it has not sent.
+        self.deployment.publish_state()?;
         let mut move_count = 0;
         loop {
             self.wait_for_moves(|state| {
@@ -99,12 +101,12 @@ impl Operator<'_> {
         let state = self.get_inventory_state()?;
         let is_known = state.machines.iter().any(|machine| machine.agent.address == address);
         if is_known && state.find_machine(address).is_err() {
-            return self.deployment.change_state(|_| Ok(()));
+            return self.deployment.publish_state();
         }
         self.drain_machine(address)?;
         let machine = self.deployment.get_state().find_machine(address)?;
         // The machine may be the only one that knows of its last removal.
-        self.deployment.change_state(|_| Ok(()))?;
+        self.deployment.publish_state()?;
         self.deployment.close_agent(machine);
         self.set_machine_status(machine, MachineStatus::Removed)
     }

@@ -20,7 +20,17 @@ impl Deployment {
             Growth::start(&*self.refresh_state()?, shard_count, !self.has_private_agent())?;
         let mut next_step = Some(first_step);
         while let Some(step) = next_step {
-            self.execute_growth_step(&mut growth, &step, timeout)?;
+            if let Err(error) = self.execute_growth_step(&mut growth, &step, timeout) {
+                // The commit of a killed call can arrive after this one has started.
+                let is_overtaken =
+                    matches!(step, GrowthStep::Prepare { .. } | GrowthStep::Commit { .. })
+                        && self.refresh_state()?.topology.shard_count() == shard_count;
+                return if is_overtaken {
+                    self.grow_cluster(shard_count, timeout)
+                } else {
+                    Err(error)
+                };
+            }
             next_step = growth.plan_next_step(step, (*self.get_state()).clone());
         }
         Ok(())

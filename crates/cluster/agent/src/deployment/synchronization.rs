@@ -52,6 +52,11 @@ impl Deployment {
         Ok(output)
     }
 
+    /// Sends the merged state of this directory and of the agents to those that answer.
+    pub fn publish_state(&self) -> Result<(), AgentError> {
+        self.change_state(|_| Ok(()))
+    }
+
     /// Makes the agents of a campaign replace `replaced` on its machine. Returns once the successor runs.
     pub fn start_replacement(&self, replaced: ReplicaId) -> Result<(), AgentError> {
         let (agent, deadline) =
