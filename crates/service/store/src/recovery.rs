@@ -26,8 +26,6 @@ use crate::{DiskIdentity, ForeignContent, StoreConfig, StoreError};
 
 /// The search for a flipped bit hashes the frame once per bit: 8 GiB at this size.
 const MAX_CORRECTED_FRAME_BYTES: usize = 32 << 10;
-/// Every buffer that a read passes through then stays in the CPU cache, and needs few new pages.
-const MAX_READ_BYTES: u64 = 256 << 10;
 const UNKNOWN_DISK: StoreError = StoreError::Foreign(ForeignContent::Unknown);
 
 #[derive(Default)]
@@ -226,7 +224,7 @@ impl Recovery {
         let read_offset = self.buffer.end_offset();
         if read_offset < cycle_end.min(end_offset + frame_length as u64 + read_bytes / 2) {
             let start = ring.to_disk_offset(read_offset);
-            let length = read_bytes.min(MAX_READ_BYTES).min(cycle_end - read_offset);
+            let length = read_bytes.min(cycle_end - read_offset);
             io.submit_recovery_read(start..start + length);
             return Ok(false);
         }
