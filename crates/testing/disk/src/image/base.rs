@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
+use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use rustix::fs::{SeekFrom, seek};
+use rustix::fs::{Advice, SeekFrom, fadvise, seek};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,9 @@ use super::digest::hash_chunk;
 
 /// The chunks that one thread reads in sequence.
 const CHUNKS_PER_TASK: usize = 256;
+/// Hashing a larger base drops its pages. A virtual machine reads into reused pages several times
+/// faster than it grows its page cache.
+const MAX_CACHED_BYTES: usize = 1 << 30;
 
 /// The sum of the hashes of a base's chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,16 +112,24 @@ impl BaseFile {
         record_progress: impl Fn() + Sync,
     ) -> io::Result<BaseChecksum> {
         let indexes = Vec::from_iter(self.list_allocated_chunks()?);
+        let evicts_pages =
+            written_chunks.0.is_empty() && indexes.len() > MAX_CACHED_BYTES / CHUNK_BYTES;
         let sums = indexes.par_chunks(CHUNKS_PER_TASK).map(|indexes| {
             record_progress();
             let mut buffer = vec![0; CHUNK_BYTES];
-            indexes.iter().try_fold(0u128, |sum, &index| {
+            let sum = indexes.iter().try_fold(0u128, |sum, &index| {
                 if let Some(&hash) = written_chunks.0.get(&index) {
                     return Ok(sum.wrapping_add(hash));
                 }
                 self.read_at(index * CHUNK_BYTES as u64, &mut buffer)?;
                 Ok(sum.wrapping_add(hash_chunk(index, &buffer)))
-            })
+            });
+            if evicts_pages {
+                let [start, end] =
+                    [indexes[0], indexes[indexes.len() - 1] + 1].map(|it| it * CHUNK_BYTES as u64);
+                fadvise(&self.file, start, NonZeroU64::new(end - start), Advice::DontNeed)?;
+            }
+            sum
         });
         sums.try_reduce(|| 0, |left, right| Ok(left.wrapping_add(right))).map(BaseChecksum)
     }
