@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 
+use super::key_filter::KeyFilter;
 use super::temporary_file::TemporaryFile;
 use super::{SpillContext, SpillError};
 
@@ -51,11 +52,13 @@ pub(crate) struct ColdTable {
     /// The committed rows. Absent before the first write and after a failed one.
     snapshot: Option<Snapshot>,
     database: Option<Database>,
+    /// Has every key that was ever inserted, in one word per row of the first write.
+    filter: Option<KeyFilter>,
 }
 
 impl ColdTable {
     pub fn new(context: SpillContext) -> Self {
-        Self { context, snapshot: None, database: None }
+        Self { context, snapshot: None, database: None, filter: None }
     }
 
     pub fn has_database(&self) -> bool {
@@ -64,7 +67,9 @@ impl ColdTable {
 
     /// `build_key` is not called if the table was never written.
     pub fn get_value<V: DeserializeOwned>(&self, build_key: impl FnOnce() -> ColdKey) -> Option<V> {
-        let value = self.snapshot.as_ref()?.get(&*build_key().0).map_err(redb::Error::from);
+        let (snapshot, filter) = (self.snapshot.as_ref()?, self.filter.as_ref()?);
+        let key = Some(build_key()).filter(|key| filter.may_contain(&key.0))?;
+        let value = snapshot.get(&*key.0).map_err(redb::Error::from);
         self.context.record_error(codec::decode(self.context.record_error(value)??.value()))
     }
 
@@ -107,6 +112,8 @@ impl ColdTable {
         if rows.is_empty() {
             return;
         }
+        let filter = self.filter.get_or_insert_with(|| KeyFilter::new(rows.len()));
+        rows.iter().filter(|row| row.1.is_some()).for_each(|Row(key, _)| filter.insert_key(&key.0));
         // In key order, each page is read and written once.
         rows.sort_unstable_by(|first, second| first.0.cmp(&second.0));
         if self.database.is_none() {

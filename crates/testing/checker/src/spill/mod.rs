@@ -4,6 +4,7 @@
 //! time decides when rows move, and the report does not depend on where they are.
 
 mod cold_table;
+mod key_filter;
 mod temporary_file;
 
 use std::path::PathBuf;
