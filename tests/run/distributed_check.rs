@@ -5,8 +5,9 @@ use std::path::PathBuf;
 
 use flushline_history::{RunDirectory, Source};
 use flushline_protocol::{ReplicaId, ReplicaIndex, ShardId};
+use rustix::process::Signal;
 
-use crate::common::{TestAgents, build_command, run_command, wait_until};
+use crate::common::{TestAgents, build_command, run_command, send_signal, wait_until};
 use crate::{SHORT_CAMPAIGN, TestRun};
 
 const AGENT_COUNT: usize = 3;
@@ -150,4 +151,17 @@ fn assert_mutant_is_detected(mutant: &str, expected_rule: &str) {
 #[test]
 fn violation_of_one_replica_is_explained_and_bundled() {
     assert_mutant_is_detected("early-sync-reply", "early-reply");
+}
+
+#[test]
+fn interruption_ends_the_check_and_keeps_the_history() {
+    let mut remote = RemoteRun::start(Some(crate::ENDLESS_CAMPAIGN), "");
+    let stderr_path = remote.run.directory.path().join("stderr");
+    wait_until("the load runs", || fs::read_to_string(&stderr_path).unwrap().contains(" offered"));
+    send_signal(remote.run.controller.child.id().into(), Signal::INT);
+    let report = remote.run.wait_for_report(4);
+    assert_eq!(report.violations, []);
+    let output = remote.check_history("--history-only", 3);
+    let record_count: u64 = output.rsplit_once(' ').unwrap().1.parse().unwrap();
+    assert!(record_count >= report.measurements.record_count.max(1), "{output}");
 }

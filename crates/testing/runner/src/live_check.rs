@@ -8,7 +8,7 @@ use flushline_campaign::Campaign;
 use flushline_checker::{CheckReport, Checker, SpillConfig};
 use flushline_dataset::Dataset;
 use flushline_history::{RunDirectory, Source, StreamError};
-use flushline_testbed::{AgentCheck, Testbed};
+use flushline_testbed::{AgentCheck, INTERRUPTED_CHECK_GAP, Testbed};
 
 use crate::cpu_pressure::CpuPressure;
 use crate::load_group::find_peak_rate;
@@ -29,6 +29,7 @@ pub struct LiveCheck<'a> {
     pub client_stream_count: u32,
     /// Set once every stream is complete.
     pub has_stopped: Arc<AtomicBool>,
+    pub is_interrupted: &'a Arc<AtomicBool>,
     pub progress: &'a Progress,
 }
 
@@ -45,6 +46,7 @@ impl LiveCheck<'_> {
             load_process_count: self.client_stream_count,
             min_record_count: 0,
             has_stopped: self.has_stopped.clone(),
+            is_interrupted: self.is_interrupted.clone(),
         };
         std::thread::scope(|scope| {
             // A window waits for as long as a fault keeps a server stopped.
@@ -95,7 +97,12 @@ impl LiveCheck<'_> {
         }
         checker = checker.with_threads(core_count);
         checker.stop_following();
-        while read_window(&mut checker)? {}
+        while read_window(&mut checker)? {
+            if self.is_interrupted.load(Ordering::SeqCst) {
+                checker.mark_incomplete(INTERRUPTED_CHECK_GAP.to_owned());
+                return Ok(checker.finish());
+            }
+        }
         checker.add_finished_streams(self.directory)?;
         while read_window(&mut checker)? {}
         Ok(checker.finish())

@@ -199,6 +199,7 @@ fn collect_results(
         directory,
         client_stream_count: process_count + u32::from(run.has_scripted_clients),
         has_stopped: Arc::default(),
+        is_interrupted: &options.is_interrupted,
         progress,
     };
     let clock_uncertainty = deployment.get_clock_uncertainty();

@@ -11,7 +11,7 @@ mod message;
 mod starvation;
 
 pub use config::TestConfig;
-pub use controller::{ActionOutcome, AgentCheck, RemoteRun, Testbed};
+pub use controller::{ActionOutcome, AgentCheck, INTERRUPTED_CHECK_GAP, RemoteRun, Testbed};
 use flushline_workload::{LoadRequest, LoadStatus};
 pub use load::{LoadProcessConfig, run_load_process};
 pub use machine::{create_extension, replay_crashes};

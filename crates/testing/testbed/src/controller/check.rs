@@ -28,6 +28,8 @@ const INITIAL_RESTART_DELAY: Duration = Duration::from_secs(1);
 /// Of those that start after the run has stopped. Each omits the nodes that failed in an earlier one.
 const MAX_FINAL_ATTEMPT_COUNT: u32 = 4;
 
+pub const INTERRUPTED_CHECK_GAP: &str = "the check was interrupted; `flushline check` completes it";
+
 /// What a check on the agents must know besides their streams.
 pub struct AgentCheck {
     pub config: Config,
@@ -36,6 +38,8 @@ pub struct AgentCheck {
     pub min_record_count: u64,
     /// Set once the processes have stopped and the controller's own streams are finished.
     pub has_stopped: Arc<AtomicBool>,
+    /// Setting it ends the check at its next window after the stop, with a gap.
+    pub is_interrupted: Arc<AtomicBool>,
 }
 
 impl Testbed {
@@ -93,7 +97,14 @@ impl Testbed {
             let has_more_records = node.check_window(end, get_clock_suffix)?;
             tracing::debug!(lag = ?(read_clock() - end), "window");
             report_progress(node.get_progress());
-            if !has_more_records {
+            let is_abandoned = has_more_records
+                && [&check.has_stopped, &check.is_interrupted]
+                    .iter()
+                    .all(|it| it.load(Ordering::SeqCst));
+            if is_abandoned {
+                node.mark_incomplete(INTERRUPTED_CHECK_GAP.to_owned());
+            }
+            if is_abandoned || !has_more_records {
                 return Ok(node.finish()?);
             }
         }

@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::mpsc::{self, Receiver};
 
 pub use actions::ActionOutcome;
-pub use check::AgentCheck;
+pub use check::{AgentCheck, INTERRUPTED_CHECK_GAP};
 use flushline_agent::{
     AgentError, AgentRole, Deployment, DeploymentConfig, Inventory, ProcessStatistics,
     ServerObservation,

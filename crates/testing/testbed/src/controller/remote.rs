@@ -151,7 +151,13 @@ impl RemoteRun {
     pub fn check_history(&self, config: Config, min_record_count: u64) -> CheckReport {
         let (load_process_count, has_stopped) =
             (self.manifest.load_process_count, Arc::new(true.into()));
-        let check = AgentCheck { config, load_process_count, min_record_count, has_stopped };
+        let check = AgentCheck {
+            config,
+            load_process_count,
+            min_record_count,
+            has_stopped,
+            is_interrupted: Arc::default(),
+        };
         self.testbed.check_on_agents(&check, drop)
     }
 
