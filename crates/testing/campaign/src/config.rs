@@ -237,7 +237,7 @@ pub struct Requirements {
     pub max_quorum_loss_stall_ms: PercentileLimits,
     pub max_latency_ms: PercentileLimits,
     pub max_net_latency_ms: PercentileLimits,
-    pub max_striped_net_latency_ms: PercentileLimits,
+    pub max_stripe_wait_ms: PercentileLimits,
     pub max_healthy_latency_ms: PercentileLimits,
     pub max_healthy_p99_ratio: Option<f64>,
     pub max_fsync_recovery_ms: PercentileLimits,
@@ -312,7 +312,7 @@ impl Requirements {
             ("max_latency_ms", self.max_latency_ms),
             ("max_fsync_recovery_ms", self.max_fsync_recovery_ms),
             ("max_net_latency_ms", self.max_net_latency_ms),
-            ("max_striped_net_latency_ms", self.max_striped_net_latency_ms),
+            ("max_stripe_wait_ms", self.max_stripe_wait_ms),
             ("max_healthy_latency_ms", self.max_healthy_latency_ms),
         ] {
             limits.validate(&format!("require.{key}"))?;

@@ -105,20 +105,38 @@ impl FaultTimeline {
         self.outages.extend(self.outage_starts.remove(&shard).map(|start| (start..time, shard)));
     }
 
+    /// Yields the parts of `period` in which no shard that `is_needed` had an outage, the latest first.
+    fn iter_uptimes(
+        &self,
+        period: Range<Timestamp>,
+        is_needed: impl Fn(ShardId) -> bool,
+    ) -> impl Iterator<Item = Duration> {
+        let Range { start, mut end } = period;
+        let recent = self.outages.iter().rev().take_while(move |(outage, _)| outage.end > start);
+        let outages = recent.filter(move |(_, shard)| is_needed(*shard)).map(|it| it.0.clone());
+        outages.chain(std::iter::once(start..start)).map(move |outage| {
+            let uptime = end - outage.end.min(end);
+            end = end.min(outage.start.max(start));
+            uptime
+        })
+    }
+
     /// Returns the part of `period` in which some shard that `is_needed` had an outage.
     pub fn sum_outages(
         &self,
         period: Range<Timestamp>,
         is_needed: impl Fn(ShardId) -> bool,
     ) -> Duration {
-        let recent = self.outages.iter().rev().take_while(|(outage, _)| outage.end > period.start);
-        let (mut total, mut counted_since) = (Duration::ZERO, period.end);
-        for (outage, _) in recent.filter(|(_, shard)| is_needed(*shard)) {
-            let start = outage.start.max(period.start);
-            total += outage.end.min(counted_since) - start;
-            counted_since = counted_since.min(start);
-        }
-        total
+        period.end - period.start - self.iter_uptimes(period, is_needed).sum::<Duration>()
+    }
+
+    /// Returns the longest part of `period` in which all shards that `is_needed` were available together.
+    pub fn find_longest_uptime(
+        &self,
+        period: Range<Timestamp>,
+        is_needed: impl Fn(ShardId) -> bool,
+    ) -> Duration {
+        self.iter_uptimes(period, is_needed).max().unwrap_or_default()
     }
 
     /// Returns the first time after `since` at which a leader of `shard` started to serve again.
@@ -210,5 +228,10 @@ mod tests {
             faults.sum_outages(period, |shard| shard.0 < shard_count).as_nanos()
         };
         assert_eq!([sum_outages(0, 1), sum_outages(0, 2), sum_outages(40, 2)], [20, 40, 10]);
+        let find_uptime = |start, shard_count| {
+            let period = Timestamp(start)..Timestamp(100);
+            faults.find_longest_uptime(period, |shard| shard.0 < shard_count).as_nanos()
+        };
+        assert_eq!([find_uptime(0, 1), find_uptime(0, 2), find_uptime(22, 3)], [70, 50, 10]);
     }
 }

@@ -148,9 +148,9 @@ pub struct Measurements {
     /// `latency` without the time in which a shard that the operation names had an outage.
     #[serde(default)]
     pub net_latency: Latency,
-    /// `net_latency` for the operations on all stripes of a directory.
+    /// For each operation on all stripes, the longest part of it in which they were available together.
     #[serde(default)]
-    pub striped_net_latency: Latency,
+    pub stripe_wait: Latency,
     /// `latency` for operations that needed no faulted shard: directly, through lock waits or
     /// through client order.
     pub healthy_latency: Latency,

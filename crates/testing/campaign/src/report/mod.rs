@@ -117,9 +117,9 @@ pub struct Report {
     /// `latency_ms` without the outages of each operation's own shards.
     #[serde(default)]
     pub net_latency_ms: Percentiles,
-    /// `net_latency_ms` for the operations on all stripes of a directory.
+    /// For each operation on all stripes, the longest part of it in which they were available together.
     #[serde(default)]
-    pub striped_net_latency_ms: Percentiles,
+    pub stripe_wait_ms: Percentiles,
     pub healthy_latency_ms: HealthyLatency,
     /// Present if a phase has a higher rate than the first one.
     pub overload: Option<Overload>,
@@ -278,7 +278,7 @@ impl Report {
             quorum_loss_stall_ms: Percentiles::default(),
             latency_ms: (*latency).into(),
             net_latency_ms: measurements.net_latency.into(),
-            striped_net_latency_ms: measurements.striped_net_latency.into(),
+            stripe_wait_ms: measurements.stripe_wait.into(),
             healthy_latency_ms: HealthyLatency {
                 percentiles: (*healthy_latency).into(),
                 fraction: divide_count(

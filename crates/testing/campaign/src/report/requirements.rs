@@ -275,11 +275,7 @@ impl Requirements {
             ),
             ("max_latency_ms", self.max_latency_ms, report.latency_ms),
             ("max_net_latency_ms", self.max_net_latency_ms, report.net_latency_ms),
-            (
-                "max_striped_net_latency_ms",
-                self.max_striped_net_latency_ms,
-                report.striped_net_latency_ms,
-            ),
+            ("max_stripe_wait_ms", self.max_stripe_wait_ms, report.stripe_wait_ms),
             ("max_healthy_latency_ms", self.max_healthy_latency_ms, healthy_latency),
             ("max_fsync_recovery_ms", self.max_fsync_recovery_ms, fsync_recovery),
         ];

@@ -119,6 +119,7 @@ impl Report {
             ),
             ("latency", self.latency_ms.to_string(), self.latency_ms.count > 0),
             ("net of outages", self.net_latency_ms.to_string(), self.failover_count > 0),
+            ("stripe wait", self.stripe_wait_ms.to_string(), self.stripe_wait_ms.count > 0),
             ("healthy latency", healthy_latency, healthy.percentiles.count > 0),
             ("coverage", maxima, true),
             ("storage", files, storage.file_count > 0),

@@ -87,7 +87,7 @@ impl Distribution {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct LatencyRecorder {
     net: Distribution,
-    striped_net: Distribution,
+    stripe_wait: Distribution,
     healthy: Distribution,
     healthy_during_faults: Distribution,
     fault_free: Distribution,
@@ -109,10 +109,10 @@ impl LatencyRecorder {
         let scheduled = invocation.scheduled;
         let interval = self.intervals.entry(Timestamp(now.0 - now.0 % INTERVAL_NS)).or_default();
         interval.record_latency(now - scheduled);
-        let net_latency = now - scheduled - faults.sum_outages(scheduled..now, is_needed);
+        let net_latency = now - scheduled - faults.sum_outages(scheduled..now, &is_needed);
         self.net.record_latency(net_latency);
         if invocation.striped_directory.is_striped() {
-            self.striped_net.record_latency(net_latency);
+            self.stripe_wait.record_latency(faults.find_longest_uptime(scheduled..now, is_needed));
         }
         if is_healthy {
             self.healthy.record_latency(now - scheduled);
@@ -179,7 +179,7 @@ impl LatencyTimeline {
         Measurements {
             latency: self.all.to_summary(),
             net_latency: sum_parts(|recorder| &recorder.net),
-            striped_net_latency: sum_parts(|recorder| &recorder.striped_net),
+            stripe_wait: sum_parts(|recorder| &recorder.stripe_wait),
             healthy_latency: sum_parts(|recorder| &recorder.healthy),
             healthy_latency_during_faults: sum_parts(|recorder| &recorder.healthy_during_faults),
             fault_free_latency: sum_parts(|recorder| &recorder.fault_free),

@@ -41,7 +41,10 @@ impl Participant<'_> {
             }),
             Err(Stop::Wait(Wait::LockRelease(blocker))) => {
                 if let Some((id, other)) = self.transactions.find_prepare_by_task(blocker)
-                    && find_deciding_shard(&other.proposal) < self.host.config.shard
+                    && match other.proposal.route.is_parallel {
+                        true => task_id < other.task,
+                        false => find_deciding_shard(&other.proposal) < self.host.config.shard,
+                    }
                 {
                     self.send_wound(id);
                 }
